@@ -74,7 +74,7 @@ pub(crate) struct HealthReadings {
     pub(crate) checkpoint_failure: Option<String>,
     pub(crate) lag: Option<Duration>,
     pub(crate) backfilling: Vec<(ViewId, u64)>,
-    /// The replica has completed all that the log held at this moment.
+    /// The latest moment at which the log held nothing that the replica has not completed by now.
     pub(crate) current_as_of: Option<Instant>,
     /// The replica's condition at the driver's last periodic check. Read it through [`Self::condition`].
     pub(crate) condition: Condition,

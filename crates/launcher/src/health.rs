@@ -101,7 +101,7 @@ pub async fn ask_for_layout(config: &ClusterConfig) -> Option<ClusterLayout> {
     None
 }
 
-/// Whether `node` has caught up, or else why not. It waits for the answer, however long that takes.
+/// Asks whether `node` has caught up, and waits for the answer however long that takes.
 pub async fn ask(config: &ClusterConfig, node: NodeName) -> CaughtUp {
     ask_noting_progress(config, node, &watch::Sender::default()).await
 }

@@ -25,7 +25,7 @@ pub use listing::{ClusterListing, ListedNode};
 pub use local::LocalCluster;
 pub use machine::{cores, usual_memory};
 pub use node::{Address, NodeName, NodeRole};
-pub use process::NodeProcess;
+pub use process::LaunchedProcess;
 pub use security::Security;
 pub use shape::{ClusterShape, Resize};
 pub use status::Status;

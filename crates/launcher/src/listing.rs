@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeName, NodeProcess, NodeRole};
+use crate::{LaunchedProcess, NodeName, NodeRole};
 
 const FILE_NAME: &str = "cluster.json";
 
@@ -34,7 +34,7 @@ pub struct ListedNode {
     pub role: NodeRole,
     /// The latest process to run this node. It may have died since.
     #[serde(flatten)]
-    pub process: NodeProcess,
+    pub process: LaunchedProcess,
     /// The folder that holds the node's data.
     pub data: PathBuf,
     /// The host that the node listens on, without a port.

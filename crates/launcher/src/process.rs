@@ -13,7 +13,7 @@ const EXITING_FLAG: u64 = 0x4;
 /// Identifies a process by its id and its start time. The system reuses ids, so the id alone could name an unrelated
 /// process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NodeProcess {
+pub struct LaunchedProcess {
     /// The system's id for the process.
     pub pid: u32,
     /// When the process started, in clock ticks since the machine booted.
@@ -29,7 +29,7 @@ struct Stat {
     started: u64,
 }
 
-impl NodeProcess {
+impl LaunchedProcess {
     pub(crate) fn with_id(pid: u32) -> Self {
         Self { pid, started: stat(pid).map_or(0, |stat| stat.started) }
     }
@@ -75,12 +75,12 @@ impl NodeProcess {
 
 fn stat(pid: u32) -> Option<Stat> {
     let text = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // The second field is the program's name in brackets, which may hold anything. The manual counts from one.
+    // The second field is the program's name in brackets, which may hold anything. proc(5) numbers fields from one.
     let fields: Vec<_> = text.rsplit_once(')')?.1.split_whitespace().collect();
     let field = |number: usize| fields.get(number - 3).copied();
     let state = field(3)?;
     let threads = field(20)?;
-    // Its ports and files are released only when the last thread has gone.
+    // A process's ports and files are released only when the last thread has gone.
     let has_exited = matches!(state, "Z" | "X") && threads == "1";
     let has_begun_to_exit = field(9)?.parse::<u64>().ok()? & EXITING_FLAG != 0;
     Some(Stat { has_exited, has_begun_to_exit, is_paused: state == "T", started: field(22)?.parse().ok()? })
@@ -102,10 +102,10 @@ mod tests {
 
     #[test]
     fn a_killed_process_is_waited_for_and_a_running_one_is_not() {
-        // By its first byte of output it has filled its buffer, which makes it slow to exit.
+        // Once `dd` has written a byte it has filled its large buffer, which makes it slow to exit.
         let mut child = Command::new("dd").args(["if=/dev/zero", "bs=256M"]).stdout(Stdio::piped()).spawn().unwrap();
         child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-        let process = NodeProcess::with_id(child.id());
+        let process = LaunchedProcess::with_id(child.id());
         let deadline = Instant::now() + Duration::from_secs(120);
         assert!(process.wait_while_exiting(deadline));
         assert!(process.is_alive());

@@ -28,7 +28,7 @@ pub struct ClusterShape {
     /// Gives each node a network namespace and an address of its own. Needs root and `ip`.
     #[arg(long)]
     pub isolate: bool,
-    /// Spreads the nodes over three or more like machines. Run the same command on each, and it starts its own.
+    /// Spreads the nodes over three or more similar machines. Run the same command on each, and it starts its own.
     #[arg(long, value_delimiter = ',', value_name = "HOSTS", requires = "name", conflicts_with = "isolate")]
     pub machines: Vec<String>,
     /// Puts the workers on these machines instead.

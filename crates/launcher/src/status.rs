@@ -7,7 +7,7 @@ use itertools::Itertools;
 use crate::health::CaughtUp;
 use crate::{Address, ClusterConfig, NodeName};
 
-/// More nodes than this are counted by role, and only so many of those that need attention are listed.
+/// With more nodes than this, they are summarized by role, and at most this many unhealthy ones are listed.
 const MAX_LINES: usize = 24;
 
 /// The health of every node of a cluster, which displays as a table.

@@ -30,7 +30,7 @@ impl FeedSubscription {
     /// view [as of](ViewFeed::read_as_of) [`Self::position`] for the content that the changes will apply to.
     pub async fn open(views: Vec<Arc<ViewFeed>>, at_least: CommitTime) -> Result<Self> {
         let mut after = common_time(&views, at_least).await?;
-        // A view that began later than another's complete time has no content to show for it.
+        // A view has no content from before it began, so start no earlier than the latest beginning.
         for view in &views {
             after = after.max(view.with_history(CommitTime(u64::MAX), |history| history.outline.since)?);
         }
@@ -38,7 +38,7 @@ impl FeedSubscription {
         Ok(Self { views, after })
     }
 
-    /// Starts from a time declared earlier, by any node. Fails with `HistoryGone` unless every view reaches back to it.
+    /// Starts from a time that any node declared complete. Fails with `HistoryGone` unless every view reaches back to it.
     pub async fn resume(views: Vec<Arc<ViewFeed>>, after: CommitTime) -> Result<Self> {
         common_time(&views, after).await?;
         views.iter().try_for_each(|view| view.with_history(after, |_| ()))?;

@@ -248,8 +248,8 @@ impl ViewFeed {
     }
 
     fn rebase_and_trim(&self) {
+        // The new base is computed without the lock, since that takes time in proportion to the view's size.
         let wanted =
-            // The new base is computed without the lock, since that takes time in proportion to the view's size.
             |history: &History| history.wants_rebase().then(|| history.deferred_read(history.outline.complete));
         let deferred_read = self.with_history(CommitTime(u64::MAX), wanted).ok().flatten();
         let base = deferred_read.map(DeferredContent::read).map(Content::pack);

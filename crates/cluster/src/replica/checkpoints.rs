@@ -47,7 +47,7 @@ pub(super) async fn keep_saving(
         // If the save was slow, wait about as long again, so that the disk is not kept busy all the time.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
         if saved || gives_up_last_checkpoint(replica.exchange.place(), position.running - last_saved.running) {
-            // The checkpoint before this one is kept too, and is no use without the ticks that follow it.
+            // The previous checkpoint is kept as a fallback, so the log must retain the ticks that follow it.
             let older = std::mem::replace(&mut last_saved, position);
             keep_log_for(&older, progress);
             replica.exchange.note_saved(older.time);

@@ -49,7 +49,7 @@ impl Process {
         publish: impl Fn(EngineReport) + Send + Sync + 'static,
     ) -> (Self, Saver) {
         let (fail, failure) = mpsc::channel(1);
-        // There is always room, since a checkpoint is asked for only when every process is done with the last.
+        // This channel never fills, since a checkpoint starts only when every process has finished the last.
         let (hand_in, states) = mpsc::channel(shape.threads);
         let folder = host.folder.clone();
         let process = shape.process;

@@ -41,7 +41,7 @@ pub(crate) enum Cause {
     Lagging,
     /// The view holds most of the state on a node with too little disk. It is still served, from memory.
     Disk,
-    /// The view is well behind, and keeps losing ground.
+    /// The view is well behind, and its lag keeps growing.
     Slow,
     /// The view has failed, or passed a limit on its work or its size.
     Failed,
@@ -103,7 +103,7 @@ impl SuspensionPolicy {
             };
             let is_better_off_gone = match outlook {
                 PeerOutlook::Served => *cause >= Cause::Slow,
-                // Memory may not last until the other replica has decided. Left alone, that one can suspend the view.
+                // Memory may not last until the other replica has decided. Once alone, that replica can suspend the view.
                 PeerOutlook::Undecided => *cause == Cause::Memory,
                 PeerOutlook::Shared | PeerOutlook::Unknown => false,
             };

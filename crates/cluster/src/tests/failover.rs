@@ -14,16 +14,16 @@ struct Cluster {
     topology: watch::Sender<Topology>,
     /// The listeners stay open throughout, so that no other test takes a dead worker's ports.
     ports: Vec<[TcpListener; 2]>,
-    nodes: Vec<Option<Node>>,
+    nodes: Vec<Option<TestNode>>,
 }
 
-struct Node {
+struct TestNode {
     worker: ClusterWorker,
     runtime: Option<Runtime>,
 }
 
 impl Cluster {
-    async fn start(world: &World, workers: usize, processes_per_replica: usize) -> Self {
+    async fn start(world: &TestWorld, workers: usize, processes_per_replica: usize) -> Self {
         Self::sharding(world, Sharding::WHOLE, workers, processes_per_replica).await
     }
 
@@ -33,7 +33,7 @@ impl Cluster {
         until(async || worker.caught_up().await.is_err_and(|why_not| why_not.contains(words))).await;
     }
 
-    async fn sharding(world: &World, sharding: Sharding, workers: usize, processes_per_replica: usize) -> Self {
+    async fn sharding(world: &TestWorld, sharding: Sharding, workers: usize, processes_per_replica: usize) -> Self {
         let ports: Vec<_> = (0..workers).map(|_| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap())).collect();
         let address = |(index, ports): (usize, &[TcpListener; 2])| {
             let [control, exchange] = ports.each_ref().map(|port| port.local_addr().unwrap().to_string());
@@ -53,7 +53,7 @@ impl Cluster {
         cluster
     }
 
-    fn revive(&mut self, world: &World, index: usize) {
+    fn revive(&mut self, world: &TestWorld, index: usize) {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let _inside = runtime.enter();
         let [control, exchange] = self.ports[index].each_ref().map(|port| {
@@ -62,7 +62,7 @@ impl Cluster {
         });
         let host = world.host(&self.topology.borrow().workers[index].name);
         let worker = ClusterWorker::start(host, self.topology.subscribe(), index, Listeners { control, exchange });
-        self.nodes[index] = Some(Node { worker, runtime: Some(runtime) });
+        self.nodes[index] = Some(TestNode { worker, runtime: Some(runtime) });
     }
 
     fn gateway(&self) -> Replicas {
@@ -88,7 +88,7 @@ impl Cluster {
     }
 }
 
-impl Drop for Node {
+impl Drop for TestNode {
     fn drop(&mut self) {
         self.runtime.take().unwrap().shutdown_background();
     }
@@ -108,7 +108,7 @@ async fn at_work(gateway: &Replicas, count: usize, absent: Option<usize>) -> Vec
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_subscription_never_notices_each_worker_dying_in_turn_and_returning_with_an_empty_disk() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let mut cluster = Cluster::start(&world, 4, 2).await;
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
@@ -123,7 +123,7 @@ async fn a_subscription_never_notices_each_worker_dying_in_turn_and_returning_wi
             answer.is_some()
         })
         .await;
-        assert_eq!(add(Rows::new(), &answer.unwrap().rows), world.loads_at(stamp));
+        assert_eq!(add(RowCounts::new(), &answer.unwrap().rows), world.loads_at(stamp));
 
         std::fs::remove_dir_all(world.directory.path().join(format!("worker-{victim}"))).ok();
         cluster.revive(&world, victim);
@@ -134,7 +134,7 @@ async fn a_subscription_never_notices_each_worker_dying_in_turn_and_returning_wi
 #[tokio::test(flavor = "multi_thread")]
 async fn a_spare_takes_the_place_of_a_frozen_worker_and_the_two_do_not_both_stay() {
     for (workers, processes) in [(3, 1), (5, 2)] {
-        let mut world = World::new().await;
+        let mut world = TestWorld::new().await;
         let cluster = Cluster::start(&world, workers, processes).await;
         let gateway = cluster.gateway();
         let mut auditor = Auditor::open(&world, &gateway).await;
@@ -154,7 +154,7 @@ async fn a_spare_takes_the_place_of_a_frozen_worker_and_the_two_do_not_both_stay
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_subscription_resumes_on_a_new_gateway_after_every_worker_has_died() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let mut cluster = Cluster::start(&world, 4, 2).await;
     let mut auditor = Auditor::open(&world, &cluster.gateway()).await;
     let stamp = world.churn().await;
@@ -173,7 +173,7 @@ async fn a_subscription_resumes_on_a_new_gateway_after_every_worker_has_died() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_with_an_empty_disk_starts_from_the_other_replicas_checkpoint() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let mut cluster = Cluster::start(&world, 2, 1).await;
     let stamp = world.churn().await;
     cluster.kill(1);
@@ -189,7 +189,7 @@ async fn a_worker_with_an_empty_disk_starts_from_the_other_replicas_checkpoint()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     world.churn().await;
     let wide = "SELECT a.id * 1000003 * b.id AS a, a.id AS b, b.id * 999983 AS c FROM parcels a, parcels b";
     world.define(&format!("CREATE MATERIALIZED VIEW wide AS {wide}")).await;
@@ -204,7 +204,7 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
 /// In the first round the log still has the tables that the replicas' build began from, and in the second it does not.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_subscription_only_pauses() {
-    let mut world = World::hurried().await;
+    let mut world = TestWorld::hurried().await;
     let mut cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
@@ -234,7 +234,7 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shard_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_and_says_which() {
-    let world = World::new().await;
+    let world = TestWorld::new().await;
     let mut cluster = Cluster::start(&world, 2, 1).await;
     cluster.kill(1);
     cluster.complains(0, "no answer from worker-1").await;
@@ -257,7 +257,7 @@ async fn a_shard_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_a
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_only_when_both_do() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let cluster = Cluster::start(&world, 2, 1).await;
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;
@@ -286,7 +286,7 @@ async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_o
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_overflow_among_several_shards_suspends_its_view_and_no_other() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
     let gateway = cluster.gateway();
     let mut auditor = Auditor::open(&world, &gateway).await;

@@ -7,13 +7,13 @@ use deltaflow_model::Code;
 
 use super::*;
 
-fn start(world: &World, folder: &str, threads: usize) -> Replicas {
+fn start(world: &TestWorld, folder: &str, threads: usize) -> Replicas {
     Replicas::local(world.host(folder), threads)
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn views_come_and_go_while_rows_flow() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let replicas = start(&world, "replica", 2);
     let mut auditor = Auditor::open(&world, &replicas).await;
     auditor.audit(&mut world).await;
@@ -22,7 +22,10 @@ async fn views_come_and_go_while_rows_flow() {
     let stamp = auditor.audit(&mut world).await;
     let again = world.view(&replicas, "again").await.unwrap();
     for time in [created, stamp] {
-        assert_eq!(add(Rows::new(), &with_timeout(again.read_as_of(time)).await.unwrap().rows), world.loads_at(time));
+        assert_eq!(
+            add(RowCounts::new(), &with_timeout(again.read_as_of(time)).await.unwrap().rows),
+            world.loads_at(time)
+        );
     }
     let too_early = again.read_as_of(CommitTime(created.0 - 1)).await.unwrap_err();
     assert_eq!(too_early.code, Code::HistoryGone);
@@ -34,7 +37,7 @@ async fn views_come_and_go_while_rows_flow() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let replicas = start(&world, "replica", 2);
     let stamp = world.churn().await;
     let nodes = async || replicas.stats().await[0].workers.iter().map(|worker| worker.nodes.len()).sum::<usize>();
@@ -44,7 +47,7 @@ async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
 
     let relation = world.bind("SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub");
     let answer = with_timeout(replicas.query(relation, stamp, None)).await.unwrap();
-    assert_eq!(add(Rows::new(), &answer.rows), world.loads_at(stamp));
+    assert_eq!(add(RowCounts::new(), &answer.rows), world.loads_at(stamp));
 
     let endless = world.bind("SELECT max(a.id + b.id * c.id + d.id) FROM parcels a, parcels b, parcels c, parcels d");
     tokio::select! {
@@ -56,7 +59,7 @@ async fn a_one_off_query_sees_one_complete_time_and_leaves_nothing_behind() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let replicas = start(&world, "replica", 2);
     let mut auditor = Auditor::open(&world, &replicas).await;
     auditor.audit(&mut world).await;
@@ -73,7 +76,7 @@ async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_restored_from_its_own_disk_counts_before_another_is_saved() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let original = start(&world, "original", 2);
     let stamp = world.churn().await;
     world.checkpointed("original", stamp).await;
@@ -90,7 +93,7 @@ async fn a_checkpoint_restored_from_its_own_disk_counts_before_another_is_saved(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_checkpoints() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let original = start(&world, "original", 2);
     let mut auditor = Auditor::open(&world, &original).await;
     let stamp = auditor.audit(&mut world).await;
@@ -111,14 +114,14 @@ async fn a_replica_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_check
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_from_another_log_is_passed_over() {
-    let mut other = World::new().await;
+    let mut other = TestWorld::new().await;
     let replicas = start(&other, "replica", 1);
     let stamp = other.churn().await;
     other.checkpointed("replica", stamp).await;
     drop(replicas);
     let ticks_of_other = other.writer.latest().next;
 
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     copy_folder(&other.checkpoints("replica"), &world.checkpoints("replica"));
     until(async || world.writer.latest().next > ticks_of_other).await;
     let replicas = start(&world, "replica", 1);
@@ -127,7 +130,7 @@ async fn a_checkpoint_from_another_log_is_passed_over() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     world.define("CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM parcels a JOIN parcels b USING (hub)").await;
     let replicas = start(&world, "replica", 2);
     let pairs = world.view(&replicas, "pairs").await.unwrap();
@@ -146,7 +149,7 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables() {
-    let mut world = World::hurried().await;
+    let mut world = TestWorld::hurried().await;
     let replicas = start(&world, "replica", 2);
     let stamp = Auditor::open(&world, &replicas).await.audit(&mut world).await;
     world.checkpointed("replica", stamp).await;
@@ -163,14 +166,14 @@ async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables
     let replicas = start(&world, "replica", 2);
     let loads = world.view(&replicas, "loads").await.unwrap();
     let content = with_timeout(loads.read_as_of(stamp)).await.unwrap();
-    assert_eq!(add(Rows::new(), &content.rows), world.loads_at(stamp));
+    assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(stamp));
     Auditor::open(&world, &replicas).await.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
     const TRIPLES: &str = "SELECT a.id AS a, b.id AS b, c.id AS c FROM parcels a, parcels b, parcels c";
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let replicas = start(&world, "replica", 2);
     let mut auditor = Auditor::open(&world, &replicas).await;
     let stamp = auditor.audit(&mut world).await;
@@ -184,7 +187,7 @@ async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_whose_checkpoints_fail_does_not_keep_the_log_from_being_trimmed() {
-    let mut world = World::hurried().await;
+    let mut world = TestWorld::hurried().await;
     let _replicas = start(&world, "replica", 1);
     let stamp = world.churn().await;
     world.checkpointed("replica", stamp).await;

@@ -28,9 +28,9 @@ const MEMORY_BYTES: usize = 256 << 10;
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Each distinct row, and its number of copies.
-type Rows = BTreeMap<Vec<i64>, i64>;
+type RowCounts = BTreeMap<Vec<i64>, i64>;
 
-struct World {
+struct TestWorld {
     directory: TempDir,
     log: Log,
     sequencer: Sequencer,
@@ -42,10 +42,10 @@ struct World {
 /// Subscribes to the view `loads`, and checks it against the expected rows.
 struct Auditor {
     subscription: FeedSubscription,
-    rows: Rows,
+    rows: RowCounts,
 }
 
-impl World {
+impl TestWorld {
     async fn new() -> Self {
         Self::by(Arc::new(SystemClock)).await
     }
@@ -123,7 +123,7 @@ impl World {
         stamp
     }
 
-    fn loads_at(&self, time: CommitTime) -> Rows {
+    fn loads_at(&self, time: CommitTime) -> RowCounts {
         let mut loads = BTreeMap::<i64, i64>::new();
         self.truth.range(..=time).next_back().unwrap().1.values().for_each(|&hub| *loads.entry(hub).or_default() += 1);
         loads.into_iter().map(|(hub, count)| (vec![hub, count], 1)).collect()
@@ -142,22 +142,22 @@ impl World {
 }
 
 impl Auditor {
-    async fn open(world: &World, replicas: &Replicas) -> Self {
+    async fn open(world: &TestWorld, replicas: &Replicas) -> Self {
         let view = world.view(replicas, "loads").await.unwrap();
         let subscription =
             with_timeout(FeedSubscription::open(vec![view.clone()], CommitTime::default())).await.unwrap();
-        let rows = add(Rows::new(), &view.read_as_of(subscription.position()).await.unwrap().rows);
+        let rows = add(RowCounts::new(), &view.read_as_of(subscription.position()).await.unwrap().rows);
         Self { subscription, rows }
     }
 
     /// Resumes the subscription at its position, on other replicas.
-    async fn resume(&mut self, world: &World, replicas: &Replicas) {
+    async fn resume(&mut self, world: &TestWorld, replicas: &Replicas) {
         let views = vec![world.view(replicas, "loads").await.unwrap()];
         self.subscription = with_timeout(FeedSubscription::resume(views, self.subscription.position())).await.unwrap();
     }
 
     /// Changes the table, and checks the view at each complete time until it shows those changes.
-    async fn audit(&mut self, world: &mut World) -> CommitTime {
+    async fn audit(&mut self, world: &mut TestWorld) -> CommitTime {
         world.churn().await;
         let stamp = world.churn().await;
         while self.subscription.position() < stamp {
@@ -170,7 +170,7 @@ impl Auditor {
     }
 }
 
-fn add(mut rows: Rows, changes: &Chunk) -> Rows {
+fn add(mut rows: RowCounts, changes: &Chunk) -> RowCounts {
     for (row, diff) in changes.diffs().iter().enumerate() {
         *rows.entry(changes.columns().iter().map(|column| column.words()[row]).collect()).or_default() += diff;
     }

@@ -17,14 +17,14 @@ struct Layers {
 }
 
 impl Layers {
-    async fn start(world: &World) -> Self {
+    async fn start(world: &TestWorld) -> Self {
         let replicas = (0..SHARDING.shards()).map(|replica| start_replica(world, replica, 2)).collect();
         let mut layers = Self { replicas, carriers: JoinSet::new() };
         layers.connect();
         layers
     }
 
-    fn restart(&mut self, world: &World, replica: usize, threads: usize) {
+    fn restart(&mut self, world: &TestWorld, replica: usize, threads: usize) {
         self.replicas.remove(replica);
         self.replicas.insert(replica, start_replica(world, replica, threads));
         self.connect();
@@ -53,13 +53,13 @@ impl Layers {
     }
 }
 
-fn start_replica(world: &World, replica: usize, threads: usize) -> Replicas {
+fn start_replica(world: &TestWorld, replica: usize, threads: usize) -> Replicas {
     let mut host = world.host(&replica.to_string());
     host.place = Place { sharding: SHARDING, shard: replica };
     Replicas::local(host, threads)
 }
 
-async fn settled(world: &mut World) -> (Layers, Auditor) {
+async fn settled(world: &mut TestWorld) -> (Layers, Auditor) {
     let layers = Layers::start(world).await;
     let mut auditor = Auditor::open(world, layers.owner()).await;
     let stamp = auditor.audit(world).await;
@@ -71,7 +71,7 @@ async fn settled(world: &mut World) -> (Layers, Auditor) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn each_replica_restarts_alone_at_any_size_and_no_subscriber_misses_a_change() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let (mut layers, mut auditor) = settled(&mut world).await;
     for (replica, threads) in [(0, 2), (OWNER, 2), (1, 3), (OWNER, 1), (0, 1)] {
         world.churn().await;
@@ -84,7 +84,7 @@ async fn each_replica_restarts_alone_at_any_size_and_no_subscriber_misses_a_chan
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_leaf_that_has_stopped_still_has_the_messages_that_its_root_shard_never_saved() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let (mut layers, mut auditor) = settled(&mut world).await;
     layers.carriers.abort_all();
     let unsent = world.churn().await;
@@ -100,7 +100,7 @@ async fn a_leaf_that_has_stopped_still_has_the_messages_that_its_root_shard_neve
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let (layers, _) = settled(&mut world).await;
     let stamp = world.churn().await;
     let version = world.writer.latest().catalog.version();
@@ -108,7 +108,7 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     let query = world.bind("SELECT a.hub, count(*) FROM parcels a JOIN parcels b ON a.id + 0 = b.id GROUP BY 1");
     let answers = futures::future::join_all([(); 3].map(|()| layers.owner().query(query.clone(), stamp, None)));
     for answer in with_timeout(answers).await {
-        assert_eq!(add(Rows::new(), &answer.unwrap().rows), world.loads_at(stamp));
+        assert_eq!(add(RowCounts::new(), &answer.unwrap().rows), world.loads_at(stamp));
     }
     until(async || world.writer.head().await.unwrap().catalog.ad_hoc_queries().is_empty()).await;
     assert_eq!(world.writer.latest().catalog.version(), version, "a query never makes a definition start again");
@@ -118,7 +118,7 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
 /// dropped. One replica misses some of that, and leaves the first view out when it replays, while the others have run it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_that_leaves_out_a_dropped_view_still_agrees_about_the_operators_that_it_shared() {
-    let mut world = World::new().await;
+    let mut world = TestWorld::new().await;
     let (mut layers, mut auditor) = settled(&mut world).await;
     for (round, (replica, is_checkpointed)) in
         [(0, false), (OWNER, false), (1, true), (OWNER, true)].into_iter().enumerate()
@@ -143,7 +143,7 @@ async fn a_replica_that_leaves_out_a_dropped_view_still_agrees_about_the_operato
         let stamp = auditor.audit(&mut world).await;
         let second = world.view(layers.owner(), &format!("second_{round}")).await.unwrap();
         let content = with_timeout(second.read(stamp)).await.unwrap();
-        assert_eq!(add(Rows::new(), &content.rows), world.loads_at(content.time));
+        assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(content.time));
         for replica in 0..SHARDING.shards() {
             world.checkpointed(&replica.to_string(), stamp).await;
         }

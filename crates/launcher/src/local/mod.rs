@@ -29,8 +29,8 @@ use tokio::time::{Instant, sleep};
 use crate::network::IsolatedNetwork;
 use crate::status::NodeStatus;
 use crate::{
-    Address, ClusterConfig, ClusterListing, ClusterShape, ListedNode, NodeName, NodeProcess, NodeRole, Status, cores,
-    health, layout_on_disk, machine,
+    Address, ClusterConfig, ClusterListing, ClusterShape, LaunchedProcess, ListedNode, NodeName, NodeRole, Status,
+    cores, health, layout_on_disk, machine,
 };
 
 const CONFIG_FILE: &str = "cluster.toml";
@@ -184,7 +184,7 @@ impl LocalCluster {
         let listing = self.listing()?;
         let check = async |(name, address): (NodeName, &Address)| {
             let process = listing.node(name).map(|node| node.process);
-            let state = if process.is_none_or(NodeProcess::is_alive) {
+            let state = if process.is_none_or(LaunchedProcess::is_alive) {
                 health::ask_within(&self.config, name, STATUS_TIMEOUT).await
             } else {
                 Err("not running".into())
@@ -286,7 +286,7 @@ impl LocalCluster {
         let log = File::options().append(true).create(true).open(self.log_file(name))?;
         command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let pid = command.spawn().with_context(|| format!("cannot start {name}"))?.id();
-        Ok(ListedNode { name, role: name.role, process: NodeProcess::with_id(pid), data, address, netns })
+        Ok(ListedNode { name, role: name.role, process: LaunchedProcess::with_id(pid), data, address, netns })
     }
 
     fn is_here(&self, host: &str) -> bool {

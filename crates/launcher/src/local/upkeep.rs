@@ -28,7 +28,7 @@ impl LocalCluster {
         let draining = Vec::from_iter(workers(staying..self.config.workers.len()).filter(|name| here.contains(name)));
 
         // The workers that stay say when every replica has the new shape, so a draining one may hang or die meanwhile.
-        // One that stays and dies is started again, as it would be if the operator repeated the command.
+        // A staying worker that dies is started again, as it would be if the operator repeated the command.
         let staying_here = Vec::from_iter(workers(0..staying).filter(|name| here.contains(name)));
         let mut restarts = 0..MAX_RESTARTS_DURING_RESIZE;
         loop {
