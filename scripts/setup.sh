@@ -2,7 +2,9 @@
 #
 # System packages are installed on Debian and its relatives, as root or through sudo. Elsewhere they are only named.
 
-RUST_VERSION=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+# The version that the project is tested with, and the oldest that can build it.
+PINNED_RUST=$(cat scripts/rust-version)
+OLDEST_RUST=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 TOOLS=${XDG_CACHE_HOME:-$HOME/.cache}/deltaflow/tools
 
 say() { echo "==> $*" >&2; }
@@ -32,7 +34,7 @@ need_packages() {
 }
 
 is_new_enough() {
-    [ -n "$1" ] && printf '%s\n' "$RUST_VERSION" "$1" | sort --version-sort --check=quiet
+    [ -n "$1" ] && printf '%s\n' "$OLDEST_RUST" "$1" | sort --version-sort --check=quiet
 }
 
 # The plain `rustc` of a stable Debian is too old, but the one that it keeps for building browsers is often not.
@@ -42,10 +44,19 @@ debian_has_our_rust() {
     is_new_enough "$(LC_ALL=C apt-cache policy rustc-web | sed -n 's/ *Candidate: \([0-9.]*\).*/\1/p')"
 }
 
+# Prefers the pinned version, but downloads it only if no Rust that is new enough is at hand.
 need_rust() {
     need_packages gcc g++ libc6-dev make ca-certificates pkgconf libssl-dev zlib1g-dev
     PATH=$PATH:${CARGO_HOME:-$HOME/.cargo}/bin
-    if is_new_enough "$(cargo --version 2>/dev/null | cut -d ' ' -f 2)"; then
+    local version
+    version=$(cargo --version 2>/dev/null | cut -d ' ' -f 2) || true
+    if [ "$version" = "$PINNED_RUST" ]; then
+        return
+    elif rustup toolchain list 2>/dev/null | grep "^$PINNED_RUST-" >/dev/null; then
+        export RUSTUP_TOOLCHAIN=$PINNED_RUST PATH=${CARGO_HOME:-$HOME/.cargo}/bin:$PATH
+        return
+    elif is_new_enough "$version"; then
+        say "using Rust $version; the project is tested with $PINNED_RUST, whose lints may differ"
         return
     elif ! command -v rustup >/dev/null && debian_has_our_rust; then
         need_packages rustc-web cargo-web rustfmt-web rust-web-clippy
@@ -57,9 +68,9 @@ need_rust() {
         need_packages curl
         curl --proto =https -fsS https://sh.rustup.rs | sh -s -- -y --no-modify-path --default-toolchain none
     fi
-    say "using Rust $RUST_VERSION from rustup; your default stays as it is"
-    rustup toolchain install "$RUST_VERSION" --profile minimal --component clippy,rustfmt
-    export RUSTUP_TOOLCHAIN=$RUST_VERSION
+    say "using Rust $PINNED_RUST from rustup; your default stays as it is"
+    rustup toolchain install "$PINNED_RUST" --profile minimal --component clippy,rustfmt
+    export RUSTUP_TOOLCHAIN=$PINNED_RUST
 }
 
 # To bundle the console. Without it the engine still builds.
