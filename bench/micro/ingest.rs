@@ -38,7 +38,8 @@ struct Options {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
-    let (options, scratch) = (Options::parse(), tempfile::tempdir().expect("a temporary folder"));
+    let options = Options::parse();
+    let scratch = tempfile::tempdir().expect("a temporary folder");
     let log = Log::open(options.data.as_deref().unwrap_or(scratch.path()))?;
     let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
     let writer = Writer::start(log.clone(), sequencer.link());
@@ -54,13 +55,17 @@ async fn main() -> Result<()> {
     println!("cores, making the rows included: {:.2}", cpu.as_secs_f64() / f64::from(options.seconds));
     drop(sequencer);
 
-    let (started, mut rows, mut base) = (Instant::now(), 0, log.base().await?);
+    let started = Instant::now();
+    let mut rows = 0;
+    let mut base = log.base().await?;
     while let Some((.., chunk)) = base.next().await? {
         rows += chunk.len();
     }
     println!("base: {rows} rows in {:.2?}", started.elapsed());
 
-    let (started, mut rows, mut reader) = (Instant::now(), 0, log.read_after(base.position.clone()));
+    let started = Instant::now();
+    let mut rows = 0;
+    let mut reader = log.read_after(base.position.clone());
     for _ in base.position.next..log.ticks.head().await? {
         rows += reader.next().await?.batches.iter().map(|(.., chunk)| chunk.len()).sum::<usize>();
     }
@@ -74,14 +79,17 @@ async fn main() -> Result<()> {
 
 /// How long after it was due each batch had its receipt.
 async fn ingest(writer: &Writer, options: &Options) -> Result<Vec<Duration>> {
-    let (started, mut random, mut sends, mut waits) = (Instant::now(), Rng::with_seed(0), JoinSet::new(), Vec::new());
+    let started = Instant::now();
+    let mut random = Rng::with_seed(0);
+    let mut sends = JoinSet::new();
+    let mut waits = Vec::new();
     for number in 0..options.batches * options.seconds {
         let due = started + Duration::from_secs(number.into()) / options.batches;
         if due > Instant::now() {
             sleep_until(due).await;
         }
-        let (producer, sequence) =
-            (format!("scanner-{}", number % options.producers), (number / options.producers).into());
+        let producer = format!("scanner-{}", number % options.producers);
+        let sequence = (number / options.producers).into();
         let origin = Some(Origin { producer, sequence, digest: random.u64(..) });
         let batch = Batch {
             table: TableId(0),

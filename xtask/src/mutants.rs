@@ -19,7 +19,8 @@ pub(crate) fn all_are_caught(filters: &[String]) -> bool {
 }
 
 fn is_caught(patch: &Path, scratch: &Path) -> bool {
-    let (text, tree) = (fs::read_to_string(patch).expect("a patch is text"), scratch.join("tree"));
+    let text = fs::read_to_string(patch).expect("a patch is text");
+    let tree = scratch.join("tree");
     let checks: Vec<&str> = text.lines().filter_map(|line| line.strip_prefix(CHECK)).collect();
     assert!(!checks.is_empty(), "{} names no check", name(patch));
     git(&tree, &["apply", "--unidiff-zero", &patch.to_string_lossy()]);
@@ -50,7 +51,8 @@ fn run(check: &str, scratch: &Path) -> Output {
 
 /// Says whether the check failed for the bug, rather than for want of compiling.
 fn report(mutant: &str, output: &Output) -> bool {
-    let (said, complaints) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+    let said = String::from_utf8_lossy(&output.stdout);
+    let complaints = String::from_utf8_lossy(&output.stderr);
     let is_symptom =
         |line: &&str| line.starts_with("seed ") || line.starts_with("VIOLATED") || line.ends_with("FAILED");
     let symptom = said.lines().find(is_symptom);

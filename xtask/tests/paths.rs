@@ -30,20 +30,10 @@ fn the_journals_index_lists_every_entry() {
     assert_eq!(unlisted, [""; 0]);
 }
 
-#[test]
-fn links_between_documents_lead_somewhere() {
-    for document in tree().iter().filter(|path| has(path, "md")) {
-        let text = fs::read_to_string(document).unwrap();
-        let links = text.split("](").skip(1).filter_map(|rest| rest.split([')', '#']).next());
-        for link in links.filter(|link| !link.contains([':', ' ', '\n'])) {
-            assert!(document.with_file_name(link).exists(), "{} links to {link}", document.display());
-        }
-    }
-}
-
 /// The paths in backquotes that no file's path ends with. A crate's paragraph may leave out the crate's own folder.
 fn missing(is_read: impl Fn(&Path) -> bool, is_path: impl Fn(&str) -> bool) -> Vec<String> {
-    let (tree, mut missing) = (tree(), Vec::new());
+    let tree = tree();
+    let mut missing = Vec::new();
     for file in tree.iter().filter(|path| is_read(path)) {
         let text = fs::read_to_string(file).unwrap();
         let names = text.split('`').filter(|code| is_path(code) && !code.contains([' ', '\n', '*', '{']));

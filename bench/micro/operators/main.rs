@@ -87,9 +87,12 @@ fn main() {
     let mut rig = Shards::start(sharding, options.workers, &memory, &graph, &tables, &views);
 
     let batches = batches.take_while(|batch| batch.due_ms < START.0 + 1000 * seconds);
-    let (mut now, mut before, mut latencies) = (START, None, Vec::new());
+    let mut now = START;
+    let mut before = None;
+    let mut latencies = Vec::new();
     let scans_table = catalog.get("scans").and_then(Item::as_table).map(|table| table.id);
-    let (mut scans, mut samples) = (0, Vec::new());
+    let mut scans = 0;
+    let mut samples = Vec::new();
     for (tick, batches) in &batches.chunk_by(|batch| (batch.due_ms - START.0) / options.tick_ms) {
         now = now.next().max(CommitTime(START.0 + (tick + 1) * options.tick_ms));
         if before.is_none() && now.since(START).as_secs() >= options.warmup {
@@ -152,7 +155,8 @@ fn print_costs(graph: &Graph, before: &[WorkerStats], after: &[WorkerStats], opt
         println!("{cores:5.3} {updates:10.0} {:10}  {kind}", nodes.len());
     }
     let busy = after.iter().zip(before).map(|(after, before)| (after.busy - before.busy).as_secs_f64() / seconds);
-    let (busiest, total) = (busy.clone().fold(0.0, f64::max), busy.sum::<f64>());
+    let busiest = busy.clone().fold(0.0, f64::max);
+    let total = busy.sum::<f64>();
     println!("{} operators take {all_cores:.2} cores and hold {:.0} MB", costs.len(), all_bytes / 1e6);
     println!(
         "the workers take {total:.2} cores, the busiest {:.2} times the mean",

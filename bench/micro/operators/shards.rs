@@ -37,10 +37,12 @@ impl Shards {
         tables: &[NodeId],
         views: &[(ViewId, ViewPlan)],
     ) -> Self {
-        let ((sender, reports), network) = (mpsc::channel(), Arc::<ShardNetwork>::default());
+        let (sender, reports) = mpsc::channel();
+        let network = Arc::<ShardNetwork>::default();
         let start = |shard| {
             let shape = Shape { place: Place { sharding, shard }, memory: memory.clone(), ..Shape::alone(workers) };
-            let (sender, network) = (sender.clone(), network.clone());
+            let sender = sender.clone();
+            let network = network.clone();
             Engine::start(shape, Vec::new(), move |report| match report {
                 EngineReport::Message { to, message } => {
                     let bytes = postcard::to_stdvec(&message).expect("it encodes");

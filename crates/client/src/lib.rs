@@ -98,8 +98,8 @@ impl ConnectOptions {
     /// The client retries later failures silently, so this is where a wrong address is reported.
     pub async fn connect(self) -> Result<ApiClient> {
         let addresses = self.http.iter().map(|given| given.trim_end_matches('/').into());
-        let (client, mut is_there) =
-            (ApiClient::trusting(addresses.collect(), self.token, self.authority.as_deref())?, false);
+        let client = ApiClient::trusting(addresses.collect(), self.token, self.authority.as_deref())?;
+        let mut is_there = false;
         for address in &client.addresses() {
             let health_check = client.request(Method::GET, address, "/healthz").timeout(HEALTH_CHECK_TIMEOUT);
             is_there = is_there || health_check.send().await.is_ok();
@@ -198,7 +198,8 @@ impl ApiClient {
         mut timeout: Duration,
         request: impl Fn(&str) -> RequestBuilder,
     ) -> Result<(StatusCode, Bytes)> {
-        let (began, mut pause) = (Instant::now(), RETRY_PAUSE);
+        let began = Instant::now();
+        let mut pause = RETRY_PAUSE;
         loop {
             let address = self.gateways.pick();
             let failure = match exchange(request(address).timeout(timeout)).await {

@@ -143,7 +143,9 @@ impl SubscriptionLine {
 
 impl SubscriptionConnection {
     fn new(address: &str, response: Response) -> Self {
-        let (address, unread, last_progress) = (address.into(), BytesMut::new(), Instant::now());
+        let address = address.into();
+        let unread = BytesMut::new();
+        let last_progress = Instant::now();
         Self { address, response, unread, searched: 0, undeclared: Vec::new(), last_progress }
     }
 

@@ -27,10 +27,13 @@ pub struct WatchOptions {
 
 /// Shows the view until interrupted. A terminal is redrawn in place, and a pipe gets the whole table after each change.
 pub async fn run(WatchOptions { view, target }: WatchOptions) -> Result<()> {
-    let (client, terminal) = (target.connect().await?, Term::buffered_stdout());
+    let client = target.connect().await?;
+    let terminal = Term::buffered_stdout();
     let mut subscription = ViewSubscription::new(client.clone(), &view);
-    let (mut complete, mut has_changed) = (subscription.next().await?.complete, true);
-    let (mut table, mut drawn) = (Vec::new(), 0);
+    let mut complete = subscription.next().await?.complete;
+    let mut has_changed = true;
+    let mut table = Vec::new();
+    let mut drawn = 0;
     loop {
         if has_changed {
             table = read(&client, &view, complete).await;

@@ -29,7 +29,8 @@ pub struct BackupOptions {
 /// Copies the engine's state as of one time to the backup location, and prints the backup's name.
 pub async fn run(BackupOptions { place, target }: BackupOptions) -> Result<()> {
     keep_files_private();
-    let (client, backups) = (target.connect().await?, open(&place).await?);
+    let client = target.connect().await?;
+    let backups = open(&place).await?;
     let is_gone = |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Error| it.code == Code::HistoryGone);
     let mut attempts = 1..ATTEMPTS;
     let (time, bytes) = loop {

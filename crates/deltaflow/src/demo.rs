@@ -60,7 +60,9 @@ pub async fn run(options: DemoOptions) -> Result<()> {
 }
 
 async fn in_this_process(options: &DemoOptions, folder: &Path) -> Result<()> {
-    let (http, pg, workers) = (usual_or_any(7070), usual_or_any(7432), serve::default_workers());
+    let http = usual_or_any(7070);
+    let pg = usual_or_any(7432);
+    let workers = serve::default_workers();
     let engine = serve::ServeOptions { http, pg, ..serve::ServeOptions::local(folder.into(), workers) };
     let server = Server::start(&engine, Arc::new(SystemClock))?;
     let demo = options.demo(vec![server.http.to_string()], server.pg.to_string());

@@ -76,7 +76,8 @@ pub fn run(logging: &str, size: ProcessSize, command: impl Future<Output = anyho
 
 /// Resolves when the operator asks the process to stop.
 pub async fn interrupted() -> anyhow::Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),

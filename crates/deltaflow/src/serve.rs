@@ -69,7 +69,8 @@ pub async fn run(options: ServeOptions) -> anyhow::Result<()> {
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;
-            let (is_restored, data) = (backup::restore(&log, backup, &SystemClock).await?, options.data.display());
+            let is_restored = backup::restore(&log, backup, &SystemClock).await?;
+            let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
         let server = Server::start(&options, Arc::new(SteadyClock::default()))?;
@@ -121,7 +122,8 @@ impl Server {
     /// be called within a tokio runtime.
     pub fn start(options: &ServeOptions, clock: Arc<dyn Clock>) -> anyhow::Result<Self> {
         let log = Log::open(&options.data).map_err(process::explain)?;
-        let (http, pg) = (options.listen(options.http)?, options.listen(options.pg)?);
+        let http = options.listen(options.http)?;
+        let pg = options.listen(options.pg)?;
 
         let sequencer = Sequencer::start(log.clone(), clock, 0);
         let host = Host::new(log.clone(), sequencer.link(), &options.data, memory_bytes(options.memory));

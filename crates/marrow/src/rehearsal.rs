@@ -25,7 +25,8 @@ pub fn batches(schema: MarrowSchema, rate: u64, start_ms: u64, length_ms: u64) -
     let traffic = ParcelTraffic { seed: 1, rate, schema, trucks: 1, steady: false };
     let batch = move |dispatch: Dispatch| {
         let rows = traffic.rows(&dispatch);
-        let (deletes, (table, rows)) = (matches!(rows, GeneratedRows::Cancellations(_)), rows.to_arrow());
+        let deletes = matches!(rows, GeneratedRows::Cancellations(_));
+        let (table, rows) = rows.to_arrow();
         RehearsalBatch { due_ms: dispatch.due_ms(), table: table.into(), deletes, body: arrow_stream(&rows) }
     };
     traffic.opening(start_ms).chain(traffic.stream(start_ms, 0..length_ms, TrafficLane::ONLY)).map(batch)

@@ -28,7 +28,8 @@ async fn both_ends_write_at_once_and_only_to_the_host_that_was_meant() {
     let ends: [_; 2] = connect("127.0.0.1:7070").await.unwrap().into();
     thread::scope(|scope| {
         for mut reader in ends.map(|end| Duplex::blocking(end).unwrap()) {
-            let (mut writer, sent) = (reader.try_clone().unwrap(), &sent);
+            let mut writer = reader.try_clone().unwrap();
+            let sent = &sent;
             scope.spawn(move || writer.write_all(sent).unwrap());
             scope.spawn(move || {
                 let mut received = vec![0; BYTES];

@@ -48,7 +48,8 @@ async fn each_call_gets_its_own_answer() {
 async fn a_damaged_length_ends_the_link_though_bytes_keep_coming() {
     let (listener, address) = listen().await;
     let _server = count_down(listener);
-    let (mut socket, greeting) = (TcpStream::connect(address).await.unwrap(), Countdown::<1>::FORMAT.encode(&ours()));
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let greeting = Countdown::<1>::FORMAT.encode(&ours());
     let header = |length: u32, flipped: u32| [length ^ flipped, !length].map(u32::to_be_bytes).concat();
     socket.write_all(&[&header(greeting.len() as u32, 0), &*greeting, &header(9, 1 << 20)].concat()).await.unwrap();
     for _ in 0..1000 {

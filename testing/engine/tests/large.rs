@@ -32,14 +32,17 @@ fn play(dice: &Dice, seed: u64) {
     rig.define(TABLES).unwrap();
     plain.define(TABLES).unwrap();
 
-    let (mut views, mut ids, things) = (Vec::new(), 1 << 40.., dice.pick(&[50, 3000, 40_000]));
+    let mut views = Vec::new();
+    let mut ids = 1 << 40..;
+    let things = dice.pick(&[50, 3000, 40_000]);
     for second in 10..34 {
         let now = CommitTime(1000 * second + dice.pick(&[0, 0, 1, 999]));
         let batches = batches(dice, second as i64, things);
         rig.tick(now, &batches);
         plain.tick(now, &batches);
         for _ in 0..if views.is_empty() { 8 } else { dice.roll(3) / 2 } {
-            let (name, sql) = (format!("v{}", ids.next().unwrap()), query(dice));
+            let name = format!("v{}", ids.next().unwrap());
+            let sql = query(dice);
             rig.define(&format!("CREATE MATERIALIZED VIEW {name} AS {sql}")).unwrap();
             views.push((name, sql));
         }
@@ -69,7 +72,9 @@ fn batches(dice: &Dice, second: i64, things: usize) -> Vec<Batch> {
         rows: std::iter::repeat_with(row).take(rows).collect(),
     };
     // Many rows leave at once, and a score that rises with time lets few of them be forgotten.
-    let (ages, scores, drift) = (dice.pick(&[1, 10]), dice.pick(&[3, 100_000]), dice.pick(&[-100_000, 0, 100_000]));
+    let ages = dice.pick(&[1, 10]);
+    let scores = dice.pick(&[3, 100_000]);
+    let drift = dice.pick(&[-100_000, 0, 100_000]);
     let event = || {
         let at = second - dice.roll(ages) as i64;
         let score = dice.percent(99).then(|| (drift * at + dice.roll(scores) as i64).to_string());
@@ -97,9 +102,10 @@ fn query(dice: &Dice) -> String {
         ("JOIN things t USING (thing) JOIN kinds k ON k.kind = t.kind", "k.kind"),
         ("LEFT JOIN things t USING (thing)", "label"),
     ]);
-    let (rows, group) =
-        (format!("events e {join} WHERE {window}"), dice.pick(&["thing", "e.kind", "thing % 500", more]));
-    let (order, limit) = (dice.pick(&["score", "score DESC", "note, score"]), dice.pick(&[1, 2, 5, 300]));
+    let rows = format!("events e {join} WHERE {window}");
+    let group = dice.pick(&["thing", "e.kind", "thing % 500", more]);
+    let order = dice.pick(&["score", "score DESC", "note, score"]);
+    let limit = dice.pick(&[1, 2, 5, 300]);
     match dice.roll(5) {
         0 => format!("SELECT {group} AS g, min(score), max(score), max({more}) AS most FROM {rows} GROUP BY 1"),
         1 => format!("SELECT {group} AS g, {more} AS m, count(*), sum(score) FROM {rows} GROUP BY 1, 2"),

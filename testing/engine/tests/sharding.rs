@@ -27,7 +27,8 @@ fn large_joins_off_the_key_are_shared_evenly_and_survive_doubling_and_halving() 
 
     let held: Vec<usize> =
         sharding.stats().iter().map(|worker| worker.nodes.iter().map(|node| node.rows).sum()).collect();
-    let (least, most) = (held.iter().min().unwrap(), held.iter().max().unwrap());
+    let least = held.iter().min().unwrap();
+    let most = held.iter().max().unwrap();
     assert!(most * 10 < least * 13, "the workers hold {held:?} rows");
 
     for (round, threads) in [(1, 4), (2, 1)] {

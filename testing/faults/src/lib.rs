@@ -116,7 +116,8 @@ pub fn run(options: &Options) -> Result<Verdict> {
 }
 
 fn drive(options: &Options, folder: &Path, recorder: &Arc<Recorder>) -> Result<()> {
-    let (mut rng, duration) = (Rng::with_seed(options.seed), Duration::from_secs(options.seconds));
+    let mut rng = Rng::with_seed(options.seed);
+    let duration = Duration::from_secs(options.seconds);
     let start = |binary| System::start(binary, folder, options);
     let mut system = options.bin.as_deref().map(start).transpose()?;
     let gateways = system.as_ref().map_or(&options.http, |system| &system.gateways).clone();

@@ -23,7 +23,8 @@ fn refusals(list: &Value) -> Value {
 async fn each_format_upserts_and_a_key_alone_deletes() {
     let engine = Engine::with(SCHEMA).await;
     let receipt = engine.csv("hubs", "name,id\nLeeds,1\nYork,2\nHull,2").await.expect(200);
-    let (time, order) = (&receipt["time"], &receipt["order"]);
+    let time = &receipt["time"];
+    let order = &receipt["order"];
     assert_eq!(receipt, json!({"time": time, "order": order, "accepted": 3, "refused": [], "duplicate": false}));
     send(engine.batch("hubs", "application/x-ndjson; charset=utf-8", r#"{"id": 3, "name": "Bath"}"#)).await.expect(200);
 
@@ -101,7 +102,9 @@ async fn a_request_that_can_never_succeed_says_so() {
 async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
     use tokio::io::AsyncWriteExt;
     let engine = Engine::with(SCHEMA).await;
-    let (budget_bytes, mut held_bytes, mut stalled) = (512 << 20, 0, Vec::new());
+    let budget_bytes = 512 << 20;
+    let mut held_bytes = 0;
+    let mut stalled = Vec::new();
     let mut stall = async |bytes: usize| {
         let mut stream = tokio::net::TcpStream::connect(engine.server.http).await.unwrap();
         let head = format!(

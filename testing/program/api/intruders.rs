@@ -24,7 +24,8 @@ use crate::client::Client;
 use crate::roles::{Depot, scan};
 
 pub(crate) async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Client {
-    let (token, port) = (depot.issue(name, role).await, depot.engine.server.pg.port());
+    let token = depot.issue(name, role).await;
+    let port = depot.engine.server.pg.port();
     let address = format!("host=127.0.0.1 port={port} user={name} password={token}");
     let (client, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
     tokio::spawn(connection);
@@ -103,7 +104,8 @@ async fn statements_and_portals_count_against_a_roles_memory_until_they_are_clos
 
     let transaction = wall.transaction().await.unwrap();
     let large = transaction.prepare("SELECT repeat('x', 100000) || n FROM generate_series(1, 50) n").await.unwrap();
-    let (mut portals, mut outcome) = (Vec::new(), Ok(()));
+    let mut portals = Vec::new();
+    let mut outcome = Ok(());
     while outcome.is_ok() && portals.len() < 10 {
         portals.push(transaction.bind(&large, &[]).await.unwrap());
         outcome = transaction.query_portal(&portals[portals.len() - 1], 1).await.map(drop);
@@ -146,7 +148,8 @@ impl TickStore for Severable {
 
 #[tokio::test]
 async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token_nothing_new() {
-    let (data, cut) = (TempDir::new().unwrap(), watch::Sender::new(false));
+    let data = TempDir::new().unwrap();
+    let cut = watch::Sender::new(false);
     let log = Log::open(data.path()).unwrap();
     let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
     let replicas = Replicas::local(Host::new(log.clone(), sequencer.link(), data.path(), 1 << 30), 1);
@@ -159,11 +162,9 @@ async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token
         client
     });
     while near.get("/readyz").await.status != 200 {}
-    let (owner, schema) = (
-        near.bearing("sesame"),
-        "CREATE TABLE scans (parcel int, hub int); CREATE MATERIALIZED VIEW v AS TABLE scans;
-        CREATE ROLE dashboard; GRANT SELECT ON v TO dashboard; CREATE TOKEN wall FOR ROLE dashboard",
-    );
+    let owner = near.bearing("sesame");
+    let schema = "CREATE TABLE scans (parcel int, hub int); CREATE MATERIALIZED VIEW v AS TABLE scans;
+        CREATE ROLE dashboard; GRANT SELECT ON v TO dashboard; CREATE TOKEN wall FOR ROLE dashboard";
     let mut lines = far.bearing(owner.rows(schema).await[0][1].as_str().unwrap()).subscribe("views=v").await;
 
     cut.send_replace(true);

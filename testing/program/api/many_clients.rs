@@ -9,7 +9,8 @@ use crate::restart::launch;
 
 #[tokio::test]
 async fn producers_take_turns_when_there_are_not_enough_connections_for_all() {
-    let (data, mut command) = (TempDir::new().unwrap(), Command::new("sh"));
+    let data = TempDir::new().unwrap();
+    let mut command = Command::new("sh");
     command.args(["-c", r#"ulimit -n 256 && exec "$0" "$@""#, env!("CARGO_BIN_EXE_deltaflow")]);
     let (_child, client) = launch(command, data.path()).await;
     client.sql("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t").await.expect(200);

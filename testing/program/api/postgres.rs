@@ -47,8 +47,8 @@ async fn psql_creates_inserts_and_selects_with_the_token_for_a_password() {
 #[tokio::test]
 async fn psql_copies_a_file_in_and_out() {
     let engine = Engine::with("CREATE TABLE t (n int PRIMARY KEY, s text)").await;
-    let (folder, lines) =
-        (tempfile::TempDir::new().unwrap(), String::from_iter((0..150_000).map(|n| format!("{n},x\n"))));
+    let folder = tempfile::TempDir::new().unwrap();
+    let lines = String::from_iter((0..150_000).map(|n| format!("{n},x\n")));
     std::fs::write(folder.path().join("in.csv"), &lines).unwrap();
     let mut command =
         psql(&engine, "", &[r"\copy t FROM in.csv CSV", r"\copy t TO out.csv CSV", "COPY t FROM 'in.csv'"]);

@@ -177,7 +177,8 @@ async fn copy_the_system_catalog_and_connectors_respect_roles_and_reach_no_files
 async fn a_reader_cannot_make_scanners_wait() {
     let depot = Depot::open().await;
     depot.owner.sql("CREATE TABLE notes (hub int); GRANT INSERT ON notes TO dashboard").await.expect(200);
-    let (token, port) = (depot.issue("wall", "dashboard").await, depot.engine.server.pg.port());
+    let token = depot.issue("wall", "dashboard").await;
+    let port = depot.engine.server.pg.port();
     let address = format!("host=127.0.0.1 port={port} user=wall password={token}");
     let (wall, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
     tokio::spawn(connection);
@@ -248,7 +249,8 @@ async fn revoking_ends_subscriptions_and_connections() {
         assert_eq!(lines.next_text().await, None);
     }
 
-    let (token, port) = (depot.issue("truck_1", "scanner").await, depot.engine.server.pg.port());
+    let token = depot.issue("truck_1", "scanner").await;
+    let port = depot.engine.server.pg.port();
     let address = format!("host=127.0.0.1 port={port} user=truck_1 password={token}");
     let (_idle, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
     let new = depot.client("truck_1", "scanner").await;
@@ -281,7 +283,8 @@ async fn a_token_is_a_password_only_for_the_user_of_its_name() {
 async fn a_token_has_only_so_many_connections() {
     let depot = Depot::open().await;
     depot.owner.sql("ALTER ROLE dashboard CONNECTION LIMIT 2").await.expect(200);
-    let (wall, other) = (depot.client("wall", "dashboard").await, depot.client("other", "dashboard").await);
+    let wall = depot.client("wall", "dashboard").await;
+    let other = depot.client("other", "dashboard").await;
     let held = [wall.subscribe("views=*").await, wall.subscribe("views=*").await];
     wall.get("/v1/head").await.fails(429, "overloaded");
     other.get("/v1/head").await.expect(200);

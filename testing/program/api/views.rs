@@ -153,7 +153,8 @@ async fn events_resume_from_the_id_of_the_last_complete() {
 async fn a_subscriber_that_does_not_read_holds_up_nobody() {
     let schema = "CREATE TABLE t (s text) WITH (max_row_size = '2 MB'); CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
     let engine = Engine::with(schema).await;
-    let (_stuck, mut keen) = (engine.subscribe("views=v").await, engine.subscribe("views=v").await);
+    let _stuck = engine.subscribe("views=v").await;
+    let mut keen = engine.subscribe("views=v").await;
     keen.changes_through(0).await;
     // Far more than the sockets between them can hold.
     for batch in 0..32 {

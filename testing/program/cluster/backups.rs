@@ -15,12 +15,16 @@ use crate::servers::Server;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_holds_exactly_what_was_stamped_by_its_time() {
-    let (s3, scratch) = (Server::s3("safe").await, TempDir::new().unwrap());
-    let (bucket, folder) = ("s3://safe/nightly", scratch.path().join("backups").display().to_string());
+    let s3 = Server::s3("safe").await;
+    let scratch = TempDir::new().unwrap();
+    let bucket = "s3://safe/nightly";
+    let folder = scratch.path().join("backups").display().to_string();
     let cluster = Cluster::up("--nodes 12", &[]).await;
-    let (load, gateways) = (Load::start(&cluster).await, cluster.listing().http.join(","));
+    let load = Load::start(&cluster).await;
+    let gateways = cluster.listing().http.join(",");
     let back_up = async |place: &str| {
-        let (floor, mut command) = (load.latest_time(), deltaflow());
+        let floor = load.latest_time();
+        let mut command = deltaflow();
         command.args(["backup", place, "--http", &gateways]).envs(s3.aws_variables());
         let (is_done, said) = outcome(command).await;
         assert!(is_done, "{said}");
@@ -46,7 +50,8 @@ async fn a_backup_holds_exactly_what_was_stamped_by_its_time() {
     assert_eq!(get(&resuming).await, Some(410), "a subscriber goes on from rows that were lost");
 
     for (backup, time) in [(format!("{bucket}@{earlier}"), earlier), (folder.clone(), in_folder)] {
-        let (data, ports) = (TempDir::new().unwrap(), Ports::reserve());
+        let data = TempDir::new().unwrap();
+        let ports = Ports::reserve();
         let _server =
             serve(&backup, data.path(), &ports).envs(s3.aws_variables()).stderr(Stdio::null()).spawn().unwrap();
         let http = vec![format!("127.0.0.1:{}", ports.first)];

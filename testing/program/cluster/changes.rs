@@ -43,8 +43,9 @@ impl Gateway {
     /// At every complete time the view has one row, and the one that reads it is of the same edition.
     async fn subscribe(&self, until_edition: u64) {
         let url = format!("http://{}/v1/subscribe?views=tally,echo,totals", self.address);
-        let (mut stream, mut unread, mut rows) =
-            (self.http.get(url).send().await.unwrap(), Vec::new(), BTreeMap::new());
+        let mut stream = self.http.get(url).send().await.unwrap();
+        let mut unread = Vec::new();
+        let mut rows = BTreeMap::new();
         loop {
             unread.extend(stream.chunk().await.unwrap().expect("the subscription goes on"));
             while let Some(end) = unread.iter().position(|&byte| byte == b'\n') {

@@ -66,8 +66,8 @@ impl Office {
 
 async fn no_increment_is_lost(shape: &str) {
     let cluster = Cluster::up(shape, &[]).await;
-    let (http, (issued, in_doubt, is_closed)) =
-        (reqwest::Client::builder().no_proxy().build().unwrap(), Default::default());
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let (issued, in_doubt, is_closed) = Default::default();
     let office = Office { http, gateways: cluster.listing().http, issued, in_doubt, is_closed };
     office.post(0, "sql", SCHEMA).await;
     let faults = async {
@@ -87,7 +87,8 @@ async fn no_increment_is_lost(shape: &str) {
     assert!(tickets.iter().flatten().all_unique(), "{tickets:?}");
     let audit = "SELECT count(*), count(DISTINCT n), max(n), (SELECT n FROM counters WHERE id = 0) FROM tickets";
     let totals: Vec<usize> = serde_json::from_value(office.post(0, "sql", audit).await["rows"][0].take()).unwrap();
-    let (issued, in_doubt) = (office.issued.into_inner(), office.in_doubt.into_inner());
+    let issued = office.issued.into_inner();
+    let in_doubt = office.in_doubt.into_inner();
     assert!(totals.iter().all_equal() && (issued..=issued + in_doubt).contains(&totals[0]), "{totals:?}, of {issued}");
 }
 

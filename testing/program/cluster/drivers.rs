@@ -24,9 +24,11 @@ const ONE_LEG: &str = "DROP TABLE legs CASCADE; CREATE TABLE legs (parcel_id big
 
 #[tokio::test(flavor = "multi_thread")]
 async fn psql_psycopg_sqlalchemy_jdbc_and_node_all_work() {
-    let (cluster, ports) = (Cluster::up("--nodes 12", &[("DELTAFLOW_TOKEN", TOKEN.into())]).await, Ports::reserve());
+    let cluster = Cluster::up("--nodes 12", &[("DELTAFLOW_TOKEN", TOKEN.into())]).await;
+    let ports = Ports::reserve();
     let _postgres = tokio::task::block_in_place(|| Postgres::serve(ports.first, "deltaflow"));
-    let (ours, theirs) = (&cluster.listing().pg[0], &format!("127.0.0.1:{}", ports.first));
+    let ours = &cluster.listing().pg[0];
+    let theirs = &format!("127.0.0.1:{}", ports.first);
 
     for tour in ["schema.sql", "tour.psql", "arrays.psql", "tour.py", "Tour.java", "tour.js"] {
         let (found, expected) = tokio::join!(run(tour, ours), run(tour, theirs));
@@ -92,7 +94,8 @@ async fn psql(address: &str, script: &str) -> String {
 }
 
 fn client(program: impl AsRef<std::ffi::OsStr>, address: &str) -> Command {
-    let ((host, port), mut command) = (address.split_once(':').unwrap(), Command::new(program));
+    let (host, port) = address.split_once(':').unwrap();
+    let mut command = Command::new(program);
     command.envs([("PGHOST", host), ("PGPORT", port), ("PGUSER", "deltaflow"), ("PGDATABASE", "deltaflow")]);
     command.envs([("PGPASSWORD", TOKEN), ("TZ", "UTC"), ("LC_ALL", "C.UTF-8"), ("NODE_NO_WARNINGS", "1")]);
     command

@@ -124,7 +124,9 @@ pub(crate) async fn totals(engine: ClusterListing) -> [u64; PRODUCERS] {
 
 impl Record {
     fn new(gateways: Gateways) -> Self {
-        let (acknowledged, latest_time, should_stop) = Default::default();
+        let acknowledged = Default::default();
+        let latest_time = Default::default();
+        let should_stop = Default::default();
         Self { gateways, acknowledged, latest_time, should_stop }
     }
 
@@ -157,7 +159,8 @@ impl Record {
 
     /// Returns each producer's latest sequence, as the view has it.
     async fn check(&self) -> [u64; PRODUCERS] {
-        let (acknowledged, floor) = (self.acknowledged(), self.latest_time.load(Ordering::SeqCst));
+        let acknowledged = self.acknowledged();
+        let floor = self.latest_time.load(Ordering::SeqCst);
         let totals: Totals = self.gateways.insist(|base| self.gateways.http.get(base + "/v1/views/totals")).await;
         assert!(totals.time >= floor, "a read at {} came after {floor} had been seen", totals.time);
         self.latest_time.fetch_max(totals.time, Ordering::SeqCst);

@@ -37,7 +37,8 @@ pub(crate) fn deltaflow() -> Command {
 
 impl Cluster {
     pub(crate) async fn up(shape: &str, variables: &[(&'static str, String)]) -> Self {
-        let (turn, ports) = (TURNS.acquire().await.unwrap(), Ports::reserve());
+        let turn = TURNS.acquire().await.unwrap();
+        let ports = Ports::reserve();
         let flags = format!("{shape} --threads 2 --base-port {}", ports.first);
         let cluster = Self { folder: TempDir::new().unwrap(), variables: variables.into(), _ports: ports, _turn: turn };
         cluster.run("up", &Vec::from_iter(flags.split(' '))).await;

@@ -27,7 +27,8 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
     Certificates(&theirs).create_authority().unwrap();
     Certificates(&theirs).certify_host("127.0.0.2").unwrap();
     Certificates(&ours).certify_for_clients(&["127.0.0.2".into()]).unwrap();
-    let (member, impostors) = (ours.join("127.0.0.2.pem"), [theirs.join("127.0.0.2.pem"), ours.join("clients.pem")]);
+    let member = ours.join("127.0.0.2.pem");
+    let impostors = [theirs.join("127.0.0.2.pem"), ours.join("clients.pem")];
     let config = cluster.config();
     for (name, address) in config.nodes() {
         let ports = match name.role {
@@ -65,7 +66,8 @@ async fn without_tls_etcd_answers_nothing_that_a_browser_could_send() {
 
 #[tokio::test]
 async fn a_cluster_is_not_spread_over_a_network_in_the_clear_unless_it_is_asked_to_be() {
-    let (folder, mut up) = (TempDir::new().unwrap(), deltaflow());
+    let folder = TempDir::new().unwrap();
+    let mut up = deltaflow();
     up.args(["cluster", "up", "--name", "test", "--machines", "192.0.2.1,192.0.2.2,192.0.2.3"]).arg(folder.path());
     let complaint = String::from_utf8(up.env_remove("DELTAFLOW_INSECURE").output().await.unwrap().stderr).unwrap();
     assert!(complaint.contains("beyond loopback"), "{complaint}");

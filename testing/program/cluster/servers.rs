@@ -21,7 +21,8 @@ pub(crate) struct Server {
 impl Server {
     /// An S3-compatible server with one empty bucket.
     pub(crate) async fn s3(bucket: &str) -> Self {
-        let (folder, ports) = (TempDir::new().unwrap(), Ports::reserve());
+        let folder = TempDir::new().unwrap();
+        let ports = Ports::reserve();
         std::fs::create_dir(folder.path().join(bucket)).unwrap();
         let mut command = Command::new("s3s-fs");
         command.args(["--access-key", ACCESS_KEY, "--secret-key", SECRET_KEY]);
@@ -31,8 +32,10 @@ impl Server {
 
     /// One member, with etcd's default settings.
     pub(crate) async fn etcd() -> Self {
-        let (folder, ports) = (TempDir::new().unwrap(), Ports::reserve());
-        let (client, peer) = (url(ports.first), url(ports.first + 1));
+        let folder = TempDir::new().unwrap();
+        let ports = Ports::reserve();
+        let client = url(ports.first);
+        let peer = url(ports.first + 1);
         let mut command = Command::new("etcd");
         command.args(["--listen-client-urls", &client, "--advertise-client-urls", &client]);
         command.args(["--listen-peer-urls", &peer, "--data-dir"]).arg(folder.path());

@@ -9,8 +9,10 @@ use parking_lot::Mutex;
 use crate::schedule::Summary;
 
 pub(crate) fn run(seeds: Range<u64>, twice: bool, max_failures: usize) -> ExitCode {
-    let (began, seeds) = (Instant::now(), Mutex::new(seeds));
-    let (passed, failed) = (Mutex::new(Vec::new()), Mutex::new(0));
+    let began = Instant::now();
+    let seeds = Mutex::new(seeds);
+    let passed = Mutex::new(Vec::new());
+    let failed = Mutex::new(0);
     let unclaimed = || seeds.lock().next().filter(|_| *failed.lock() < max_failures);
     let work = || {
         while let Some(seed) = unclaimed() {
@@ -26,7 +28,8 @@ pub(crate) fn run(seeds: Range<u64>, twice: bool, max_failures: usize) -> ExitCo
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     std::thread::scope(|threads| (0..cores).for_each(|_| drop(threads.spawn(work))));
 
-    let (passed, failed) = (passed.into_inner(), failed.into_inner());
+    let passed = passed.into_inner();
+    let failed = failed.into_inner();
     let total = |count: fn(&Summary) -> u64| passed.iter().map(count).sum::<u64>();
     println!(
         "{} passed, {failed} failed in {} s: {} faults, {} bad disks, {} ticks, {} simulated seconds",
@@ -41,7 +44,8 @@ pub(crate) fn run(seeds: Range<u64>, twice: bool, max_failures: usize) -> ExitCo
 }
 
 fn run_twice(seed: u64) -> Result<Summary, String> {
-    let (first, second) = (run_once(seed)?, run_once(seed)?);
+    let first = run_once(seed)?;
+    let second = run_once(seed)?;
     if first == second { Ok(first) } else { Err(format!("it ran as {first:?}, and then as {second:?}")) }
 }
 

@@ -20,13 +20,16 @@ use crate::worker::{Replica, Worker};
 const CLOCK_LIMIT: Duration = Duration::from_secs(5);
 
 pub(crate) async fn record(record: &Record, history: &Arc<History>) {
-    let (mut reader, mut ticks, mut stamps) =
-        (history.log().read_after(Position::default()), Vec::new(), BTreeMap::new());
-    let (mut tables, mut before) = (PlainTables::default(), Position::default());
+    let mut reader = history.log().read_after(Position::default());
+    let mut ticks = Vec::new();
+    let mut stamps = BTreeMap::new();
+    let mut tables = PlainTables::default();
+    let mut before = Position::default();
     let mut accounts = BTreeMap::new();
     for index in 0..history.len() as usize {
         let tick = reader.next().await.unwrap();
-        let (time, shown_at) = (tick.position.time, history.0.lock().ticks[index].1);
+        let time = tick.position.time;
+        let shown_at = history.0.lock().ticks[index].1;
         assert!(time <= shown_at.saturating_add(CLOCK_LIMIT), "tick {index} was shown at {shown_at}, but says {time}");
         stamp_scans(&tick, &mut stamps);
         stamp_accounts(&tick, &mut accounts);
@@ -51,7 +54,8 @@ pub(crate) async fn record(record: &Record, history: &Arc<History>) {
 /// Reads back every tick and blob that should still be there. [`History`] objects to any that is missing or differs.
 pub(crate) async fn nothing_is_lost(cluster: &Cluster) {
     let log = cluster.log_of(&cluster.those(Role::Replica)[0]).await;
-    let (mut next, end) = (0, cluster.history.len());
+    let mut next = 0;
+    let end = cluster.history.len();
     while next < end {
         next = next.max(cluster.history.first_kept_tick());
         next += log.ticks.read(next).await.map_or(0, |ticks| ticks.len() as u64);
@@ -79,7 +83,8 @@ pub(crate) async fn placement_settles(cluster: &Cluster) {
     let replicas = || Vec::from_iter(cluster.workers().iter().filter_map(|worker| worker.leading.lock().clone()));
     let mut earlier = Vec::new();
     while !cluster.workers().is_empty() {
-        let (now, is_seated) = (replicas(), |worker: &&Arc<Worker>| worker.status() != WorkerStatus::Idle);
+        let now = replicas();
+        let is_seated = |worker: &&Arc<Worker>| worker.status() != WorkerStatus::Idle;
         let members =
             BTreeSet::from_iter(now.iter().filter(|replica| replica.caught_up).flat_map(|replica| &replica.members));
         let counts = [members.len(), cluster.workers().iter().filter(is_seated).count()];

@@ -233,7 +233,8 @@ impl Clients {
             *checkpoint = Some(self.start_from_base(&log, Some(&progress)).await?);
         }
         let mut before = checkpoint.clone().unwrap();
-        let (mut reader, mut leaf) = (log.read_after(before.clone()), log.read_share_after(before.clone(), LEAF));
+        let mut reader = log.read_after(before.clone());
+        let mut leaf = log.read_share_after(before.clone(), LEAF);
         loop {
             let tick = reader.next().await?;
             check::leaf_has_its_rows(&leaf.next().await?, &tick, &before.catalog);

@@ -49,14 +49,16 @@ pub(crate) enum Node {
 
 impl Cluster {
     pub(crate) fn new(scratch: &Path) -> Arc<Self> {
-        let (stores, sequencers) = (any(&[3, 3, 3, 4]), any(&[2, 2, 3]));
+        let stores = any(&[3, 3, 3, 4]);
+        let sequencers = any(&[2, 2, 3]);
         let roles = [(Role::Store, stores), (Role::Etcd, 3), (Role::Sequencer, sequencers), (Role::Gateway, 2)];
         let processes_per_replica = fastrand::usize(1..=3);
         // Their chatter is costly, and has no bearing on the log.
         let workers = if one_in(6) { 2 * processes_per_replica + fastrand::usize(..=processes_per_replica) } else { 0 };
         let machine = |role, number| {
             let name = format!("{role:?}-{number}").to_lowercase();
-            let (disk, (ailments, process)) = (Disk::empty(scratch.join(&name)), Default::default());
+            let disk = Disk::empty(scratch.join(&name));
+            let (ailments, process) = Default::default();
             Arc::new(Machine { role, number, name, disk, ailments, process })
         };
         let machines: Vec<_> = (roles.into_iter().chain([(Role::Replica, 2), (Role::Worker, workers)]))
@@ -88,10 +90,12 @@ impl Cluster {
             return;
         }
         machine.disk.mount();
-        let (ended, lost_power) = Default::default();
+        let ended = Default::default();
+        let lost_power = Default::default();
         let process = Arc::new(Process { machine: machine.clone(), ended, lost_power });
         *machine.process.lock() = Some(process.clone());
-        let (cluster, span) = (self.clone(), tracing::info_span!("", on = machine.name));
+        let cluster = self.clone();
+        let span = tracing::info_span!("", on = machine.name);
         let life = async move {
             tokio::select! {
                 biased;

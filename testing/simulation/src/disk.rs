@@ -59,7 +59,8 @@ impl Disk {
 
     pub(crate) fn sync(&self, path: &Path) {
         let mut file = File::open(path).unwrap();
-        let (metadata, mut synced) = (file.metadata().unwrap(), self.synced.lock());
+        let metadata = file.metadata().unwrap();
+        let mut synced = self.synced.lock();
         synced.note_turn(metadata.ino());
         if metadata.is_dir() {
             let listing = synced.folders.entry(metadata.ino()).or_default();
@@ -110,7 +111,8 @@ impl Synced {
 
     fn salvage(&self, folder: &Path, inode: u64, image: &mut Image) {
         let listing = self.folders.get(&inode).cloned().unwrap_or_default();
-        let (by_luck, is_stale) = (one_in(4), listing.len() >= LONGEST_LISTING);
+        let by_luck = one_in(4);
+        let is_stale = listing.len() >= LONGEST_LISTING;
         let came_before_sync = |child: &Child| self.turns.get(&child.inode) < self.turns.get(&inode);
         let later = children(folder).into_iter().filter(|child| by_luck || (is_stale && came_before_sync(child)));
         let by_name = BTreeMap::from_iter(listing.into_iter().chain(later).map(|child| (child.name.clone(), child)));

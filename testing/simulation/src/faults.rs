@@ -110,7 +110,8 @@ impl Striker {
 
     /// Picks a machine that `fault` can befall.
     pub(crate) fn victim(&self, fault: Fault) -> Arc<Machine> {
-        let (stores, workers) = (self.cluster.those(Role::Store), self.cluster.those(Role::Worker));
+        let stores = self.cluster.those(Role::Store);
+        let workers = self.cluster.those(Role::Worker);
         match fault {
             Fault::WrongClock => self.odd_clock.clone(),
             Fault::EmptyDisk | Fault::OldDisk if one_in(3) => any(&self.cluster.etcd.members),
@@ -162,7 +163,8 @@ impl Striker {
 
     fn stop(&self, victim: &Arc<Machine>, how: fn(&Machine), span: Duration) {
         how(victim);
-        let (cluster, victim) = (self.cluster.clone(), victim.clone());
+        let cluster = self.cluster.clone();
+        let victim = victim.clone();
         self.restarts.spawn(async move {
             sleep(span + Duration::from_millis(1)).await;
             cluster.start(&victim);
@@ -184,7 +186,8 @@ impl Striker {
     }
 
     fn back_up(&self) {
-        let (store, mut state) = (self.cluster.any(Role::Store), self.state.lock());
+        let store = self.cluster.any(Role::Store);
+        let mut state = self.state.lock();
         if one_in(4) {
             state.backups.insert(store.name.clone(), store.disk.durable());
         }

@@ -68,7 +68,8 @@ impl Network {
             return std::future::pending().await;
         }
         server.machine.travel_to(&client.machine).await;
-        let ((ours, their_reader), (theirs, our_reader)) = (pipe(&client, &server), pipe(&server, &client));
+        let (ours, their_reader) = pipe(&client, &server);
+        let (theirs, our_reader) = pipe(&server, &client);
         let accepted = Socket { reader: Box::new(their_reader), writer: Box::new(theirs) };
         backlog.send((accepted, address)).map_err(|_| ErrorKind::ConnectionRefused)?;
         Ok(Socket { reader: Box::new(our_reader), writer: Box::new(ours) })
@@ -82,7 +83,8 @@ impl Accept for Listener {
 }
 
 fn pipe(from: &Arc<Process>, to: &Arc<Process>) -> (Inlet, Outlet) {
-    let ((sender, packets), timer) = (unbounded_channel(), Box::pin(sleep_until(Instant::now())));
+    let (sender, packets) = unbounded_channel();
+    let timer = Box::pin(sleep_until(Instant::now()));
     let outlet = Outlet { from: from.clone(), to: to.clone(), packets, next: None, timer };
     (Inlet { from: from.clone(), to: to.clone(), packets: sender }, outlet)
 }

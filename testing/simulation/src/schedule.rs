@@ -60,7 +60,8 @@ pub(crate) async fn run(scratch: PathBuf) -> Summary {
     }
     check::record(&clients.take_record(), &cluster.history).await;
 
-    let ((faults, bad_disks), ticks) = (striker.counts(), cluster.history.len());
+    let (faults, bad_disks) = striker.counts();
+    let ticks = cluster.history.len();
     Summary { faults, bad_disks, ticks, seconds: elapsed().as_secs(), fingerprint: fastrand::u64(..) }
 }
 
@@ -83,7 +84,8 @@ async fn strike_singly(striker: &Arc<Striker>, clients: &Clients) {
     let cluster = &clients.cluster;
     while Instant::now() < clients.until {
         join_all(cluster.machines.iter().map(|machine| cluster.caught_up(machine))).await;
-        let (fault, span) = (any(&Fault::OF_ONE_NODE), millis(..6_000));
+        let fault = any(&Fault::OF_ONE_NODE);
+        let span = millis(..6_000);
         let victim = striker.victim(fault);
         let gateway = cluster.those(Role::Gateway).into_iter().find(|gateway| gateway.name != victim.name).unwrap();
         clients.probe(&gateway).await.expect("a whole cluster takes input");

@@ -69,7 +69,8 @@ pub(super) fn read(path: &Path, format: Option<FileFormat>) -> Result<Batches> {
 
 fn parquet(file: File) -> Result<Batches> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(MAX_BATCH_ROWS);
-    let (length_rows, mut rows_read) = (reader.metadata().file_metadata().num_rows(), 0);
+    let length_rows = reader.metadata().file_metadata().num_rows();
+    let mut rows_read = 0;
     Ok(Box::new(reader.build()?.map(move |rows| {
         let rows = rows?;
         rows_read += rows.num_rows();
@@ -80,7 +81,8 @@ fn parquet(file: File) -> Result<Batches> {
 
 impl TextFile {
     fn read_batch(&mut self) -> Result<Option<FileBatch>> {
-        let (mut body, mut rows) = (self.header.clone(), 0);
+        let mut body = self.header.clone();
+        let mut rows = 0;
         while rows < MAX_BATCH_ROWS && body.len() < ENOUGH_BYTES && self.read_row(&mut body)? {
             rows += 1;
         }
@@ -104,7 +106,8 @@ impl TextFile {
 /// Appends one CSV record to `body`. Counting quotes would not find the record's end, because a quote inside an
 /// unquoted field, as in `5" nails`, does not open a quoted string.
 fn read_record(parser: &mut csv_core::Reader, file: &mut impl BufRead, body: &mut Vec<u8>) -> Result<bool> {
-    let (mut fields, mut ends) = ([0; 256], [0; 16]);
+    let mut fields = [0; 256];
+    let mut ends = [0; 16];
     loop {
         let input = file.fill_buf()?;
         let (result, read, ..) = parser.read_record(input, &mut fields, &mut ends);

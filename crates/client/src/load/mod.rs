@@ -67,7 +67,8 @@ pub async fn run(LoadOptions { table, file, format, skip_bad_rows, again, target
     let mut producer =
         BatchProducer::new(client, format!("{owner}load-{:016x}{label}", xxh3_64_with_seed(beginning, id)));
 
-    let (path, mut tally) = (format!("/v1/tables/{table}/rows"), LoadTally::default());
+    let path = format!("/v1/tables/{table}/rows");
+    let mut tally = LoadTally::default();
     let path = if skip_bad_rows { path + "?on_error=skip" } else { path };
     let bar =
         ProgressBar::new(1000).with_style(ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?);

@@ -20,7 +20,8 @@ pub(super) struct FolderLock {
 impl FolderLock {
     /// Locks `folder`, and records `node` of `cluster` as its owner. Fails if it is locked or has another owner.
     pub(super) fn acquire(folder: &Path, cluster: &str, node: NodeName) -> Result<Self> {
-        let (place, us) = (folder.display(), format!("{node} of cluster {cluster}"));
+        let place = folder.display();
+        let us = format!("{node} of cluster {cluster}");
         let open = || {
             deltaflow_log::local::create_folder(folder)?;
             File::options().read(true).write(true).create(true).truncate(false).open(folder.join("owner"))

@@ -67,7 +67,8 @@ impl NodeProcess {
             move || store.describe_progress()
         };
         let check = move || {
-            let (store, witness) = (store.clone(), witness.clone());
+            let store = store.clone();
+            let witness = witness.clone();
             async move { caught_up(store.repair().await).and(has_witnessed_all(witness).await) }
         };
         self.report(check, Some(Box::new(progress))).await
@@ -90,7 +91,8 @@ impl NodeProcess {
         let check = {
             let sequencer = sequencer.clone();
             move || {
-                let (sequencer, witness) = (sequencer.clone(), witness.clone());
+                let sequencer = sequencer.clone();
+                let witness = witness.clone();
                 async move { caught_up(sequencer.catch_up().await).and(has_witnessed_all(witness).await) }
             }
         };
@@ -101,7 +103,8 @@ impl NodeProcess {
     }
 
     pub(super) async fn run_worker(self) -> Result<()> {
-        let (control, exchange) = (listen(self.address.first()).await?, listen(self.address.second()).await?);
+        let control = listen(self.address.first()).await?;
+        let exchange = listen(self.address.second()).await?;
         let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(self.cluster_config.memory));
         let topology = self.topology();
         let worker =

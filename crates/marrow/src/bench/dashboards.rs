@@ -36,7 +36,8 @@ struct Dashboard {
 
 /// Opens this lane's dashboards during the first half of the warm-up, and keeps them until the measurement is over.
 pub(super) async fn watch(client: &ApiClient, load: &TrafficOptions, begin_ms: u64) -> Result<Watched> {
-    let (names, mut dashboards) = (load.traffic().schema.view_names(), JoinSet::new());
+    let names = load.traffic().schema.view_names();
+    let mut dashboards = JoinSet::new();
     for number in load.lane.share(0..load.dashboards) {
         let dashboard = Dashboard {
             client: client.apart()?,
@@ -68,7 +69,8 @@ impl Dashboard {
         sleep_until(self.opens_ms).await;
         let mut subscription = ViewSubscription::new(self.client.clone(), &self.views.join(","));
         let mut sums = Sums::of(if self.is_checked { self.views } else { Vec::new() });
-        let (mut ages_ms, mut shown) = (HashMap::default(), self.opens_ms);
+        let mut ages_ms = HashMap::default();
+        let mut shown = self.opens_ms;
         while shown < self.measured_ms.end {
             let progress = subscription.next().await?;
             if progress.complete >= self.measured_ms.start {

@@ -60,7 +60,8 @@ pub(super) async fn assist(load: &TrafficOptions, target: &EngineOptions) -> Res
     let share = share::perform(&client, load, begin_ms).await?;
     tokio::time::sleep(PAUSE_BEFORE_HANDING_IN).await;
     for (page, bytes) in postcard::to_stdvec(&share)?.chunks(PAGE_BYTES).chain([&[][..]]).enumerate() {
-        let (lane, content) = (load.lane.index, BASE64_STANDARD.encode(bytes));
+        let lane = load.lane.index;
+        let content = BASE64_STANDARD.encode(bytes);
         client.sql(&format!("INSERT INTO bench_shares VALUES ({lane}, {page}, '{content}')")).await?;
     }
     println!("lane {} sent {} batches; lane 0 has the report", load.lane, share.streamed.len());

@@ -133,7 +133,8 @@ impl TrialRecord {
         let by_freshness =
             later.sorted_by_key(|sent| due_ms(sent)).chunk_by(|sent| self.freshness_ms(sent) <= FRESH_MS);
         by_freshness.into_iter().filter(|(fresh, _)| *fresh).find_map(|(_, mut streak)| {
-            let (first, last) = (streak.next()?, streak.last()?);
+            let first = streak.next()?;
+            let last = streak.last()?;
             (due_ms(last) - due_ms(first) >= 1000).then(|| due_ms(first) + self.freshness_ms(first) - killed_at_ms)
         })
     }
@@ -176,7 +177,8 @@ impl fmt::Display for TrialReport {
 }
 
 fn write_usage(f: &mut fmt::Formatter<'_>, usage: &ResourceUsage) -> fmt::Result {
-    let (steady, peak) = (megabytes(usage.steady_bytes), megabytes(usage.peak_bytes));
+    let steady = megabytes(usage.steady_bytes);
+    let peak = megabytes(usage.peak_bytes);
     let ratio = usage.peak_bytes as f64 / usage.steady_bytes as f64;
     writeln!(f, "  cores            {:.2}", usage.cores)?;
     writeln!(f, "  memory           {steady} steady, {peak} at peak ({ratio:.2} times)")

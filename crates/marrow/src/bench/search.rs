@@ -22,7 +22,9 @@ pub(super) async fn highest_rate(
     p99_ms: Option<u64>,
 ) -> Result<TrialReport> {
     let p99_ms = p99_ms.unwrap_or(DEFAULT_P99_MS);
-    let (mut best, mut too_high, mut next) = (None, None, Some(load.rate));
+    let mut best = None;
+    let mut too_high = None;
+    let mut next = Some(load.rate);
     while let Some(rate) = next {
         let report = trial::run(&TrafficOptions { rate, ..load.clone() }, target, GRACE).await?;
         eprintln!("== {} scans a second: {}", grouped(rate), outcome(report.as_ref()));
@@ -60,7 +62,9 @@ mod tests {
     #[test]
     fn the_search_ends_within_a_tenth_of_the_truth_from_either_side() {
         for (truth, first) in [(137_000, 20_000), (3_000, 400_000), (MAX_RATE, 50_000)] {
-            let (mut held, mut too_high, mut next) = (None, None, Some(first));
+            let mut held = None;
+            let mut too_high = None;
+            let mut next = Some(first);
             while let Some(rate) = next {
                 *(if rate <= truth { &mut held } else { &mut too_high }) = Some(rate);
                 next = next_rate(held, too_high);

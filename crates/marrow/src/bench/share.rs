@@ -38,8 +38,8 @@ async fn stream(client: &ApiClient, load: &TrafficOptions, begin_ms: u64) -> Res
     let Some(producers) = load.producers else { return send(pool, load, dispatches()).await };
 
     let devices = load.lane.share(0..producers).map(|_| Ok(sender::producer(&client.apart()?)));
-    let (is_live, requests) =
-        (|dispatch: &Dispatch| dispatch.content == BatchContent::Scans, load.requests.unwrap_or(producers));
+    let is_live = |dispatch: &Dispatch| dispatch.content == BatchContent::Scans;
+    let requests = load.requests.unwrap_or(producers);
     let live = dispatches().filter(is_live).flat_map(move |dispatch| dispatch.in_pieces(requests));
     let rest = dispatches().filter(move |dispatch| !is_live(dispatch));
     let (mut sent, rest) = tokio::try_join!(send(devices.collect::<Result<_>>()?, load, live), send(pool, load, rest))?;

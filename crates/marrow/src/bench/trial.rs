@@ -59,7 +59,8 @@ struct Trial<'a> {
 
 impl Trial<'_> {
     async fn drive(&self) -> Result<Option<TrialRecord>> {
-        let (load, traffic) = (self.load, self.load.traffic());
+        let load = self.load;
+        let traffic = self.load.traffic();
         let loaded = self.set_up().await?;
         let mut watcher = Watcher::start(self.client.clone());
         watcher.catch_up().await?;
@@ -94,14 +95,17 @@ impl Trial<'_> {
     }
 
     async fn set_up(&self) -> Result<Vec<SentBatch>> {
-        let (traffic, history_ms, began_ms) = (self.load.traffic(), self.load.history_ms(), now_ms());
+        let traffic = self.load.traffic();
+        let history_ms = self.load.history_ms();
+        let began_ms = now_ms();
         self.client.sql(&traffic.schema.sql()).await?;
         lanes::prepare(&self.client, self.load.lane).await?;
         let created_ms = now_ms();
         eprintln!("created {} views in {} ms", traffic.schema.views, created_ms.saturating_sub(began_ms));
 
         let end_ms = self.load.start_at.filter(|_| self.load.steady).map_or(created_ms, |seconds| seconds * 1000);
-        let (start_ms, mut ledger) = (end_ms - history_ms, Vec::new());
+        let start_ms = end_ms - history_ms;
+        let mut ledger = Vec::new();
         let dispatches = traffic.opening(start_ms).chain(traffic.history(start_ms, history_ms));
         sender::send(sender::pool(&self.client, LOADING), traffic, dispatches, |sent| ledger.push(sent)).await?;
         let rows = ledger.iter().map(|sent| sent.applied.receipt.accepted).sum();
@@ -135,7 +139,8 @@ impl Trial<'_> {
         if !self.load.late_views {
             return Ok(None);
         }
-        let (schema, halfway_ms) = (self.load.traffic().schema, measured_ms.start.midpoint(measured_ms.end));
+        let schema = self.load.traffic().schema;
+        let halfway_ms = measured_ms.start.midpoint(measured_ms.end);
         sleep_until(halfway_ms).await;
         self.client.sql(&schema.late_sql()).await?;
         let readable_at = check::await_late_views(&self.client, &schema).await?;

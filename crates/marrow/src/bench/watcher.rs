@@ -27,7 +27,8 @@ struct Sighting {
 
 impl Watcher {
     pub(super) fn start(client: ApiClient) -> Self {
-        let ((announce, complete), mut task) = (watch::channel(0), JoinSet::new());
+        let (announce, complete) = watch::channel(0);
+        let mut task = JoinSet::new();
         task.spawn(follow(ViewSubscription::new(client, "*"), Sums::new(), announce));
         Self { complete, task }
     }

@@ -18,7 +18,8 @@ fn tables_at(time: u64) -> RebuiltTables {
 
 #[test]
 fn every_check_is_of_a_real_view_and_has_an_answer_worth_checking() {
-    let (schema, tables) = (MarrowSchema::default(), tables_at(START_MS + 12_000));
+    let schema = MarrowSchema::default();
+    let tables = tables_at(START_MS + 12_000);
     let sql = schema.sql() + &schema.late_sql();
     for ViewCheck { view, answer } in answers::from_the_start().into_iter().chain(answers::asked_late(&schema)) {
         assert!(sql.contains(&format!("VIEW {view} AS")), "there is no view {view}");

@@ -69,7 +69,8 @@ struct PendingBatch {
 impl Board {
     pub(super) fn note(&mut self, SentBatch { applied, .. }: &SentBatch) {
         if applied.dispatch.content == BatchContent::Scans {
-            let (stamp, scans) = (applied.receipt.stamp, applied.receipt.accepted);
+            let stamp = applied.receipt.stamp;
+            let scans = applied.receipt.accepted;
             self.batches.push_back(PendingBatch { stamp, due_ms: applied.dispatch.due_ms(), scans });
         }
     }
@@ -110,7 +111,8 @@ impl Board {
 
     /// Returns the recent figures, or `None` until there are enough measurements.
     pub(super) fn pulse(&self) -> Option<Pulse> {
-        let (first, last) = (self.ticks.front()?, self.ticks.back()?);
+        let first = self.ticks.front()?;
+        let last = self.ticks.back()?;
         let a_second = |count: u64| (count * 1000).checked_div(last.complete - first.complete);
         let seen = self.batches.iter().filter_map(|b| Some((self.seen_ms(b.stamp)?.saturating_sub(b.due_ms), b.scans)));
         Some(Pulse {

@@ -38,7 +38,8 @@ pub(super) struct Announcement<'a> {
 impl Announcement<'_> {
     pub(super) async fn publish(self, client: &ApiClient) -> Result<()> {
         let Self { topic, words, route, takes_requests } = self;
-        let (words, route) = (words.replace('\'', "''"), route.map_or("NULL".into(), |route| route.to_string()));
+        let words = words.replace('\'', "''");
+        let route = route.map_or("NULL".into(), |route| route.to_string());
         let insert = format!("INSERT INTO demo_news VALUES ('{topic}', '{words}', {route}, {takes_requests})");
         client.sql(&insert).await.map(drop)
     }

@@ -69,7 +69,8 @@ impl Demo {
     }
 
     async fn show(&self, board: &RefCell<Board>) -> Result<()> {
-        let (mut screen, mut frames) = (Screen::open(self)?, interval(FRAME));
+        let mut screen = Screen::open(self)?;
+        let mut frames = interval(FRAME);
         frames.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             frames.tick().await;

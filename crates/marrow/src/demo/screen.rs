@@ -82,11 +82,14 @@ impl Drop for Screen {
 
 fn heading(board: &Board, pulse: &Pulse) -> Vec<String> {
     let figure = |count| style(grouped(count)).bold();
-    let (scans, changes) = (figure(pulse.scans_a_second), figure(pulse.changes_a_second));
-    let (p50, p99) = (figure(pulse.freshness.p50_ms), figure(pulse.freshness.p99_ms));
+    let scans = figure(pulse.scans_a_second);
+    let changes = figure(pulse.changes_a_second);
+    let p50 = figure(pulse.freshness.p50_ms);
+    let p99 = figure(pulse.freshness.p99_ms);
     let complete = time(micros(pulse.complete), "%T%.3f");
     let sealed = board.sealed.map_or_else(|| "nothing".into(), |sealed| time(micros(sealed), "%T"));
-    let (name, views) = (style(" DeltaFlow ").bold().reverse(), MarrowSchema::default().views);
+    let name = style(" DeltaFlow ").bold().reverse();
+    let views = MarrowSchema::default().views;
     vec![
         format!(" {name} keeping Marrow Logistics' {views} standing queries exactly right"),
         format!(" {scans} scans/s in, {changes} changes/s out, visible in {p50} ms (p99 {p99} ms)"),
@@ -108,7 +111,8 @@ fn delayed_routes(board: &Board, truck: &Truck) -> Vec<String> {
         style(" route  due since  late parcels").dim().to_string(),
     ];
     lines.extend(routes.iter().take(CHART_ROWS).map(|row| {
-        let (since, bar) = (time(row.oldest_promise, "%R"), bar(row.parcels, routes[0].parcels));
+        let since = time(row.oldest_promise, "%R");
+        let bar = bar(row.parcels, routes[0].parcels);
         let line = format!(" {:>5}  {since:>9}  {:>6} {bar}", row.route, grouped(row.parcels));
         emphasis(truck, row.route == truck.route).apply_to(line).to_string()
     }));
@@ -133,7 +137,9 @@ fn scans_by_hour(board: &Board, truck: &Truck) -> Vec<String> {
 }
 
 fn story(truck: &Truck) -> Vec<String> {
-    let (route, parcels, hour) = (truck.route, grouped(truck.parcels), time(truck.hour(), "%R"));
+    let route = truck.route;
+    let parcels = grouped(truck.parcels);
+    let hour = time(truck.hour(), "%R");
     let headline =
         |announcement| emphasis(truck, true).apply_to(format!(" Truck {} {announcement}", truck.device)).to_string();
     let Some(RankingCorrection { visible_after_ms, before, after }) = truck.correction else {

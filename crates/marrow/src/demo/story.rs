@@ -52,7 +52,8 @@ pub(super) struct RouteStanding {
 }
 
 pub(super) async fn tell(client: &ApiClient, board: &RefCell<Board>) -> Result<()> {
-    let (mut producer, mut first_parcel) = (sender::producer(client), FIRST_PARCEL);
+    let mut producer = sender::producer(client);
+    let mut first_parcel = FIRST_PARCEL;
     // Until the subscription has opened, the board would say that no route is delayed.
     visible(board, 0).await;
     for (device, route) in (SCANNERS..).zip(ROUTES_IN_THE_STORY.cycle()) {
@@ -94,7 +95,8 @@ impl Truck {
     }
 
     fn announcement(&self) -> Announcement<'static> {
-        let (Self { device, route, .. }, parcels) = (self, grouped(self.parcels));
+        let Self { device, route, .. } = self;
+        let parcels = grouped(self.parcels);
         let words = match self.correction {
             None => format!(
                 "Truck {device} has been out of signal for five hours, so its {parcels} parcels on route {route} seem \

@@ -47,7 +47,8 @@ impl<T: Copy> Lottery<T> {
 
     /// The shares must sum to one.
     pub(super) fn new(shares: impl IntoIterator<Item = (T, f64)>) -> Self {
-        let (mut tickets, mut dealt) = (Vec::with_capacity(Self::TICKETS), 0.0);
+        let mut tickets = Vec::with_capacity(Self::TICKETS);
+        let mut dealt = 0.0;
         for (prize, share) in shares {
             dealt += share;
             tickets.resize((dealt * Self::TICKETS as f64).round() as usize, prize);

@@ -110,7 +110,8 @@ impl ParcelTraffic {
         ms: Range<u64>,
         lane: TrafficLane,
     ) -> impl Iterator<Item = Dispatch> + use<> {
-        let (traffic, first_ms) = (*self, ms.start);
+        let traffic = *self;
+        let first_ms = ms.start;
         ms.step_by(SLOT_MS as usize).flat_map(move |from| {
             let contents = traffic.contents((from - first_ms) % CYCLE_MS, lane);
             contents.into_iter().map(move |content| Dispatch { start_ms, slot: from..from + SLOT_MS, lane, content })

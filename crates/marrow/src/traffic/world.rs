@@ -117,7 +117,8 @@ impl<'a> World<'a> {
     }
 
     fn route_change(&mut self) -> RouteRow {
-        let (route, moved) = (self.dice.below(ROUTES as i64), self.dice.below(10) == 0);
+        let route = self.dice.below(ROUTES as i64);
+        let moved = self.dice.below(10) == 0;
         self.route(route as usize, moved)
     }
 
@@ -187,9 +188,11 @@ impl<'a> World<'a> {
 
     fn fresh_scans(&mut self) -> Vec<ScanRow> {
         let Dispatch { slot, lane, .. } = self.dispatch;
-        let (now, by) = (self.now(), |ms| self.traffic.rate * ms / 1000);
+        let now = self.now();
+        let by = |ms| self.traffic.rate * ms / 1000;
         let scan = |_| {
-            let (parcel, age) = (self.live_parcel(), self.dice.below(2 * SECOND));
+            let parcel = self.live_parcel();
+            let age = self.dice.below(2 * SECOND);
             self.scan(parcel, now - age)
         };
         lane.share(by(slot.start)..by(slot.end)).map(scan).collect()
@@ -210,10 +213,11 @@ impl<'a> World<'a> {
         load.retain(|&parcel| routes.contains(&self.route_of(parcel, Fact::Route)));
 
         let device_id = SCANNERS + CONVOYS * self.dice.below((TRUCKS / CONVOYS).into()) as i32 + self.silent_convoy;
-        let (from, span) = (self.now() - self.lateness() * 5 / 6, self.lateness() / 36);
+        let from = self.now() - self.lateness() * 5 / 6;
+        let span = self.lateness() / 36;
         let scan = |_| {
-            let (parcel, scanned_at) =
-                (load[self.dice.below(load.len() as i64) as usize], from + self.dice.below(span));
+            let parcel = load[self.dice.below(load.len() as i64) as usize];
+            let scanned_at = from + self.dice.below(span);
             ScanRow { device_id, ..self.scan(parcel, scanned_at) }
         };
         (0..count).map(scan).collect()
@@ -278,7 +282,8 @@ impl<'a> World<'a> {
 impl Odds {
     fn new() -> Self {
         use {Fate::*, ScanKind::*};
-        let (routine, trouble) = (0.25, 0.001);
+        let routine = 0.25;
+        let trouble = 0.001;
         Self {
             hubs: Lottery::new((0..).zip([0.3].into_iter().chain(zipf(HUBS - 1, 0.7)))),
             routes: Lottery::new((0..).zip(zipf(ROUTES, 1.0))),

@@ -54,7 +54,8 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
         for (ranking, limit) in
             [(Ranking::RowNumber, 1), (Ranking::RowNumber, 4), (Ranking::Rank, 3), (Ranking::DenseRank, 2)]
         {
-            let (group, order) = (vec![0], vec![SortKey { column, descending: true, nulls_first: true }]);
+            let group = vec![0];
+            let order = vec![SortKey { column, descending: true, nulls_first: true }];
             let top = |losers| Top { group: group.clone(), order: order.clone(), limit, ranking, losers };
             let among_winners = if losers == outlasting { Losers::Kept } else { losers };
             let own = if ranking == Ranking::RowNumber { losers } else { among_winners };

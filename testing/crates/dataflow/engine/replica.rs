@@ -28,9 +28,11 @@ impl Replica {
             peers[caller][callee] = Some(TcpStream::connect(listener.local_addr().unwrap()).unwrap().into());
             peers[callee][caller] = Some(listener.accept().unwrap().0.into());
         }
-        let ((sender, reports), mut restored) = (mpsc::channel(), restored.into_iter());
+        let (sender, reports) = mpsc::channel();
+        let mut restored = restored.into_iter();
         let start = |(process, peers)| {
-            let (sender, states) = (sender.clone(), restored.by_ref().take(threads).collect());
+            let sender = sender.clone();
+            let states = restored.by_ref().take(threads).collect();
             Engine::start(
                 Shape { memory: Arc::clone(memory), process, peers, ..Shape::alone(threads) },
                 states,

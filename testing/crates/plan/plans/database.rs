@@ -23,7 +23,8 @@ impl Database {
 
     /// Applies all of `script` as one change.
     pub(crate) fn define(&mut self, script: &str) -> Result<Migration> {
-        let (mut draft, mut all) = (self.catalog.clone(), Vec::new());
+        let mut draft = self.catalog.clone();
+        let mut all = Vec::new();
         for statement in parse(script)? {
             let Statement::Define { edits, .. } = statement.bind(&draft, &[], CommitTime(0))? else {
                 panic!("not a definition: {script}");

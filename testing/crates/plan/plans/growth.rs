@@ -75,7 +75,8 @@ fn a_planner_that_starts_late_comes_to_the_same_plans_whatever_was_dropped() {
         "SELECT y.b FROM t x JOIN t y ON x.b = y.a WHERE x.a <> $",
         "SELECT count(*) FROM t WHERE b = $",
     ];
-    let (mut database, mut random) = (Database::with(TABLE), StdRng::seed_from_u64(1));
+    let mut database = Database::with(TABLE);
+    let mut random = StdRng::seed_from_u64(1);
     for _ in 0..200 {
         let statement = |_| match (random.random_range(0..12), random.random_range(0..=templates.len())) {
             (name, 0) => format!("CREATE MATERIALIZED VIEW over{name} AS TABLE v{name};"),

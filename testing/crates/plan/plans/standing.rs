@@ -175,7 +175,8 @@ impl Run {
         let queries: Vec<ViewId> = catalog.materialized_views().map(|view| self.ask(&view.relation)).collect();
         self.await_views(2 * queries.len());
         for (view, query) in catalog.materialized_views().zip(&queries) {
-            let (asked, standing) = (self.contents.remove(query).unwrap(), &self.contents[&view.id]);
+            let asked = self.contents.remove(query).unwrap();
+            let standing = &self.contents[&view.id];
             let [asked, standing] = [&asked, standing].map(answer);
             assert_eq!(standing, asked, "at {time}: {}", view.sql);
         }

@@ -74,7 +74,9 @@ impl Rig {
     async fn new() -> Self {
         let addresses = reserve_addresses();
         let client = Stores::connect(&addresses, ClusterId::named("test"));
-        let (running, fates, reads_fail) = Default::default();
+        let running = Default::default();
+        let fates = Default::default();
+        let reads_fail = Default::default();
         let folder = TempDir::new().unwrap();
         let ticks = Log::open(&folder.path().join("log")).unwrap().ticks;
         let mut rig = Self { folder, addresses, running, client, fates, reads_fail, ticks };
@@ -246,7 +248,8 @@ async fn a_copy_that_was_lost_before_the_next_was_made_does_not_count() {
     let mut rig = Rig::new().await;
     rig.fates[1].send_replace(Fate::Waits);
     rig.fates[2].send_replace(Fate::Fails);
-    let (client, name) = (rig.client.clone(), BlobName::new("segments/test", "txt", b"scan"));
+    let client = rig.client.clone();
+    let name = BlobName::new("segments/test", "txt", b"scan");
     let copy = rig.copy(0, &name);
     let writing = tokio::spawn(async move { client.put(&name, Bytes::from("scan")).await });
     eventually(|| async { fs::metadata(&copy) }).await;

@@ -36,7 +36,9 @@ impl Rig {
         let witness_addresses = reserve_addresses();
         let witnesses = Witnesses::connect(&witness_addresses, ClusterId::named("test"));
         let ticks = Ticks::new(etcd.clone(), witnesses.clone());
-        let (processes, running, folder) = (Default::default(), Default::default(), TempDir::new().unwrap());
+        let processes = Default::default();
+        let running = Default::default();
+        let folder = TempDir::new().unwrap();
         let mut rig =
             Self { members: members.into(), processes, witness_addresses, running, etcd, witnesses, ticks, folder };
         (0..3).for_each(|number| rig.start_witness(number));
@@ -55,7 +57,8 @@ impl Rig {
 
     async fn start_members_with(&mut self, numbers: &[usize], refound: bool) {
         let prepare = async |&number: &usize| {
-            let (members, folder) = (self.members.clone(), self.path("etcd", number));
+            let members = self.members.clone();
+            let folder = self.path("etcd", number);
             Member { members, number, folder, cluster_name: "test".into(), tls: None }
                 .prepare(&self.witnesses, refound)
                 .await

@@ -26,7 +26,9 @@ impl Rig {
     pub fn crash(&mut self, replica: usize, size: Option<Size>) {
         self.finish_checkpoint(replica);
         let Replica { place, size: old_size, engines, taken, .. } = &mut self.replicas[replica];
-        let (place, size, checkpoint) = (*place, size.unwrap_or(*old_size), taken.take());
+        let place = *place;
+        let size = size.unwrap_or(*old_size);
+        let checkpoint = taken.take();
         engines.clear();
         let other_reports = self.reports.try_iter().filter(|(from, _)| *from != replica).collect_vec();
         other_reports.into_iter().for_each(|(from, report)| self.handle_report(from, report));
@@ -41,7 +43,9 @@ impl Rig {
     pub(super) fn begin_checkpoint(&mut self, replica: usize) {
         self.finish_checkpoint(replica);
         let opened = self.running.iter().copied();
-        let (opened, position, entries) = (opened.collect_vec(), self.position.clone(), self.journal.len());
+        let opened = opened.collect_vec();
+        let position = self.position.clone();
+        let entries = self.journal.len();
         self.replicas[replica].send(Command::Checkpoint { views: opened.clone() });
         self.replicas[replica].taking =
             Some(Checkpoint { position, entries, opened, states: Default::default(), abandoned: 0 });

@@ -79,14 +79,20 @@ impl Rig {
 
     /// `shards` has the size of each replica of each shard, of which the last few are `root_shards`. The `dice` shuffle the exchange messages.
     pub fn layered(shards: &[Vec<Size>], root_shards: usize, dice: Dice, time: CommitTime) -> Self {
-        let (sharding, (reporter, reports)) =
-            (Sharding { leaves: shards.len() - root_shards, root_shards: root_shards }, mpsc::channel());
+        let sharding = Sharding { leaves: shards.len() - root_shards, root_shards: root_shards };
+        let (reporter, reports) = mpsc::channel();
         let replicas =
             shards.iter().enumerate().flat_map(|(shard, sizes)| sizes.iter().map(move |&size| (shard, size)));
         let start = |(name, (shard, size))| Replica::start(Place { sharding, shard }, size, None, name, &reporter);
-        let (replicas, network) = (replicas.enumerate().map(start).collect(), ShardNetwork::new(dice));
+        let replicas = replicas.enumerate().map(start).collect();
+        let network = ShardNetwork::new(dice);
         let position = Position { time, catalog: Catalog::default(), planner: Planner::default() };
-        let (journal, running, history, due_drops, due_checkpoints, per_query_threshold) = Default::default();
+        let journal = Default::default();
+        let running = Default::default();
+        let history = Default::default();
+        let due_drops = Default::default();
+        let due_checkpoints = Default::default();
+        let per_query_threshold = Default::default();
         let mut rig = Self {
             replicas,
             network,
@@ -248,8 +254,8 @@ impl Rig {
             EngineReport::Completed { time, views } => {
                 for (view, Changes { rows, errors }) in views {
                     assert!(replica.place.is_owner_of(view), "{view:?} was reported by {:?}", replica.place);
-                    let (times, changes) =
-                        (self.history.entry(view).or_default(), Changes { rows: rows.sort(&[]), errors });
+                    let times = self.history.entry(view).or_default();
+                    let changes = Changes { rows: rows.sort(&[]), errors };
                     let is_in_order = times.contains_key(&time) || times.keys().next_back() < Some(&time);
                     assert!(is_in_order, "{view:?} completed {time} out of order");
                     assert!(

@@ -77,12 +77,13 @@ impl Replica {
                     WorkerState::rescale(own.collect(), workers, threads)
                 }
             };
-            let (shape, reports) =
-                (Shape { place, threads, memory: Arc::clone(&memory), process, peers }, reports.clone());
+            let shape = Shape { place, threads, memory: Arc::clone(&memory), process, peers };
+            let reports = reports.clone();
             Engine::start(shape, states, move |report| drop(reports.send((name, report))))
         };
         let engines = mesh(processes).into_iter().enumerate().map(start).collect();
-        let (applied, sent_before) = Default::default();
+        let applied = Default::default();
+        let sent_before = Default::default();
         let mut replica = Self { place, size, engines, applied, sent_before, taking: None, taken: from.clone() };
         if let Some(Checkpoint { position, opened, .. }) = from {
             replica.send(Command::Tick { time: position.time, batches: Vec::new() });

@@ -27,7 +27,9 @@ pub fn nexmark(events: usize, per_second: usize) -> Suite {
         next_rate: per_second,
         ..Default::default()
     };
-    let (mut people, mut auctions, mut bids) = (Vec::new(), Vec::new(), Vec::new());
+    let mut people = Vec::new();
+    let mut auctions = Vec::new();
+    let mut bids = Vec::new();
     let time = |ms: u64| text::to_string(ValueRef::Word(ms as i64 * 1000), Type::Timestamp);
     for event in EventGenerator::new(config).take(events) {
         let at = time(event.timestamp());
@@ -37,7 +39,8 @@ pub fn nexmark(events: usize, per_second: usize) -> Suite {
             }
             Event::Auction(auction) => {
                 let Auction { id, item_name, description, initial_bid, reserve, seller, category, extra, .. } = auction;
-                let (item, expires) = (format!("{id}|{item_name}|{description}"), time(auction.expires));
+                let item = format!("{id}|{item_name}|{description}");
+                let expires = time(auction.expires);
                 auctions.push(format!("{item}|{initial_bid}|{reserve}|{at}|{expires}|{seller}|{category}|{extra}|"));
             }
             Event::Bid(Bid { auction, bidder, price, channel, url, extra, .. }) => {

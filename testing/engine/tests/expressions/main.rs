@@ -211,7 +211,8 @@ fn values_have_postgresqls_order_and_binary_form() {
             .collect();
 
         for (ours, theirs) in ours.iter().zip_eq(&theirs) {
-            let (read, mut printed) = (binary::parse(theirs, ty).unwrap(), Vec::new());
+            let read = binary::parse(theirs, ty).unwrap();
+            let mut printed = Vec::new();
             binary::print(read.as_ref(), ty, &mut printed);
             assert_eq!((canonical(&read), &printed), (canonical(ours), theirs), "a {ty} is out of place");
         }

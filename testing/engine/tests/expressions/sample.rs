@@ -151,8 +151,9 @@ impl Sample {
     /// Also holds the expression to all that it claims about itself.
     fn evaluate(&self, expr: &Expr) -> Result<Vec<Result<String, Error>>, String> {
         let Mapped { rows, failures } = Map { filter: Vec::new(), project: vec![expr.clone()] }.apply(&self.rows);
-        let (mut values, mut failures, mut results) =
-            (rows.column(0).iter(), failures.into_iter().peekable(), Vec::new());
+        let mut values = rows.column(0).iter();
+        let mut failures = failures.into_iter().peekable();
+        let mut results = Vec::new();
         for row in self.rows.positions() {
             let is_null = |index: usize| self.rows.column(index).is_null(row as usize);
             let result = failures

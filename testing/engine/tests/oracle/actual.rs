@@ -22,7 +22,8 @@ pub(crate) struct Record<'a> {
 
 /// Without `faults`, it waits after each step, and never crashes.
 pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice>) -> Vec<Record<'a>> {
-    let (mut player, mut crashes) = (Player { rig, records: BTreeMap::new() }, 0);
+    let mut player = Player { rig, records: BTreeMap::new() };
+    let mut crashes = 0;
     for (index, step) in script.iter().enumerate() {
         player.take(step, index);
         let rig = &mut player.rig;

@@ -17,7 +17,8 @@ pub(crate) fn against_postgres(record: &Record<'_>, answers: &BTreeMap<CommitTim
     if let (true, Some((opened, _))) = (record.lasted, record.changes.first_key_value()) {
         assert!(record.changes.keys().eq(answers.range(opened..).map(|(time, _)| time)), "{name} skipped a time");
     }
-    let (mut content, mut errors) = (None::<Chunk>, 0);
+    let mut content = None::<Chunk>;
+    let mut errors = 0;
     for (time, changes) in &record.changes {
         let moment = format!("{name} at +{:?}", time.since(START));
         assert_eq!(

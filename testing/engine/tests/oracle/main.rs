@@ -30,10 +30,12 @@ use script::Step;
 
 #[test]
 fn views_equal_postgresql_at_every_complete_time() {
-    let (postgres, seeds) = (Postgres::start(), seeds(0..80));
+    let postgres = Postgres::start();
+    let seeds = seeds(0..80);
     hush_timely();
     let is_replay = seeds.clone().count() == 1;
-    let (seeds, failed) = (Mutex::new(seeds), Mutex::new(Vec::new()));
+    let seeds = Mutex::new(seeds);
+    let failed = Mutex::new(Vec::new());
     let next_seed = || seeds.lock().unwrap().next();
     thread::scope(|scope| {
         for _ in 0..thread::available_parallelism().map_or(1, usize::from).min(8) {

@@ -77,7 +77,9 @@ fn create_table(table: &Table) -> Step {
 }
 
 fn create_view(Query { name, sql, in_postgres }: &Query) -> Step {
-    let (name, sql, in_postgres) = (name.clone(), sql.clone(), in_postgres.clone());
+    let name = name.clone();
+    let sql = sql.clone();
+    let in_postgres = in_postgres.clone();
     let statement = OracleQuery { name, sql, in_postgres, kinds: Vec::new(), comparison: Comparison::Rows };
     Step::CreateView { statement, materialized: true }
 }

@@ -23,7 +23,8 @@ fn play(dice: &Dice, seed: u64) {
     let mut altered = Rig::layered(&shards, dice.roll(2).min(shards.len() - 1), Dice::new(seed), CommitTime(1));
     let mut plain = Rig::start(Size::one_process(1), CommitTime(1));
 
-    let (key, append_only) = (dice.pick(&["", ", PRIMARY KEY (k)"]), dice.percent(30));
+    let key = dice.pick(&["", ", PRIMARY KEY (k)"]);
+    let append_only = dice.percent(30);
     let options = dice.pick(&["", ", event_time = 'at', retention = '5 seconds'", ", replicated = true"]);
     for (rig, width) in [(&mut altered, FIRST_WIDTH), (&mut plain, COLUMNS.len())] {
         let columns = COLUMNS[..width].join(", ");
@@ -56,7 +57,8 @@ fn play(dice: &Dice, seed: u64) {
         }
     }
     let views = plain.catalog().materialized_views().cloned().collect_vec();
-    let (expected, actual) = (plain.settle(), altered.settle());
+    let expected = plain.settle();
+    let actual = altered.settle();
     views.iter().for_each(|view| assert_eq!(actual[&view.id], expected[&view.id], "{}", view.sql));
 }
 

@@ -50,7 +50,8 @@ impl Pair {
     /// Says whether the statement succeeded.
     pub(crate) fn run(&mut self, sql: &str) -> bool {
         self.history.push(sql.into());
-        let (ours, theirs) = (ask(&mut self.ours, sql), ask(&mut self.theirs, sql));
+        let ours = ask(&mut self.ours, sql);
+        let theirs = ask(&mut self.theirs, sql);
         assert_eq!(ours, theirs, "we and PostgreSQL differ on the last of:\n{};", self.history.join(";\n"));
         ours.is_ok()
     }

@@ -16,7 +16,8 @@ struct Race {
 impl Race {
     fn new() -> Self {
         let server = server();
-        let (mut first, second) = (server.connect().unwrap(), server.connect().unwrap());
+        let mut first = server.connect().unwrap();
+        let second = server.connect().unwrap();
         let schema = "CREATE TABLE stock (id int PRIMARY KEY, n int); CREATE TABLE orders (n int);
                       INSERT INTO stock VALUES (1, 10)";
         first.batch_execute(schema).unwrap();

@@ -101,9 +101,11 @@ fn play(dice: &Dice, mut pair: Pair) {
 }
 
 fn change(dice: &Dice) -> String {
-    let (table, other) = (dice.pick(&TABLES), dice.pick(&TABLES));
+    let table = dice.pick(&TABLES);
+    let other = dice.pick(&TABLES);
     let returning = dice.pick(&["", " RETURNING *", " RETURNING t.n + 1, (SELECT count(*) FROM bag WHERE a = t.a)"]);
-    let (condition, value) = (condition(dice, other), value(dice, other));
+    let condition = condition(dice, other);
+    let value = value(dice, other);
     // Whichever match is taken, the row comes out the same.
     let matched = format!("o.a = t.a AND o.n < {}", dice.roll(5));
     match dice.roll(9) {

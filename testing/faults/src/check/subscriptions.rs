@@ -38,7 +38,8 @@ impl Subscriptions {
                 let kind = if after.is_some() { "resumptions" } else { "subscriptions" };
                 here.count(&format!("{kind} by {protocol:?}"));
                 let views = views.iter().map(|view| (view.clone(), Content::default())).collect();
-                let (began_after, after) = (exchange.began_after, *after);
+                let began_after = exchange.began_after;
+                let after = *after;
                 self.open
                     .insert(*subscription, Subscription { began_after, after, complete: after, sealed: None, views });
             }
@@ -63,7 +64,8 @@ impl Subscriptions {
     }
 
     pub(super) fn check_seals(&self, applied: &[Applied], verdict: &mut Verdict) {
-        let (mut seals, mut sealed) = (self.seals.iter().peekable(), Millis::MIN);
+        let mut seals = self.seals.iter().peekable();
+        let mut sealed = Millis::MIN;
         for batch in applied.iter().filter(|applied| applied.batch.table == Table::Sales) {
             let earlier = seals.peeking_take_while(|&(&complete, _)| complete < batch.receipt.stamp);
             sealed = earlier.fold(sealed, |highest, (_, &seal)| highest.max(seal));
@@ -110,7 +112,8 @@ impl Subscription {
 
     fn find_malformed(&self, lines: &[Value], complete: Millis) -> Option<String> {
         for line in lines {
-            let (view, time) = (&line["view"], line["time"].as_i64());
+            let view = &line["view"];
+            let time = line["time"].as_i64();
             if time <= self.complete || time > Some(complete) {
                 return Some(format!("{view} changed at {time:?}, between {:?} and {complete}", self.complete));
             }

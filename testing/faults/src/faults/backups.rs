@@ -13,7 +13,8 @@ use crate::{TIMEOUT, stalled, wait_until};
 
 /// All the run's backups go to one place, so each builds on the last, and on what a killed one left.
 pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
-    let (node, place) = (nemesis.victim(ANY_ROLE), nemesis.system.scratch("safe"));
+    let node = nemesis.victim(ANY_ROLE);
+    let place = nemesis.system.scratch("safe");
     if nemesis.rng.bool() {
         drop(amid_backup(nemesis, &place)?);
     }
@@ -36,7 +37,8 @@ pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
 
 /// Mostly returns as it writes its first file, and else while it is still waiting for a snapshot.
 fn amid_backup(nemesis: &mut Nemesis, place: &Path) -> Result<Stray> {
-    let (files, mut backup) = (disk::files(place).len(), nemesis.system.back_up(place)?);
+    let files = disk::files(place).len();
+    let mut backup = nemesis.system.back_up(place)?;
     let limit = if nemesis.rng.u8(..4) == 0 { Duration::from_millis(200) } else { TIMEOUT };
     wait_until(limit, || disk::files(place).len() > files || backup.ending().is_some());
     Ok(backup)

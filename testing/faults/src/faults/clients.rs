@@ -34,7 +34,8 @@ pub(super) fn stop_reading(nemesis: &mut Nemesis) -> Result<()> {
     let view = format!("torrent_{}", clock());
     let query = "SELECT *, repeat('x', 100) AS padding FROM flood";
     execute(nemesis, &format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}"))?;
-    let (views, wanted) = ([view.clone(), "roll".into(), "tills".into()], 3 * nemesis.load.gateways().len());
+    let views = [view.clone(), "roll".into(), "tills".into()];
+    let wanted = 3 * nemesis.load.gateways().len();
     let _unread = nemesis.load.within_timeout("subscriptions to open", async |mut client| {
         let mut streams = Vec::new();
         while streams.len() < wanted {

@@ -17,7 +17,8 @@ use crate::{TIMEOUT, stalled};
 /// No producer is told, so every view must go on as if nothing had happened.
 pub(super) fn alter_table(nemesis: &mut Nemesis) -> Result<()> {
     let tables = ["members", "stock", "sales", "takings", "flood", "inbox", "accounts", "records"];
-    let (table, column) = (tables[nemesis.rng.usize(..tables.len())], format!("extra_{}", clock()));
+    let table = tables[nemesis.rng.usize(..tables.len())];
+    let column = format!("extra_{}", clock());
     nemesis.note(format!("{table} is altered"));
     amid_crash(nemesis, async |mut client| {
         define(&mut client, &format!("ALTER TABLE {table} ADD COLUMN IF NOT EXISTS {column} int")).await
@@ -37,7 +38,9 @@ pub(super) fn replace_view(nemesis: &mut Nemesis) -> Result<()> {
     )?;
     execute(nemesis, &format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} (edition) AS {}", query(1)))?;
     amid_crash(nemesis, async |mut client| {
-        let (reader, subscriber, is_replaced) = (client.fork(), client.fork(), Cell::new(false));
+        let reader = client.fork();
+        let subscriber = client.fork();
+        let is_replaced = Cell::new(false);
         let replace = async {
             sleep(Duration::from_millis(200)).await;
             define(&mut client, &format!("CREATE OR REPLACE MATERIALIZED VIEW {view} (edition) AS {}", query(2)))
@@ -91,7 +94,8 @@ async fn read(mut client: Client, view: &str, is_replaced: &Cell<bool>) -> Resul
 }
 
 async fn follow(mut client: Client, view: &str) -> Result<()> {
-    let (mut complete, mut has_lost_its_past) = (None, false);
+    let mut complete = None;
+    let mut has_lost_its_past = false;
     loop {
         let (answer, stream) = Stream::open(&mut client, Protocol::Ndjson, &[view.to_owned()], complete).await;
         let mut copies = BTreeMap::from_iter(complete.map(|_| (1, 1)));

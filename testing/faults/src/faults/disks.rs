@@ -51,7 +51,9 @@ pub(super) fn forgetful_majority(nemesis: &mut Nemesis) -> Result<()> {
     let mut nodes = nemesis.system.with_role(if nemesis.rng.bool() { "etcd" } else { "store" });
     nemesis.rng.shuffle(&mut nodes);
     nemesis.announce(&nodes);
-    let (forgetful, lagging, knowing) = (nodes[0], nodes[1], nodes[2]);
+    let forgetful = nodes[0];
+    let lagging = nodes[1];
+    let knowing = nodes[2];
     let backup = take_backup(nemesis, forgetful)?;
     nemesis.kill(&[lagging]);
     nemesis.endure()?;

@@ -247,7 +247,8 @@ const OUR_ROLES: &[&str] = &["gateway", "store", "sequencer", "worker"];
 /// Does two things at once.
 fn meanwhile<A: Send, B>(aside: impl FnOnce() -> A + Send, here: impl FnOnce() -> B) -> (A, B) {
     thread::scope(|scope| {
-        let (aside, here) = (scope.spawn(aside), here());
+        let aside = scope.spawn(aside);
+        let here = here();
         (aside.join().expect("a client doesn't panic"), here)
     })
 }

@@ -60,7 +60,9 @@ pub(super) fn stale_sequencer(nemesis: &mut Nemesis) -> Result<()> {
     let stale = nemesis.victim(&["sequencer"]);
     let mut members = nemesis.system.with_role("etcd");
     nemesis.rng.shuffle(&mut members);
-    let (forgetful, lagging, knowing) = (members[0], members[1], members[2]);
+    let forgetful = members[0];
+    let lagging = members[1];
+    let knowing = members[2];
     let backup = take_backup(nemesis, forgetful)?;
     nemesis.kill(&[lagging]);
     nemesis.endure()?;

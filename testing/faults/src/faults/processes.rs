@@ -92,7 +92,8 @@ pub(super) fn crash_while_compacting(nemesis: &mut Nemesis) -> Result<()> {
 }
 
 pub(super) fn crash_while_defining(nemesis: &mut Nemesis) -> Result<()> {
-    let (store, victim) = (nemesis.pick(&["store"]), nemesis.pick(ANY_ROLE));
+    let store = nemesis.pick(&["store"]);
+    let victim = nemesis.pick(ANY_ROLE);
     await_new_file(nemesis, &[store], ".catalog");
     nemesis.sleep(0..30);
     crash(nemesis, &[victim])

@@ -32,7 +32,8 @@ impl Client {
 
     /// A second client, at the next gateway.
     pub(crate) fn fork(&mut self) -> Self {
-        let (shared, http) = (self.shared.clone(), self.http.clone());
+        let shared = self.shared.clone();
+        let http = self.http.clone();
         let mut other = Self { shared, http, rng: self.rng.fork(), ..*self };
         other.move_on();
         other

@@ -47,7 +47,8 @@ pub(super) async fn feed(mut client: Client, broker: String) {
     let mut settings = settings(&broker);
     let producer: BaseProducer =
         settings.set("enable.idempotence", "true").set("message.timeout.ms", "0").create().expect(VALID);
-    let (mut good, mut bad) = ([0; PARTITIONS], 0);
+    let mut good = [0; PARTITIONS];
+    let mut bad = 0;
     while !client.shared.stop.is_cancelled() {
         let lane = client.rng.usize(..PARTITIONS);
         let count = if client.rng.u8(..30) == 0 { None } else { Some(good[lane]) };

@@ -33,7 +33,8 @@ impl Stream {
         views: &[String],
         after: Option<Millis>,
     ) -> (Exchange, Option<Self>) {
-        let (exchange, views) = (client.begin(), views.join(","));
+        let exchange = client.begin();
+        let views = views.join(",");
         let opened = match protocol {
             Protocol::Postgres => open_by_postgres(client, &views, after).await,
             Protocol::Ndjson | Protocol::Events => open_by_http(client, protocol, &views, after).await,

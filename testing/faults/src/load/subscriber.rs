@@ -31,7 +31,8 @@ pub(super) async fn subscribe(mut client: Client, habit: Habit, protocols: &[Pro
             Habit::Rewinding => (&some, client.shared.some_complete_time(&mut client.rng), client.rng.u64(..3_000)),
             Habit::Sleepy => (&all, position, 60_000),
         };
-        let (protocol, duration) = (protocols[client.rng.usize(..protocols.len())], Duration::from_millis(millis));
+        let protocol = protocols[client.rng.usize(..protocols.len())];
+        let duration = Duration::from_millis(millis);
         position = listen(&mut client, protocol, views, after, duration, habit == Habit::Sleepy).await;
         client.move_on();
         nap(if habit == Habit::Rewinding { 1_000 } else { 30 }).await;
@@ -48,15 +49,18 @@ pub(super) async fn listen(
     is_sleepy: bool,
 ) -> Option<Millis> {
     let (exchange, stream) = Stream::open(client, protocol, views, after).await;
-    let (subscription, is_gone) = (client.shared.fresh_number(), exchange.status == Some(410));
+    let subscription = client.shared.fresh_number();
+    let is_gone = exchange.status == Some(410);
     client.shared.record(Event::Subscribed { subscription, protocol, views: views.to_vec(), after, exchange });
     let Some(mut stream) = stream else { return after.filter(|_| !is_gone) };
 
-    let (opened, mut position) = (Instant::now(), after);
+    let opened = Instant::now();
+    let mut position = after;
     let mut lines = Vec::new();
     while let Some(more) = stream.next_lines(client).await {
         for line in more {
-            let (complete, is_change) = (line["complete"].as_i64(), line["view"].is_string());
+            let complete = line["complete"].as_i64();
+            let is_change = line["view"].is_string();
             lines.push(line);
             if !is_change {
                 client.shared.record(Event::Heard { subscription, lines: take(&mut lines) });

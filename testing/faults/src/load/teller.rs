@@ -75,8 +75,10 @@ struct Transfer {
 
 impl Transfer {
     fn draw(client: &mut Client, manners: &[Manner]) -> Self {
-        let (number, manner) = (client.shared.fresh_number(), manners[client.rng.usize(..manners.len())]);
-        let (id, amount) = (client.rng.u32(..ACCOUNTS), client.rng.u32(1..1_000));
+        let number = client.shared.fresh_number();
+        let manner = manners[client.rng.usize(..manners.len())];
+        let id = client.rng.u32(..ACCOUNTS);
+        let amount = client.rng.u32(1..1_000);
         let account = format!("accounts WHERE id = {id}");
         let opening = match manner {
             Manner::ForUpdate => format!("BEGIN; SELECT balance FROM {account} FOR UPDATE"),

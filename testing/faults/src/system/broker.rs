@@ -35,7 +35,8 @@ pub(crate) struct Broker {
 impl Broker {
     /// It takes that port, and the next.
     pub(super) fn install(jars: &Path, folder: PathBuf, host: &str, port: u16) -> Result<Self> {
-        let (address, controller) = (format!("{host}:{port}"), format!("127.0.0.1:{}", port + 1));
+        let address = format!("{host}:{port}");
+        let controller = format!("127.0.0.1:{}", port + 1);
         let own = format!(
             "listeners=PLAINTEXT://{address},CONTROLLER://{controller}\ncontroller.quorum.voters=0@{controller}"
         );

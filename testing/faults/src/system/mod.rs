@@ -97,7 +97,8 @@ impl System {
     pub(crate) fn bring_up(&mut self) -> Result<bool> {
         if self.shape == Shape::Serve {
             self.launch_server()?;
-            let (node, address) = (&self.nodes[0], &self.gateways[0]);
+            let node = &self.nodes[0];
+            let address = &self.gateways[0];
             if !wait_until(TIMEOUT, || !node.is_alive() || TcpStream::connect(address).is_ok()) {
                 bail!(stalled("the server to listen"));
             }
@@ -170,7 +171,8 @@ impl System {
 
     /// Starts a server of its own from a backup, and says where it will listen.
     pub(crate) fn restore(&self, backup: &str) -> Result<(Stray, String)> {
-        let (data, port) = (self.scratch("restored"), self.base_port + 146);
+        let data = self.scratch("restored");
+        let port = self.base_port + 146;
         disk::empty(&data)?;
         let (mut serve, http) = self.serve_command(&data, port)?;
         Ok((Stray(serve.args(["--restore", backup]).spawn()?), http))

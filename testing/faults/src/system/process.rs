@@ -22,7 +22,9 @@ pub(crate) struct Node {
 
 impl Node {
     pub(super) fn server(pid: u32, data: PathBuf) -> Self {
-        let (name, role, address) = ("serve".into(), "serve".into(), "127.0.0.1".into());
+        let name = "serve".into();
+        let role = "serve".into();
+        let address = "127.0.0.1".into();
         Self { name, role, pid: Some(pid), data, address, netns: None }
     }
 

@@ -49,7 +49,8 @@ impl Broker {
 
     /// Starts the nodes that are not running, and waits until all have caught up.
     pub(super) async fn start(&mut self) {
-        let (count, admin) = (self.nodes.len(), self.admin());
+        let count = self.nodes.len();
+        let admin = self.admin();
         for node in 0..count {
             let mut java = self.java("KAFKA_JARS", "kafka.Kafka");
             java.arg(format!("{node}.properties")).stdout(Stdio::null()).stderr(self.log(&format!("{node}.log")));
@@ -154,7 +155,8 @@ impl Broker {
         self.run(openssl.args(["-addext", "subjectAltName=DNS:localhost"])).await;
         self.write("keystore.pem", self.file("key.pem") + &self.file("certificate.pem"));
 
-        let (count, quorum) = (self.nodes.len(), self.nodes.len() / 2 + 1);
+        let count = self.nodes.len();
+        let quorum = self.nodes.len() / 2 + 1;
         let voters = (0..count).map(|node| format!("{node}@127.0.0.1:{}", self.port(node) + 1)).join(",");
         for node in 0..count {
             let [plain, controller, locked] = [0, 1, 2].map(|nth| self.port(node) + nth);
@@ -164,7 +166,8 @@ impl Broker {
                  offsets.topic.replication.factor={count}\ntransaction.state.log.replication.factor={count}\n\
                  min.insync.replicas={quorum}\ntransaction.state.log.min.isr={quorum}\n"
             );
-            let (file, mut format) = (format!("{node}.properties"), self.java("KAFKA_JARS", "kafka.tools.StorageTool"));
+            let file = format!("{node}.properties");
+            let mut format = self.java("KAFKA_JARS", "kafka.tools.StorageTool");
             self.write(&file, own + include_str!("broker.properties"));
             format.args(["format", "-t", "ZGVsdGFmbG93LXRlc3RzAA", "-c", &file, "--add-scram"]);
             self.run(format.arg(format!("SCRAM-SHA-256=[name=marrow,password={PASSWORD}]"))).await;

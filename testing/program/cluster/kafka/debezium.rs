@@ -36,7 +36,8 @@ const COPIES: [(&str, &str, &str); 2] = [
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_follows_one_in_postgres_though_debezium_is_killed() {
     let broker = Broker::with(&["typed.public.routes", "bare.public.routes"]).await;
-    let (Engine { sql, .. }, port) = (&Engine::beside(&broker), broker.ports.first + 4);
+    let Engine { sql, .. } = &Engine::beside(&broker);
+    let port = broker.ports.first + 4;
     let _postgres = block_in_place(|| Postgres::serve(port, "erp"));
     let address = format!("host=127.0.0.1 port={port} user=oracle dbname=erp");
     let (upstream, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
@@ -79,7 +80,8 @@ async fn a_table_follows_one_in_postgres_though_debezium_is_killed() {
 fn connect(broker: &Broker, postgres_port: u16) -> Child {
     let converters =
         ["key", "value"].map(|part| format!("{part}.converter=org.apache.kafka.connect.json.JsonConverter\n"));
-    let (converters, brokers_port) = (converters.concat(), broker.ports.first);
+    let converters = converters.concat();
+    let brokers_port = broker.ports.first;
     let worker = format!(
         "{converters}bootstrap.servers=127.0.0.1:{brokers_port}\nlisteners=http://127.0.0.1:0\n\
          offset.storage.file.filename=offsets\noffset.flush.interval.ms=100\nplugin.discovery=service_load"

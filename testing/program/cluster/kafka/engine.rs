@@ -26,7 +26,8 @@ pub(super) struct Sql(pub ApiClient);
 
 impl Engine {
     pub(super) fn beside(broker: &Broker) -> Self {
-        let (folder, address) = (TempDir::new().unwrap(), format!("127.0.0.1:{}", broker.ports.first + 3));
+        let folder = TempDir::new().unwrap();
+        let address = format!("127.0.0.1:{}", broker.ports.first + 3);
         let trusted_broker = broker.locked_address();
         Self { process: serve(&folder, &address, &trusted_broker), folder, sql: Sql::at(vec![address]), trusted_broker }
     }

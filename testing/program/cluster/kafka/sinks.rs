@@ -32,7 +32,8 @@ async fn a_sink_fences_a_rival_and_its_successor_carries_on_from_it() {
     engine.crash_and_restart().await;
     // It outlasts our timeout, so only a fence can end it.
     let settings = [("transactional.id", "deltaflow-sink-loads"), ("transaction.timeout.ms", "600000")];
-    let (sql, zombie) = (&engine.sql, broker.producer(&settings));
+    let sql = &engine.sql;
+    let zombie = broker.producer(&settings);
     zombie.0.init_transactions(TIMEOUT).and_then(|()| zombie.0.begin_transaction()).unwrap();
     (0..200).for_each(|_| zombie.send("loads", 0, "", r#"{"complete": 1, "checksum": "0"}"#));
     zombie.flush();

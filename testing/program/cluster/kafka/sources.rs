@@ -13,10 +13,11 @@ use crate::rig::TIMEOUT;
 #[tokio::test]
 async fn every_record_ends_up_in_the_table_or_among_the_refused() {
     let mut broker = Broker::with(&["scans"]).await;
-    let (mut engine, producer) = (Engine::beside(&broker), broker.producer(&[("compression.type", "zstd")]));
+    let mut engine = Engine::beside(&broker);
+    let producer = broker.producer(&[("compression.type", "zstd")]);
     let scan = |id: u32| json!({"id": id, "at": deltaflow_client::now_ms()}).to_string();
-    let (ids, refusals) =
-        ("SELECT id FROM scans ORDER BY id", "SELECT kafka_offset, value, code FROM s_refused ORDER BY 1");
+    let ids = "SELECT id FROM scans ORDER BY id";
+    let refusals = "SELECT kafka_offset, value, code FROM s_refused ORDER BY 1";
     let create = format!(
         "CREATE TABLE scans (id int NOT NULL, at timestamptz) WITH (event_time = 'at', lateness = '1 hour');
          CREATE SOURCE s INTO scans FROM KAFKA ({}, epoch_unit = 'milliseconds')",
@@ -83,7 +84,8 @@ async fn every_record_ends_up_in_the_table_or_among_the_refused() {
 #[tokio::test]
 async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() {
     let broker = Broker::with(&["routes"]).await;
-    let (engine, producer) = (Engine::beside(&broker), broker.producer(&[]));
+    let engine = Engine::beside(&broker);
+    let producer = broker.producer(&[]);
     let event = |op, id, hub| json!({"op": op, "before": {"id": id}, "after": {"id": id, "hub": hub}}).to_string();
     for (op, id, hub) in [("r", 1, "a"), ("c", 2, "b"), ("c", 3, "c"), ("u", 1, "d"), ("d", 2, ""), ("d", 3, "")] {
         producer.send("routes", 0, &json!({"id": id}).to_string(), event(op, id, hub));

@@ -40,7 +40,8 @@ struct Traffic {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_record_and_each_change_counts_once_whatever_is_struck() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
-    let (mut broker, sql) = (Broker::with(&["in", "out"]).await, Sql::at(cluster.listing().http));
+    let mut broker = Broker::with(&["in", "out"]).await;
+    let sql = Sql::at(cluster.listing().http);
     let flow = Flow::start(&sql, &broker).await;
 
     // After the first blow, each falls on the gateway that has both connectors.
@@ -122,7 +123,8 @@ impl Flow {
         self.traffic.should_stop.store(true, SeqCst);
         (&mut self.producer).await.unwrap();
 
-        let (sent, complete) = (self.traffic.sent.load(SeqCst), self.carries_on(sql).await);
+        let sent = self.traffic.sent.load(SeqCst);
+        let complete = self.carries_on(sql).await;
         let refusals =
             "SELECT count(*), count(DISTINCT (kafka_partition::text || ' ' || kafka_offset::text)) FROM s_refused";
         sql.comes_to(refusals, json!([[3 * sent / BURST, 3 * sent / BURST]])).await;
@@ -153,8 +155,8 @@ impl Traffic {
 
 /// How far the view is complete, and its changes.
 async fn record(sql: &Sql) -> watch::Receiver<(u64, History)> {
-    let (mut subscription, (keep, kept)) =
-        (ViewSubscription::new(sql.0.clone(), "totals"), watch::channel((0, History::new())));
+    let mut subscription = ViewSubscription::new(sql.0.clone(), "totals");
+    let (keep, kept) = watch::channel((0, History::new()));
     subscription.next().await.unwrap();
     tokio::spawn(async move {
         loop {

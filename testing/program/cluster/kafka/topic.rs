@@ -25,10 +25,13 @@ pub(super) struct Topic {
 
 impl Topic {
     pub(super) fn read(broker: &Broker, name: &str) -> Self {
-        let (history, resets, keys) = Default::default();
+        let history = Default::default();
+        let resets = Default::default();
+        let keys = Default::default();
         let mut topic = Self { history, resets, complete: u64::MAX, keys };
         for partition in 0..3 {
-            let (mut marked, mut latest) = (0, 0);
+            let mut marked = 0;
+            let mut latest = 0;
             for (key, record) in committed(broker, name, partition) {
                 let time = ["reset", "time", "complete"].iter().find_map(|name| record[name].as_u64()).unwrap();
                 assert!(time > marked && time >= latest, "{record} comes after {latest}, and a mark of {marked}");
@@ -64,7 +67,8 @@ impl Topic {
 fn committed(broker: &Broker, topic: &str, partition: i32) -> Vec<(Option<String>, Value)> {
     let settings = [("group.id", "test"), ("enable.auto.commit", "false"), ("enable.partition.eof", "true")];
     let consumer: BaseConsumer = broker.client(&settings).set("fetch.wait.max.ms", "10").create().unwrap();
-    let (mut start, mut records) = (TopicPartitionList::new(), Vec::new());
+    let mut start = TopicPartitionList::new();
+    let mut records = Vec::new();
     start.add_partition_offset(topic, partition, Offset::Beginning).unwrap();
     consumer.assign(&start).unwrap();
     loop {

@@ -66,7 +66,8 @@ fn files_in(path: &Path) -> Result<Vec<PathBuf>> {
 fn run_file(file: &Path, options: &Options) -> Result<Vec<Verdict>> {
     let records = record::parse(&std::fs::read_to_string(file)?)?;
     let server = TestServer::start(options.workers, Arc::new(SystemClock))?;
-    let (mut client, mut verdicts) = (server.connect()?, Vec::new());
+    let mut client = server.connect()?;
+    let mut verdicts = Vec::new();
     for run in records.chunk_by(|this, next| this.as_query().is_some() == next.as_query().is_some()) {
         let statements = run.iter().filter_map(Record::as_statement).filter(|sql| !sql.starts_with("CREATE INDEX"));
         client.batch_execute(&statements.format(";\n").to_string())?;

@@ -15,7 +15,8 @@ struct Item {
 impl Writer<'_> {
     /// The two clauses, a writer for expressions over their rows, and about how many rows there are at most.
     pub(super) fn rows(&self) -> (String, Self, usize) {
-        let (mut from, mut conditions) = (self.item(), Vec::new());
+        let mut from = self.item();
+        let mut conditions = Vec::new();
         for _ in
             0..self.dice.pick(if self.plain { &[0, 0, 0, 0, 1, 1, 2] } else { &[0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3] })
         {
@@ -120,8 +121,8 @@ impl Writer<'_> {
         let query = match self.dice.roll(8) {
             0..3 if is_lateral && let Some(query) = self.as_of() => query,
             3 if is_lateral => {
-                let ([first, last], step) =
-                    ([(); 2].map(|()| self.term(Kind::Int).sql), self.dice.pick(&[1, 1, 2, -1]));
+                let [first, last] = [(); 2].map(|()| self.term(Kind::Int).sql);
+                let step = self.dice.pick(&[1, 1, 2, -1]);
                 return self.aliased_function(
                     &format!("generate_series({first} % 4, {last} % 5, {step}) WITH ORDINALITY"),
                     &[Kind::Int; 2],

@@ -114,7 +114,8 @@ impl<'a> Writer<'a> {
                     1 => (format!("({guard} OR {only} = 1)::int"), String::new()),
                     2 => (format!("max({only}) FILTER (WHERE {guard})"), "GROUP BY 1".into()),
                     3 => {
-                        let (within, same_key) = (only.replace("q.", "p."), same_key.replace("peer", "p"));
+                        let within = only.replace("q.", "p.");
+                        let same_key = same_key.replace("peer", "p");
                         (format!("(SELECT max({within}) FROM q p WHERE {same_key})"), filter.into())
                     }
                     _ => (only, filter.into()),
@@ -241,12 +242,14 @@ impl<'a> Writer<'a> {
     fn set_operation(&self, wanted: Option<&[Kind]>) -> Query {
         let left = self.nested(false).query(wanted);
         let right = self.nested(false).query(Some(&left.kinds));
-        let (operator, all) = (self.dice.pick(&["UNION", "INTERSECT", "EXCEPT"]), self.dice.pick(&["", " ALL"]));
+        let operator = self.dice.pick(&["UNION", "INTERSECT", "EXCEPT"]);
+        let all = self.dice.pick(&["", " ALL"]);
         Query { sql: format!("({}) {operator}{all} ({})", left.sql, right.sql), size: left.size + right.size, ..left }
     }
 
     fn with(&self, wanted: Option<&[Kind]>) -> Query {
-        let (name, common) = (self.alias("w"), self.nested(false).query(None));
+        let name = self.alias("w");
+        let common = self.nested(false).query(None);
         let mut body = self.nested(false);
         body.sources.extend(std::iter::repeat_n(common.as_source(name.clone()), self.sources.len()));
         let body = body.query(wanted);

@@ -7,7 +7,8 @@ impl Writer<'_> {
     pub(super) fn recursive(&self) -> Query {
         let kind = self.dice.pick(&[Kind::Int, Kind::Int, Kind::Int, Kind::Text]);
         let [seed, edges] = [1, 2].map(|width| self.nested(false).query(Some(&vec![kind; width])));
-        let (name, ty) = (self.alias("r"), if kind == Kind::Int { "bigint" } else { "text" });
+        let name = self.alias("r");
+        let ty = if kind == Kind::Int { "bigint" } else { "text" };
         let is_small = seed.size * edges.size <= self.budget.min(2000);
         // What a row carries along beside the place that it has reached.
         let (union, first, next, condition, growth) = match self.dice.roll(4) {

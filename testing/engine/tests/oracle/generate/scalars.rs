@@ -158,13 +158,15 @@ impl Writer<'_> {
         let Some((source, column)) = self.dice.among(columns.filter(|(source, _)| source.size <= self.budget)) else {
             return self.simple_condition();
         };
-        let (alias, not) = (self.alias("m"), self.dice.pick(&["", "NOT "]));
+        let alias = self.alias("m");
+        let not = self.dice.pick(&["", "NOT "]);
         format!("{not}EXISTS (SELECT FROM {} {alias} WHERE {alias}.c{column} = {sql})", source.name)
     }
 
     fn subquery_condition(&self) -> String {
         let Term { sql, kind } = self.dice.pick(&self.columns);
-        let (nested, not) = (self.nested(self.dice.percent(65)), self.dice.pick(&["", "NOT "]));
+        let nested = self.nested(self.dice.percent(65));
+        let not = self.dice.pick(&["", "NOT "]);
         let order = self.dice.pick(&["=", "<>", "<", "<=", ">", ">="]);
         match self.dice.roll(10) {
             0..3 => format!("{not}EXISTS ({})", self.nested(true).query(None).sql),

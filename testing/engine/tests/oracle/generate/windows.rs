@@ -69,7 +69,8 @@ impl Writer<'_> {
         let source = self
             .dice
             .among(self.sources.iter().filter(|source| source.kinds.contains(&Kind::Time) && fits(source.size)))?;
-        let (name, time) = (&source.name, source.kinds.iter().rposition(|&kind| kind == Kind::Time)?);
+        let name = &source.name;
+        let time = source.kinds.iter().rposition(|&kind| kind == Kind::Time)?;
         let [slide, size] = [(); 2].map(|()| self.dice.pick(&[1, 2, 3, 5]));
         let fixed = |slide| {
             format!(
@@ -110,7 +111,8 @@ impl Writer<'_> {
 
     fn positional(&self, window: &str, frame: &str) -> Term {
         let Term { sql, kind } = self.dice.pick(&self.columns);
-        let (neighbour, distance) = (self.dice.pick(&["lag", "lead"]), self.dice.pick(&[-1, 0, 1, 2, 11]));
+        let neighbour = self.dice.pick(&["lag", "lead"]);
+        let distance = self.dice.pick(&[-1, 0, 1, 2, 11]);
         let (call, kind) = match self.dice.roll(9) {
             0..3 => (format!("{neighbour}({sql})"), kind),
             3 => (format!("{neighbour}({sql}, {distance}, {})", self.literal(kind)), kind),
