@@ -84,5 +84,5 @@ fn topology(cluster_config: &ClusterConfig) -> Topology {
 
 pub(super) fn sharding(cluster_config: &ClusterConfig) -> Sharding {
     let root_shards = cluster_config.root_shards.unwrap_or(0);
-    Sharding { leaves: cluster_config.shards() - root_shards, root_shards: root_shards }
+    Sharding { leaves: cluster_config.shards() - root_shards, root_shards }
 }
