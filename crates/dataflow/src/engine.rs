@@ -24,18 +24,19 @@ use crate::{
 
 /// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
 ///
-/// No queue in here is bounded. The caller bounds them all, by how many ticks it lets be in flight.
+/// No queue inside the engine is bounded. The caller bounds them all by limiting the number of ticks in flight.
 pub struct Engine {
     shared: Arc<EngineContext>,
-    /// If the first worker is in this process.
+    /// The channel to the first worker, if that worker is in this process.
     orders: Option<Orders>,
-    /// To the collector, likewise.
+    /// The channel to the collector, if the first worker is in this process.
     events: Option<Arc<mpsc::Sender<Vec<CollectorEvent>>>>,
+    /// The number of workers in the whole replica.
     workers: usize,
     tables: BTreeMap<TableId, Table>,
-    /// The nodes in a checkpoint of another size, until the first install.
+    /// The nodes that have state in a checkpoint from a different number of workers. The first install takes them.
     rescaled_nodes: Option<BTreeSet<NodeId>>,
-    /// From the last [`Command::Hold`].
+    /// The arguments of the last [`Command::Hold`].
     held: (HeldNodes, Opening),
     threads: Option<WorkerGuards<()>>,
     collector: Option<JoinHandle<()>>,
@@ -43,18 +44,21 @@ pub struct Engine {
     network: Option<CommsGuard>,
 }
 
-/// Where a process stands in its replica, and what it has to work with.
+/// A process's position in its replica, and the resources that it has.
 pub struct Shape {
+    /// The shard that the replica computes, and how the work is divided among shards.
     pub place: Place,
     /// How many workers each process has.
     pub threads: usize,
+    /// The memory budget that all the arrangements of this process share.
     pub memory: Arc<MemoryBudget>,
+    /// The index of this process in its replica.
     pub process: usize,
     /// A connection to each process of the replica, and `None` in place of this one.
     pub peers: Vec<Option<Duplex>>,
 }
 
-/// What the engine's threads have in common.
+/// The state that all of the engine's threads share.
 pub(crate) struct EngineContext {
     pub(crate) place: Place,
     pub(crate) stopping: AtomicBool,
@@ -63,7 +67,7 @@ pub(crate) struct EngineContext {
     pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,
 }
 
-/// The way to the first worker, who hands each of the others its own.
+/// The channel to the first worker, which forwards each of the other workers its order.
 #[derive(Clone)]
 pub(crate) struct Orders {
     sender: mpsc::Sender<Vec<Order>>,
@@ -78,8 +82,10 @@ impl Shape {
 }
 
 impl Engine {
+    /// Starts the workers of this process.
+    ///
     /// `restored` is empty, or has a state for each worker of this process, from the checkpoint that every process of
-    /// the replica restores. `report` is called on the engine's threads, and must not keep them.
+    /// the replica restores. `report` is called on the engine's threads, and must not block them.
     pub fn start(
         shape: Shape,
         restored: Vec<WorkerState>,
@@ -93,7 +99,8 @@ impl Engine {
             stats: Mutex::default(),
             report: Box::new(report),
         });
-        let (first_worker, workers) = (shape.process * shape.threads, shape.threads * shape.peers.len());
+        let first_worker = shape.process * shape.threads;
+        let workers = shape.threads * shape.peers.len();
         let mut engine = Self {
             shared,
             orders: None,
@@ -115,7 +122,8 @@ impl Engine {
         });
 
         let leader = (first_worker == 0).then(|| engine.lead());
-        let (shared, leader) = (Arc::clone(&engine.shared), Mutex::new(leader));
+        let shared = Arc::clone(&engine.shared);
+        let leader = Mutex::new(leader);
         let restored = Mutex::new((first_worker..).zip(restored).collect::<BTreeMap<_, _>>());
         let work = move |allocator: Allocator| {
             let leader = lock(&leader).take_if(|_| allocator.index() == 0);
@@ -130,7 +138,7 @@ impl Engine {
         engine
     }
 
-    /// Only the replica's first process takes commands.
+    /// Queues `command` and returns at once. Only the replica's first process may call this.
     pub fn send(&mut self, command: Command) {
         let orders = match command {
             Command::Tick { time, batches } => self.route_batches(time, batches),
@@ -164,17 +172,18 @@ impl Engine {
         self.orders.as_ref().expect("this is the replica's first process").give(orders);
     }
 
-    /// For what other replicas send. Only the replica's first process takes any.
+    /// The inbox for messages from other shards. In any process but the replica's first, it discards them.
     pub fn inbox(&self) -> Inbox {
         self.events.as_ref().map(|events| Inbox(Arc::downgrade(events))).unwrap_or_default()
     }
 
-    /// For each worker of this process, as of at most a second ago.
+    /// The statistics of each worker of this process, which are at most a second old.
     pub fn stats(&self) -> Vec<WorkerStats> {
         lock(&self.shared.stats).values().cloned().collect()
     }
 
-    /// Gives each worker its rows of each table, in the order in which they were sent. Other replicas' rows are left out.
+    /// Gives each worker its rows of each table, in the order in which they were sent. Rows of other shards are left
+    /// out.
     fn route_batches(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<Order> {
         let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
         let mut shares = vec![BTreeMap::new(); self.workers];
@@ -189,6 +198,7 @@ impl Engine {
         shares.into_iter().map(|rows| Order::Tick { time, rows }).collect()
     }
 
+    /// Sets up timely's channels among this process's workers, and to the replica's other processes.
     fn connect(&mut self, Shape { threads, process, peers, .. }: Shape) -> std::io::Result<Vec<AllocatorBuilder>> {
         let hooks = Hooks::default();
         let local = ProcessBuilder::new_typed_vector(threads, hooks.refill.clone(), None);
@@ -205,10 +215,12 @@ impl Engine {
         Ok(allocators.into_iter().map(AllocatorBuilder::Tcp).collect())
     }
 
-    /// Starts the collector, and makes the first worker's ties to it and to this engine.
+    /// Starts the collector, and returns the first worker's channels to it and from this engine.
     fn lead(&mut self) -> Leader {
-        let ((sender, inbox), (events, outbox)) = (mpsc::channel(), mpsc::channel());
-        let (shared, workers) = (Arc::clone(&self.shared), self.workers);
+        let (sender, inbox) = mpsc::channel();
+        let (events, outbox) = mpsc::channel();
+        let shared = Arc::clone(&self.shared);
+        let workers = self.workers;
         let orders = self.orders.insert(Orders { sender, first_worker: Arc::default() }).clone();
         let collect = move || shared.guard(|| collector::run(&outbox, workers, orders, &shared));
         let collector = thread::Builder::new().name("collector".into()).spawn(collect);
@@ -223,9 +235,9 @@ impl Engine {
 }
 
 impl Orders {
-    /// An order for each worker.
+    /// Sends one order for each worker, by worker index.
     pub(crate) fn give(&self, orders: Vec<Order>) {
-        // If the worker is gone, that has been reported.
+        // If the first worker is gone, its failure has already been reported.
         if self.sender.send(orders).is_ok() {
             self.first_worker.get().inspect(|worker| worker.unpark());
         }
@@ -233,11 +245,13 @@ impl Orders {
 }
 
 impl EngineContext {
+    /// Replaces one worker's statistics.
     pub(crate) fn publish(&self, stats: WorkerStats) {
         lock(&self.stats).insert(stats.worker, stats);
     }
 
-    /// Timely tells of a lost peer by panicking, so a panic is reported, and stops the other threads.
+    /// Runs `body`. A panic, which is how timely signals a lost peer, is reported as a failure and stops the other
+    /// threads.
     fn guard(&self, body: impl FnOnce()) {
         if let Err(panic) = catch_unwind(AssertUnwindSafe(body))
             && !self.stopping.swap(true, Ordering::Relaxed)
@@ -257,7 +271,7 @@ impl Drop for Engine {
         drop(self.threads.take().map(WorkerGuards::join));
         self.events = None;
         drop(self.collector.take().map(JoinHandle::join));
-        // Its threads end by panicking when their sockets close, and it passes that on.
+        // The network threads panic when their sockets close, and dropping their guard propagates that panic.
         let _ = catch_unwind(AssertUnwindSafe(|| drop(self.network.take())));
     }
 }

@@ -6,6 +6,7 @@ use std::net::Shutdown;
 use deltaflow_wire::Duplex;
 use timely::communication::allocator::zero_copy::stream::Stream;
 
+/// Adapts a [`Duplex`] to timely's [`Stream`].
 pub(crate) struct PeerStream(pub(crate) Duplex);
 
 impl Stream for PeerStream {

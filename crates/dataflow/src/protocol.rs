@@ -1,4 +1,4 @@
-//! What an [`Engine`](crate::Engine) is told, and what it tells.
+//! The commands that an [`Engine`](crate::Engine) takes, and the reports that it makes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,24 +9,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ExchangeMessage, RescalingState, Run};
 
-/// Commands take effect in order. The first is a tick, and each of the others is as of the last tick before it.
+/// An instruction to the engine. Commands take effect in order. The first must be a tick, and every other kind takes
+/// effect as of the last tick before it.
 pub enum Command {
     /// Applies the batches in order, all at `time`, which is later than any before. Rows expire and `now()` advances
     /// too. Batches for tables that aren't installed are ignored.
     Tick { time: CommitTime, batches: Vec<(TableId, Op, Chunk)> },
-    /// Starts those nodes of `graph` that `tables` and `views` need and that aren't running. Each takes up its
-    /// restored state if there is any, and otherwise catches up with its inputs in the background.
+    /// Starts the nodes of `graph` that `tables` and `views` need and that are not running. Each node resumes from its
+    /// restored state if there is any, and otherwise backfills from its inputs in the background.
     ///
-    /// The shards of a cut must all have the same views at each time, and can't drop one and then install at one time.
-    /// What they send each other can't be made up for later, so either all the views open with their content, in every
-    /// shard, or this shard has restored all that they need.
+    /// All shards must have the same views at each time, and cannot drop a view and then install one at the same time.
+    /// Rows that shards exchange cannot be sent later, so either all the views open with their content in every shard,
+    /// or this shard has restored all the state that they need.
     Install { graph: Graph, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
-    /// From the next install on, runs these nodes too, and no longer those that were held before. Those that aren't running
-    /// begin to send rows between shards as `opening` says, which must be as for the views of that install.
+    /// From the next install on, runs these nodes too, in place of those of any earlier `Hold`.
     Hold { held: HeldNodes, opening: Opening },
-    /// Frees whatever only these used.
+    /// Removes tables and views, and frees whatever only they used.
     Drop { tables: Vec<TableId>, views: Vec<ViewId> },
-    /// Has each worker report the state of the tables and of `views`, once it has got there and without stopping.
+    /// Has each worker report the state of the tables and of `views` once it has reached the last tick, without
+    /// pausing.
     Checkpoint { views: Vec<ViewId> },
 }
 
@@ -39,94 +40,110 @@ pub struct HeldNodes {
     pub nodes: Vec<NodeId>,
 }
 
-/// What is first reported of a view.
+/// What the first report of a view contains.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Opening {
-    /// Its whole content, as of the last tick.
+    /// The view's whole content, as of the last tick.
     Content,
-    /// Its changes at the next tick, for a caller that has the content already.
+    /// The view's changes at the next tick, for a caller that already has the content.
     Changes,
 }
 
 impl Opening {
+    /// The first time that is reported for a view that is installed at `now`.
     pub(crate) fn first_time(self, now: CommitTime) -> CommitTime {
         if self == Self::Content { now } else { now.next() }
     }
 }
 
-/// Only a view's [front](deltaflow_ir::Sharding::owner_of) reports it as completed.
+/// A result or a failure from the engine. Only a view's [owner](deltaflow_ir::Sharding::owner_of) reports it as
+/// completed.
 pub enum EngineReport {
     /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
     /// order. One time may be spread over several reports, since a slow view holds back no other.
     Completed { time: CommitTime, views: Vec<(ViewId, Changes)> },
-    /// These views have failed, each for this reason: a count overflowed, an assertion failed, or they changed by more at
-    /// one time than memory has room for. What they have completed is right, but they must be dropped, since they will
-    /// come to a time that they never complete. A view may be reported more than once, and even after it was dropped.
+    /// These views have failed, each for this reason: a count overflowed, an assertion failed, or the view changed by
+    /// more at one time than memory has room for. The times that they have completed are right, but they must be
+    /// dropped, since they will reach a time that they never complete. A view may be reported more than once, and even
+    /// after it was dropped.
     ViewsFailed(Vec<(ViewId, String)>),
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
-    /// Each twin of the shard `to` needs this in its [`Inbox`](crate::Inbox), or what this shard's twin sends in its place.
+    /// Every replica of the shard `to` needs this message in its [`Inbox`](crate::Inbox), or the equivalent message
+    /// from another replica of this shard.
     Message { to: usize, message: ExchangeMessage },
-    /// No parcel of an earlier time has yet to be reported, or is still needed. A shard with no others never says so.
+    /// The progress of the exchange with other shards. It is never reported if there is only one shard.
     Exchanged { sent_before: CommitTime, received_before: CommitTime },
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
     Checkpoint { time: CommitTime, worker: usize, state: WorkerState },
-    /// A worker will not report its part, since a node was dropped before it got that far.
+    /// A worker will not report its part of a checkpoint, because a node was dropped before it reached that time.
     CheckpointAbandoned { time: CommitTime },
-    /// A peer was lost, or a table or the disk failed, or a panic was no view's. Nothing more will be completed.
+    /// The engine has failed: a peer process was lost, a table or the disk failed, or a panic could not be attributed
+    /// to a view. Nothing more will be completed.
     Failed(String),
 }
 
 /// A view's consolidated changes at one time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
+    /// The rows that were inserted and retracted.
     pub rows: Chunk,
-    /// In a fixed order.
+    /// The errors that were raised (a positive diff) and retracted (a negative one), in a deterministic order.
     pub errors: Vec<(Diff, Error)>,
 }
 
-/// Changes whenever a [`WorkerState`] that was saved before would be misread.
+/// The version of the saved state. Raise it whenever a [`WorkerState`] that was saved earlier would be misread.
 pub const STATE_VERSION: u32 = 6;
 
-/// All that one worker holds. In a shard of another size, see [`WorkerState::rescale`].
+/// All the state of one worker. To restore it with a different number of workers, see [`WorkerState::rescale`].
 #[derive(Clone, Default)]
 pub struct WorkerState {
+    /// The runs of each arrangement, oldest first.
     pub traces: Vec<(TraceId, Vec<Arc<Run>>)>,
+    /// The former workers' state that this worker must redistribute, if the number of workers has changed.
     pub rescaling: Option<RescalingState>,
 }
 
-/// One of a node's arrangements.
+/// Identifies one of a node's arrangements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TraceId {
     pub(crate) node: NodeId,
     pub(crate) index: usize,
 }
 
+/// The resource use of one worker.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WorkerStats {
+    /// The worker's index in its replica.
     pub worker: usize,
-    /// The processor time that it and its merger have used.
+    /// The CPU time that the worker and its merge thread have used.
     pub busy: Duration,
-    /// The updates that its operators have taken in, including those of nodes that are gone.
+    /// The updates that the worker's operators have processed, including those of nodes that have been dropped.
     pub updates: u64,
+    /// The statistics of each node that is running.
     pub nodes: Vec<NodeStats>,
 }
 
-/// One worker's share of a node.
+/// The resource use of one node on one worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStats {
+    /// The node of the plan that these figures describe.
     pub node: NodeId,
+    /// The time that the worker has spent running the node.
     pub busy: Duration,
+    /// The updates that the node has processed.
     pub updates: u64,
-    /// In its arrangements, counting updates that will cancel when they are merged.
+    /// The rows in the node's arrangements, counting updates that will cancel when they are merged.
     pub rows: usize,
-    /// In memory.
+    /// The bytes of the node's arrangements that are in memory.
     pub bytes: usize,
+    /// The bytes of the node's arrangements that are only on disk.
     pub spilled_bytes: usize,
-    /// Of the changes that it has yet to take in.
+    /// The bytes of the input changes that the node has yet to process.
     pub waiting_bytes: usize,
-    /// How far it trails the last tick. It holds back the compaction of the arrangements it reads by as much.
+    /// How far the node trails the last tick. It delays the compaction of the arrangements that it reads by as much.
     pub compaction_lag: Duration,
-    /// The updates that it has taken in since it last completed a time. For a new node, those are its inputs' content.
+    /// The updates that the node has processed since it last completed a time. For a new node, this is its backfill
+    /// progress.
     pub absorbed: u64,
 }

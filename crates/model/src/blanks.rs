@@ -1,8 +1,8 @@
-//! Stand-ins for columns that no one will read, so that the others keep their positions.
+//! Placeholders for columns that nothing will read, so that the other columns keep their positions.
 
 use crate::{Chunk, Column, Layout, Strings};
 
-/// Makes at most one column of each layout, and shares it.
+/// Makes blank columns. It allocates at most one of each layout, and shares it.
 pub struct Blanks {
     len: usize,
     words: Option<Column>,
@@ -10,11 +10,13 @@ pub struct Blanks {
 }
 
 impl Blanks {
+    /// Prepares to make blank columns of `len` rows.
     pub fn new(len: usize) -> Self {
         Self { len, words: None, strings: None }
     }
 
-    /// A column of each of the `layouts`: made by `fill` for the rising positions that are `read`, and else blank.
+    /// Yields a column for each of `layouts`. `fill` makes those at the ascending positions `read`, and the others are
+    /// blank.
     pub fn around(
         &mut self,
         layouts: impl Iterator<Item = Layout>,
@@ -31,7 +33,7 @@ impl Blanks {
 }
 
 impl Chunk {
-    /// A chunk of these `layouts`, with this one's columns at the rising `positions` and blanks between.
+    /// Returns a chunk of these `layouts`, with this chunk's columns at the ascending `positions` and blanks elsewhere.
     pub fn spread(&self, layouts: &[Layout], positions: &[usize]) -> Self {
         let mut columns = self.columns().iter().cloned();
         let next = |_| columns.next().expect("there is a column for each position");

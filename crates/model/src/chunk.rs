@@ -9,7 +9,7 @@ use crate::{Column, ColumnBuilder, Layout, Packed, RowOrder, SortKey, Value, Val
 /// How many copies of a row are added, or if negative, removed. Add and multiply them through [`diffs`].
 pub type Diff = i64;
 
-/// Rows by column, each with its diff. Cloning one is cheap, and it is serialised [`Packed`].
+/// A batch of rows stored by column, each row with its diff. Cloning is cheap, and it is serialized as [`Packed`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chunk {
     columns: Vec<Column>,
@@ -17,14 +17,17 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    /// Creates a chunk. It panics unless every column has one value per diff.
     pub fn new(columns: Vec<Column>, diffs: Vec<Diff>) -> Self {
         Self::from_parts(columns, diffs.into())
     }
 
+    /// Creates a chunk with columns of these `layouts` and no rows.
     pub fn empty(layouts: &[Layout]) -> Self {
         Self::new(layouts.iter().map(|&layout| Column::from_values(layout, [])).collect(), Vec::new())
     }
 
+    /// Builds a chunk from rows of values, each with its diff.
     pub fn from_rows<R: AsRef<[Value]>>(layouts: &[Layout], rows: impl IntoIterator<Item = (R, Diff)>) -> Self {
         let (rows, diffs): (Vec<R>, Vec<Diff>) = rows.into_iter().unzip();
         let column = |(index, &layout): (usize, &Layout)| {
@@ -33,12 +36,12 @@ impl Chunk {
         Self::new(layouts.iter().enumerate().map(column).collect(), diffs)
     }
 
-    /// The rows of all `parts`, of which there must be at least one.
+    /// Concatenates `parts`, of which there must be at least one.
     pub fn concat(parts: &[Self]) -> Self {
         Self::concat_slices(parts.iter().map(|part| (part, 0..part.len())))
     }
 
-    /// Some rows of each of `parts`, of which there must be at least one.
+    /// Concatenates a range of rows from each of `parts`, of which there must be at least one.
     pub fn concat_slices<'a>(parts: impl Iterator<Item = (&'a Self, Range<usize>)> + Clone) -> Self {
         let (first, first_rows) = parts.clone().next().expect("there is a chunk to take a layout from");
         let len = parts.clone().map(|(_, rows)| rows.len()).sum();
@@ -59,54 +62,64 @@ impl Chunk {
         Self { columns, diffs }
     }
 
+    /// The number of rows, whatever their diffs.
     pub fn len(&self) -> usize {
         self.diffs.len()
     }
 
+    /// Whether the chunk has no rows.
     pub fn is_empty(&self) -> bool {
         self.diffs.is_empty()
     }
 
+    /// The number of columns, not counting the diffs.
     pub fn width(&self) -> usize {
         self.columns.len()
     }
 
+    /// The layout of each column.
     pub fn layouts(&self) -> Vec<Layout> {
         self.columns.iter().map(Column::layout).collect()
     }
 
+    /// All the columns, without the diffs.
     pub fn columns(&self) -> &[Column] {
         &self.columns
     }
 
+    /// The column at `index`, counted from zero.
     #[inline]
     pub fn column(&self, index: usize) -> &Column {
         &self.columns[index]
     }
 
+    /// The diff of each row.
     #[inline]
     pub fn diffs(&self) -> &[Diff] {
         self.diffs.words()
     }
 
+    /// The values of one row, column by column.
     pub fn row(&self, row: usize) -> impl ExactSizeIterator<Item = ValueRef<'_>> {
         self.columns.iter().map(move |column| column.get(row))
     }
 
-    /// Other columns, with the same diffs.
+    /// Returns a chunk with these `columns` and this chunk's diffs.
     pub fn with_columns(&self, columns: Vec<Column>) -> Self {
         Self::from_parts(columns, self.diffs.clone())
     }
 
-    /// The same columns, with other diffs.
+    /// Returns a chunk with this chunk's columns and these `diffs`.
     pub fn with_diffs(&self, diffs: Vec<Diff>) -> Self {
         Self::new(self.columns.clone(), diffs)
     }
 
+    /// Selects `columns` in the given order, without copying their values.
     pub fn project(&self, columns: impl IntoIterator<Item = usize>) -> Self {
         self.with_columns(columns.into_iter().map(|index| self.columns[index].clone()).collect())
     }
 
+    /// Turns insertions into retractions, and retractions into insertions.
     pub fn negate(&self) -> Self {
         self.with_diffs(self.diffs().iter().map(|diff| diff.wrapping_neg()).collect())
     }
@@ -116,13 +129,15 @@ impl Chunk {
         Self { columns: self.gather_columns(rows), diffs: self.diffs.gather(rows) }
     }
 
+    /// Like [`gather`](Self::gather), but returns only the columns.
     pub fn gather_columns(&self, rows: &[u32]) -> Vec<Column> {
         self.columns.iter().map(|column| column.gather(rows)).collect()
     }
 
     /// The rows for whose positions `keep` holds.
     pub fn filter(&self, mut keep: impl FnMut(usize) -> bool) -> Self {
-        let (mut rows, mut kept) = (vec![0; self.len()], 0);
+        let mut rows = vec![0; self.len()];
+        let mut kept = 0;
         for row in self.positions() {
             rows[kept] = row;
             kept += usize::from(keep(row as usize));
@@ -131,17 +146,18 @@ impl Chunk {
         if rows.len() == self.len() { self.clone() } else { self.gather(&rows) }
     }
 
+    /// The rows in a range of positions. They are copied unless the range is the whole chunk.
     pub fn slice(&self, rows: Range<usize>) -> Self {
         Self::concat_slices(std::iter::once((self, rows)))
     }
 
-    /// Like [`overwrite`](Self::overwrite), this copies only the columns that a clone shares.
+    /// Appends the rows of `more` in place. A column that is shared with a clone is copied first.
     pub fn append(&mut self, more: &Self) {
         let columns = self.columns.iter_mut().zip(&more.columns).chain([(&mut self.diffs, &more.diffs)]);
         columns.for_each(|(column, more)| column.make_mut().extend_from_slice(more, 0..more.len()));
     }
 
-    /// Gives the rows at `positions` the diffs of the rows of `source`, and their values in `columns`.
+    /// Overwrites the rows at `positions` with the rows of `source`, in their diffs and in the given `columns`.
     pub fn overwrite(&mut self, positions: &[u32], source: &Self, columns: impl IntoIterator<Item = usize>) {
         self.diffs.make_mut().overwrite(positions, &source.diffs);
         columns.into_iter().for_each(|index| self.columns[index].make_mut().overwrite(positions, source.column(index)));
@@ -154,8 +170,8 @@ impl Chunk {
         hashes
     }
 
-    /// Sums up the changes, whatever their order and whether or not they are consolidated. The checksum of several
-    /// chunks is the wrapping sum of theirs.
+    /// A checksum of the changes that depends neither on their order nor on whether they are consolidated. The checksum
+    /// of several chunks is the wrapping sum of their checksums.
     pub fn checksum(&self) -> u64 {
         let hashes = self.hashes(0..self.width());
         let terms = hashes.iter().zip(self.diffs()).map(|(hash, &diff)| (hash | 1).wrapping_mul(diff as u64));
@@ -170,7 +186,7 @@ impl Chunk {
         self.gather(&rows)
     }
 
-    /// Leaves each row once, where it first stood, with the sum of its diffs; or not at all, if that is zero.
+    /// Merges equal rows into the first of them, with the sum of their diffs, and drops the rows whose sum is zero.
     pub fn consolidate(&self) -> Self {
         let (firsts, groups) = self.group(0..self.width());
         if firsts.len() == self.len() {
@@ -187,7 +203,7 @@ impl Chunk {
     /// Groups the rows that agree on `columns`. Returns the first row of each group, and the group of each row.
     pub fn group(&self, columns: impl IntoIterator<Item = usize> + Clone) -> (Vec<u32>, Vec<u32>) {
         let hashes = self.hashes(columns.clone());
-        // Values are compared a column at a time, and afterwards, as it is so rare for a hash to mislead.
+        // Hash collisions are rare, so group by hash alone and then verify the result one column at a time.
         let (firsts, groups) = group(&hashes, |_, _| true);
         let leaders: Vec<u32> = groups.iter().map(|&group| firsts[group as usize]).collect();
         if firsts.len() == self.len() || columns.clone().into_iter().all(|at| self.column(at).repeats(&leaders)) {
@@ -202,6 +218,7 @@ impl Chunk {
         0..u32::try_from(self.len()).expect("a chunk has fewer than 2^32 rows")
     }
 
+    /// The memory that the chunk keeps alive, including any that it shares with other chunks.
     pub fn heap_bytes(&self) -> usize {
         self.columns.iter().chain([&self.diffs]).map(Column::heap_bytes).sum()
     }
@@ -211,9 +228,10 @@ impl Chunk {
 fn group(hashes: &[u64], equal: impl Fn(usize, usize) -> bool) -> (Vec<u32>, Vec<u32>) {
     const VACANT: u32 = u32::MAX;
     let mask = (2 * hashes.len()).next_power_of_two() - 1;
-    let (mut slots, mut firsts) = (vec![VACANT; mask + 1], Vec::with_capacity(hashes.len()));
+    let mut slots = vec![VACANT; mask + 1];
+    let mut firsts = Vec::with_capacity(hashes.len());
     let groups = (0..).zip(hashes).map(|(row, &hash)| {
-        // The middle bits, since rows were routed here by the low ones, and may be sorted by the high ones.
+        // Use the middle bits, since rows were routed here by the low bits and may be sorted by the high bits.
         let mut slot = (hash >> 16) as usize & mask;
         loop {
             let Some(&first) = firsts.get(slots[slot] as usize) else {

@@ -15,7 +15,7 @@ pub struct Column(Arc<ColumnBuilder>);
 #[derive(Clone, Debug)]
 pub struct ColumnBuilder {
     pub(crate) values: Values,
-    /// Empty until there is a null, and from then on as long as `values`.
+    /// The null mask. It is empty until there is a null, and from then on as long as `values`.
     pub(crate) nulls: Vec<bool>,
 }
 
@@ -26,6 +26,7 @@ pub(crate) enum Values {
 }
 
 impl Column {
+    /// Builds a column from `values`, each of which must be null or have this `layout`.
     pub fn from_values<'a>(layout: Layout, values: impl IntoIterator<Item = ValueRef<'a>>) -> Self {
         let values = values.into_iter();
         let mut builder = ColumnBuilder::new(layout, values.size_hint().0);
@@ -33,13 +34,14 @@ impl Column {
         builder.finish()
     }
 
+    /// Builds a column of `len` copies of `value`.
     pub fn repeat(layout: Layout, value: ValueRef<'_>, len: usize) -> Self {
         let mut builder = ColumnBuilder::new(layout, len);
         builder.extend_from(&Self::from_values(layout, [value]), std::iter::repeat_n(0, len));
         builder.finish()
     }
 
-    /// The same column, but null wherever `nulls` says so too.
+    /// Returns this column with additional nulls wherever the mask `nulls` is true.
     pub fn with_nulls(self, nulls: &[bool]) -> Self {
         assert_eq!(nulls.len(), self.len(), "a mask is as long as its column");
         if !nulls.contains(&true) {
@@ -57,6 +59,7 @@ impl Column {
         builder.finish()
     }
 
+    /// How the column's values are stored.
     pub fn layout(&self) -> Layout {
         match self.values() {
             Values::Words(_) => Layout::Word,
@@ -64,10 +67,12 @@ impl Column {
         }
     }
 
+    /// The number of values, including nulls.
     pub fn len(&self) -> usize {
         self.0.len()
     }
 
+    /// Whether the column has no values.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
@@ -90,17 +95,19 @@ impl Column {
         }
     }
 
-    /// Which values are null, if any is.
+    /// The null mask, or `None` if no value is null.
     #[inline]
     pub fn nulls(&self) -> Option<&[bool]> {
         (!self.0.nulls.is_empty()).then_some(&self.0.nulls)
     }
 
+    /// Whether the value at `row` is null.
     #[inline]
     pub fn is_null(&self, row: usize) -> bool {
         self.0.nulls.get(row).is_some_and(|&null| null)
     }
 
+    /// Borrows the value at `row`.
     #[inline]
     pub fn get(&self, row: usize) -> ValueRef<'_> {
         match self.values() {
@@ -110,6 +117,7 @@ impl Column {
         }
     }
 
+    /// Borrows each value in turn.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = ValueRef<'_>> {
         (0..self.len()).map(|row| self.get(row))
     }
@@ -121,7 +129,7 @@ impl Column {
         builder.finish()
     }
 
-    /// Whether each row has the same value as the one that `others` names for it.
+    /// Whether each row has the same value as the row whose position `others` gives for it.
     pub(crate) fn repeats(&self, others: &[u32]) -> bool {
         fn all(others: &[u32], same: impl Fn(usize, usize) -> bool) -> bool {
             others.iter().enumerate().fold(true, |all, (row, &other)| all & same(row, other as usize))
@@ -151,6 +159,7 @@ impl Column {
         }
     }
 
+    /// The memory that the column keeps alive, including any that it shares with other columns.
     pub fn heap_bytes(&self) -> usize {
         self.0.nulls.len()
             + match self.values() {
@@ -170,6 +179,7 @@ impl Column {
 }
 
 impl ColumnBuilder {
+    /// Starts an empty column with room for `capacity` values.
     pub fn new(layout: Layout, capacity: usize) -> Self {
         let values = match layout {
             Layout::Word => Values::Words(Vec::with_capacity(capacity)),
@@ -178,6 +188,7 @@ impl ColumnBuilder {
         Self { values, nulls: Vec::new() }
     }
 
+    /// The number of values appended so far.
     pub fn len(&self) -> usize {
         match &self.values {
             Values::Words(words) => words.len(),
@@ -185,10 +196,12 @@ impl ColumnBuilder {
         }
     }
 
+    /// Whether no value has been appended yet.
     pub fn is_empty(&self) -> bool {
         self.len() == 0
     }
 
+    /// Appends `value`. It panics unless the value is null or has the column's layout.
     #[inline]
     pub fn push(&mut self, value: ValueRef<'_>) {
         if value == ValueRef::Null || !self.nulls.is_empty() {
@@ -217,7 +230,7 @@ impl ColumnBuilder {
         self.extend_nulls(start, source.nulls().map(|nulls| rows.map(|row| nulls[row])));
     }
 
-    /// The same, for rows that lie side by side.
+    /// Appends the values in a contiguous range of `rows` in `source`.
     pub fn extend_from_slice(&mut self, source: &Column, rows: Range<usize>) {
         let start = self.len();
         match &mut self.values {
@@ -240,6 +253,7 @@ impl ColumnBuilder {
         }
     }
 
+    /// Freezes the column, so that it can be shared.
     pub fn finish(mut self) -> Column {
         if !self.nulls.contains(&true) {
             self.nulls = Vec::new();
@@ -283,7 +297,8 @@ impl PartialEq for Column {
 
 impl Eq for Column {}
 
-/// Two rounds of multiplying and folding: with one, consecutive keys leave patterns in the low bits.
+/// Mixes `word` into `hash` with two rounds of folded multiplication. With one round, consecutive keys leave patterns
+/// in the low bits.
 #[inline]
 fn mix(hash: &mut u64, word: u64) {
     let fold = |value: u64, odd: u64| {

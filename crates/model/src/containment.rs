@@ -4,8 +4,8 @@
 //! process, it would end every process, again at each start. So work for a view runs inside [`contain`], and its caller
 //! stops that view. See `journal/containing-failures.md`.
 //!
-//! Invariant: the caller of [`contain`] never again declares anything on the strength of state that the failed work
-//! could have left half changed.
+//! Invariant: after a failure, the caller of [`contain`] never again reports a result that depends on state which the
+//! failed work could have left half changed.
 
 use std::any::Any;
 use std::cell::Cell;
@@ -38,7 +38,7 @@ pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     })
 }
 
-/// Abandons the work of the nearest [`contain`], because of a limit that its rows have passed. It is no bug, so unlike a
+/// Abandons the work of the nearest [`contain`], because its rows have exceeded a limit. This is not a bug, so unlike a
 /// panic it prints nothing.
 #[cold]
 pub fn fail(reason: impl Into<String>) -> ! {

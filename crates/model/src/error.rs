@@ -2,34 +2,41 @@
 
 use serde::{Deserialize, Serialize};
 
+/// A result whose error is by default the client-facing [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// An error as a client sees it, with the same parts as one of PostgreSQL's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
+    /// The stable kind of the error, for programs to act on.
     pub code: Code,
+    /// One line that says what went wrong.
     pub message: String,
-    /// Why it happened.
+    /// Why the error happened, if the message does not say.
     pub detail: Option<String>,
-    /// What to do about it.
+    /// What the reader can do about the error.
     pub hint: Option<String>,
 }
 
 impl Error {
+    /// Creates an error with no detail and no hint.
     pub fn new(code: Code, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), detail: None, hint: None }
     }
 
+    /// Adds an explanation of why the error happened.
     pub fn with_detail(self, detail: impl Into<String>) -> Self {
         Self { detail: Some(detail.into()), ..self }
     }
 
+    /// Adds advice on what to do about the error.
     pub fn with_hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
     }
 }
 
-/// Keeps each code beside its two outside names.
+/// Defines [`Code`] from a list of variants, each with its name for HTTP clients and its SQLSTATE.
 macro_rules! codes {
     ($($code:ident $name:literal $sqlstate:literal,)*) => {
         /// The kind of an error. Clients may rely on its name and its SQLSTATE.
@@ -37,14 +44,15 @@ macro_rules! codes {
         pub enum Code { $($code,)* }
 
         impl Code {
+            /// Every code, in the order of declaration.
             pub const ALL: &[Self] = &[$(Self::$code,)*];
 
-            /// As HTTP clients see it.
+            /// The code's name in HTTP responses.
             pub fn name(self) -> &'static str {
                 match self { $(Self::$code => $name,)* }
             }
 
-            /// As PostgreSQL clients see it.
+            /// The code's SQLSTATE in PostgreSQL's protocol.
             pub fn sqlstate(self) -> &'static str {
                 match self { $(Self::$code => $sqlstate,)* }
             }

@@ -10,18 +10,22 @@ use crate::{Chunk, Strings};
 /// One term of an `ORDER BY`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SortKey {
+    /// The position of the column to compare.
     pub column: usize,
+    /// Whether greater values come first.
     pub descending: bool,
+    /// Whether nulls come before all other values, whatever the direction.
     pub nulls_first: bool,
 }
 
 impl SortKey {
+    /// Sorts by `column` in ascending order, with nulls last.
     pub fn ascending(column: usize) -> Self {
         Self { column, descending: false, nulls_first: false }
     }
 
-    /// `keys`, followed by each other column of `width`. Only equal rows tie under the result, which is how every
-    /// node comes to break ties the same way.
+    /// Extends `keys` with each of the `width` columns that they do not name. Only equal rows tie under the result, so
+    /// every node breaks ties in the same way.
     pub fn total(keys: &[Self], width: usize) -> Vec<Self> {
         let mut total: Vec<Self> = Vec::with_capacity(width);
         for key in keys.iter().copied().chain((0..width).map(Self::ascending)) {
@@ -33,7 +37,7 @@ impl SortKey {
     }
 }
 
-/// Compares rows of one chunk with rows of another, or of itself. Columns are looked up once, here.
+/// Compares rows of one chunk with rows of another, or of the same chunk. The columns are resolved once, at creation.
 pub struct RowOrder<'a> {
     terms: Vec<Term<'a>>,
 }
@@ -50,9 +54,11 @@ enum Pair<'a> {
 }
 
 impl<'a> RowOrder<'a> {
+    /// Prepares to compare rows of `left` with rows of `right` by `keys`.
     pub fn new(left: &'a Chunk, right: &'a Chunk, keys: &[SortKey]) -> Self {
         let term = |&key: &SortKey| {
-            let (left, right) = (left.column(key.column), right.column(key.column));
+            let left = left.column(key.column);
+            let right = right.column(key.column);
             let values = match left.values() {
                 Values::Words(words) => Pair::Words(words, right.words()),
                 Values::Strings(strings) => Pair::Strings(strings, right.strings()),
@@ -68,6 +74,7 @@ impl<'a> RowOrder<'a> {
         Self::new(left, right, &columns.into_iter().map(SortKey::ascending).collect::<Vec<_>>())
     }
 
+    /// Compares the row at position `left` of the left chunk with the row at position `right` of the right chunk.
     #[inline]
     pub fn compare(&self, left: usize, right: usize) -> Ordering {
         for term in &self.terms {
@@ -78,6 +85,7 @@ impl<'a> RowOrder<'a> {
         Ordering::Equal
     }
 
+    /// Whether the two rows tie. This is faster than [`compare`](Self::compare).
     #[inline]
     pub fn equal(&self, left: usize, right: usize) -> bool {
         self.terms.iter().all(|term| term.is_equal(left, right))
@@ -85,8 +93,8 @@ impl<'a> RowOrder<'a> {
 
     /// Sorts some rows of a chunk that is compared with itself, and passes each set that ties to `visit`, in order.
     ///
-    /// It sorts by one term, and then each tie by the next, so that the inner loop compares bare words. It is stable,
-    /// and so makes quick work of sorted runs laid end to end.
+    /// It sorts by one term, and then each set of ties by the next, so that the inner loop compares plain words. The
+    /// sort is stable, and fast on concatenated sorted runs.
     pub fn sort(&self, rows: &mut [u32], visit: &mut impl FnMut(&[u32])) {
         sort(&self.terms, rows, visit);
     }

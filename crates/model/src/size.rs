@@ -13,7 +13,7 @@ use crate::{Chunk, Diff, Layout, Strings};
 /// tens of bytes, and this leaves them as they were for rows of up to about twenty columns.
 pub const NARROW_ROW_BYTES: usize = 256;
 
-/// The weight of so many `rows`, which take so many `bytes` in all.
+/// The weight of this many `rows`, which take this many `bytes` in all.
 pub fn weight(rows: usize, bytes: usize) -> usize {
     rows.max(bytes / NARROW_ROW_BYTES)
 }

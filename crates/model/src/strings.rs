@@ -1,4 +1,4 @@
-//! A column of byte strings, in which the short ones cost no more to move, compare or hash than a number.
+//! A column of byte strings, in which a short string costs no more to move, compare or hash than a number.
 
 use std::cmp::Ordering;
 use std::ops::{Deref, Range};
@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 /// Byte strings, each behind a view of sixteen bytes.
 ///
-/// A view holds a string of up to `INLINE` bytes itself, padded with zeros and followed by its length, so that two
-/// such views compare as big-endian numbers. A longer string lies in `heap`, and its view says where. Strings that
-/// are picked from others share their heap, so sorting and filtering move views alone.
+/// A view holds a string of up to `INLINE` bytes itself, padded with zeros and followed by its length, so that two such
+/// views compare as big-endian numbers. A longer string lies in `heap`, and its view says where. Strings that are
+/// selected from another column share its heap, so sorting and filtering move only views.
 #[derive(Clone, Debug, Default)]
 pub struct Strings {
     views: Vec<StringView>,
@@ -23,35 +23,40 @@ enum Heap {
 
 type StringView = [u8; 16];
 
+/// The longest string that fits in a view, which is also the position of the view's length byte.
 const INLINE: usize = 15;
-/// In place of the length, in the view of a string that lies in the heap.
+/// The length byte of a view whose string lies in the heap.
 const IN_HEAP: u8 = u8::MAX;
-/// A few strings are copied, rather than keep alive a heap that is more than this many times their size.
+/// Selected strings are copied if sharing would keep alive a heap of more than this many times their size.
 const MAX_WASTE: usize = 4;
-/// Most long strings are shorter than this.
+/// The size of the fixed-length copy that [`append`] uses. Most long strings are shorter than this.
 const BLOCK: usize = 96;
 
 impl Strings {
-    /// What each string takes, besides the room in the heap that a long one has.
+    /// The bytes that each string takes, besides the heap space of a long one.
     pub(crate) const VIEW_BYTES: usize = size_of::<StringView>();
 
+    /// Creates an empty list with room for this many views.
     pub fn with_capacity(strings: usize) -> Self {
         Self { views: Vec::with_capacity(strings), heap: Heap::default() }
     }
 
-    /// So many empty strings.
+    /// Creates a list of this many empty strings.
     pub(crate) fn empty(strings: usize) -> Self {
         Self { views: vec![StringView::default(); strings], heap: Heap::default() }
     }
 
+    /// The number of strings.
     pub fn len(&self) -> usize {
         self.views.len()
     }
 
+    /// Whether the list has no strings.
     pub fn is_empty(&self) -> bool {
         self.views.is_empty()
     }
 
+    /// Borrows the string at `index`.
     #[inline]
     pub fn get(&self, index: usize) -> &[u8] {
         let view = &self.views[index];
@@ -61,10 +66,12 @@ impl Strings {
         }
     }
 
+    /// Borrows each string in turn.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         (0..self.len()).map(|index| self.get(index))
     }
 
+    /// Appends a copy of `string`.
     #[inline]
     pub fn push(&mut self, string: &[u8]) {
         if string.len() <= INLINE {
@@ -84,7 +91,7 @@ impl Strings {
         }
     }
 
-    /// Replaces the string `at` with the one at `index` in `source`. The room that a long one took is not used again.
+    /// Replaces the string `at` with the one at `index` in `source`. The heap space of a replaced string is not reused.
     pub(crate) fn set_from(&mut self, at: usize, source: &Self, index: usize) {
         self.push_from(source, index);
         self.views.swap_remove(at);
@@ -92,7 +99,8 @@ impl Strings {
 
     /// Appends the strings at `indices` in `source`.
     pub fn extend_from(&mut self, source: &Self, indices: impl Iterator<Item = usize>) {
-        let (start, views) = (self.len(), &source.views[..]);
+        let start = self.len();
+        let views = &source.views[..];
         self.views.extend(indices.map(move |index| views[index]));
         if !source.heap.is_empty() {
             self.adopt(start, &source.heap);
@@ -105,18 +113,21 @@ impl Strings {
         if let (Some(this), Some(that)) = (self.inline(index), other.inline(other_index)) {
             return this.cmp(&that);
         }
-        let (this, that) = (self.get(index), other.get(other_index));
+        let this = self.get(index);
+        let that = other.get(other_index);
         if std::ptr::eq(this, that) { Ordering::Equal } else { this.cmp(that) }
     }
 
-    /// Whether [`compare`](Self::compare) would find them equal. Long strings mostly differ in their length or their end.
+    /// Whether the two strings are equal. Long strings mostly differ near their end, so that is checked first.
     #[inline]
     pub fn is_equal(&self, index: usize, other: &Self, other_index: usize) -> bool {
-        let (this, that) = (&self.views[index], &other.views[other_index]);
+        let this = &self.views[index];
+        let that = &other.views[other_index];
         if this[INLINE] != IN_HEAP || that[INLINE] != IN_HEAP {
             return this == that;
         }
-        let (this, that) = (&self.heap[place(this)], &other.heap[place(that)]);
+        let this = &self.heap[place(this)];
+        let that = &other.heap[place(that)];
         std::ptr::eq(this, that) || this.last_chunk::<8>() == that.last_chunk() && this == that
     }
 
@@ -127,7 +138,7 @@ impl Strings {
         (view[INLINE] != IN_HEAP).then(|| u128::from_be_bytes(view))
     }
 
-    /// The first eight bytes of each string, as a word that is never out of order.
+    /// The first eight bytes of each string as a word. If two such words differ, they order as their strings do.
     pub fn heads(&self) -> Vec<i64> {
         let head = |index: usize| {
             let bytes = if self.views[index][INLINE] == IN_HEAP { self.get(index) } else { &self.views[index] };
@@ -152,11 +163,12 @@ impl Strings {
         self.views.extend(numbers.map(u128::to_be_bytes));
     }
 
-    /// Appends strings that each lie in two parts of `source`. One that lies where the last did is not copied again.
+    /// Appends strings that are each the concatenation of two ranges of `source`. Consecutive repeats share one copy.
     pub(crate) fn extend_joined(&mut self, source: &[u8], strings: impl Iterator<Item = [Range<usize>; 2]>) {
         let mut previous = None;
         for parts in strings {
-            let ([head, rest], len) = (parts.clone(), parts[0].len() + parts[1].len());
+            let [head, rest] = parts.clone();
+            let len = parts[0].len() + parts[1].len();
             if previous.replace(parts.clone()) == Some(parts) {
                 self.views.push(self.views[self.len() - 1]);
             } else if len <= INLINE {
@@ -170,7 +182,7 @@ impl Strings {
         }
     }
 
-    /// The same strings, with a heap that others can share.
+    /// Freezes the heap, so that other lists can share it.
     pub(crate) fn shared(self) -> Self {
         match self.heap {
             Heap::Growing(heap) if !heap.is_empty() => Self { heap: Heap::Shared(heap.into()), ..self },
@@ -178,6 +190,7 @@ impl Strings {
         }
     }
 
+    /// The memory that the views and the heap take, even if the heap is shared.
     pub fn heap_bytes(&self) -> usize {
         size_of_val(&*self.views) + self.heap.len()
     }
@@ -192,18 +205,21 @@ impl Strings {
         self.views.iter().map(|view| if view[INLINE] == IN_HEAP { place(view).len() } else { 0 })
     }
 
-    /// Makes good the views from `start` on, which point into `source`.
+    /// Fixes up the views from `start` on, which were copied from another list and still point into its heap, `source`.
     fn adopt(&mut self, start: usize, source: &Heap) {
-        let (len, capacity) = (self.views.len(), self.views.capacity());
+        let len = self.views.len();
+        let capacity = self.views.capacity();
         let long = self.views[start..].iter_mut().filter(|view| view[INLINE] == IN_HEAP);
         let mut long: Vec<&mut StringView> = long.collect();
         let bytes: usize = long.iter().map(|view| place(view).len()).sum();
         match (&self.heap, source) {
             _ if bytes == 0 => {}
             (Heap::Shared(own), Heap::Shared(theirs)) if Arc::ptr_eq(own, theirs) => {}
+            // Share the source's heap, if enough of it is used.
             (own, Heap::Shared(theirs)) if own.is_empty() && bytes * MAX_WASTE >= theirs.len() => {
                 self.heap = source.clone();
             }
+            // The views repeat strings, so copying the whole heap is cheaper than copying each string.
             _ if bytes >= source.len() => {
                 let heap = self.heap.with_room_for(source.len(), len, capacity);
                 long.iter_mut().for_each(|view| **view = view_of(heap.len() + place(view).start, place(view).len()));
@@ -222,7 +238,8 @@ impl Strings {
 }
 
 impl Heap {
-    /// If it must grow, it is by as much as `expected` strings would need, going by the first so many.
+    /// Makes the heap writable, with room for `bytes` more. If it must grow, it reserves enough for `expected` strings
+    /// in all, judging by the size of the first `strings`.
     #[inline]
     fn with_room_for(&mut self, bytes: usize, strings: usize, expected: usize) -> &mut Vec<u8> {
         const MAX_GUESSED_BYTES: usize = 1 << 20;
@@ -256,7 +273,8 @@ impl Deref for Heap {
     }
 }
 
-/// Copying a whole block, and taking back the excess, is quicker than a call that must find out how much to copy.
+/// Appends a `part` of `source` to `heap`. Copying a fixed-size block and truncating is faster than a variable-length
+/// copy.
 #[inline]
 fn append<const BYTES: usize>(heap: &mut Vec<u8>, source: &[u8], part: Range<usize>) {
     match source[part.start..].first_chunk::<BYTES>() {
@@ -270,7 +288,8 @@ fn append<const BYTES: usize>(heap: &mut Vec<u8>, source: &[u8], part: Range<usi
 
 #[inline]
 fn inline_view([head, rest]: [&[u8]; 2]) -> StringView {
-    let (mut view, len) = (StringView::default(), head.len() + rest.len());
+    let mut view = StringView::default();
+    let len = head.len() + rest.len();
     view[..head.len()].copy_from_slice(head);
     view[head.len()..len].copy_from_slice(rest);
     view[INLINE] = len as u8;
@@ -287,7 +306,8 @@ fn view_of(start: usize, len: usize) -> StringView {
 #[inline]
 fn place(view: &StringView) -> Range<usize> {
     let place = u128::from_le_bytes(*view);
-    let (start, len) = (place as u64 as usize, (place >> 64) as u32 as usize);
+    let start = place as u64 as usize;
+    let len = (place >> 64) as u32 as usize;
     start..start + len
 }
 

@@ -1,4 +1,4 @@
-//! What a table is, and the names by which the engine knows tables and views.
+//! The definition of a table, and the ids of tables and views.
 
 use std::time::Duration;
 
@@ -6,29 +6,32 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Chunk, Code, Column, Error, Field, Layout, ValueRef};
 
-/// Names a table for good: one that is dropped and made again gets a new id.
+/// The permanent id of a table. A table that is dropped and created again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u64);
 
-/// Names a view for good: one that is dropped and made again gets a new id.
+/// The permanent id of a view. A view that is dropped and created again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ViewId(pub u64);
 
 /// A table's definition. Columns are given by their positions in `fields`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Table {
+    /// The id by which the log and the plans refer to the table.
     pub id: TableId,
+    /// The name by which SQL refers to the table.
     pub name: String,
+    /// The columns, in order.
     pub fields: Vec<Field>,
     /// The primary key. Without one, the table is a multiset.
     pub key: Vec<usize>,
-    /// Refuses deletes. With a key, a row can still replace an earlier one.
+    /// Whether deletes are refused. If the table has a key, a row can still replace an earlier one.
     pub append_only: bool,
-    /// A timestamp column, never null, which the three spans below refer to.
+    /// The event time column, a timestamp that is never null. `lateness`, `earliness` and `retention` refer to it.
     pub event_time: Option<usize>,
-    /// A row older than this is refused.
+    /// A row whose event time is further in the past than this is refused.
     pub lateness: Option<Duration>,
-    /// A row dated further ahead than this is refused.
+    /// A row whose event time is further in the future than this is refused.
     pub earliness: Option<Duration>,
     /// At time T the table holds only rows with `event_time > T - retention`.
     pub retention: Option<Duration>,
@@ -56,7 +59,7 @@ impl Table {
     /// The highest `max_row_bytes` that a table may have, which is also the most that one SQL message can carry.
     pub const HIGHEST_MAX_ROW_BYTES: usize = 16 << 20;
 
-    /// With no key, and no options.
+    /// Defines a table with no key and no options.
     pub fn new(id: TableId, name: impl Into<String>, fields: Vec<Field>) -> Self {
         let (key, append_only, event_time, lateness, earliness, retention, partition_by, replicated) =
             Default::default();
@@ -86,11 +89,13 @@ impl Table {
             .with_hint(format!("Shorten its values, or create the table with a max_row_size of up to '{highest} MB'."))
     }
 
+    /// The layout of each column.
     pub fn layouts(&self) -> Vec<Layout> {
         self.fields.iter().map(|field| field.ty.layout()).collect()
     }
 
-    /// Gives this table's columns to rows that it had when it had fewer, or will have when it has more.
+    /// Adapts `rows` from another version of this table to its columns, by dropping trailing columns or appending
+    /// nulls.
     pub fn fit(&self, rows: Chunk) -> Chunk {
         if rows.width() == self.fields.len() {
             return rows;
@@ -100,7 +105,8 @@ impl Table {
         rows.with_columns(self.fields.iter().enumerate().map(column).collect())
     }
 
-    /// The columns whose hash says which worker holds a row. A row meets whatever replaces or deletes it there.
+    /// The columns whose hash decides which worker holds a row. A row and whatever replaces or deletes it agree on
+    /// them.
     pub fn placement(&self) -> Vec<usize> {
         let identity = if self.key.is_empty() { (0..self.fields.len()).collect() } else { self.key.clone() };
         let hint_is_usable = !self.partition_by.is_empty() && self.partition_by.iter().all(|c| identity.contains(c));

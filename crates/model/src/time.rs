@@ -1,19 +1,19 @@
-//! The two kinds of time, which only meet in named places.
+//! The two kinds of time: when the cluster accepted a row, and when the row says it happened.
 
 use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// The longest that a row may wait for its stamp once it has been judged to be in time, and so how far `sealed` trails
-/// beyond the lateness. `docs/guides/time.md` allows 5 s.
+/// The longest that a row may wait for its stamp after it has passed the lateness check. A table's sealed time
+/// therefore trails by this much beyond its lateness. The documented bound is 5 s.
 pub const ADMISSION_WINDOW: Duration = Duration::from_secs(4);
 
 /// When the cluster accepted a batch, in Unix milliseconds. Dataflows advance by this, and it is a view's `now()`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CommitTime(pub u64);
 
-/// When a row says it happened, in Unix microseconds. Just data: it can be late, or absurd.
+/// When a row says it happened, in Unix microseconds. It is ordinary data, so it can be late or implausible.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EventTime(pub i64);
 
@@ -26,10 +26,12 @@ impl CommitTime {
         Self(self.0 + 1)
     }
 
+    /// The time `span` later, in whole milliseconds, or [`END`](Self::END) on overflow.
     pub fn saturating_add(self, span: Duration) -> Self {
         Self(self.0.saturating_add(millis(span)))
     }
 
+    /// The time `span` earlier, in whole milliseconds, but not before the epoch.
     pub fn saturating_sub(self, span: Duration) -> Self {
         Self(self.0.saturating_sub(millis(span)))
     }
@@ -46,10 +48,12 @@ impl CommitTime {
 }
 
 impl EventTime {
+    /// The time `span` later, or the latest possible time on overflow.
     pub fn saturating_add(self, span: Duration) -> Self {
         Self(self.0.saturating_add(micros(span)))
     }
 
+    /// The time `span` earlier, or the earliest possible time on overflow.
     pub fn saturating_sub(self, span: Duration) -> Self {
         Self(self.0.saturating_sub(micros(span)))
     }

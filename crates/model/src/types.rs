@@ -9,8 +9,11 @@ use serde::{Deserialize, Serialize};
 pub enum Type {
     /// A word: 0 or 1.
     Bool,
+    /// A word: `smallint`, in the range of 16 bits.
     Int2,
+    /// A word: `integer`, in the range of 32 bits.
     Int4,
+    /// A word: `bigint`.
     Int8,
     /// A word, by [`float_to_word`](crate::float_to_word) of the widened value.
     Float4,
@@ -30,30 +33,41 @@ pub enum Type {
     TimestampTz,
     /// Bytes, in an order-preserving encoding.
     Interval,
-    /// Bytes: the text that PostgreSQL prints. Alone among the types it is not stored in its SQL order, so whoever sorts or
-    /// compares it first asks for a canonical form.
+    /// Bytes: the text that PostgreSQL prints. It is the only type that is not stored in its SQL order, so it must be
+    /// converted to a canonical form before it is sorted or compared.
     Jsonb,
     /// Bytes, in an order-preserving encoding. It has one dimension, counted from 1. No table holds one.
     Array(Element),
-    /// As an array of [`Type::Int2`], but counted from 0. PostgreSQL's catalog lists an index's columns so.
+    /// Like an array of [`Type::Int2`], but counted from 0. PostgreSQL's catalog uses it to list an index's columns.
     Int2Vector,
 }
 
 /// What an array can hold: the types whose values are equal only when their representations are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Element {
+    /// An element of a `boolean[]`.
     Bool,
+    /// An element of a `smallint[]`.
     Int2,
+    /// An element of an `integer[]`.
     Int4,
+    /// An element of a `bigint[]`.
     Int8,
+    /// An element of a `real[]`.
     Float4,
+    /// An element of a `double precision[]`.
     Float8,
+    /// An element of a `text[]`, which is also what an array of `varchar` holds.
     Text,
+    /// An element of a `date[]`.
     Date,
+    /// An element of a `timestamp[]`.
     Timestamp,
+    /// An element of a `timestamptz[]`.
     TimestampTz,
 }
 
+/// Each element with its type, in the order of declaration, so that an element can index the list.
 const ELEMENTS: [(Element, Type); 10] = [
     (Element::Bool, Type::Bool),
     (Element::Int2, Type::Int2),
@@ -79,12 +93,16 @@ pub enum Layout {
 /// A named column of a table, a view or an answer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Field {
+    /// The name that SQL refers to and that clients are shown.
     pub name: String,
+    /// The SQL type of the values.
     pub ty: Type,
+    /// Whether a value may be null.
     pub nullable: bool,
 }
 
 impl Type {
+    /// How values of this type are stored.
     pub fn layout(self) -> Layout {
         match self {
             Self::Numeric(_) | Self::Text | Self::Varchar(_) | Self::Interval | Self::Jsonb => Layout::Bytes,
@@ -94,7 +112,7 @@ impl Type {
         }
     }
 
-    /// The type of its elements, if it is an array.
+    /// The type of the elements, if this is an array type.
     pub fn element(self) -> Option<Self> {
         match self {
             Self::Array(element) => Some(ELEMENTS[element as usize].1),
@@ -103,7 +121,7 @@ impl Type {
         }
     }
 
-    /// The type of an array of it, if there is one.
+    /// The type of an array of this type, if such arrays are supported.
     pub fn array(self) -> Option<Self> {
         let wanted = if matches!(self, Self::Varchar(_)) { Self::Text } else { self };
         ELEMENTS.into_iter().find(|&(_, ty)| ty == wanted).map(|(element, _)| Self::Array(element))

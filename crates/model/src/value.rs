@@ -1,24 +1,31 @@
-//! One cell of a row. It takes a [`Type`](crate::Type) to say what a value means.
+//! One value of a row. Its meaning depends on the [`Type`](crate::Type) of its column.
 
 use serde::{Deserialize, Serialize};
 
-/// An owned cell. Values of one type order as SQL does, with nulls last.
+/// An owned value. Values of one type order as they do in SQL, with nulls last.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Value {
+    /// A value of a type with [`Layout::Word`](crate::Layout::Word).
     Word(i64),
+    /// A value of a type with [`Layout::Bytes`](crate::Layout::Bytes).
     Bytes(Vec<u8>),
+    /// SQL's `NULL`, of any type.
     Null,
 }
 
-/// A borrowed cell, which orders as [`Value`] does.
+/// A borrowed value, which orders as [`Value`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ValueRef<'a> {
+    /// A value of a type with [`Layout::Word`](crate::Layout::Word).
     Word(i64),
+    /// A value of a type with [`Layout::Bytes`](crate::Layout::Bytes).
     Bytes(&'a [u8]),
+    /// SQL's `NULL`, of any type.
     Null,
 }
 
 impl Value {
+    /// Borrows the value.
     pub fn as_ref(&self) -> ValueRef<'_> {
         match self {
             Self::Word(word) => ValueRef::Word(*word),
@@ -29,6 +36,7 @@ impl Value {
 }
 
 impl ValueRef<'_> {
+    /// Makes an owned copy of the value.
     pub fn to_value(self) -> Value {
         match self {
             Self::Word(word) => Value::Word(word),
@@ -50,18 +58,19 @@ impl From<&str> for Value {
     }
 }
 
-/// Stores a float so that words compare as PostgreSQL's floats do: the two zeros are one, and so is every NaN, which
-/// is greater than all else.
+/// Encodes a float so that words compare as PostgreSQL's floats do: the two zeros are equal, and all NaNs are equal and
+/// greater than every other value.
 pub fn float_to_word(float: f64) -> i64 {
     let canonical = if float.is_nan() { f64::NAN.abs() } else { float + 0.0 };
     flip_negative(canonical.to_bits().cast_signed())
 }
 
+/// Decodes a word that [`float_to_word`] made.
 pub fn word_to_float(word: i64) -> f64 {
     f64::from_bits(flip_negative(word).cast_unsigned())
 }
 
-/// Negative floats grow in magnitude as their bits grow, which is the wrong way round.
+/// Reverses the order of the negative floats, whose bit patterns grow with their magnitude. It is its own inverse.
 fn flip_negative(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
 }

@@ -1,4 +1,4 @@
-//! A clock that no one machine can mislead.
+//! A clock that stays right when any one machine's clock is wrong.
 //!
 //! Invariant: the time is within [`TOLERANCE`] of the median of the three witnesses' clocks. One tick from a clock that
 //! is hours fast would expire every row, and commit time can never be put back.
@@ -18,12 +18,13 @@ use crate::Witnesses;
 
 const TOLERANCE: Duration = Duration::from_secs(1);
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
-/// A slower answer says too little about when the clock was read.
+/// Slower samples are discarded, since they say too little about when the witness read its clock.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 
-/// Each witness's last known time, and when that was by our steady clock.
+/// Each witness's last reported time, and when it arrived by the local monotonic clock.
 type Samples = [Option<(CommitTime, Instant)>; Witnesses::COUNT];
 
+/// The local clock, checked against the witnesses' clocks. It gives no time until at least two witnesses agree.
 pub struct MedianClock {
     ours: Arc<dyn Clock>,
     samples: Arc<Mutex<Samples>>,
@@ -31,6 +32,7 @@ pub struct MedianClock {
 }
 
 impl MedianClock {
+    /// Starts sampling the witnesses in the background, on the current Tokio runtime.
     pub fn start(ours: Arc<dyn Clock>, witnesses: &Witnesses) -> Self {
         let samples = Arc::<Mutex<Samples>>::default();
         let samplers = (0..Witnesses::COUNT).map(|witness| keep_sampling(witnesses.clone(), witness, samples.clone()));
@@ -58,12 +60,13 @@ async fn keep_sampling(witnesses: Witnesses, witness: usize, samples: Arc<Mutex<
     }
 }
 
-/// Our own time if the witnesses bear it out, since it runs more smoothly than their samples. Otherwise, theirs.
+/// Returns the local time if it is close to the witnesses' median, since it runs more smoothly than their samples.
+/// Otherwise returns the median, or `None` if that is not known.
 fn checked_time(ours: Option<CommitTime>, sorted_readings: &[CommitTime]) -> Option<CommitTime> {
     let agree = |one: CommitTime, other: CommitTime| Duration::from_millis(one.0.abs_diff(other.0)) <= TOLERANCE;
     let median = match *sorted_readings {
         [_, median, _] => median,
-        // The third can't move the median from between two that agree.
+        // If two readings agree, the median lies between them whatever the third is.
         [early, late] if agree(early, late) => early,
         _ => return None,
     };

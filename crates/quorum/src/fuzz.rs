@@ -1,4 +1,4 @@
-//! The fuzzer's way in to the stores' and the witnesses' formats.
+//! Entry points for fuzzing the formats of the stores and the witnesses.
 
 use deltaflow_wire::fuzz::messages;
 
@@ -6,9 +6,11 @@ use crate::blobs::StoreProtocol;
 use crate::ticks::ledger_file::{FORMAT, replay};
 use crate::ticks::protocol::WitnessProtocol;
 
+/// The parsers of the two protocols' messages.
 pub const DECODERS: &[fn(&[u8])] = &[messages::<StoreProtocol>, messages::<WitnessProtocol>];
 
-/// As it stands, and again with each line made into a whole entry, as if some had been lost or repeated.
+/// Replays `bytes` as a ledger file, and again with each line sealed as a valid entry, as if entries had been lost or
+/// repeated.
 pub fn ledger_file(bytes: &[u8]) {
     replay(bytes).ok();
     let entries = bytes.split(|&byte| byte == b'\n').map(|payload| FORMAT.seal(payload));

@@ -19,7 +19,7 @@ const FORMAT: Format = Format::new("tick with its layout", 1);
 pub struct ClusterLayout {
     /// Among how many shards the work is divided.
     pub shards: usize,
-    /// How many of the shards hold no tables.
+    /// How many of the shards are root shards, which hold no tables.
     pub root_shards: usize,
     /// The stores' addresses. A blob's name picks its stores by their places in this list.
     pub stores: Vec<String>,

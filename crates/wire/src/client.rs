@@ -1,10 +1,10 @@
-//! The asking side of a protocol.
+//! The client side of a protocol.
 //!
-//! Calls share one link, which is redialled in the background. While it is down they fail at once, so nothing piles up
-//! behind a dead peer. Each stream has a link of its own, so that a slow reader holds back only its own sender.
+//! Calls share one link, which is redialled in the background. While the link is down, calls fail at once, so nothing
+//! piles up behind a dead peer. Each stream has a link of its own, so that a slow reader delays only its own sender.
 //!
-//! A client [on demand](Client::on_demand) holds its link only while it has calls to make, so a node may know of a
-//! thousand others and be in touch with a few.
+//! An [on-demand](Client::on_demand) client keeps its link only while it has calls to make, so a node can know of a
+//! thousand others and be connected to a few.
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
@@ -22,19 +22,19 @@ use crate::link::{Exchange, Frame, Link, Outbox};
 use crate::server::MAX_IN_FLIGHT;
 use crate::{ClusterId, Protocol, WireError};
 
-/// A client on demand hangs up once it has had no call to make for this long, or up to twice that.
+/// An on-demand client disconnects after it has been idle for between one and two times this long.
 const LINGER: Duration = Duration::from_secs(3);
 
-/// Clones share the link, which closes when the last is dropped.
+/// A connection to one server of the protocol `P`. Clones share the link, which closes when the last clone is dropped.
 pub struct Client<P: Protocol> {
     peer: Arc<Peer>,
     state: watch::Receiver<State<P>>,
-    /// How many calls are in flight, if the link is held only for them.
+    /// The number of calls in flight, if this is an on-demand client.
     demand: Option<watch::Sender<usize>>,
     _keeper: Arc<AbortOnDropHandle<()>>,
 }
 
-/// `None` until the first attempt to connect has an outcome.
+/// The current session, or why there is none. It is `None` until an attempt to connect has succeeded or failed.
 type State<P> = Option<Result<Arc<Session<P>>, WireError>>;
 
 impl<P: Protocol> Client<P> {
@@ -43,7 +43,7 @@ impl<P: Protocol> Client<P> {
         Self::start(address.into(), cluster, None)
     }
 
-    /// Dials nothing until it is used.
+    /// Creates a client that connects when it is used, and disconnects when it is idle.
     pub fn on_demand(address: impl Into<String>, cluster: ClusterId) -> Self {
         Self::start(address.into(), cluster, Some(watch::Sender::new(0)))
     }
@@ -58,27 +58,30 @@ impl<P: Protocol> Client<P> {
         Self { peer, state, demand, _keeper: Arc::new(AbortOnDropHandle::new(keeper)) }
     }
 
+    /// The server's address, as `host:port`.
     pub fn address(&self) -> &str {
         &self.peer.address
     }
 
+    /// Whether the link is up at this moment.
     pub fn is_connected(&self) -> bool {
         matches!(*self.state.borrow(), Some(Ok(_)))
     }
 
-    /// Waits, however long it takes, until the peer is in touch.
+    /// Waits, with no timeout, until the link is up.
     pub async fn connected(&self) {
         let _demand = self.demand.as_ref().map(Demand::raise);
         self.state.clone().wait_for(|state| matches!(state, Some(Ok(_)))).await.ok();
     }
 
-    /// The first response to a request. Dropping the future cancels the server's handler.
+    /// Sends a request and returns its first response. Dropping the future cancels the server's handler.
     pub async fn call(&self, request: &P::Request) -> Result<P::Response, WireError> {
         let _demand = self.demand.as_ref().map(Demand::raise);
         self.session().await?.call(request).await
     }
 
-    /// All the responses to a request, in order. Dropping them cancels the server's handler.
+    /// Sends a request on a new link and returns all its responses, in order. Dropping them cancels the server's
+    /// handler.
     pub async fn stream(&self, request: &P::Request) -> Result<Responses<P>, WireError> {
         if self.demand.is_none() {
             self.session().await?;
@@ -101,13 +104,14 @@ impl<P: Protocol> Clone for Client<P> {
     }
 }
 
+/// The stream of responses to one request.
 pub struct Responses<P: Protocol> {
     link: Link,
     _protocol: PhantomData<fn() -> P>,
 }
 
 impl<P: Protocol> Responses<P> {
-    /// `None` when the handler has returned. Cancel safe.
+    /// Waits for the next response, or returns `None` once the server's handler has returned. It is cancel safe.
     pub async fn next(&mut self) -> Result<Option<P::Response>, WireError> {
         loop {
             match self.link.receive().await? {
@@ -119,7 +123,7 @@ impl<P: Protocol> Responses<P> {
     }
 }
 
-/// Keeps the link up until dropped.
+/// A guard that keeps an on-demand client's link up until it is dropped.
 struct Demand<'a>(&'a watch::Sender<usize>);
 
 impl<'a> Demand<'a> {
@@ -146,7 +150,8 @@ async fn connect_on_demand<P: Protocol>(
                 sleep(LINGER).await;
                 let calls = calls.borrow_and_update();
                 if *calls == 0 && !calls.has_changed() {
-                    // Before the next call can be counted, so that it never finds a link that is about to close.
+                    // Clear the state before another call can be counted, so that no call finds a link that is about to
+                    // close.
                     break drop(state.send_replace(None));
                 }
             }
@@ -158,6 +163,7 @@ async fn connect_on_demand<P: Protocol>(
     }
 }
 
+/// Keeps redialling `peer`, and publishes each session or failure to `state`.
 async fn stay_connected<P: Protocol>(peer: Arc<Peer>, state: watch::Sender<State<P>>) {
     let fail = |error: WireError| {
         let is_new_kind = !matches!(&*state.borrow(), Some(Err(last)) if discriminant(last) == discriminant(&error));
@@ -224,6 +230,7 @@ impl<P: Protocol> Session<P> {
     }
 }
 
+/// Tells the server to cancel a call whose future is dropped before the response arrives.
 struct CancelOnDrop<'a, P: Protocol> {
     session: &'a Session<P>,
     exchange: Exchange,
@@ -234,7 +241,8 @@ impl<P: Protocol> Drop for CancelOnDrop<'_, P> {
         if self.session.waiting().remove(&self.exchange).is_some()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
-            let (outbox, exchange) = (self.session.outbox.clone(), self.exchange);
+            let outbox = self.session.outbox.clone();
+            let exchange = self.exchange;
             runtime.spawn(async move { outbox.end(exchange).await });
         }
     }

@@ -1,4 +1,4 @@
-//! Opens links, and gets back in touch promptly when a partition heals.
+//! Opens links, and reconnects promptly when a partition heals.
 
 use std::time::Duration;
 
@@ -10,9 +10,11 @@ use crate::link::Link;
 use crate::transport::connect;
 use crate::{ClusterId, Format, WireError};
 
+/// The interval between attempts to connect.
 const REDIAL: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The server to dial, and what to state and expect in the handshake.
 #[derive(Clone)]
 pub(crate) struct Peer {
     pub(crate) address: String,
@@ -22,12 +24,14 @@ pub(crate) struct Peer {
 }
 
 impl Peer {
+    /// Makes one attempt to connect and complete the handshake.
     pub(crate) async fn dial(&self) -> Result<Link, WireError> {
         let socket = timeout(CONNECT_TIMEOUT, connect(&self.address)).await.map_err(|_| WireError::Silent)??;
         Link::greet(socket.secure(Some(&self.address)).await?, self.format, self.cluster, self.silence).await
     }
 
-    /// Attempts overlap, because TCP waits a whole second before it repeats a lost opening packet.
+    /// Dials until an attempt succeeds. Attempts overlap, because TCP waits a whole second before it resends a lost
+    /// SYN.
     pub(crate) async fn dial_until_answered(&self, mut on_failure: impl FnMut(WireError)) -> Link {
         let mut attempts = FuturesUnordered::new();
         let mut redial = interval(REDIAL);

@@ -1,7 +1,7 @@
-//! A blocking connection that one thread reads while another writes, as timely wants, with or without TLS.
+//! A blocking connection, with or without TLS, that one thread reads while another writes, as timely requires.
 //!
-//! Invariant: the cipher's lock is never held while waiting for the socket. Otherwise two peers that were both writing
-//! into full buffers could neither of them read.
+//! Invariant: the TLS state is never locked while waiting for the socket. Otherwise two peers that were both writing
+//! into full buffers would deadlock, since neither could read.
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -15,16 +15,16 @@ use crate::tls::Secured;
 
 const RECEIVED_BYTES: usize = 64 << 10;
 
-/// Of a connection's clones, one may read and one may write.
+/// A blocking connection. One of its clones may read while one other writes.
 pub struct Duplex {
-    /// The buffer is only for what has yet to be deciphered.
+    /// The socket. Its buffer holds only bytes that have yet to be decrypted.
     socket: BufReader<TcpStream>,
     cipher: Option<Arc<Mutex<Connection>>>,
     enciphered: Vec<u8>,
 }
 
 impl Duplex {
-    /// Takes a stream away from the runtime. What was written to it must have been flushed.
+    /// Detaches `stream` from the Tokio runtime. Whatever was written to it must have been flushed.
     pub fn blocking(stream: Secured<tokio::net::TcpStream>) -> io::Result<Self> {
         let (socket, cipher) = match stream {
             Either::Left(socket) => (socket, None),
@@ -38,10 +38,12 @@ impl Duplex {
         Ok(Self::new(socket, cipher))
     }
 
+    /// Returns another handle to the same connection.
     pub fn try_clone(&self) -> io::Result<Self> {
         Ok(Self::new(self.socket().try_clone()?, self.cipher.clone()))
     }
 
+    /// The underlying socket, for setting options and shutting down. Reading or writing it would bypass TLS.
     pub fn socket(&self) -> &TcpStream {
         self.socket.get_ref()
     }

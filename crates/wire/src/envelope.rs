@@ -1,4 +1,5 @@
-//! The wrapper around everything stored, so that no damaged, foreign or newer file is ever taken at face value.
+//! The envelope around everything that is stored, so that a damaged, foreign or newer file is detected before it is
+//! used.
 //!
 //! ```text
 //! "DFLW" | length of kind: u8 | kind | version: u16 | payload | XXH3 of all that: u64
@@ -11,36 +12,43 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8; 4] = b"DFLW";
 
-/// What some bytes hold, and which revision of its encoding.
+/// The kind of data that some bytes hold, and the version of its encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Format {
     kind: &'static str,
     version: u16,
 }
 
+/// Why some bytes could not be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
+    /// The checksum is wrong, or the bytes cannot be parsed.
     #[error("the data is damaged, or is not DeltaFlow's")]
     Damaged,
+    /// The envelope is intact, but holds another kind of data.
     #[error("expected a {expected}, but found a {found}")]
     WrongKind { expected: &'static str, found: String },
+    /// The envelope is intact and of the right kind, but another release wrote it.
     #[error("this {kind} has format version {found}, but this release of DeltaFlow knows only version {known}")]
     UnknownVersion { kind: &'static str, found: u16, known: u16 },
 }
 
 impl Format {
-    /// How much of an envelope follows its payload.
+    /// The number of bytes of an envelope that follow its payload.
     pub const TRAILER_BYTES: usize = size_of::<u64>();
 
+    /// Defines a format. `kind` appears in error messages, and has at most 255 bytes.
     pub const fn new(kind: &'static str, version: u16) -> Self {
         assert!(kind.len() <= u8::MAX as usize);
         Self { kind, version }
     }
 
+    /// Serializes `value` and wraps it in an envelope.
     pub fn encode<T: Serialize + ?Sized>(self, value: &T) -> Bytes {
         close(append(self.header(), value))
     }
 
+    /// Checks an envelope and deserializes its payload.
     pub fn decode<T: DeserializeOwned>(self, sealed: &[u8]) -> Result<T, FormatError> {
         parse(self.open(sealed)?)
     }
@@ -53,7 +61,7 @@ impl Format {
         close(bytes)
     }
 
-    /// The payload, if the envelope is whole and of this very format.
+    /// Returns the payload, if the envelope is intact and has exactly this kind and version.
     pub fn open(self, sealed: &[u8]) -> Result<&[u8], FormatError> {
         let (kind, version, payload) = split(sealed).ok_or(FormatError::Damaged)?;
         if kind != self.kind.as_bytes() {
@@ -70,11 +78,12 @@ impl Format {
     }
 }
 
-/// Checks that an envelope is whole, whatever it holds.
+/// Checks that an envelope is intact, whatever its kind and version.
 pub fn verify(sealed: &[u8]) -> Result<(), FormatError> {
     split(sealed).map(drop).ok_or(FormatError::Damaged)
 }
 
+/// The kind, version and payload of an intact envelope.
 fn split(sealed: &[u8]) -> Option<(&[u8], u16, &[u8])> {
     let (&kind_length, rest) = checked(sealed)?.strip_prefix(MAGIC)?.split_first()?;
     let (kind, rest) = rest.split_at_checked(kind_length.into())?;
@@ -82,13 +91,13 @@ fn split(sealed: &[u8]) -> Option<(&[u8], u16, &[u8])> {
     Some((kind, u16::from_le_bytes(*version), payload))
 }
 
-/// Ends the bytes with their checksum.
+/// Appends a checksum to `bytes`.
 pub(crate) fn close(mut bytes: Vec<u8>) -> Bytes {
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
 }
 
-/// What was given to [`close`], unless it has changed since.
+/// Strips the checksum that [`close`] appended, or returns `None` if it does not match.
 pub(crate) fn checked(closed: &[u8]) -> Option<&[u8]> {
     let (bytes, checksum) = closed.split_last_chunk()?;
     (xxh3_64(bytes) == u64::from_le_bytes(*checksum)).then_some(bytes)

@@ -1,11 +1,12 @@
-//! Where one frame ends and the next begins.
+//! Splits a byte stream into frames.
 //!
 //! ```text
 //! length: u32 | its complement: u32 | that many bytes
 //! ```
 //!
-//! Invariant: a length is checked before it is believed. A frame's own checksum comes too late for that: if damage made
-//! the length huge, we would wait for the rest for ever, while the heartbeats that fill it kept the link looking alive.
+//! Invariant: a length is checked before it is used. A frame's own checksum comes too late for that: if damage made the
+//! length huge, the reader would wait for the rest for ever, while the heartbeats that fill it kept the link looking
+//! alive.
 
 use std::io;
 
@@ -17,6 +18,7 @@ use crate::{FormatError, WireError};
 
 const HEADER_BYTES: usize = size_of::<u64>();
 
+/// The decoder, which rejects a frame that is longer than `max_bytes`.
 pub(crate) struct Frames {
     pub(crate) max_bytes: usize,
 }
@@ -27,7 +29,8 @@ impl Decoder for Frames {
 
     fn decode(&mut self, buffer: &mut BytesMut) -> Result<Option<Bytes>, WireError> {
         let Some(mut header) = buffer.get(..HEADER_BYTES) else { return Ok(None) };
-        let (length, complement) = (header.get_u32(), header.get_u32());
+        let length = header.get_u32();
+        let complement = header.get_u32();
         if length != !complement || length as usize > self.max_bytes {
             return Err(FormatError::Damaged.into());
         }
@@ -40,7 +43,7 @@ impl Decoder for Frames {
     }
 }
 
-/// An encoder would copy every frame into its buffer first.
+/// Writes one frame. This is not an `Encoder`, because that would copy every frame into its buffer first.
 pub(crate) async fn write(writer: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
     let length = frame.len() as u32;
     writer.write_u32(length).await?;

@@ -1,4 +1,4 @@
-//! The fuzzer's way in to this crate's parsers, and to any format behind its checksum.
+//! Entry points for fuzzing this crate's parsers, and any format without the protection of its checksum.
 
 use bytes::BytesMut;
 use serde::de::DeserializeOwned;
@@ -9,20 +9,21 @@ use crate::frames::Frames;
 use crate::link::Frame;
 use crate::{Protocol, verify};
 
-/// What an envelope might hold.
+/// Parses `bytes` as the payload of an envelope.
 pub fn payload<T: DeserializeOwned>(bytes: &[u8]) {
     parse::<T>(bytes).ok();
 }
 
-/// What a frame might hold, in either direction.
+/// Parses `bytes` as the content of a frame, both as a request and as a response.
 pub fn messages<P: Protocol>(bytes: &[u8]) {
     payload::<Frame<P::Request>>(bytes);
     payload::<Frame<P::Response>>(bytes);
 }
 
-/// What a socket might deliver.
+/// Splits `bytes` into frames, as if a socket had delivered them, and verifies each.
 pub fn frames(bytes: &[u8]) {
-    let (mut buffer, mut frames) = (BytesMut::from(bytes), Frames { max_bytes: 1 << 20 });
+    let mut buffer = BytesMut::from(bytes);
+    let mut frames = Frames { max_bytes: 1 << 20 };
     while let Ok(Some(frame)) = frames.decode(&mut buffer) {
         verify(&frame).or_else(|_| verify(&close(frame.to_vec()))).ok();
     }

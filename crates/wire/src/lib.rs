@@ -31,10 +31,14 @@ pub use transport::{Accept, Socket, dial_through};
 
 /// The messages of one kind of conversation. Raise the format's version whenever their encoding changes.
 pub trait Protocol: 'static {
+    /// The protocol's name and version, which the two ends compare when they connect.
     const FORMAT: Format;
-    /// How long a peer may say nothing before it counts as lost. Longer suits a conversation that is costly to end.
+    /// How long a peer may be silent before it counts as lost. A conversation that is costly to restart may want
+    /// longer.
     const SILENCE: Duration = link::SILENCE;
+    /// What a client sends.
     type Request: Serialize + DeserializeOwned + Send + Sync + 'static;
+    /// What a server sends back: once for a call, and any number of times for a stream.
     type Response: Serialize + DeserializeOwned + Send + Sync + 'static;
 }
 
@@ -43,6 +47,7 @@ pub trait Protocol: 'static {
 pub struct ClusterId(u64);
 
 impl ClusterId {
+    /// Derives the id from the cluster's name.
     pub fn named(name: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()))
     }
@@ -53,23 +58,31 @@ impl ClusterId {
     }
 }
 
-/// Why a conversation failed. A request that met any of these may or may not have been carried out.
+/// Why a call or a stream failed. After any of these, the request may or may not have been carried out.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum WireError {
+    /// The operating system reported an error on the socket.
     #[error("{0}")]
     Io(Arc<io::Error>),
+    /// Nothing arrived, not even a heartbeat, within the timeout.
     #[error("the peer has gone silent")]
     Silent,
+    /// The link ended before the response arrived.
     #[error("the connection was closed")]
     Closed,
+    /// The server's handler returned without responding.
     #[error("the peer gave no answer")]
     Unanswered,
+    /// The peer stated a different [`ClusterId`].
     #[error("the peer belongs to another cluster, or its configuration differs from this node's")]
     ClusterMismatch,
+    /// The TLS handshake failed, for example because of a certificate.
     #[error("no secure link could be set up: {0}")]
     Untrusted(Arc<io::Error>),
+    /// The encoded message, of this many bytes, exceeds the limit on a frame.
     #[error("a message of {0} bytes is too long to send")]
     TooLong(usize),
+    /// A frame was damaged, or the peer speaks another protocol or version.
     #[error(transparent)]
     Format(#[from] FormatError),
 }

@@ -1,6 +1,7 @@
 //! One TCP connection, seen as checksummed frames in each direction.
 //!
-//! Invariant: a link never hangs. Each side sends something several times in each silence, after which reading fails.
+//! Invariant: a link never hangs. Each side sends several heartbeats per timeout, and reading fails once a whole
+//! timeout passes in silence.
 
 use std::time::Duration;
 
@@ -19,22 +20,23 @@ use crate::frames::{Frames, write};
 use crate::{ClusterId, Format, FormatError, Socket, WireError};
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 5;
-/// Callers hedge rather than wait this out, so it can be long enough for a busy peer.
+/// The default timeout for a silent peer. Callers hedge instead of waiting for it, so it can be long enough for a busy
+/// peer.
 pub(crate) const SILENCE: Duration = Duration::from_millis(750);
 const MAX_GREETING_BYTES: usize = 1 << 10;
 const MAX_FRAME_BYTES: usize = 1 << 30;
 /// Senders wait when this many frames have yet to be written.
 const QUEUED_FRAMES: usize = 16;
 
-/// Pairs responses with their request, within one link.
+/// The id that pairs responses with their request, within one link.
 pub(crate) type Exchange = u64;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame<T> {
     Heartbeat,
-    /// From a client, a request. From a server, a response.
+    /// A request from a client, or a response from a server.
     Message(Exchange, T),
-    /// The sender has lost interest, or has no more to say.
+    /// From a client, a cancellation. From a server, the end of the responses.
     End(Exchange),
 }
 
@@ -44,6 +46,7 @@ impl<T: Serialize> Frame<T> {
     }
 }
 
+/// An established connection, with a background task that writes its frames and heartbeats.
 pub(crate) struct Link {
     frames: FramedRead<Box<dyn AsyncRead + Send + Sync + Unpin>, Frames>,
     outbox: Outbox,
@@ -52,7 +55,8 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    /// Each side states its format and its cluster and checks the other's, so both can report a mismatch.
+    /// Performs the handshake. Each side states its format and its cluster and checks the other's, so both can report a
+    /// mismatch.
     pub(crate) async fn greet(
         Socket { reader, writer }: Socket,
         format: Format,
@@ -85,7 +89,7 @@ impl Link {
         &self.outbox
     }
 
-    /// Cancel safe.
+    /// Waits for the next frame. It is cancel safe.
     pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> Result<Frame<T>, WireError> {
         Ok(parse(checked(&self.read().await?).ok_or(FormatError::Damaged)?)?)
     }
@@ -117,7 +121,7 @@ impl Outbox {
         Ok(())
     }
 
-    /// A link that has closed has ended all its exchanges, so this can't fail.
+    /// Ends an exchange. This cannot fail, since a closed link has already ended all its exchanges.
     pub(crate) async fn end(&self, exchange: Exchange) {
         self.0.send(Frame::<()>::End(exchange).encode()).await.ok();
     }
@@ -127,6 +131,7 @@ impl Outbox {
     }
 }
 
+/// Writes the queued frames, and a heartbeat whenever the queue has been empty for `beat_every`.
 async fn write_queued(
     mut writer: impl AsyncWrite + Unpin,
     mut queue: mpsc::Receiver<Bytes>,

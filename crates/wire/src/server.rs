@@ -1,4 +1,4 @@
-//! The answering side of a protocol.
+//! The server side of a protocol.
 
 use std::collections::HashMap;
 use std::marker::PhantomData;
@@ -10,14 +10,15 @@ use tokio::task::JoinSet;
 use crate::link::{Exchange, Frame, Link, Outbox};
 use crate::{Accept, ClusterId, Protocol, Socket, WireError};
 
-/// With this many of a link's requests running, the server stops reading it.
+/// The server stops reading a link while more than this many of its requests are running.
 pub(crate) const MAX_IN_FLIGHT: usize = 1024;
-/// Accepting fails when the process is out of file descriptors, which retrying at once won't cure.
+/// The pause after a failed accept. The usual cause is a lack of file descriptors, which retrying at once won't cure.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
 /// Runs `handle` for each request, each in a task of its own, and so in no particular order.
 ///
-/// A handler is cancelled when its caller gives up or falls out of touch. This never returns; drop it to stop serving.
+/// A handler is cancelled when its caller gives up or is disconnected. This function never returns: drop the future to
+/// stop serving.
 pub async fn serve<P, H, F>(mut listener: impl Accept, cluster: ClusterId, handle: H)
 where
     P: Protocol,
@@ -56,12 +57,13 @@ pub struct Replies<P: Protocol> {
 }
 
 impl<P: Protocol> Replies<P> {
-    /// Waits while the caller is slow to read.
+    /// Sends one response. It waits while the caller is slow to read, which gives the handler backpressure.
     pub async fn send(&self, response: &P::Response) -> Result<(), WireError> {
         self.outbox.send(self.exchange, response).await
     }
 }
 
+/// Serves the requests of one connection until it fails.
 async fn serve_link<P: Protocol, F: Future<Output: Send> + Send + 'static>(
     socket: Socket,
     cluster: ClusterId,

@@ -1,7 +1,8 @@
-//! How nodes prove to each other that they belong, and keep what they say private: TLS 1.3, with certificates both ways.
+//! Mutual TLS 1.3 between nodes, which authenticates them as members of the cluster and encrypts their traffic.
 //!
-//! Invariant: once a process has an [`Identity`], it neither makes nor takes a link without one at the other end. There
-//! is no falling back, and nothing is read from a peer before it has shown a certificate from the cluster's authority.
+//! Invariant: once a process has an [`Identity`], it neither opens nor accepts a link unless the other end has one too.
+//! There is no fallback, and nothing is read from a peer before it has shown a certificate from the cluster's
+//! authority.
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -25,19 +26,21 @@ pub struct Identity {
     callee: Arc<ServerConfig>,
 }
 
-/// A stream as it was, or encrypted if this process has an identity.
+/// A stream that is encrypted if this process has an identity, and plain otherwise.
 pub type Secured<S> = Either<S, Box<TlsStream<S>>>;
 
 impl Identity {
-    /// Both are PEM. `own` holds a chain of certificates and its key.
+    /// Parses an identity from PEM. `authority` holds the certificates to trust, and `own` a certificate chain and its
+    /// key.
     pub fn from_pem(authority: &[u8], own: &[u8]) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
         let mut roots = RootCertStore::empty();
         for certificate in CertificateDer::pem_slice_iter(authority) {
             roots.add(certificate?)?;
         }
         let chain: Vec<_> = CertificateDer::pem_slice_iter(own).collect::<Result<_, _>>()?;
-        let (key, roots, provider) =
-            (PrivateKeyDer::from_pem_slice(own)?, Arc::new(roots), Arc::new(default_provider()));
+        let key = PrivateKeyDer::from_pem_slice(own)?;
+        let roots = Arc::new(roots);
+        let provider = Arc::new(default_provider());
 
         let caller = ClientConfig::builder_with_provider(provider.clone()).with_protocol_versions(&[&TLS13])?;
         let mut caller =
@@ -45,23 +48,23 @@ impl Identity {
         let members = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         let callee = ServerConfig::builder_with_provider(provider).with_protocol_versions(&[&TLS13])?;
         let mut callee = callee.with_client_cert_verifier(members).with_single_cert(chain, key)?;
-        // Links last, so there is little to gain from resuming one.
+        // Links are long-lived, so there is little to gain from session resumption.
         (caller.resumption, callee.send_tls13_tickets) = (Resumption::disabled(), 0);
         Ok(Self { caller: caller.into(), callee: callee.into() })
     }
 
-    /// Makes this the identity of the whole process, unless it has one. No link can then be left out by mistake.
+    /// Makes this the identity of the whole process, unless it already has one. Being global, it covers every link.
     pub fn assume(self) {
         IDENTITY.get_or_init(|| self);
     }
 }
 
-/// For speaking to a node in a protocol that is not ours.
+/// The client configuration of this process's identity, if it has one, for other protocols such as etcd's.
 pub fn caller_config() -> Option<ClientConfig> {
     IDENTITY.get().map(|identity| ClientConfig::clone(&identity.caller))
 }
 
-/// The far end must prove that it is the host in `address`. It waits for as long as that takes.
+/// Secures an outgoing connection. The other end must prove that it is the host in `address`. There is no timeout.
 pub async fn call<S: AsyncRead + AsyncWrite + Unpin>(stream: S, address: &str) -> io::Result<Secured<S>> {
     let Some(identity) = IDENTITY.get() else { return Ok(Either::Left(stream)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
@@ -70,7 +73,7 @@ pub async fn call<S: AsyncRead + AsyncWrite + Unpin>(stream: S, address: &str) -
     Ok(Either::Right(Box::new(handshake.await?.into())))
 }
 
-/// The far end must prove that it is one of the cluster's hosts. It waits for as long as that takes.
+/// Secures an incoming connection. The other end must prove that it is one of the cluster's hosts. There is no timeout.
 pub async fn answer<S: AsyncRead + AsyncWrite + Unpin>(stream: S) -> io::Result<Secured<S>> {
     let Some(identity) = IDENTITY.get() else { return Ok(Either::Left(stream)) };
     let handshake = Box::pin(TlsAcceptor::from(identity.callee.clone()).accept(stream));

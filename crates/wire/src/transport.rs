@@ -12,7 +12,7 @@ use tokio_util::either::Either;
 
 use crate::{WireError, tls};
 
-/// Generous, since after an outage every node shakes hands with all its peers at once.
+/// The timeout for a TLS handshake. It is generous, since after an outage every node connects to all its peers at once.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 
 static DIAL: OnceLock<Box<Dial>> = OnceLock::new();
@@ -21,11 +21,13 @@ type Dial = dyn Fn(&str) -> BoxFuture<'static, io::Result<Socket>> + Send + Sync
 
 /// One end of a connection.
 pub struct Socket {
+    /// The bytes that arrive from the other end.
     pub reader: Box<dyn AsyncRead + Send + Sync + Unpin>,
+    /// The bytes that go to the other end.
     pub writer: Box<dyn AsyncWrite + Send + Sync + Unpin>,
 }
 
-/// Where connections come in.
+/// A source of incoming connections, such as a TCP listener.
 pub trait Accept: Send + 'static {
     /// The next connection, and the address that it is from.
     fn next(&mut self) -> impl Future<Output = io::Result<(Socket, String)>> + Send;
@@ -44,7 +46,8 @@ pub(crate) async fn connect(address: &str) -> io::Result<Socket> {
 }
 
 impl Socket {
-    /// With TLS, if this process has an identity. `callee` is the address that we dialled, if we did.
+    /// Adds TLS, if this process has an identity. `callee` is the dialled address, or `None` for an accepted
+    /// connection.
     pub(crate) async fn secure(self, callee: Option<&str>) -> Result<Self, WireError> {
         let stream = tokio::io::join(self.reader, self.writer);
         let handshake = async {
@@ -79,7 +82,8 @@ async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
     let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
     for address in lookup_host(address).await? {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        // The system may give us the very port of a node that is down, which must still be able to come back.
+        // The system may pick the port of a node that is down as the local port, and that node must still be able to
+        // bind it.
         socket.set_reuseaddr(true)?;
         outcome = socket.connect(address).await;
         if outcome.is_ok() {

@@ -1,8 +1,9 @@
-//! What differential's spine holds at each level: a list of runs, some of which may be merging.
+//! The batch type of differential's spine: a list of runs, some of which may be merging.
 //!
-//! The spine joins batches by twos, and merging at each step would copy a row a dozen times. So a join only lists the
-//! runs of both, and they are merged once there are several or much would cancel. A large merge goes on aside, and its
-//! runs are read as they are until it is over. So as far as the spine can tell, every merge is instant.
+//! The spine combines batches in pairs, and merging at each step would copy a row a dozen times. So combining two
+//! batches only concatenates their lists, and the runs are merged once there are several, or many rows would cancel. A
+//! large merge runs in the background, and readers use its input runs until it is done. To the spine, every merge
+//! appears instant.
 
 use std::cell::{Ref, RefCell};
 use std::ops::Range;
@@ -21,28 +22,28 @@ use super::run::Run;
 use super::trace::Moment;
 use super::waste::is_worth_merging;
 
-/// The spine counts sizes in so many rows, since it visits a level for each power of two at every insertion.
+/// The spine is told sizes in units of this many rows, since at every insertion it visits one level per power of two.
 const ROWS_IN_UNIT: usize = 32;
-/// Runs are merged early if that is rid of one row for so many that it rewrites.
+/// Runs are merged early if that drops one dead row for at most this many that it rewrites.
 const MAX_REWRITES_PER_DEAD_ROW: usize = 4;
-/// A merge of less weight takes about a millisecond, and its rows are still in the worker's cache.
+/// A lighter merge is done on the worker: it takes about a millisecond, and its rows are still in the worker's cache.
 const MIN_BACKGROUND_WEIGHT: usize = 16_384;
-/// With more runs than this the merger is not keeping up, and the worker lends a hand.
+/// With more runs than this in a batch, the merge thread is falling behind, and the worker finishes merges itself.
 const MAX_RUNS: usize = 64;
 
 #[derive(Clone)]
 pub(super) struct RunBatch(Rc<RefCell<RunList>>);
 
 pub(super) struct RunList {
-    /// Oldest first.
+    /// The runs, oldest first.
     pub(super) runs: Vec<Arc<Run>>,
     pub(super) size: Size,
-    /// Each with the runs that it will replace.
+    /// The merges in progress, each with the range of `runs` that it will replace.
     merging: Vec<(Range<usize>, Arc<Merge>)>,
     format: Arc<RunFormat>,
-    /// A schedule's changes that were due before this may be left out.
+    /// Merges may drop a schedule's changes that were due before this time.
     since: CommitTime,
-    /// Why a merge failed. The runs are then left as they were, which is still exact, and are merged no more.
+    /// Why a merge failed. The runs are then left as they were, which is still correct, and are never merged again.
     pub(super) failure: Option<String>,
 }
 
@@ -53,7 +54,7 @@ impl RunBatch {
             .into()
     }
 
-    /// Its runs, once those of any merge that is over have been replaced.
+    /// The batch's runs, after the inputs of every finished merge have been replaced by its output.
     #[inline]
     pub(super) fn run_list(&self) -> Ref<'_, RunList> {
         if self.0.borrow().merging.iter().any(|(_, merge)| merge.is_over()) {
@@ -73,7 +74,7 @@ impl SpineBatch for RunBatch {
     type Time = Moment;
     type Merger = JoinedBatches;
 
-    /// The spine passes over a batch of length zero, so this one would never be let go of.
+    /// The length is at least one, because the spine skips a batch of length zero and would never release it.
     fn len(&self) -> usize {
         self.0.borrow().size.rows.div_ceil(ROWS_IN_UNIT).max(1)
     }
@@ -114,7 +115,7 @@ impl RunList {
     }
 }
 
-/// Two batches, on their way to the next level as one.
+/// The spine's merger: it combines two batches into one for the next level.
 pub(super) struct JoinedBatches(CommitTime, Option<RunList>);
 
 impl Merger<RunBatch> for JoinedBatches {
@@ -122,7 +123,7 @@ impl Merger<RunBatch> for JoinedBatches {
         Self(CommitTime(since.first().map_or(0, |&(time, _)| time)), None)
     }
 
-    /// This leaves the fuel as it is, which the spine takes to mean that the work is done.
+    /// Does all the work at once. It leaves the fuel untouched, which tells the spine that the work is done.
     fn work(&mut self, older: &RunBatch, newer: &RunBatch, _: &mut isize) {
         let (older, newer) = (older.run_list(), newer.run_list());
         let after_older = |(runs, merge): &(Range<usize>, Arc<Merge>)| {

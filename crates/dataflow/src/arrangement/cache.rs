@@ -1,7 +1,8 @@
-//! The rows of the keys that a writer has used lately, changed in place and written to the trace only now and then.
+//! Caches the rows of recently written keys, so that they are updated in place and only occasionally written to the
+//! trace.
 //!
-//! Most sums have few groups, or a few hot ones, which change at every tick. In runs, each change would be sorted,
-//! packed, merged and searched for again. Here it costs one probe. See `journal/hot-state.md`.
+//! Most aggregations have few groups, or a few hot ones, which change at every tick. Stored in runs, each change would
+//! be sorted, packed, merged and searched for again. In the cache it costs one hash probe. See `journal/hot-state.md`.
 //!
 //! Invariant: whoever holds a [`ArrangementReader`](super::ArrangementReader) finds every change in the trace.
 
@@ -11,34 +12,39 @@ use super::format::{RunFormat, Sorted};
 use super::rank::ranks;
 use super::snapshot::Snapshot;
 
+/// Marks an unused slot of the hash table, or an entry that has no position yet.
 const VACANT: u32 = u32::MAX;
 
-/// For an arrangement that has at most one row under a key.
+/// A write-back cache for an arrangement that has at most one row per key.
 pub(super) struct Cache {
-    /// One for each key. Its diff is 1, or 0 if the key has no row.
+    /// One row per cached key. Its diff is 1, or 0 if the key has no row.
     rows: Chunk,
+    /// The bookkeeping for each of `rows`, by position.
     entries: Vec<CacheEntry>,
-    /// Positions in `rows`, by open addressing. It is never more than half full.
+    /// An open-addressing hash table of positions in `rows`. It is never more than half full.
     table: Vec<u32>,
-    /// Whether every key that the trace has is here, so that there is no need to look there for the others.
+    /// Whether every key of the trace is cached, so that a cache miss needs no lookup in the trace.
     has_all: bool,
+    /// The positions in `rows` of the keys that have changed since the last write to the trace.
     unwritten: Vec<u32>,
 }
 
 struct CacheEntry {
     hash: u64,
-    /// Its place among the keys of the latest [`CachedRows`], if it is one of them.
+    /// The key's position in the latest [`CachedRows`], if the key is in it. Otherwise this is stale.
     place: u32,
     is_in_trace: bool,
     is_unwritten: bool,
 }
 
-/// What an arrangement holds under some keys.
+/// The current rows of an arrangement under some keys.
 pub(crate) struct CachedRows {
-    /// One for each key. Its diff is 1, or 0 if the key has no row, and then only the key's columns mean anything.
+    /// One row per distinct key. Its diff is 1, or 0 if the key has no row, and then only the key columns are
+    /// meaningful.
     pub(crate) rows: Chunk,
-    /// For each row that was asked about, the place in `rows` of its key.
+    /// For each row that was looked up, the position of its key in `rows`.
     pub(crate) places: Vec<u32>,
+    /// For each of `rows`, its position in the cache.
     slots: Vec<u32>,
 }
 
@@ -48,10 +54,11 @@ impl Cache {
         Self { rows, entries: Vec::new(), table: Vec::new(), has_all, unwritten: Vec::new() }
     }
 
-    /// What is held under the keys of `asked`. Those that aren't here yet are brought in from the `trace`.
+    /// Returns the current rows under the keys of `asked`. Keys that are not cached yet are loaded from `trace`.
     pub(super) fn fetch(&mut self, format: &RunFormat, asked: &Chunk, trace: impl FnOnce() -> Snapshot) -> CachedRows {
         let known = self.rows.len();
         let mut places = self.slots_of(format, asked);
+        // `slots_of` appended the keys that missed the cache, so they are the rows from `known` on.
         if self.rows.len() > known && !self.has_all {
             let missing = self.rows.slice(known..self.rows.len()).with_diffs(vec![1; self.rows.len() - known]);
             let found = trace().lookup(&format.groups(format.sort(&missing))).rows;
@@ -59,9 +66,11 @@ impl Cache {
             slots.iter().for_each(|&slot| self.entries[slot as usize].is_in_trace = true);
             self.rows.overwrite(&slots, &found, format.value_columns());
         }
+        // List each distinct key once, and turn `places` from positions in the cache into positions in that list.
         let mut slots = Vec::with_capacity(places.len());
         for place in &mut places {
-            let (slot, entry) = (*place, &mut self.entries[*place as usize]);
+            let slot = *place;
+            let entry = &mut self.entries[*place as usize];
             if slots.get(entry.place as usize) != Some(&slot) {
                 entry.place = slots.len() as u32;
                 slots.push(slot);
@@ -71,17 +80,21 @@ impl Cache {
         CachedRows { rows: self.rows.gather(&slots), places, slots }
     }
 
+    /// Replaces the rows that [`fetch`](Self::fetch) returned as `held` with `rows`, position by position.
     pub(super) fn replace(&mut self, format: &RunFormat, held: &CachedRows, rows: &Chunk) {
         self.rows.overwrite(&held.slots, rows, format.value_columns());
         let is_newly_changed = |slot: &&u32| !std::mem::replace(&mut self.entries[**slot as usize].is_unwritten, true);
         self.unwritten.extend(held.slots.iter().filter(is_newly_changed));
     }
 
-    /// The changes that the trace lacks, as a run holds them.
+    /// Takes the changes that have not been written to the trace, in the form in which a run stores them.
     pub(super) fn take_unwritten(&mut self, format: &RunFormat) -> Sorted {
-        let (mut slots, mut diffs) = (std::mem::take(&mut self.unwritten), Vec::new());
+        let mut slots = std::mem::take(&mut self.unwritten);
+        let mut diffs = Vec::new();
+        // A key that came and went between two writes leaves nothing to write.
         slots.retain(|&slot| {
-            let (entry, is_there) = (&mut self.entries[slot as usize], self.rows.diffs()[slot as usize] > 0);
+            let entry = &mut self.entries[slot as usize];
+            let is_there = self.rows.diffs()[slot as usize] > 0;
             let was_there = std::mem::replace(&mut entry.is_in_trace, is_there);
             entry.is_unwritten = false;
             diffs.extend((is_there || was_there).then_some(Diff::from(is_there) - Diff::from(was_there)));
@@ -99,13 +112,15 @@ impl Cache {
         self.rows.heap_bytes() + size_of_val(&*self.entries) + size_of_val(&*self.table)
     }
 
-    /// The position of each row's key, which is added if it isn't here.
+    /// Returns the position in the cache of each row's key. A key that is not cached is appended, with a diff of 0.
     fn slots_of(&mut self, format: &RunFormat, asked: &Chunk) -> Vec<u32> {
-        let (known, hashes) = (self.rows.len(), asked.hashes(format.key.iter().copied()));
+        let known = self.rows.len();
+        let hashes = asked.hashes(format.key.iter().copied());
         self.make_room(known + asked.len());
         let [with_known, with_asked] =
             [&self.rows, asked].map(|other| RowOrder::by_columns(asked, other, format.key.iter().copied()));
-        let (mask, mut added) = (self.table.len() - 1, Vec::<u32>::new());
+        let mask = self.table.len() - 1;
+        let mut added = Vec::<u32>::new();
         let slots = asked.positions().zip(hashes).map(|(row, hash)| {
             let mut at = first_slot(hash, mask);
             while let Some(entry) = self.entries.get(self.table[at] as usize) {
@@ -131,6 +146,7 @@ impl Cache {
         slots
     }
 
+    /// Grows the hash table so that it stays at most half full with this many `keys`.
     fn make_room(&mut self, keys: usize) {
         if self.table.len() <= 2 * keys {
             self.table = vec![VACANT; (2 * keys + 1).next_power_of_two()];
@@ -143,7 +159,8 @@ impl Cache {
     }
 }
 
-/// By the middle bits, since rows were routed here by the low ones, and may be sorted by the high ones.
+/// The slot at which probing starts. It uses the middle bits of the hash, since rows were routed to this worker by the
+/// low bits and may be sorted by the high bits.
 fn first_slot(hash: u64, mask: usize) -> usize {
     (hash >> 16) as usize & mask
 }

@@ -1,7 +1,8 @@
-//! Thins out ranked rows that leave only by expiring, down to those that may yet be among the first of their key.
+//! Prunes the input of a top-k whose rows leave only by expiring, down to the rows that can still enter the top k.
 //!
-//! A row never will be if enough rows ahead of it last at least as long. Of n rows that come in no particular order,
-//! that leaves about log n. They are never retracted: readers pass over those that have expired, and merges drop them.
+//! A row can never enter the top k if k rows that sort before it expire no earlier than it does. Of n rows in random
+//! order, about log n remain candidates. Candidates are never retracted: readers skip the expired ones, and merges drop
+//! them.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -12,19 +13,29 @@ use deltaflow_model::{CommitTime, Value};
 use super::format::{Groups, RunFormat, Sorted};
 use super::run::Run;
 
+/// How many pages of a run are sampled to estimate its number of expired rows.
 const SAMPLES: usize = 32;
 
+/// The rule that decides which rows of a top-k's input are worth keeping.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct TopKCandidates {
+    /// The k of the top-k.
     pub(crate) places: u64,
+    /// When a row expires.
     pub(crate) expiry: Expiry,
 }
 
 impl TopKCandidates {
-    /// The rising positions of those that are added, are still there at `now`, and are not outlasted among these.
+    /// Returns the ascending positions of the rows of `groups` that are insertions, have not expired at `now`, and are
+    /// not outlasted by k rows that sort before them.
+    ///
+    /// For example, with k = 1 and rows that expire, in sort order, at 5, 3, 9 and 9, the first and third are kept.
     pub(crate) fn among(self, groups: &Groups, now: CommitTime) -> Vec<u32> {
-        let (times, diffs) = (groups.rows.column(self.expiry.column).words(), groups.rows.diffs());
-        let (mut kept, mut longest_lived) = (Vec::new(), BinaryHeap::new());
+        let times = groups.rows.column(self.expiry.column).words();
+        let diffs = groups.rows.diffs();
+        let mut kept = Vec::new();
+        let mut longest_lived = BinaryHeap::new();
+        // The heap holds the k latest event times among the rows kept so far, with the earliest of them on top.
         for group in 0..groups.len() {
             longest_lived.clear();
             for row in groups.rows_of(group).filter(|&row| diffs[row] > 0) {
@@ -42,12 +53,13 @@ impl TopKCandidates {
         kept
     }
 
-    /// What a merge keeps, where no one will read at a time before `since`.
+    /// Returns the rows that a merge keeps, given that no reader will ask for a time before `since`.
     pub(super) fn thin(self, format: &RunFormat, rows: Sorted, since: CommitTime) -> Sorted {
         rows.gather(&self.among(&format.groups(rows.clone()), before(since)))
     }
 
-    /// About how many rows of `run` such a merge would find expired, going by the last rows of some of its pages.
+    /// Estimates how many rows of `run` a merge at `since` would drop as expired, from the last rows of a sample of
+    /// pages.
     pub(super) fn expired_rows(self, format: &RunFormat, run: &Run, since: CommitTime) -> usize {
         let term = format.order.iter().position(|term| term.column == self.expiry.column);
         let sample = run.pages().iter().step_by(run.pages().len().div_ceil(SAMPLES).max(1));

@@ -1,4 +1,16 @@
-//! Reads a stretch of several runs in step, a piece at a time.
+//! Reads a range of several runs in step, one piece at a time. Scans and merges are both built on this.
+//!
+//! The cursor never compares runs row by row. It chooses a *horizon*, and takes from every run the rows up to the
+//! horizon, which costs one search per run. For example, with three runs and room for two rows from each:
+//!
+//! ```text
+//! run A:  1  4 | 7  9      its limit is 4
+//! run B:  2  3 | 5         its limit is 3, the least, so the horizon is 3
+//! run C:  3  8 | 9         its limit is 8
+//! ```
+//!
+//! The piece is `1` from A, `2 3` from B and `3` from C. Both updates to row 3 are in it, so they can be consolidated,
+//! and every row that remains sorts after it.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -15,17 +27,18 @@ use super::rank::KeyRank;
 use super::run::Run;
 use crate::PIECE_WEIGHT;
 
+/// How many pieces ahead the disk is asked to prefetch.
 const PIECES_AHEAD: usize = 3;
 
-/// Yields pieces that follow each other in the runs' order, though the rows within one are in no order.
+/// Yields pieces that follow each other in the runs' sort order. The rows within one piece are in no particular order.
 ///
-/// All the updates to a row fall in one piece, where retractions have been applied.
+/// All the updates to a row fall in the same piece, and retractions have been applied there.
 pub(crate) struct MergeCursor {
     format: Arc<RunFormat>,
     cursors: Vec<RunCursor>,
 }
 
-/// One run's positions. Those from `start` to `passed` are in the next piece, and those from there to `end` remain.
+/// The position in one run. The rows at `start..passed` belong to the next piece, and those at `passed..end` remain.
 struct RunCursor {
     run: Arc<Run>,
     start: usize,
@@ -34,6 +47,7 @@ struct RunCursor {
 }
 
 impl MergeCursor {
+    /// Creates a cursor over `runs`, oldest first, that reads the given `positions` of each.
     pub(super) fn new(format: &Arc<RunFormat>, runs: &[Arc<Run>], positions: impl Fn(&Run) -> Range<usize>) -> Self {
         let cursor = |run: &Arc<Run>| {
             let Range { start, end } = positions(run);
@@ -42,14 +56,15 @@ impl MergeCursor {
         Self { format: Arc::clone(format), cursors: runs.iter().filter_map(cursor).collect() }
     }
 
-    /// The next piece, for which each run gives rows of about this `weight` at most. It may be empty, if they all cancel.
+    /// Returns the next piece, to which each run contributes rows of at most about this `weight`. A piece is empty if
+    /// its rows all cancel. `None` means that no rows remain.
     pub(crate) fn next_piece(&mut self, weight: usize) -> Option<Chunk> {
         let boundaries = self.boundaries(|cursor| cursor.run.reach(cursor.passed, weight))?;
         self.pass(boundaries);
         let (ranks, piece) = self.take_passed();
         let has = |sign: i64| piece.diffs().iter().any(|diff| diff.signum() == sign);
         Some(if self.format.is_unique && (has(0) || has(-1)) {
-            // Once every run has had its say, a key's diff is its number of rows.
+            // Summed over all runs, a key's diff is its number of rows, so this leaves only the keys that exist.
             self.format.merge(&piece, &ranks).rows
         } else if has(-1) && has(1) {
             piece.consolidate()
@@ -58,19 +73,22 @@ impl MergeCursor {
         })
     }
 
-    /// Passes rows until the next piece has about this `weight`, or until what comes next is a whole page that no other run's
-    /// rows fall within. Such a page is returned, and is in no piece.
+    /// Advances until the next piece has about this `weight`, or until it reaches a whole page that no other run
+    /// overlaps. Such a page is returned and is part of no piece, so a merge can reuse it without unpacking it.
     pub(super) fn pass_until_page(&mut self, weight: usize) -> Option<Arc<Page>> {
         let is_little = |size: fn(&RunCursor) -> usize| self.cursors.iter().map(size).sum::<usize>() < PAGE_ROWS / 2;
-        // Rows are counted first, since weighing them takes a look at each page.
+        // A small remainder becomes one piece. Rows are counted before they are weighed, since weighing visits each
+        // page.
         if is_little(|cursor| cursor.end - cursor.start)
             && is_little(|cursor| cursor.run.weight_of(cursor.start..cursor.end))
         {
             self.cursors.iter_mut().for_each(|cursor| cursor.passed = cursor.end);
         }
         while self.passed_weight() < weight {
+            // Step to the end of whichever run's current page ends first.
             let boundaries = self.boundaries(|cursor| cursor.run.page_end(cursor.passed))?;
             let lone_page = self.lone_page(&boundaries);
+            // The rows passed so far sort before the page, so the caller must take them first.
             if lone_page.is_some() && self.passed_rows() > 0 {
                 break;
             }
@@ -83,7 +101,7 @@ impl MergeCursor {
         None
     }
 
-    /// The rows that have been passed and their ranks, just as they lie in the runs.
+    /// Takes the rows that have been passed, with their ranks. They are concatenated run by run, and not consolidated.
     pub(super) fn take_passed(&mut self) -> (Vec<KeyRank>, Chunk) {
         if self.passed_weight() >= PAGE_ROWS {
             self.read_ahead();
@@ -96,6 +114,7 @@ impl MergeCursor {
                 unpacker.push(&page.rows(), rows);
             }
         }
+        // Pages do not store a key that is its own rank, so it is restored from the ranks.
         let rows = match (unpacker.finish(), self.format.word_key()) {
             (rows, Some(key)) => with_words(&rows, key, ranks.clone()),
             (rows, None) => rows,
@@ -103,7 +122,7 @@ impl MergeCursor {
         (ranks, rows)
     }
 
-    /// Has the disk start on what each run is likely to give to the next few pieces.
+    /// Starts disk reads for the pages that the next few pieces are likely to need.
     fn read_ahead(&self) {
         for cursor in &self.cursors {
             let end = cursor.end.min(cursor.passed + PIECES_AHEAD * (cursor.passed - cursor.start));
@@ -111,19 +130,23 @@ impl MergeCursor {
         }
     }
 
+    /// Whether every row has been taken.
     pub(super) fn is_done(&self) -> bool {
         self.cursors.iter().all(|cursor| cursor.start == cursor.end)
     }
 
-    /// For each lane, a position no later than its `limit`, such that the rows before these come before all those
-    /// after. `None` if no rows remain.
+    /// Returns a boundary in each run, no later than its `limit`, such that all rows before the boundaries sort before
+    /// all rows after them. Returns `None` if no rows remain.
     fn boundaries(&self, limit: impl Fn(&RunCursor) -> usize) -> Option<Vec<usize>> {
         self.cursors.iter().find(|cursor| cursor.passed < cursor.end)?;
         let limit =
             |cursor: &RunCursor| if cursor.passed < cursor.end { limit(cursor).min(cursor.end) } else { cursor.end };
+        // Only a run that has rows beyond its limit constrains the others. The horizon is the least of the last rows
+        // that such runs offer.
         let stopping_early = self.cursors.iter().filter(|cursor| limit(cursor) < cursor.end);
         let lasts = stopping_early.map(|cursor| cursor.run.mark_at(&self.format, limit(cursor) - 1));
         let horizon: Option<Cow<'_, RowMark>> = lasts.min_by(|this, that| that.compare_mark(&self.format, this));
+        // Every run contributes its rows up to and including the horizon.
         let boundary = |cursor: &RunCursor| match &horizon {
             Some(horizon) => cursor.run.seek(&self.format, cursor.passed..limit(cursor), horizon, Ordering::is_le),
             None => cursor.end,
@@ -131,7 +154,8 @@ impl MergeCursor {
         Some(self.cursors.iter().map(boundary).collect())
     }
 
-    /// The page that `boundaries` would pass, if that is all they would, and it is full enough to be worth keeping.
+    /// Returns the page that advancing to `boundaries` would pass, if nothing else would be passed and the page is at
+    /// least half full.
     fn lone_page(&self, boundaries: &[usize]) -> Option<Arc<Page>> {
         let (cursor, &boundary) = self
             .cursors
@@ -145,6 +169,10 @@ impl MergeCursor {
     }
 
     fn pass(&mut self, boundaries: Vec<usize>) {
+        debug_assert!(
+            self.cursors.iter().zip(&boundaries).all(|(cursor, at)| (cursor.passed..=cursor.end).contains(at)),
+            "a boundary lies among the remaining rows of its run"
+        );
         self.cursors.iter_mut().zip(boundaries).for_each(|(cursor, boundary)| cursor.passed = boundary);
     }
 

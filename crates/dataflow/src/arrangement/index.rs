@@ -1,8 +1,24 @@
-//! Finds the rows of a rank within a page, in one to three bytes a key.
+//! Finds the rows of a rank within a page, using one to three bytes per key.
 //!
-//! A key is looked for in every run and is in few of them, so the usual answer is "not here". That takes one load:
-//! the page's span of ranks is cut into slots, most of them empty, and a bitmap says which. The index is exact, and
-//! stays in memory when the page's rows go to disk, so a key that isn't there never costs a read.
+//! A key is looked up in every run and is in few of them, so the usual answer is "not here". That answer takes one
+//! memory load: the page's span of ranks is divided into equal *slots*, most of them empty, and a bitmap says which are
+//! occupied. Slots are grouped into *blocks* of one word each. The index is exact, and stays in memory when the page's
+//! rows are spilled, so an absent key never costs a disk read.
+//!
+//! The *ordinal* of a rank is its position among the page's distinct ranks. For example, four rows with the ranks 100,
+//! 100, 103 and 160 get slots that are two ranks wide, all in block 0:
+//!
+//! ```text
+//! ordinal      0     1     2    end
+//! rank       100   103   160
+//! slot         0     1    30           the bits that are set in block 0
+//! offset       0     3    60           the rank, less the block's first possible rank
+//! repeats      0     1     1     1     ordinal + repeats = the rank's first row
+//! ```
+//!
+//! Rank 120 falls in slot 10, which is empty, so the bitmap alone rules it out. Rank 103 falls in slot 1. One occupied
+//! slot precedes that, so the search starts at ordinal 1, whose offset matches, and its rows are `1 + 1..2 + 1`. Rank
+//! 102 also falls in slot 1, but no offset matches it.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,45 +28,59 @@ use serde::{Deserialize, Serialize};
 
 use super::rank::KeyRank;
 
+/// A sparse page has at least about this many slots per distinct rank, so that most slots are empty.
 const SLOTS_PER_RANK: u64 = 6;
-/// Ranks that lie no further apart than this get a slot for each value, and then the bitmap says all.
+/// If ranks are on average no further apart than this, each value gets its own slot, and the bitmap alone is exact.
 const WIDEST_DENSE_GAP: u64 = 16;
+/// The low bits of a block that form its bitmap. The other 16 bits hold a count of ranks.
 const SLOTS_PER_BLOCK: u64 = 48;
 
+/// Maps a rank to its rows in one page, and a row to its rank.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Index {
     pub(super) filter: RankFilter,
-    /// For each distinct rank, how far it lies into its block; or nothing, if a slot is one rank.
+    /// By ordinal, the distance of the rank from the start of its block. It is empty if a slot is one rank wide.
     offsets: PackedWords,
-    /// For each distinct rank and for the end, how many rows before it repeat a rank. Often these are all zero.
+    /// By ordinal, and once more for the end, how many earlier rows repeat a rank. It is empty if no rank repeats.
     repeats: PackedWords,
 }
 
-/// The part of an index that rules most ranks out.
+/// The part of an index that rules out most absent ranks. It has false positives but no false negatives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct RankFilter {
+    /// The least rank in the page.
     pub(super) first: KeyRank,
+    /// The greatest rank in the page.
     pub(super) last: KeyRank,
     /// A slot spans two to the power of this many ranks.
     shift: u32,
-    /// Followed by an empty one. In each, a bit for each occupied slot, and above those, how many ranks come before.
+    /// Each block has a bit per occupied slot and, above those bits, the number of distinct ranks in earlier blocks. An
+    /// empty block follows the last one, and so holds the total.
     blocks: Arc<[u64]>,
 }
 
 impl Index {
-    /// From the rank of each row, of which there is at least one and fewer than 2^16.
+    /// Builds the index from the ascending rank of each row. There must be at least one row, and fewer than 2^16.
     pub(super) fn new(ranks: &[KeyRank]) -> Self {
-        // Every row is written down and only the first of a rank is kept, which has no branch to mispredict.
-        let (mut starts, mut distinct) = (vec![0; ranks.len() + 1], 1);
+        debug_assert!((1..1 << 16).contains(&ranks.len()), "a block can count the rows");
+        debug_assert!(ranks.is_sorted(), "a page's ranks ascend");
+
+        // Find the first row of each distinct rank. Every row is written to `starts`, but `distinct` advances only at
+        // a new rank, which avoids a branch that would be mispredicted.
+        let mut starts = vec![0; ranks.len() + 1];
+        let mut distinct = 1;
         for (row, pair) in (1..).zip(ranks.windows(2)) {
             starts[distinct] = row;
             distinct += usize::from(pair[0] != pair[1]);
         }
         starts[distinct] = ranks.len() as i64;
 
-        let (first, last) = (ranks[0], ranks[ranks.len() - 1]);
+        // Choose the width of a slot from the average gap between ranks.
+        let first = ranks[0];
+        let last = ranks[ranks.len() - 1];
         let gap = last.abs_diff(first) / distinct as u64;
         let shift = if gap <= WIDEST_DENSE_GAP { 0 } else { (gap / SLOTS_PER_RANK).ilog2() };
+        // Mark each rank's slot, and for now count in the high bits of each block its own ranks.
         let mut blocks = vec![0; SlotAddress::new(last.abs_diff(first), shift).block + 2];
         let mut offsets = vec![0; distinct];
         for (offset, &row) in offsets.iter_mut().zip(&starts) {
@@ -58,10 +88,13 @@ impl Index {
             blocks[address.block] = (blocks[address.block] | address.bit) + (1 << SLOTS_PER_BLOCK);
             *offset = address.offset as i64;
         }
+        // Replace each block's own count with the total of the blocks before it.
         let mut before = 0;
         for block in &mut blocks {
             (*block, before) = (occupied(*block) | before << SLOTS_PER_BLOCK, before + (*block >> SLOTS_PER_BLOCK));
         }
+        debug_assert_eq!(before as usize, distinct, "every distinct rank is in a block");
+        // Subtracting the ordinal from each start leaves the number of repeats, which packs into fewer bits.
         starts.iter_mut().zip(0..).for_each(|(start, ordinal)| *start -= ordinal);
         Self {
             filter: RankFilter { first, last, shift, blocks: blocks.into() },
@@ -70,16 +103,19 @@ impl Index {
         }
     }
 
-    /// Loads what [`find`](Self::find) will need. It has no branches, so in a loop the cache misses overlap.
+    /// Loads into the CPU cache what [`find`](Self::find) will need. It has no branches, so in a loop the misses
+    /// overlap.
     #[inline]
     pub(super) fn warm(&self, rank: KeyRank) -> i64 {
         let ordinal = self.filter.first_candidate(&self.filter.address(rank));
         self.offsets.get(ordinal) ^ self.repeats.get(ordinal)
     }
 
-    /// The rows of `rank`, which must not be past the last. If there are none, the range says where they would be.
+    /// Returns the rows of `rank`, which must not exceed the page's last rank. If there are none, the empty range says
+    /// where they would be.
     #[inline]
     pub(super) fn find(&self, rank: KeyRank) -> Range<usize> {
+        debug_assert!(rank <= self.filter.last, "the rank is not past this page");
         if rank < self.filter.first {
             return 0..0;
         }
@@ -88,6 +124,8 @@ impl Index {
         let is_here = if self.filter.shift == 0 {
             self.filter.blocks[address.block] & address.bit != 0
         } else {
+            // Earlier slots may hold several ranks each, so `ordinal` is a lower bound. Search on through this block's
+            // offsets.
             let end = ranks_before(self.filter.blocks[address.block + 1]);
             let offset = |ordinal| self.offsets.get(ordinal) as u64;
             ordinal = gallop(ordinal..end, |ordinal| offset(ordinal) < address.offset);
@@ -96,22 +134,25 @@ impl Index {
         self.start_of(ordinal)..self.start_of(ordinal + usize::from(is_here))
     }
 
+    /// The rank of one row.
     pub(super) fn rank_of(&self, row: usize) -> KeyRank {
         let mut rank = Vec::new();
         self.unpack(row..row + 1, &mut rank);
         rank[0]
     }
 
-    /// Appends the rank of each of `rows`, of which there is at least one.
+    /// Appends the rank of each of `rows`, which must not be empty.
     pub(super) fn unpack(&self, rows: Range<usize>, into: &mut Vec<KeyRank>) {
+        debug_assert!(!rows.is_empty(), "there is a row to unpack");
         if self.repeats.is_zero() {
             return self.unpack_distinct(rows, into);
         }
+        // Find the ordinals that the rows span, which are `first - 1..end`, and unpack each of those ranks once.
         let distinct = ranks_before(self.filter.blocks[self.filter.blocks.len() - 1]);
         let [first, end] = [rows.start, rows.end - 1].map(|row| bisect(0..distinct, |at| self.start_of(at) <= row));
         let mut ranks = Vec::with_capacity(end - first + 1);
         self.unpack_distinct(first - 1..end, &mut ranks);
-        // Marking where each rank begins and adding up the marks has no branch to mispredict.
+        // Mark each row at which a new rank begins. The running sum of the marks then indexes `ranks`, with no branch.
         let start = into.len();
         into.resize(start + rows.len(), 0);
         (first..end).for_each(|ordinal| into[start + self.start_of(ordinal) - rows.start] = 1);
@@ -126,17 +167,22 @@ impl Index {
         size_of_val(&*self.filter.blocks) + self.offsets.heap_bytes() + self.repeats.heap_bytes()
     }
 
+    /// Appends the rank of each of `ordinals`.
     fn unpack_distinct(&self, ordinals: Range<usize>, into: &mut Vec<KeyRank>) {
         let RankFilter { first, shift, blocks, .. } = &self.filter;
         let first_block = blocks.partition_point(|&block| ranks_before(block) <= ordinals.start) - 1;
+        // Append the offsets, and then turn them into ranks one block at a time.
         let start = into.len();
         self.offsets.unpack(ordinals.clone(), into);
-        let (mut rest, mut ordinal) = (&mut into[start..], ordinals.start);
+        let mut rest = &mut into[start..];
+        let mut ordinal = ordinals.start;
         for block in first_block.. {
             let base = first.wrapping_add_unsigned((block as u64 * SLOTS_PER_BLOCK) << shift);
             let ranks = rest.split_off_mut(..ranks_before(blocks[block + 1]).min(ordinals.end) - ordinal);
             let ranks = ranks.expect("there is room for every rank");
             if *shift == 0 {
+                // A dense page stores no offsets: its ranks are the set bits. Clear those of the ordinals before the
+                // range.
                 let mut bits = blocks[block];
                 (ranks_before(bits)..ordinal).for_each(|_| bits &= bits - 1);
                 for rank in ranks.iter_mut() {
@@ -152,6 +198,7 @@ impl Index {
         }
     }
 
+    /// The first row of the rank with this `ordinal`.
     #[inline]
     fn start_of(&self, ordinal: usize) -> usize {
         ordinal + self.repeats.get(ordinal) as usize
@@ -159,7 +206,7 @@ impl Index {
 }
 
 impl RankFilter {
-    /// Whether `rank`, which must be from the first to the last, is worth looking for.
+    /// Whether the page may hold `rank`, which must lie between its first and last ranks.
     #[inline]
     pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
         let address = self.address(rank);
@@ -171,7 +218,7 @@ impl RankFilter {
         SlotAddress::new(rank.wrapping_sub(self.first) as u64, self.shift)
     }
 
-    /// Each occupied slot before `address` holds at least one rank.
+    /// A lower bound on the ordinal of a rank at `address`, since each occupied slot before it holds at least one rank.
     #[inline]
     fn first_candidate(&self, address: &SlotAddress) -> usize {
         let block = self.blocks[address.block];
@@ -179,13 +226,17 @@ impl RankFilter {
     }
 }
 
+/// Where a rank falls in the bitmap.
 struct SlotAddress {
     block: usize,
+    /// The mask of the rank's slot within its block.
     bit: u64,
+    /// The distance of the rank from the start of its block.
     offset: u64,
 }
 
 impl SlotAddress {
+    /// Locates the rank that lies `distance` after the page's first.
     #[inline]
     fn new(distance: u64, shift: u32) -> Self {
         let slot = distance >> shift;
@@ -195,17 +246,18 @@ impl SlotAddress {
     }
 }
 
-/// The first of `range` that is not `before`, in a time that grows with how far along it is.
+/// Exponential search: the first position in `range` for which `before` is false. It is fastest near the range's start.
 #[inline]
 pub(super) fn gallop(range: Range<usize>, before: impl Fn(usize) -> bool) -> usize {
-    let (mut start, mut step) = (range.start, 1);
+    let mut start = range.start;
+    let mut step = 1;
     while start + step <= range.end && before(start + step - 1) {
         (start, step) = (start + step, 2 * step);
     }
     bisect(start..range.end.min(start + step - 1), before)
 }
 
-/// The first of a range that is not `before`.
+/// Binary search: the first position in a range for which `before` is false.
 #[inline]
 pub(super) fn bisect(Range { mut start, mut end }: Range<usize>, before: impl Fn(usize) -> bool) -> usize {
     while start < end {
@@ -215,10 +267,12 @@ pub(super) fn bisect(Range { mut start, mut end }: Range<usize>, before: impl Fn
     start
 }
 
+/// A block's bitmap, without its count.
 fn occupied(block: u64) -> u64 {
     block & ((1 << SLOTS_PER_BLOCK) - 1)
 }
 
+/// The number of distinct ranks in the blocks before this one.
 #[inline]
 fn ranks_before(block: u64) -> usize {
     (block >> SLOTS_PER_BLOCK) as usize

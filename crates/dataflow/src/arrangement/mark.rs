@@ -1,4 +1,4 @@
-//! A place in an arrangement's order, to search for.
+//! A search key: a position in an arrangement's sort order.
 
 use std::cmp::Ordering;
 
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::format::RunFormat;
 use super::rank::KeyRank;
 
-/// A rank, and values for the first few terms of a [`RunFormat`]'s order. It ties with every row that begins so.
+/// A rank, and values for the first few terms of a [`RunFormat`]'s order. It compares equal to every row with that
+/// prefix.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RowMark {
     pub(super) rank: KeyRank,
@@ -16,30 +17,31 @@ pub(crate) struct RowMark {
 }
 
 impl RowMark {
-    /// Where `row` stands under the first `terms` terms of the order.
+    /// The mark of `row`, made of the first `terms` terms of the order.
     pub(crate) fn of_row(format: &RunFormat, rank: KeyRank, rows: &Chunk, row: usize, terms: usize) -> Self {
         let values = format.order[..terms].iter().map(|term| rows.column(term.column).get(row).to_value());
         Self { rank, values: values.collect() }
     }
 
-    /// Where the rows due at `time` stand in a [schedule](RunFormat::schedule).
+    /// The mark of the rows that are due at `time` in a [schedule](RunFormat::schedule).
     pub(crate) fn of_time(time: CommitTime) -> Self {
         Self { rank: time.0.try_into().unwrap_or(KeyRank::MAX), values: Vec::new() }
     }
 
+    /// The mark of a page's `row`, with every term that distinguishes the rows of a run.
     pub(super) fn of_packed_row(format: &RunFormat, rank: KeyRank, rows: &Packed, row: usize) -> Self {
         let values = format.stored_order().iter().map(|term| format.value(rank, rows, term.column, row));
         Self { rank, values: values.collect() }
     }
 
-    /// How a mark that has every term compares with this one.
+    /// Compares `whole`, a mark that has every term, with this mark. `Less` means that `whole` sorts first.
     pub(super) fn compare_mark(&self, format: &RunFormat, whole: &Self) -> Ordering {
         let terms = format.order.iter().zip(&whole.values).zip(&self.values);
         let orders = terms.map(|((term, left), right)| compare(term, left, right));
         whole.rank.cmp(&self.rank).then_with(|| first_difference(orders))
     }
 
-    /// How a row of this mark's rank compares with it.
+    /// Compares a `row` of this mark's rank with this mark. `Less` means that the row sorts first.
     pub(super) fn compare_row(&self, format: &RunFormat, rows: &Packed, row: usize) -> Ordering {
         let terms = format.order.iter().zip(&self.values);
         let value = |term: &SortKey| format.value(self.rank, rows, term.column, row);

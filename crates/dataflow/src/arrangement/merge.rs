@@ -1,7 +1,7 @@
-//! Merges some runs into one, a piece at a time, on whichever thread has the time.
+//! Merges several runs into one, a piece at a time, on whichever thread has time for it.
 //!
-//! Runs carry no times. Every reader holds back physical compaction at the first time it has yet to read, so runs only
-//! meet here when no one could tell them apart any more, and merging them is all the compaction there is.
+//! Runs carry no times. Every reader holds back physical compaction at the first time that it has yet to read, so runs
+//! are merged only when no reader needs to tell them apart. Merging is therefore the only compaction that is needed.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -17,14 +17,14 @@ use super::run::Run;
 use super::waste::forgotten_rows;
 
 pub(super) struct Merge {
-    /// The [weight](deltaflow_model::weight) of the runs that go in.
+    /// The [weight](deltaflow_model::weight) of the input runs.
     pub(super) weight: usize,
     pub(super) memory: Arc<MemoryBudget>,
     format: Arc<RunFormat>,
     since: CommitTime,
     progress: Mutex<MergeProgress>,
     is_done: AtomicBool,
-    /// Why the runs cannot be merged, such as that the copies of a row add up to too many.
+    /// Why the runs cannot be merged, for example because a row's count overflows.
     failure: OnceLock<String>,
 }
 
@@ -34,8 +34,8 @@ struct MergeProgress {
 }
 
 impl Merge {
-    /// Of `runs`, oldest first. A schedule's changes that were due before `since` are left out, and so are
-    /// contenders that can no longer win.
+    /// Prepares to merge `runs`, which are given oldest first. The merge drops a schedule's changes that were due
+    /// before `since`, and the top-k candidates that can no longer win.
     pub(super) fn new(format: &Arc<RunFormat>, runs: &[Arc<Run>], since: CommitTime) -> Self {
         let unmerged = MergeCursor::new(format, runs, |run| forgotten_rows(format, run, since)..run.len());
         Self {
@@ -49,8 +49,8 @@ impl Merge {
         }
     }
 
-    /// Merges one piece, if any is left. Any reader of an arrangement may come to do this, in the middle of a change to
-    /// the spine, so a failure is kept for [`finish`](Self::finish) and does not unwind.
+    /// Merges one piece, if any is left. Any reader of an arrangement may call this, in the middle of a change to the
+    /// spine, so a failure is stored for [`finish`](Self::finish) instead of unwinding.
     pub(super) fn advance(&self) {
         let progress = &mut *self.progress();
         if self.failure.get().is_none()
@@ -68,7 +68,7 @@ impl Merge {
             let rows = self.format.sort(&unmerged.next().expect("some rows are left"));
             merged.push_rows(&self.format, &candidates.thin(&self.format, rows, self.since));
         } else if let Some(page) = unmerged.pass_until_page(4 * PAGE_ROWS) {
-            // Rows that arrive nearly in order, as serial numbers and due times do, are taken over page by page.
+            // Where rows arrive nearly in order, as serial numbers and due times do, whole pages are reused unchanged.
             merged.push_page(page);
         } else {
             let (ranks, rows) = unmerged.take_passed();
@@ -87,7 +87,7 @@ impl Merge {
         self.is_done.load(Ordering::Relaxed) || self.progress.is_poisoned()
     }
 
-    /// Does whatever is left to do, and gives up the run, unless all its rows have cancelled.
+    /// Completes the merge and returns the merged run, or `None` if all its rows cancelled.
     pub(super) fn finish(&self) -> Result<Option<Arc<Run>>, String> {
         self.complete();
         let merged = &mut self.progress().merged;
@@ -97,7 +97,8 @@ impl Merge {
         Ok((merged.len() > 0).then(|| Arc::new(std::mem::replace(merged, Run::new(&self.memory)))))
     }
 
-    /// A disk that has failed a merge on another thread fails its worker too.
+    /// Locks the merge's progress. If a disk error ended the merge on another thread, this fails the calling worker
+    /// too.
     fn progress(&self) -> MutexGuard<'_, MergeProgress> {
         self.progress.lock().unwrap_or_else(|_| escalate("spilled state could not be read for a merge"))
     }

@@ -1,7 +1,7 @@
-//! Each worker's second thread, which does its large merges.
+//! Each worker's merge thread, which does its large merges in the background.
 //!
-//! A tick takes as long as its slowest worker, and merges come to each at other moments. So they are kept out of ticks,
-//! along with the reads from disk that they need. See `journal/merging-aside.md`.
+//! A tick takes as long as its slowest worker, and workers need to merge at different moments. Merges, and the disk
+//! reads that they need, are therefore kept off the workers. See `journal/merging-aside.md`.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,16 +13,18 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::merge::Merge;
 
-/// Where cores are short, this leaves a worker three times the share of its merger, as their work is divided too.
+/// When cores are short, this gives a worker three times the CPU share of its merge thread, which matches their work.
 const NICENESS: i32 = 5;
-/// The thread ends when it has had nothing to do for so long.
+/// The thread exits after it has been idle for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Merges of this weight come to all workers together, and at full speed would take every core for seconds.
+/// Merges of at least this weight are throttled. All workers start them at about the same time, and at full speed they
+/// would occupy every core for seconds.
 const HUGE_WEIGHT: usize = 1 << 20;
-/// So after each spell of work on one, the merger leaves it alone for several times as long,
+/// How long the thread works on one merge before it chooses again.
 const WORK_SLICE: Duration = Duration::from_millis(2);
+/// After a slice of a huge merge, huge merges pause for this many times the length of the slice.
 const PAUSE_PER_SLICE: u32 = 4;
-/// unless one has been waiting for this long.
+/// Throttling stops once any merge has been queued for this long.
 const MAX_THROTTLED_WAIT: Duration = Duration::from_secs(60);
 
 thread_local! {
@@ -31,21 +33,23 @@ thread_local! {
 
 #[derive(Default)]
 struct MergeThread {
-    /// `None` while there is no thread.
+    /// The queued merges, or `None` while no thread is running.
     merges: Mutex<Option<Vec<QueuedMerge>>>,
     has_work: Condvar,
     busy_nanos: AtomicU64,
 }
 
-/// A merge, and the time at which it came.
+/// A merge, and the time at which it was queued.
 type QueuedMerge = (Weak<Merge>, Instant);
 
-/// Has `merge` done, unless it is dropped first. If no thread can be had, it is done here and now.
+/// Queues `merge` for the calling worker's merge thread. Dropping the merge cancels it. If no thread can be started,
+/// the merge is done at once on the calling thread.
 pub(super) fn hand_over(merge: &Arc<Merge>) {
     let merge_thread = MERGE_THREAD.with(Arc::clone);
     let mut merges = merge_thread.merges.lock();
     if merges.is_none() {
-        let (merge_thread, thread) = (Arc::clone(&merge_thread), std::thread::Builder::new().name("merge".into()));
+        let merge_thread = Arc::clone(&merge_thread);
+        let thread = std::thread::Builder::new().name("merge".into());
         *merges = thread.spawn(move || merge_thread.run()).ok().map(|_| Vec::new());
     }
     match &mut *merges {
@@ -55,14 +59,14 @@ pub(super) fn hand_over(merge: &Arc<Merge>) {
     merge_thread.has_work.notify_one();
 }
 
-/// The CPU time that the calling worker's merger has used.
+/// The CPU time that the calling worker's merge thread has used.
 pub(crate) fn merge_thread_busy() -> Duration {
     Duration::from_nanos(MERGE_THREAD.with(|merge_thread| merge_thread.busy_nanos.load(Relaxed)))
 }
 
 impl MergeThread {
     fn run(&self) {
-        // Elsewhere this would be said of the whole process.
+        // Only on Linux does this apply to one thread. Elsewhere it would slow the whole process.
         if cfg!(target_os = "linux") {
             let _ = rustix::process::nice(NICENESS);
         }
@@ -82,10 +86,13 @@ impl MergeThread {
         }
     }
 
-    /// The smallest goes first: that keeps runs few, and only one large merge has its output beside its input. A huge
-    /// one is not begun on before the merger has `paused_until`.
+    /// Waits for the next merge to work on, or returns `None` when the thread should exit.
+    ///
+    /// The smallest merge goes first. That keeps the number of runs low, and means that only one large merge at a time
+    /// holds both its input and its output. A huge merge waits until `paused_until`.
     fn next(&self, paused_until: Instant) -> Option<Arc<Merge>> {
-        let (mut merges, mut has_idled) = (self.merges.lock(), false);
+        let mut merges = self.merges.lock();
+        let mut has_idled = false;
         loop {
             let waiting = merges.as_mut()?;
             waiting.retain(|(merge, _)| merge.upgrade().is_some_and(|merge| !merge.is_over()));

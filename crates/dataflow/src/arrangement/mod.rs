@@ -1,7 +1,8 @@
-//! Indexed state: all that an operator remembers is in one of these, shared, compacted and checkpointed alike.
+//! Indexed state. Everything that an operator remembers is in an arrangement, so all state is shared, compacted and
+//! checkpointed in the same way.
 //!
-//! An arrangement is a differential trace. Its batches are our own: [`Run`]s of bit-packed rows, in the order of a rank
-//! of the key, and read many keys at a time. `journal/arrangements.md` says why.
+//! An arrangement is a differential trace whose batches are lists of [`Run`]s. A run holds bit-packed rows, sorted by a
+//! rank of their key, and is read many keys at a time. `journal/arrangements.md` gives the reasons.
 
 mod batch;
 mod cache;
@@ -46,10 +47,10 @@ pub(crate) use self::trace::ArrangementReader;
 use self::trace::Trace;
 use crate::PIECE_WEIGHT;
 
-/// So many deferred chunks make a run, however small they are.
+/// Deferred changes are written as a run once there are this many chunks of them, however small.
 const MAX_DEFERRED: usize = 32;
 
-/// The writing end. Clones are the same arrangement.
+/// The writer's handle to an arrangement. Clones refer to the same arrangement.
 #[derive(Clone)]
 pub(crate) struct Arrangement {
     format: Arc<RunFormat>,
@@ -65,29 +66,29 @@ struct WriterState {
     /// The time of the last change that was cached or deferred.
     changed_at: CommitTime,
     cache_charge: Charge,
-    /// A schedule's changes that were due before this are of no more use.
+    /// A schedule's changes that were due before this time are no longer needed.
     released_before: CommitTime,
 }
 
-/// How much an arrangement holds, counting updates that will cancel when they are merged.
+/// The size of some runs, counting updates that will cancel when they are merged.
 #[derive(Clone, Copy, Debug, Default, derive_more::Add, derive_more::AddAssign, derive_more::Sum)]
 pub(crate) struct Size {
     pub(crate) rows: usize,
     retractions: usize,
     replacements: usize,
-    /// In memory and on disk.
+    /// The bytes in memory and on disk together.
     pub(crate) bytes: usize,
 }
 
 impl Size {
-    /// How many rows would be gone if these were merged with all that came before.
+    /// How many rows would disappear if these runs were merged with all older ones.
     fn undone_rows(self) -> usize {
         2 * self.retractions + self.replacements
     }
 }
 
 impl Arrangement {
-    /// An arrangement that holds `runs`, oldest first, as of `time`.
+    /// Creates an arrangement that holds `runs`, oldest first, as of `time`.
     pub(crate) fn new(format: RunFormat, memory: &Arc<MemoryBudget>, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
         let (format, cache_charge) = (Arc::new(format), Charge::new(memory));
         let (mut trace, cache) = (Trace::new(&format), Cache::new(&format, runs.is_empty()));
@@ -102,16 +103,16 @@ impl Arrangement {
         &self.format
     }
 
-    /// Adds changes that happen at `time`, which is no earlier than any before.
+    /// Adds changes that happen at `time`, which must not be earlier than that of any previous change.
     pub(crate) fn insert(&self, time: CommitTime, changes: &Sorted) {
         self.write(time, self.format.for_run(changes).as_ref().unwrap_or(changes));
     }
 
-    /// Adds `changes` that are unlikely to be read soon. They are written when there are enough to be worth a run, or
-    /// when they are read after all.
+    /// Adds `changes` that are unlikely to be read soon. They are buffered until there are enough for a run, or until
+    /// they are read.
     pub(crate) fn defer(&self, time: CommitTime, changes: Chunk) {
-        // A checkpoint may be what writes these, outside any operator's turn, where their sums must not overflow. So
-        // diffs that are large enough for that are written now: 2^32 smaller ones would be needed.
+        // A checkpoint may write these changes, outside any operator's step, and there their sums must not overflow. So
+        // large diffs are written at once. It would take 2^32 smaller ones to overflow.
         let has_large_diff = changes.diffs().iter().any(|diff| diff.unsigned_abs() >= 1 << 31);
         let mut writer = self.writer.borrow_mut();
         writer.changed_at = time;
@@ -125,14 +126,15 @@ impl Arrangement {
         }
     }
 
-    /// The row under the key of each of `rows`, where a key has at most one. This and [`replace`](Self::replace) go
-    /// through a cache, so a writer that uses them uses nothing else.
+    /// Looks up the row under the key of each of `rows`, in a unique format. This and [`replace`](Self::replace) go
+    /// through a cache, so a writer that uses them must not write in any other way.
     pub(crate) fn held_under(&self, rows: &Chunk) -> CachedRows {
         let WriterState { cache, trace, .. } = &mut *self.writer.borrow_mut();
         cache.fetch(&self.format, rows, || trace.latest())
     }
 
-    /// Puts `rows` in the places of those that were just found to be `held`. A diff of 0 leaves a key with none.
+    /// Replaces the rows that [`held_under`](Self::held_under) just returned with `rows`. A diff of 0 deletes a key's
+    /// row.
     pub(crate) fn replace(&self, time: CommitTime, held: &CachedRows, rows: &Chunk) {
         let mut writer = self.writer.borrow_mut();
         writer.cache.replace(&self.format, held, rows);
@@ -153,25 +155,25 @@ impl Arrangement {
         self.writer.borrow().trace.is_read()
     }
 
-    /// Sorts `changes`, inserts them, and gives them back consolidated.
+    /// Sorts and inserts `changes`, and returns them consolidated.
     pub(crate) fn apply(&self, time: CommitTime, changes: &Chunk) -> Chunk {
         let changes = self.format.sort(changes);
         self.insert(time, &changes);
         changes.rows
     }
 
-    /// All that has been added.
+    /// A snapshot with every change that has been added.
     pub(crate) fn latest(&self) -> Snapshot {
         self.write_back();
         self.written()
     }
 
-    /// All but the changes that are cached or deferred.
+    /// A snapshot without the changes that are still cached or deferred.
     pub(crate) fn written(&self) -> Snapshot {
         self.writer.borrow().trace.latest()
     }
 
-    /// A reader of the times after `time`. Nothing later may have been inserted yet.
+    /// Creates a reader of the times after `time`. No later change may have been inserted yet.
     pub(crate) fn reader(&self, time: CommitTime) -> ArrangementReader {
         self.write_back();
         self.writer.borrow().trace.reader(time)
@@ -182,23 +184,24 @@ impl Arrangement {
         trace.size() + *deferred_size + Size { rows: cache.unwritten_rows(), bytes: cache.bytes(), ..Size::default() }
     }
 
-    /// Why some of its runs could not be merged, if that has happened. It can still be read, but would grow without end.
+    /// Why a merge failed, if one has. The arrangement can still be read, but would grow without bound.
     pub(crate) fn merge_failure(&self) -> Option<String> {
         self.writer.borrow().trace.merge_failure()
     }
 
-    /// About how many of its bytes are only on disk.
+    /// Estimates how many of the arrangement's bytes are only on disk.
     pub(crate) fn spilled_bytes(&self) -> usize {
         if self.memory.may_have_spilled() { self.written().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
     }
 
-    /// Lets a schedule be rid of the changes that were due before `time`, and contenders of those that expired before it.
+    /// Allows merges to drop a schedule's changes that were due before `time`, and top-k candidates that expired before
+    /// it.
     pub(crate) fn forget_before(&self, time: CommitTime) {
         self.writer.borrow_mut().released_before = time;
     }
 
-    /// Has all of a large arrangement merged if much of it is dead. Left to itself the spine merges its largest batch
-    /// only when the rest is as large, and never once a table has gone quiet.
+    /// Starts a full merge of a large arrangement if much of it is dead. On its own, the spine merges its largest batch
+    /// only when the rest is as large, and never once a table is idle.
     pub(crate) fn tidy(&self) {
         const MAX_REWRITES_PER_DEAD_ROW: usize = 2;
         let WriterState { trace, released_before, .. } = &mut *self.writer.borrow_mut();

@@ -8,10 +8,15 @@ use super::mark::RowMark;
 use super::snapshot::Snapshot;
 
 impl Snapshot {
-    /// The rows under `key` that tie with `at`, and at least so many updates before and after those in some run, or all
-    /// that there are. Also says whether any were left out at either end. No cut divides rows that tie in `at`'s terms.
+    /// Reads the rows under `key` that tie with `at`, and a neighbourhood on each side of them.
+    ///
+    /// On each side, some run contributes at least `before` or `after` updates, unless the key has no more. The two
+    /// flags say whether rows were left out at the start and at the end. Rows that tie in the terms of `at` are never
+    /// separated.
     pub(crate) fn around(&self, key: &RowMark, at: &RowMark, [before, after]: [usize; 2]) -> (Chunk, [bool; 2]) {
-        let (mut firsts, mut lasts) = (Vec::new(), Vec::new());
+        let mut firsts = Vec::new();
+        let mut lasts = Vec::new();
+        // Each run with more rows than were asked for proposes a bound on that side.
         for run in &self.runs {
             let start = run.seek(&self.format, 0..run.len(), key, Ordering::is_lt);
             let end = run.seek(&self.format, start..run.len(), key, Ordering::is_le);
@@ -24,8 +29,10 @@ impl Snapshot {
             firsts.extend((from - start > before).then(|| mark(from - before)));
             lasts.extend((end - until > after).then(|| mark(until + after - 1)));
         }
+        // The tightest bounds apply to all runs, so that every row in between is read with all of its updates.
         let order = |this: &RowMark, that: &RowMark| that.compare_mark(&self.format, this);
-        let (first, last) = (firsts.into_iter().max_by(order), lasts.into_iter().min_by(order));
+        let first = firsts.into_iter().max_by(order);
+        let last = lasts.into_iter().min_by(order);
         let pieces = self.between(first.as_ref().unwrap_or(key), last.as_ref().unwrap_or(key));
         let rows = Chunk::concat(&pieces.chain([Chunk::empty(&self.format.layouts)]).collect::<Vec<_>>());
         (self.format.sort(&rows).rows, [first.is_some(), last.is_some()])

@@ -1,4 +1,5 @@
-//! A few thousand sorted rows, or fewer if they are wide: packed, in memory or on disk, behind an index that is always in memory.
+//! A page: a few thousand sorted rows, or fewer if they are wide. The rows are packed, and are in memory or on disk.
+//! The page's index is always in memory.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
@@ -15,47 +16,51 @@ use super::mark::RowMark;
 use super::memory::MemoryBudget;
 use super::rank::KeyRank;
 
+/// The most rows that a page holds.
 pub(super) const PAGE_ROWS: usize = 2048;
 /// Wide rows are divided into pages of between this size and twice it, so that reading one row back from disk stays cheap.
 const PAGE_BYTES: usize = PAGE_ROWS * NARROW_ROW_BYTES;
 /// A page's last row is never spilled. With this many rows to a page, that is at most a sixteenth of the state.
 const MIN_ROWS: usize = 16;
-/// However few rows it has, a page of twice this size is divided. It holds `MIN_ROWS` of 1 MiB each.
+/// A page of twice this size is divided however few rows it has. This size holds `MIN_ROWS` rows of 1 MiB each.
 const LARGE_PAGE_BYTES: usize = 16 << 20;
 
-/// The unit in which a [`Run`](super::Run) is merged, spilled and saved. Many runs may have it, one after another.
+/// The unit in which a [`Run`](super::Run) is merged, spilled and saved. A merge may pass a page on to its output run
+/// unchanged, so several runs can share it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
     pub(super) index: Index,
-    /// The last row, so that a search can pass the page by without reading it.
+    /// The sort key of the last row, so that a search can skip the page without reading its rows.
     pub(super) last: RowMark,
     pub(super) len: usize,
-    /// How many of the rows have a negative diff, and how many have none.
+    /// How many rows have a negative diff.
     pub(super) retractions: usize,
+    /// How many rows have a diff of zero, which in a unique format means that they replace an older row.
     pub(super) replacements: usize,
-    /// A [`PageBlock`](super::PageBlock) encodes these apart.
+    /// The rows, which a [`PageBlock`](super::PageBlock) encodes separately.
     #[serde(skip)]
     rows: PageRows,
-    /// What it is charged to, once it is in a run.
+    /// The budget that the page is charged to, once it is in a run.
     #[serde(skip)]
     memory: OnceLock<Arc<MemoryBudget>>,
-    /// By that memory's clock.
+    /// When the rows were last read, by the logical clock of that budget.
     #[serde(skip)]
     used_at: AtomicU64,
 }
 
-/// In memory, on disk, or both.
+/// A page's packed rows, which are in memory, on disk, or both.
 #[derive(Debug, Default)]
 struct PageRows {
+    /// The packed size.
     bytes: usize,
-    /// Once unpacked.
+    /// The weight of the rows once they are unpacked.
     weight: usize,
     held: RwLock<Option<Packed>>,
     spilled: Mutex<Option<Arc<Spilled>>>,
 }
 
 impl Page {
-    /// Of some of the `rows`, which are sorted: at least one, and no more than a page holds.
+    /// Packs a `range` of the sorted `rows`. The range has between one and [`PAGE_ROWS`] rows.
     pub(super) fn new(ranks: &[KeyRank], rows: &Chunk, range: Range<usize>, last: RowMark) -> Self {
         let diffs = rows.diffs()[range.clone()].iter();
         Self {
@@ -70,6 +75,7 @@ impl Page {
         }
     }
 
+    /// Attaches the rows to a page that has just been deserialized.
     pub(super) fn with_rows(mut self, rows: Packed) -> Self {
         self.rows = rows.into();
         self
@@ -84,17 +90,18 @@ impl Page {
         }
     }
 
-    /// The rows, which stay in memory for at least as long as they are borrowed.
+    /// Borrows the rows, reading them from disk if need be. They cannot be evicted while they are borrowed.
     #[inline]
     pub(super) fn rows(self: &Arc<Self>) -> MappedRwLockReadGuard<'_, Packed> {
         let memory = self.memory();
         self.used_at.store(memory.clock(), Relaxed);
-        // A lookup may borrow a page twice, while the merger waits to find that it has been brought back.
+        // A lookup may borrow a page twice while the merge thread waits for the write lock, so the read must be
+        // recursive.
         let held = RwLockReadGuard::try_map(self.rows.held.read_recursive(), Option::as_ref).ok();
         held.unwrap_or_else(|| self.read_from_disk(memory))
     }
 
-    /// Has the disk start on the rows, if only it has them, so that many reads can overlap.
+    /// Starts reading the rows from disk if they are not in memory, so that many reads can overlap.
     #[inline]
     pub(super) fn prefetch(&self) {
         if !self.is_in_memory() {
@@ -102,13 +109,13 @@ impl Page {
         }
     }
 
-    /// The rows as a disk holds them.
+    /// The rows in their on-disk encoding. This does not bring them back into memory.
     pub(super) fn encoded_rows(&self) -> Vec<u8> {
         let held = self.rows.held.read().as_ref().map(encode);
         held.unwrap_or_else(|| self.rows.on_disk().read(self.memory().disk()))
     }
 
-    /// Notes that the rows are in this `place`, and gives up any other that they had on disk.
+    /// Records that the rows are on disk at `place`, and releases any earlier copy on disk.
     pub(super) fn move_to(&self, place: Spilled) {
         if let Some(memory) = self.memory.get().filter(|memory| memory.may_have_spilled()) {
             memory.disk().uncache(&place);
@@ -116,8 +123,8 @@ impl Page {
         *self.rows.spilled.lock() = Some(Arc::new(place));
     }
 
-    /// Leaves the rows to the `disk`, and says how many bytes that freed. It fails if they are being read, or the disk
-    /// won't have them.
+    /// Drops the rows from memory, writing them to `disk` first if need be, and returns the bytes freed. Returns `None`
+    /// if the rows are being read or the write fails.
     pub(super) fn evict(&self, disk: &SpillDisk) -> Option<usize> {
         if self.rows.spilled.lock().is_none() {
             let encoded = encode(self.rows.held.try_read()?.as_ref()?);
@@ -135,29 +142,29 @@ impl Page {
         self.used_at.load(Relaxed)
     }
 
-    /// All that stays in memory when the rows go.
+    /// The bytes that stay in memory when the rows are evicted.
     pub(super) fn index_bytes(&self) -> usize {
         size_of::<Self>() + self.index.heap_bytes() + size_of_val(&*self.last.values)
     }
 
-    /// The size of its packed rows, whether they are in memory or on disk.
+    /// The size in bytes of the page's packed rows, whether they are in memory or on disk.
     pub fn row_bytes(&self) -> usize {
         self.rows.bytes
     }
 
-    /// The [weight](deltaflow_model::weight) of all its rows.
+    /// The [weight](deltaflow_model::weight) of all the page's rows.
     #[inline]
     pub(super) fn weight(&self) -> usize {
         self.rows.weight
     }
 
-    /// About the weight of so many of its `rows`.
+    /// Estimates the weight of this many of the page's `rows`.
     #[inline]
     pub(super) fn weight_of(&self, rows: usize) -> usize {
         if self.rows.weight == self.len { rows } else { (rows * self.rows.weight).div_ceil(self.len) }
     }
 
-    /// Into how many pages its rows should be divided: one, unless they are wide.
+    /// How many pages these rows should be divided into: one, unless they are wide.
     pub(super) fn pages_needed(&self) -> usize {
         let bytes = self.rows.weight * NARROW_ROW_BYTES;
         let wanted = (bytes / PAGE_BYTES).min(self.len / MIN_ROWS);

@@ -1,7 +1,7 @@
 //! Neighbouring pages in the form in which a checkpoint saves them.
 //!
-//! Each page's rows are encoded just as they would be to spill them. So once a sheaf is in a file, its pages can leave
-//! memory without being written again, and a cold page is saved without being decoded.
+//! Each page's rows are encoded exactly as they would be for spilling. Once a block is in a file, its pages can
+//! therefore be evicted without being written again, and a spilled page is saved without being decoded.
 
 use std::fs::File;
 use std::sync::{Arc, Weak};
@@ -12,36 +12,41 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::disk::Spilled;
 use super::page::Page;
 
+/// Consecutive pages of a run, which are serialized together.
 pub struct PageBlock {
+    /// The pages, in sort order.
     pub pages: Vec<Arc<Page>>,
+    /// Where each page's rows lie in the serialized block.
     pub contents: Contents,
-    /// For each page, all but its rows, and then those. Empty in a sheaf that was decoded.
+    /// For each page, its index and then its rows. This is empty in a block that was deserialized.
     bytes: Vec<u8>,
 }
 
-/// Where each page's rows are in a sheaf's encoding. It doesn't keep the pages alive.
+/// Where each page's rows are in a block's encoding. It doesn't keep the pages alive.
 #[derive(Clone, Default)]
 pub struct Contents(Vec<PageExtent>);
 
 #[derive(Clone)]
 struct PageExtent {
     page: Weak<Page>,
-    /// How far before the end of the encoding they begin, since what comes ahead of a sheaf is not known here.
+    /// How far before the end of the encoding the rows begin. What precedes a block in its file is not known here.
     from_end: usize,
     bytes: usize,
     checksum: u64,
 }
 
-/// The right to read a sheaf from a file. Whoever grants it leaves those bytes alone until it is dropped.
+/// The right to read a page block from a file. Whoever grants it leaves those bytes alone until it is dropped.
 #[derive(Debug)]
 pub struct Lease {
+    /// The file that holds the block.
     pub file: Arc<File>,
-    /// Where the sheaf's encoding ends.
+    /// The offset in the file at which the block's encoding ends.
     pub end: u64,
 }
 
 impl PageBlock {
-    /// Saving rows is no use of them, so it neither brings them back into memory nor keeps them there.
+    /// Encodes `pages`. This does not count as using them, so it neither brings their rows into memory nor keeps them
+    /// there.
     pub fn new(pages: Vec<Arc<Page>>) -> Self {
         pages.iter().for_each(|page| page.prefetch());
         let mut bytes = Vec::with_capacity(pages.iter().map(|page| page.index_bytes() + page.row_bytes()).sum());
@@ -57,7 +62,8 @@ impl PageBlock {
     }
 
     fn decode(mut rest: &[u8]) -> Option<Self> {
-        let (mut pages, mut entries) = (Vec::new(), Vec::new());
+        let mut pages = Vec::new();
+        let mut entries = Vec::new();
         while !rest.is_empty() {
             let ((page, row_bytes), after) = postcard::take_from_bytes::<(Page, usize)>(rest).ok()?;
             let rows;
@@ -71,7 +77,7 @@ impl PageBlock {
 }
 
 impl Contents {
-    /// Has the pages read their rows from the `lease` from now on, whenever those are not in memory.
+    /// Makes the pages read their rows through `lease` from now on, whenever the rows are not in memory.
     pub fn refer_to(&self, lease: &Arc<Lease>) {
         for &PageExtent { ref page, from_end, bytes, checksum } in &self.0 {
             if let Some(page) = page.upgrade() {

@@ -1,24 +1,27 @@
-//! Turns a key into one number, by which rows are sorted and found.
+//! Turns a key into one number, its *rank*, by which rows are sorted and found.
 //!
-//! Keys that are made close in time are often close in value: serial numbers, timestamps. Ranks keep such keys close,
-//! so that what is in use lies in a few pages, old runs are passed over by their range alone, and merges take most
-//! pages over unread. Keys that have no such order lose nothing. See `journal/keys-in-order.md`.
+//! Keys that are created close in time are often close in value, such as serial numbers and timestamps. Ranks keep such
+//! keys close. The keys in use then lie in a few pages, old runs are skipped by their range alone, and merges reuse
+//! most pages unread. Keys that have no such order lose nothing. See `journal/keys-in-order.md`.
 
 use deltaflow_model::{Chunk, Layout};
 
-/// Depends on a key's values alone, so the two sides of a join agree on it.
+/// The rank of a key. It depends only on the key's values, so the two sides of a join agree on it. Different keys may
+/// have the same rank.
 pub(crate) type KeyRank = i64;
 
-/// Each bit of a rank that is not needed to tell keys apart is a bit in every index.
+/// The width of a rank that is not simply the key. Each bit beyond those needed to tell keys apart costs a bit per key
+/// in every index.
 const MIXED_BITS: u32 = 42;
-/// The room that a step of one in a word makes for keys that differ in other columns.
+/// Each word of a key is shifted left by this much, which leaves room for keys that differ in other columns.
 const STEP_BITS: u32 = 10;
-/// How much of the hash is added. Text has only that to tell it apart.
+/// How many bits of the key's hash are added to the rank, if the key has only words.
 const SPREAD_BITS: u32 = 24;
+/// How many bits of the hash are added if the key has text, which only the hash tells apart.
 const SPREAD_BITS_WITH_TEXT: u32 = 32;
 
-/// A key of one word is its own rank. Any other has the sum of its words, spread by the high bits of its hash. (Rows
-/// are routed to workers by the low ones.)
+/// Computes the rank of each row's `key`. A key of one word is its own rank. Any other key's rank is the sum of its
+/// shifted words and the high bits of its hash. The low bits are avoided because they route rows to workers.
 pub(super) fn ranks(rows: &Chunk, key: &[usize]) -> Vec<KeyRank> {
     let words = key.iter().map(|&column| rows.column(column)).filter(|column| column.layout() == Layout::Word);
     let spread_bits = match (key, words.clone().count()) {

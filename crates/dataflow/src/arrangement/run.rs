@@ -16,24 +16,27 @@ use super::memory::MemoryBudget;
 use super::page::{PAGE_ROWS, Page};
 use super::rank::KeyRank;
 
-/// Part of an arrangement. Once made it never changes, so other threads may read it, and it is saved only once.
+/// One sorted part of an arrangement. Once built it never changes, so other threads may read it, and checkpoints save
+/// it only once.
 #[derive(Debug)]
 pub struct Run {
     pages: Vec<Arc<Page>>,
-    /// For each page, its sieve and the position after its last row. Kept apart, so that a search stays in cache.
+    /// For each page, its filter and the position after its last row. They are copied here so that a search stays in
+    /// cache.
     outlines: Vec<(RankFilter, usize)>,
     size: Size,
-    /// The [weight](deltaflow_model::weight) of its rows.
+    /// The [weight](deltaflow_model::weight) of all the rows.
     weight: usize,
     memory: Arc<MemoryBudget>,
 }
 
 impl Run {
+    /// Creates an empty run whose pages will be charged to `memory`.
     pub fn new(memory: &Arc<MemoryBudget>) -> Self {
         Self { pages: Vec::new(), outlines: Vec::new(), size: Size::default(), weight: 0, memory: Arc::clone(memory) }
     }
 
-    /// Appends a page whose rows come after all that are here.
+    /// Appends a page whose rows sort after all the rows of the run.
     pub fn push_page(&mut self, page: Arc<Page>) {
         page.settle(&self.memory);
         let Page { len: rows, retractions, replacements, .. } = *page;
@@ -43,16 +46,17 @@ impl Run {
         self.pages.push(page);
     }
 
+    /// The run's pages, in sort order.
     pub fn pages(&self) -> &[Arc<Page>] {
         &self.pages
     }
 
-    /// In memory and on disk.
+    /// The run's size, counting both what is in memory and what is on disk.
     pub fn bytes(&self) -> usize {
         self.size.bytes
     }
 
-    /// About how many of its bytes are not in memory, going by some of its pages.
+    /// Estimates how many of the run's bytes are only on disk, from a sample of its pages.
     pub(super) fn spilled_bytes(&self) -> usize {
         const SAMPLES: usize = 16;
         let sample = self.pages.iter().step_by(self.pages.len().div_ceil(SAMPLES).max(1));
@@ -82,7 +86,7 @@ impl Run {
         self.weight > self.size.rows
     }
 
-    /// About the weight of the rows at `positions`.
+    /// Estimates the weight of the rows at `positions`.
     pub(super) fn weight_of(&self, positions: Range<usize>) -> usize {
         if !self.has_wide_rows() {
             return positions.len();
@@ -90,7 +94,8 @@ impl Run {
         self.extents(positions).map(|(page, rows)| page.weight_of(rows.len())).sum()
     }
 
-    /// The position after as many rows from `start` on as have about this `weight`, and at least one. It may be past the end.
+    /// The position that ends a range of about this `weight` from `start`. The range has at least one row, and may
+    /// extend past the end of the run.
     pub(super) fn reach(&self, start: usize, mut weight: usize) -> usize {
         if !self.has_wide_rows() {
             return start + weight;
@@ -107,7 +112,7 @@ impl Run {
         end.max(start + 1)
     }
 
-    /// Appends rows that come after all that are here, in pages of even size.
+    /// Appends rows that sort after all the rows of the run, in pages of even size.
     pub(super) fn push_rows(&mut self, format: &RunFormat, sorted: &Sorted) {
         let stored = format.strip_key(&sorted.rows);
         let rows = sorted.rows.len();
@@ -134,8 +139,8 @@ impl Run {
         }
     }
 
-    /// Calls `found` with the index of each of the rising `ranks` that is here, its page, and its rows in that page.
-    /// A rank that spans several pages is found in each.
+    /// Looks up the ascending `ranks`. For each one that is present, calls `found` with its index in `ranks`, its page,
+    /// and its rows in that page. A rank that spans several pages is reported once per page.
     ///
     /// Nearly all of the cost is cache misses, so each kind of load has a loop of its own, in which they overlap.
     #[inline]
@@ -160,11 +165,14 @@ impl Run {
         }
     }
 
-    /// The index of each of the rising `ranks` that may be here, and the first page that could hold it. There must be
-    /// room for them all in `likely`.
+    /// Returns, for each of the ascending `ranks` that passes a page's filter, its index and the first page that could
+    /// hold it. `likely` is scratch space with room for every rank.
     fn filter_ranks<'a>(&self, ranks: &[KeyRank], likely: &'a mut [(u32, u32)]) -> &'a [(u32, u32)] {
-        let (mut page, mut index, mut len) = (0, 0, 0);
+        let mut page = 0;
+        let mut index = 0;
+        let mut len = 0;
         while let Some(&next) = ranks.get(index) {
+            // Skip the pages that end before the next rank, and then the ranks that come before that page.
             page = gallop(page..self.outlines.len(), |page| self.outlines[page].0.last < next);
             let Some((filter, _)) = self.outlines.get(page) else { break };
             index = gallop(index..ranks.len(), |index| ranks[index] < filter.first);
@@ -178,7 +186,9 @@ impl Run {
         &likely[..len]
     }
 
-    /// The first of `positions` whose row's comparison with `mark` is not `before`.
+    /// Returns the first of `positions` at which `before` rejects the comparison of the row with `mark`. So
+    /// `Ordering::is_lt` finds the first row that ties with the mark, and `Ordering::is_le` the first row after the
+    /// ties.
     pub(super) fn seek(
         &self,
         format: &RunFormat,
@@ -189,6 +199,7 @@ impl Run {
         if positions.is_empty() {
             return positions.start;
         }
+        // Find the page from the last row of each, which is always in memory.
         let is_passed = |page: usize| {
             let ranks = self.outlines[page].0.last.cmp(&mark.rank);
             before(ranks.then_with(|| mark.compare_mark(format, &self.pages[page].last)))
@@ -196,6 +207,7 @@ impl Run {
         let may_hold = |page: usize| self.start_of(page) < positions.end;
         let index = gallop(self.page_of(positions.start)..self.pages.len(), |page| may_hold(page) && is_passed(page));
         let Some(page) = self.pages.get(index).filter(|_| may_hold(index)) else { return positions.end };
+        // The index narrows the search to one rank. Rows are read only if the mark has values to compare.
         let rows = page.index.find(mark.rank);
         let row = if rows.is_empty() || mark.values.is_empty() {
             if before(Ordering::Equal) { rows.end } else { rows.start }
@@ -206,23 +218,24 @@ impl Run {
         (self.start_of(index) + row).clamp(positions.start, positions.end)
     }
 
-    /// The row at `position`.
+    /// The mark of the row at `position`.
     pub(super) fn mark_at(&self, format: &RunFormat, position: usize) -> Cow<'_, RowMark> {
         let index = self.page_of(position);
-        let (page, row) = (&self.pages[index], position - self.start_of(index));
+        let page = &self.pages[index];
+        let row = position - self.start_of(index);
         if row + 1 == page.len {
             return Cow::Borrowed(&page.last);
         }
         Cow::Owned(RowMark::of_packed_row(format, page.index.rank_of(row), &page.rows(), row))
     }
 
-    /// The rank at `position`, unless that is the end. This reads no row.
+    /// The rank at `position`, or `None` at the end of the run. It reads only the index.
     pub(super) fn rank_at(&self, position: usize) -> Option<KeyRank> {
         let index = self.page_of(position);
         Some(self.pages.get(index)?.index.rank_of(position - self.start_of(index)))
     }
 
-    /// The span of the page that holds `position`.
+    /// The span of ranks of the page that holds `position`.
     pub(super) fn ranks_around(&self, position: usize) -> RangeInclusive<KeyRank> {
         let (filter, _) = &self.outlines[self.page_of(position)];
         filter.first..=filter.last
@@ -239,7 +252,7 @@ impl Run {
         self.outlines[self.page_of(position)].1
     }
 
-    /// The rows at `positions`, page by page.
+    /// Splits `positions` by page, giving each page with the range of its own rows.
     pub(super) fn extents(&self, positions: Range<usize>) -> impl Iterator<Item = (&Arc<Page>, Range<usize>)> {
         let Range { start, end } = positions;
         (self.page_of(start)..self.pages.len()).take_while(move |&page| self.start_of(page).max(start) < end).map(
@@ -259,17 +272,19 @@ impl Run {
     }
 }
 
-/// So many `parts` of `range`, as even as they can be.
+/// Divides `range` into this many `parts`, as evenly as possible.
 fn divide(range: Range<usize>, parts: usize) -> impl Iterator<Item = Range<usize>> {
     let start_of = move |part: usize| range.start + range.len() * part / parts;
     (0..parts).map(move |part| start_of(part)..start_of(part + 1))
 }
 
-/// The row after a gap that takes up most of the span of `ranks`, or else zero. New keys and expiring ones make such a
-/// gap, and a page across it would have all its ranks in a few slots.
+/// The row after a gap that takes up most of the span of `ranks`, or zero if there is no such gap.
+///
+/// New keys and expiring keys are far apart, and a page that held both would have all its ranks in a few index slots.
 fn row_after_gap(ranks: &[KeyRank]) -> usize {
     const MIN_ROWS: usize = 256;
-    let (first, last) = (ranks[0], ranks[ranks.len() - 1]);
+    let first = ranks[0];
+    let last = ranks[ranks.len() - 1];
     let after = ranks.partition_point(|&rank| rank <= first.midpoint(last));
     let span = last.abs_diff(first);
     let is_wide = ranks.len() >= MIN_ROWS && span > 64 * ranks.len() as u64 && after < ranks.len();

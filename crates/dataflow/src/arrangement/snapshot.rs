@@ -1,4 +1,4 @@
-//! An arrangement as of one time, and looking up many keys in it at once.
+//! An arrangement as of one time, and batched lookups of keys in it.
 
 use std::cmp::Ordering;
 use std::hint::black_box;
@@ -17,17 +17,18 @@ use super::rank::KeyRank;
 use super::run::Run;
 use crate::PIECE_WEIGHT;
 
-/// So many pages are held in memory at once while rows are read from them.
+/// How many pages a lookup pins in memory at once.
 const PAGES_AT_ONCE: usize = 32;
 
-/// The runs that sum to an arrangement's rows at one time. Holding it keeps them alive, but holds back no merge.
+/// The runs whose sum is an arrangement's content at one time. A snapshot keeps its runs alive, but delays no merge.
 #[derive(Clone)]
 pub(crate) struct Snapshot {
     pub(super) format: Arc<RunFormat>,
+    /// The runs, oldest first.
     pub(crate) runs: Vec<Arc<Run>>,
 }
 
-/// Rows that were found under some [`Groups`]' keys. None of them is cancelled by another.
+/// The rows that a lookup found under the keys of some [`Groups`].
 pub(crate) struct Found {
     pub(crate) rows: Chunk,
     /// For each row, the group that has its key.
@@ -42,7 +43,7 @@ struct Hit<'a> {
 }
 
 impl Snapshot {
-    /// `runs` are oldest first.
+    /// Creates a snapshot of `runs`, which are given oldest first.
     pub(crate) fn new(format: RunFormat, runs: Vec<Arc<Run>>) -> Self {
         Self { format: Arc::new(format), runs }
     }
@@ -64,19 +65,20 @@ impl Snapshot {
         })
     }
 
-    /// No change of a schedule is due between `time` and this.
+    /// The earliest time after `time` at which a schedule has a change, or [`CommitTime::END`] if it has none.
     pub(crate) fn first_due_after(&self, time: CommitTime) -> CommitTime {
         let mark = RowMark::of_time(time);
         let first = |run: &Arc<Run>| run.rank_at(run.seek(&self.format, 0..run.len(), &mark, Ordering::is_le));
         self.runs.iter().filter_map(first).min().map_or(CommitTime::END, |due| CommitTime(due as u64))
     }
 
-    /// All the rows under the keys of `groups`: consolidated, group by group, and in order within each.
+    /// Returns all the rows under the keys of `groups`, consolidated, group by group, and sorted within each group.
     pub(crate) fn lookup(&self, groups: &Groups) -> Found {
         let found = self.find(groups, &self.every_column());
         if !self.format.is_unique {
             return self.in_order(&found);
         }
+        // A unique key has at most one row, so the rows only need to be put in the order of their groups.
         let mut rows = vec![u32::MAX; groups.len()];
         found.groups.iter().zip(0..).for_each(|(&group, row)| rows[group as usize] = row);
         rows.retain(|&row| row != u32::MAX);
@@ -93,7 +95,7 @@ impl Snapshot {
         counts
     }
 
-    /// At most how many updates a lookup of each key of `groups` would read. This reads none.
+    /// An upper bound on the updates that a lookup of each key of `groups` would read. It reads only indexes.
     pub(crate) fn updates(&self, groups: &Groups) -> Vec<usize> {
         let mut updates = vec![0; groups.len()];
         let hits = self.locate(groups, (0..groups.len() as u32).collect(), false);
@@ -101,9 +103,11 @@ impl Snapshot {
         updates
     }
 
-    /// All the rows under the keys of `groups`, in no order, and in pieces of a bounded size however many they are.
-    /// Only these `columns` are sure to be filled in. They rise, and the key's are among them.
+    /// Yields all the rows under the keys of `groups`, in no particular order, in pieces of bounded size.
+    ///
+    /// Only `columns` are sure to be filled in. They must ascend and include the key columns.
     pub(crate) fn lookup_in_pieces(self, groups: Rc<Groups>, columns: Rc<[usize]>) -> impl Iterator<Item = Found> {
+        // A range of groups whose rows are too many for one piece is halved. A single such group is read with a cursor.
         let mut waiting = vec![(0, groups.len())];
         let mut large: Option<(u32, MergeCursor)> = None;
         std::iter::from_fn(move || {
@@ -130,7 +134,7 @@ impl Snapshot {
         })
     }
 
-    /// The place of a group's key in this snapshot's order.
+    /// The mark of one group's key in this snapshot's order.
     pub(crate) fn mark_of(&self, groups: &Groups, group: usize) -> RowMark {
         let value = |column: usize| {
             let position = self.format.key.iter().position(|&key| key == column).expect("a key's term names the key");
@@ -140,17 +144,21 @@ impl Snapshot {
         RowMark { rank: groups.ranks[group], values }
     }
 
-    /// Some `columns`, the key's among them, of the rows under the keys of `groups`. Some of the rows may cancel.
+    /// Reads some `columns`, which include the key, of the rows under the keys of `groups`. The rows are not
+    /// consolidated.
     fn find(&self, groups: &Groups, columns: &[usize]) -> Found {
         self.resolve(groups, &self.locate(groups, (0..groups.len() as u32).collect(), self.format.is_unique), columns)
     }
 
-    /// Where the rows with the ranks of the `wanted` groups are: in every run, or only in the newest that has any.
+    /// Finds where the rows with the ranks of the `wanted` groups are, searching from the newest run to the oldest.
+    /// With `only_newest`, each rank is reported only from the newest run that has it.
     fn locate(&self, groups: &Groups, mut wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
         let mut ranks: Vec<_> = wanted.iter().map(|&group| groups.ranks[group as usize]).collect();
-        let (mut hits, mut scratch) = (Vec::with_capacity(wanted.len()), vec![(0, 0); wanted.len()]);
-        // For each rank, the newest run that has it.
-        let (mut found_in, mut weeded_hits) = (vec![0; wanted.len()], 0);
+        let mut hits = Vec::with_capacity(wanted.len());
+        let mut scratch = vec![(0, 0); wanted.len()];
+        // For each rank, the number of the newest run that has it, or zero if older runs must still be searched.
+        let mut found_in = vec![0; wanted.len()];
+        let mut weeded_hits = 0;
         for (number, run) in self.runs.iter().enumerate().rev() {
             run.locate(&ranks, &mut scratch, |index, page, rows| {
                 if found_in[index] <= number {
@@ -158,6 +166,7 @@ impl Snapshot {
                     hits.push(Hit { group: wanted[index], page, rows: rows.start as u32..rows.end as u32 });
                 }
             });
+            // Once an eighth of the ranks have been found, drop those from the search of the older runs.
             if only_newest && number > 0 && hits.len() - weeded_hits > wanted.len() / 8 {
                 let mut kept = 0;
                 for index in 0..wanted.len() {
@@ -172,13 +181,14 @@ impl Snapshot {
         hits
     }
 
-    /// The rows at `hits`, which [`locate`](Self::locate) gave as suits this format.
+    /// Reads the rows at `hits`. For a unique format, `hits` come from the newest runs only, and deleted keys are left
+    /// out.
     fn resolve(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> Found {
         let (mut found, collided) = self.read(groups, hits, columns);
         if !self.format.is_unique {
             return found;
         }
-        // Where another key had the same rank, this one's last word may lie in an older run.
+        // If another key had the same rank, the wanted key's latest change may be in an older run, so search all runs.
         if !collided.is_empty() {
             let others = found.filter(|row| collided.binary_search(&found.groups[row]).is_err());
             let (all, _) = self.read(groups, &self.locate(groups, collided, false), columns);
@@ -186,13 +196,15 @@ impl Snapshot {
             let rows = Chunk::concat(&[others.rows, newest.rows]);
             found = Found { rows, groups: [others.groups, newest.groups].concat() };
         }
+        // A diff of -1 means that the key was deleted. Any other diff means that it has this one row.
         if found.rows.diffs().contains(&-1) {
             found = found.filter(|row| found.rows.diffs()[row] >= 0);
         }
         Found { rows: found.rows.with_diffs(vec![1; found.groups.len()]), ..found }
     }
 
-    /// The rows at `hits`. Those that have a group's rank but another key are left out, and those groups are listed.
+    /// Reads the rows at `hits`, leaving out those that have a group's rank but a different key. Also returns the
+    /// groups that had such a collision.
     fn read(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> (Found, Vec<u32>) {
         let mut found = self.unpack(hits, columns);
         let key: Vec<usize> =
@@ -200,11 +212,13 @@ impl Snapshot {
         if self.format.word_key().is_some() {
             let ranks = found.groups.iter().map(|&group| groups.ranks[group as usize]).collect();
             found.rows = with_words(&found.rows, key[0], ranks);
+            // Without nulls, equal ranks mean equal keys.
             if found.rows.column(key[0]).nulls().or(groups.rows.column(groups.key[0]).nulls()).is_none() {
                 return (found, Vec::new());
             }
         }
-        let (held, wanted) = (found.rows.project(key), groups.rows.project(groups.key.clone()));
+        let held = found.rows.project(key);
+        let wanted = groups.rows.project(groups.key.clone());
         let keys = RowOrder::by_columns(&held, &wanted, 0..held.width());
         let matches = |row: usize| keys.equal(row, groups.rows_of(found.groups[row] as usize).start);
         let mismatches = (0..found.rows.len()).filter(|&row| !matches(row));
@@ -212,9 +226,11 @@ impl Snapshot {
         (if collided.is_empty() { found } else { found.filter(matches) }, collided)
     }
 
-    /// Every row is touched before any is read, so that the cache misses overlap, and so do the disk's reads.
+    /// Unpacks `columns` of the rows at `hits`. Every row is touched before any is read, so that cache misses and disk
+    /// reads overlap.
     fn unpack(&self, hits: &[Hit<'_>], columns: &[usize]) -> Found {
-        let (mut rows, mut owners) = (Vec::with_capacity(hits.len()), Vec::with_capacity(hits.len()));
+        let mut rows = Vec::with_capacity(hits.len());
+        let mut owners = Vec::with_capacity(hits.len());
         let mut pages = Vec::new();
         for hits in hits.chunk_by(|left, right| Arc::ptr_eq(left.page, right.page)) {
             let start = rows.len();
@@ -228,7 +244,8 @@ impl Snapshot {
             pages.push((hits[0].page, start..rows.len()));
         }
         let layouts = columns.iter().map(|&column| (column, self.format.layouts[column]));
-        let (mut unpacker, mut held) = (Unpacker::new(layouts, rows.len()), Vec::new());
+        let mut unpacker = Unpacker::new(layouts, rows.len());
+        let mut held = Vec::new();
         for pages in pages.chunks(PAGES_AT_ONCE) {
             let rows_in = |range: &Range<usize>| rows[range.clone()].iter().map(|&row| row as usize);
             held.extend(pages.iter().map(|(page, range)| (page.rows(), rows_in(range))));
@@ -243,6 +260,7 @@ impl Snapshot {
         (0..self.format.layouts.len()).collect()
     }
 
+    /// Sorts and consolidates `found`, group by group.
     fn in_order(&self, found: &Found) -> Found {
         let sorted =
             self.format.sort_by_group(&found.rows, &found.groups.iter().map(|&g| KeyRank::from(g)).collect_vec());
@@ -251,6 +269,7 @@ impl Snapshot {
 }
 
 impl Found {
+    /// Keeps the rows for whose positions `keep` holds.
     pub(crate) fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
         self.gather(&self.rows.positions().filter(|&row| keep(row as usize)).collect_vec())
     }
@@ -259,7 +278,8 @@ impl Found {
         Self { rows: self.rows.gather(rows), groups: rows.iter().map(|&row| self.groups[row as usize]).collect() }
     }
 
-    /// The rows of each group in turn, for what [`Snapshot::lookup`] found.
+    /// The range of rows of each group in turn. The rows must be ordered by group, as [`Snapshot::lookup`] returns
+    /// them.
     pub(crate) fn by_group(&self, groups: usize) -> impl Iterator<Item = Range<usize>> {
         let mut end = 0;
         (0..groups as u32).map(move |group| {

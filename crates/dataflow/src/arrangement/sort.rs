@@ -1,7 +1,11 @@
-//! Sorts rows by rank and then by columns, mostly by sorting bare numbers.
+//! Sorts rows by rank and then by columns, mostly by sorting plain integers.
 //!
-//! Each row becomes one number: as much of what decides its place as fits, and then its position. Only rows whose
-//! numbers tie are ever compared by their columns.
+//! Each row becomes one 64-bit number: as many leading bits of its sort key as fit, and then its position. Only rows
+//! whose numbers tie in the key bits are compared by their columns.
+//!
+//! ```text
+//! | rank - least rank | first column - its least value | unused | position |
+//! ```
 
 use std::cmp::Ordering;
 
@@ -9,27 +13,31 @@ use deltaflow_model::{Chunk, Layout, RowOrder, SortKey, bounds};
 
 use super::rank::KeyRank;
 
-/// Up to so many sorted stretches are merged. More are sorted afresh.
+/// Input that consists of up to about this many sorted stretches is sorted by merging them. Other input is sorted
+/// afresh.
 const MAX_STRETCHES: usize = 16;
-/// With fewer bits than this to spare, or fewer rows, one more column would break too few ties to pay.
+/// With fewer spare bits than this, one more column would break too few ties to be worth adding.
 const MIN_BITS: u32 = 8;
+/// With fewer rows than this, comparing columns directly is cheaper than adding them to the numbers.
 const MIN_ROWS: usize = 16;
 
-/// Rows in order. Those that tie keep the order that they had.
+/// The result of a stable sort.
 pub(super) struct SortedPositions {
+    /// The positions of the rows, in sorted order.
     pub(super) rows: Vec<u32>,
-    /// For each, whether the next one differs.
+    /// For each of `rows`, whether it is the last of a set of rows that tie.
     pub(super) is_last: Vec<bool>,
 }
 
-/// A number for each row, of which the low `spare_bits` are still zero.
+/// A number for each row, in which the `spare_bits` just above the position are still unused.
 struct Prefixes {
     numbers: Vec<u64>,
     spare_bits: u32,
     position_bits: u32,
 }
 
-/// Sorts by `ranks` and then by `terms`. If `expects_ties`, the first term is worth looking at for every row.
+/// Sorts `rows` by `ranks` and then by `terms`. `expects_ties` says that ranks often repeat, so that it pays to pack
+/// the leading terms into the numbers too.
 pub(super) fn sort(rows: &Chunk, ranks: &[KeyRank], mut terms: &[SortKey], expects_ties: bool) -> SortedPositions {
     let mut prefixes = Prefixes::new(rows.positions().end);
     let has_ranks = prefixes.append(ranks, false);
@@ -52,7 +60,7 @@ impl Prefixes {
         Self { numbers: (0..rows.into()).collect(), spare_bits: u64::BITS - position_bits, position_bits }
     }
 
-    /// Says whether rows that tie from now on are equal in this column.
+    /// Appends a column to the numbers, and returns whether rows that still tie are certainly equal in that column.
     fn append_column(&mut self, rows: &Chunk, term: &SortKey) -> bool {
         let column = rows.column(term.column);
         if self.spare_bits < MIN_BITS || rows.len() < MIN_ROWS || column.nulls().is_some() {
@@ -67,7 +75,7 @@ impl Prefixes {
         }
     }
 
-    /// Appends as many of the words' leading bits as there is room for, and says whether that was all.
+    /// Appends as many leading bits of `words` as there is room for, and returns whether all the bits fitted.
     fn append(&mut self, words: &[i64], descending: bool) -> bool {
         let (least, greatest) = bounds(words);
         let bits = u64::BITS - greatest.abs_diff(least).leading_zeros();
@@ -101,13 +109,14 @@ impl Prefixes {
 }
 
 impl SortedPositions {
-    /// Sorts each set of rows that tie so far: by `ranks`, if those may still differ, and then by `order`.
+    /// Sorts each set of rows that still tie: by `ranks`, if those may differ, and then by `order`.
     fn break_ties(&mut self, ranks: Option<&[KeyRank]>, order: &RowOrder<'_>) {
         let mut end = 0;
         while let Some(untied) = self.is_last[end..].iter().position(|&is_last| !is_last) {
             let start = end + untied;
             end = start + 1 + self.is_last[start..].iter().take_while(|&&is_last| !is_last).count();
-            let (rows, is_last) = (&mut self.rows[start..end], &mut self.is_last[start..end]);
+            let rows = &mut self.rows[start..end];
+            let is_last = &mut self.is_last[start..end];
             let Some(ranks) = ranks else {
                 sort_tie(rows, is_last, order);
                 continue;
@@ -122,6 +131,8 @@ impl SortedPositions {
     }
 }
 
+/// Sorts one set of tied `rows` by `order`, and sets `is_last` for each. Pairs are so common that they have a fast
+/// path.
 #[inline]
 fn sort_tie(rows: &mut [u32], is_last: &mut [bool], order: &RowOrder<'_>) {
     if let [first, second] = rows {

@@ -52,8 +52,8 @@ fn state_stays_in_memory_if_the_disk_will_not_have_it() {
 fn agree_with_a_plain_map(memory: &Arc<MemoryBudget>) -> usize {
     let mut random = Rng::with_seed(1);
     let format = RunFormat::new(&LAYOUTS, &[0], &[SortKey { column: 1, descending: true, nulls_first: true }]);
-    let (arrangement, mut expected) =
-        (Arrangement::new(format, memory, CommitTime(0), Vec::new()), ExpectedRows::new());
+    let arrangement = Arrangement::new(format, memory, CommitTime(0), Vec::new());
+    let mut expected = ExpectedRows::new();
     for time in (1..60).map(|tick| CommitTime(tick * 50)) {
         let mut changes: Vec<_> = (0..random.i64(0..4000)).map(|_| (random_row(&mut random), 1)).collect();
         changes.extend(expected.iter().filter(|_| random.u32(..200) < 1).map(|(row, _)| (row.clone(), -1)));
@@ -62,7 +62,8 @@ fn agree_with_a_plain_map(memory: &Arc<MemoryBudget>) -> usize {
         arrangement.apply(time, &Chunk::from_rows(&LAYOUTS, changes));
 
         if time.0 % 500 == 0 {
-            let (snapshot, format) = (arrangement.latest(), arrangement.format());
+            let snapshot = arrangement.latest();
+            let format = arrangement.format();
             assert_eq!(tally(snapshot.scan()), expected);
 
             let probes: ExpectedRows = (0..300).map(|_| (random_row(&mut random), 1)).collect();
@@ -91,14 +92,18 @@ fn a_unique_key_has_its_last_row_whatever_came_before() {
         vec![word.into(), (-word).into()]
     };
     for (keys, key) in [(1, one_word as fn(&mut Rng) -> Vec<Value>), (2, two_words)] {
-        let (mut random, layouts) = (Rng::with_seed(2), vec![Layout::Word; keys + 1]);
+        let mut random = Rng::with_seed(2);
+        let layouts = vec![Layout::Word; keys + 1];
         let format = RunFormat::new(&layouts, &(0..keys).collect::<Vec<_>>(), &[]).unique();
         let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
-        let (format, mut held) = (arrangement.format(), BTreeMap::<Vec<Value>, Vec<Value>>::new());
+        let format = arrangement.format();
+        let mut held = BTreeMap::<Vec<Value>, Vec<Value>>::new();
         for time in (1..80).map(CommitTime) {
-            let (mut changes, mut before) = (Vec::new(), BTreeMap::new());
+            let mut changes = Vec::new();
+            let mut before = BTreeMap::new();
             for key in (0..random.usize(..3000)).map(|_| key(&mut random)).collect::<Vec<_>>() {
-                let (old, new) = (held.remove(&key), [&key[..], &[random.i64(0..5).into()]].concat());
+                let old = held.remove(&key);
+                let new = [&key[..], &[random.i64(0..5).into()]].concat();
                 before.entry(new[..keys].to_vec()).or_insert(old.clone());
                 changes.extend(old.map(|old| (old, -1)));
                 if random.u32(..4) > 0 {
@@ -183,7 +188,8 @@ fn a_reader_sees_its_own_time_until_it_lets_the_runs_merge() {
 
 #[test]
 fn content_is_merged_as_it_comes_though_a_reader_waits_for_it() {
-    let (mut random, opening) = (Rng::with_seed(1), CommitTime(7));
+    let mut random = Rng::with_seed(1);
+    let opening = CommitTime(7);
     let arrangement =
         Arrangement::new(RunFormat::new(&LAYOUTS, &[0], &[]), &MemoryBudget::unbounded(), opening, Vec::new());
     let reader = arrangement.reader(opening);

@@ -1,7 +1,7 @@
-//! An arrangement's runs through time, in a differential trace.
+//! An arrangement's runs over time, kept in a differential trace.
 //!
-//! Differential's spine decides when batches meet, and its agents let any number of readers hold compaction back to
-//! what they still need.
+//! Differential's spine decides when batches are combined, and its agents let any number of readers hold back
+//! compaction to the times that they still need.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -21,30 +21,31 @@ use super::format::RunFormat;
 use super::run::Run;
 use super::snapshot::Snapshot;
 
-/// A commit time, and how many runs came before at that time: a node's opening content arrives in many.
+/// A commit time, and the number of earlier runs at that time. A node's initial content arrives as many runs.
 pub(super) type Moment = (u64, u64);
 
 pub(super) struct Trace {
     writer: TraceWriter<Spine<RunBatch>>,
-    /// Keeps the trace alive, and is always at its end.
+    /// A reader that keeps the trace alive, and is always at its end.
     own: ArrangementReader,
-    /// Set by the spine when it is asked to merge with no new input, to say whether it had anything to merge.
+    /// Whether the spine had anything to merge when it was last asked to merge without new input.
     exerted: Arc<AtomicBool>,
 }
 
-/// The right to read an arrangement from some time on. Until it advances or is dropped, later runs are not merged.
+/// The right to read an arrangement from some time on. Later runs are not merged until the reader advances or is
+/// dropped.
 pub(crate) struct ArrangementReader {
     format: Arc<RunFormat>,
     agent: TraceAgent<Spine<RunBatch>>,
-    /// What the agent was last told.
+    /// The compaction frontier that the agent was last given.
     holds: Moment,
-    /// Where the trace ends.
+    /// The end of the trace, which all its readers share.
     upper: Rc<Cell<Moment>>,
 }
 
 impl Trace {
     pub(super) fn new(format: &Arc<RunFormat>) -> Self {
-        // It only labels log events, which are off.
+        // The operator's identity only labels log events, which are turned off.
         let operator = OperatorInfo::new(0, 0, Rc::from([]));
         let (mut spine, exerted) = (Spine::new(operator.clone(), None, None), Arc::new(AtomicBool::new(false)));
         let note = Arc::clone(&exerted);
@@ -61,7 +62,7 @@ impl Trace {
         }
     }
 
-    /// Adds the changes of `time`, which is no earlier than any before.
+    /// Adds the changes of `time`, which must not be earlier than that of any previous change.
     pub(super) fn append(&mut self, time: CommitTime, run: Arc<Run>) {
         let lower = self.own.upper.get();
         assert!(lower.0 <= time.0, "changes at {time} came after changes at {}", lower.0);
@@ -77,7 +78,7 @@ impl Trace {
         self.own.snapshot(self.own.upper.get())
     }
 
-    /// A reader of the times after `time`. Nothing later may have been appended yet.
+    /// Creates a reader of the times after `time`. No later change may have been appended yet.
     pub(super) fn reader(&self, time: CommitTime) -> ArrangementReader {
         let ArrangementReader { format, agent, holds, upper } = &self.own;
         assert!(upper.get() <= start_of(time.next()), "a reader at {time} came after changes at {}", upper.get().0);
@@ -87,7 +88,8 @@ impl Trace {
             holds: *holds,
             upper: Rc::clone(upper),
         };
-        // A new node's content is yet to come, at `time`. Held back, its thousands of runs would all merge at once.
+        // A new node's content has yet to arrive, at `time`. If it were held back, its thousands of runs would merge
+        // all at once.
         reader.hold(start_of(time.next()));
         reader
     }
@@ -102,26 +104,26 @@ impl Trace {
         size
     }
 
-    /// Why some of its runs could not be merged, if that has happened.
+    /// Why a merge failed, if one has.
     pub(super) fn merge_failure(&self) -> Option<String> {
         let mut failure = None;
         self.for_each_run_list(|run_list| failure = failure.take().or_else(|| run_list.failure.clone()));
         failure
     }
 
-    /// Whether a merge that is under way could change its size by much.
+    /// Whether the merges in progress cover more than a quarter of the rows.
     pub(super) fn is_merging_most(&self) -> bool {
         let mut merging_rows = 0;
         self.for_each_run_list(|run_list| merging_rows += if run_list.is_merging() { run_list.size.rows } else { 0 });
         4 * merging_rows > self.size().rows
     }
 
-    /// No reader that comes later will ask for the changes of a schedule that were due before `time`.
+    /// Promises that no future reader will ask for a schedule's changes that were due before `time`.
     pub(super) fn forget_before(&mut self, time: CommitTime) {
         self.own.agent.set_logical_compaction(Antichain::from_elem(start_of(time)).borrow());
     }
 
-    /// Takes a step towards having all runs in one batch, and says whether there was one to take.
+    /// Takes one step towards having all runs in one batch, and returns whether there was a step to take.
     pub(super) fn exert(&mut self) -> bool {
         self.writer.exert();
         self.exerted.load(Ordering::Relaxed)
@@ -145,13 +147,14 @@ impl ArrangementReader {
 
     /// Gives up the right to read before any time earlier than `time`.
     pub(crate) fn advance_to(&mut self, time: CommitTime) {
-        // Most arrangements don't change at most ticks, and then there is nothing to let go of.
+        // Most arrangements don't change at most ticks, and then there is nothing to release.
         if self.holds < start_of(time).min(self.upper.get()) {
             self.hold(start_of(time));
         }
     }
 
-    /// A span begins where the last one ended, but its changes are all at its end. So it is wholly in or wholly out.
+    /// The runs before `until`. A span begins where the previous one ended, but all its changes are at its end, so it
+    /// is either wholly included or wholly excluded.
     fn snapshot(&self, until: Moment) -> Snapshot {
         let mut runs = Vec::with_capacity(16);
         self.agent.map_spans(|span| {
@@ -173,8 +176,9 @@ impl ArrangementReader {
     }
 }
 
-/// What the spine is to do when it has no input, given each level's number, batches and size, from the top. If two
-/// batches have met, this is fuel. If not, it is the size of an empty batch, which sends the lowest one a level up.
+/// Tells the spine what to do when it has no input, given each level's number, batch count and size, from the top down.
+/// If some level has two batches, the result is fuel for their merge. Otherwise it is the size of an empty batch that
+/// pushes the lowest batch one level up.
 fn effort(levels: &[(usize, usize, usize)]) -> Option<usize> {
     let held = || levels.iter().filter(|(_, _, size)| *size > 0);
     let (lowest, ..) = held().next_back()?;

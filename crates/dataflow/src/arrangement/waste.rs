@@ -1,4 +1,5 @@
-//! Weighs what merging some runs would be rid of against what it would write again.
+//! Decides whether a merge is worthwhile, by comparing the dead rows that it would drop with the rows that it would
+//! rewrite.
 
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -10,14 +11,17 @@ use super::format::RunFormat;
 use super::mark::RowMark;
 use super::run::Run;
 
-/// Fewer rows than this are not worth a merge to be rid of.
+/// A merge that would drop fewer rows than this is not worthwhile.
 const MIN_DEAD_ROWS: usize = 256;
+/// How many positions are sampled to estimate the overlap between runs.
 const SAMPLES: usize = 32;
 
-/// Whether a merge of `runs` would be rid of one row for every `price` that it rewrote, and of enough to be noticed.
+/// Whether merging `runs` would drop at least one row for every `price` rows that it rewrote, and enough rows to
+/// matter.
 pub(super) fn is_worth_merging(format: &RunFormat, runs: &[Arc<Run>], since: CommitTime, price: usize) -> bool {
     let size: Size = runs.iter().map(|run| run.size()).sum();
-    // What later runs take back may be in earlier ones than these, unless the oldest here takes little back.
+    // A retraction may cancel a row in a run that is older than all of these. So count no more cancellations than the
+    // live rows of the oldest run here could account for.
     let oldest = runs.first().map(|oldest| oldest.size()).unwrap_or_default();
     let at_risk = 2 * oldest.rows.saturating_sub(oldest.undone_rows());
     let past_rows = |run: &Arc<Run>| match format.candidates {
@@ -28,17 +32,18 @@ pub(super) fn is_worth_merging(format: &RunFormat, runs: &[Arc<Run>], since: Com
         (size.undone_rows() - oldest.undone_rows()).min(at_risk) + runs.iter().map(past_rows).sum::<usize>();
     let affordable_rows = dead_rows * price;
     let is_noticed = dead_rows >= MIN_DEAD_ROWS && 4 * affordable_rows >= size.rows;
+    // Pages that no other run overlaps are reused, not rewritten, except when top-k candidates are pruned.
     let takes_pages_over = format.candidates.is_none();
     is_noticed
         && (affordable_rows >= size.rows || takes_pages_over && affordable_rows >= overlapping_rows(runs, size.rows))
 }
 
-/// How many of the first rows of `run` are changes that were due before `since`.
+/// How many leading rows of a schedule's `run` were due before `since`. It is zero for any other format.
 pub(super) fn forgotten_rows(format: &RunFormat, run: &Run, since: CommitTime) -> usize {
     if format.is_schedule { run.seek(format, 0..run.len(), &RowMark::of_time(since), Ordering::is_lt) } else { 0 }
 }
 
-/// About how many of all these `rows` are in a page that another run reaches into.
+/// Estimates how many of the `rows` of all `runs` are in a page whose ranks overlap another run.
 fn overlapping_rows(runs: &[Arc<Run>], rows: usize) -> usize {
     let step = rows.div_ceil(SAMPLES);
     let overlapping = |run: &Arc<Run>| {

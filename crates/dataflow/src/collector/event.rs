@@ -1,4 +1,4 @@
-//! What the collector hears.
+//! The events that the collector receives.
 
 use deltaflow_ir::{NodeId, Route};
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ExchangeMessage, Opening};
 
-/// The first worker announces each order before any other's word of its effects can come.
+/// A message to the collector. The first worker announces each order before any worker's results for it can arrive.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CollectorEvent {
     Tick(CommitTime),
@@ -18,7 +18,7 @@ pub(crate) enum CollectorEvent {
         round: usize,
         first: CommitTime,
     },
-    /// A node is to be sent what so many shards have for it, from the time `first` on.
+    /// A node receives rows from this many shards, from the time `first` on.
     Importing {
         node: NodeId,
         route: Route,
@@ -31,11 +31,13 @@ pub(crate) enum CollectorEvent {
         sinks: Vec<SinkId>,
         crossings: Vec<NodeId>,
     },
+    /// Some of a sink's changes at one time, from one worker.
     Rows {
         sink: SinkId,
         time: CommitTime,
         rows: Chunk,
     },
+    /// One worker has sent all of a sink's changes before `frontier`.
     Advanced {
         sink: SinkId,
         worker: usize,
@@ -43,49 +45,55 @@ pub(crate) enum CollectorEvent {
     },
     /// These views need an operator that has failed on some worker, each for this reason.
     ViewsFailed(Vec<(ViewId, String)>),
-    /// From another shard.
+    /// A message from another shard.
     Message(ExchangeMessage),
 }
 
+/// What the collector needs to know about a view that has just been installed.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InstalledView {
     pub(crate) id: ViewId,
     pub(crate) layouts: Vec<Layout>,
     pub(crate) opening: Opening,
-    /// None, if this shard has no share of it.
+    /// The sinks that the view reads. It is empty if this shard computes no part of the view.
     pub(crate) watches: Vec<Watch>,
-    /// How many shards have a share, and after how many crossings.
+    /// How many shards compute a part of the view.
     pub(crate) shares: usize,
+    /// How many shard exchanges lie between the tables and the view.
     pub(crate) round: usize,
-    /// This shard's exports that it can't do without.
+    /// The exports of this shard that the view depends on.
     pub(crate) exports: Vec<SinkId>,
 }
 
+/// Identifies a sink: a stream of a node's rows from all workers to the collector.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct SinkId {
     pub(crate) node: NodeId,
-    /// How many of the node's columns say which member of a family a row belongs to.
+    /// How many leading columns of the node say which instance of a parameterized plan a row belongs to.
     pub(crate) instance_width: usize,
     pub(crate) purpose: Purpose,
 }
 
+/// What a sink carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// The node's changes.
     Changes,
-    /// The node's content, for the views that came with this one of the installs.
+    /// The node's whole content, for the views that were added by the install with this number.
     Content { install: u64 },
-    /// No rows, just how far a table has got.
+    /// No rows, only the progress of a table.
     Pacing,
     /// The node's input, on its way to the shards that run the node.
     Export,
 }
 
-/// A view's interest in a sink.
+/// A view's subscription to a sink.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Watch {
     pub(crate) sink: SinkId,
+    /// The parameter values that select the view's rows from the sink.
     pub(crate) instance: Vec<Value>,
+    /// Whether the sink carries the view's errors instead of its rows.
     pub(crate) holds_errors: bool,
 }
 

@@ -1,7 +1,7 @@
-//! Turns what the sinks let out into each view's consolidated changes at each tick.
+//! Turns the output of the sinks into each view's consolidated changes at each tick.
 //!
-//! This is where a family is split into its members. It has a thread of its own, so that the first worker has no more
-//! to do than the others.
+//! The collector also splits the rows of a parameterized plan among its instances. It has a thread of its own, so that
+//! the first worker has no more to do than the others.
 
 mod event;
 mod router;
@@ -25,18 +25,19 @@ const TOO_WIDE: &str = "it changed by more at one time than memory has room for"
 
 struct Collector {
     workers: usize,
-    /// From the earliest that some view has yet to be reported at.
+    /// The ticks, from the earliest at which some view has yet to be reported.
     ticks: BTreeSet<CommitTime>,
+    /// The time of the last [`EngineReport::Applied`].
     applied: Option<CommitTime>,
     sinks: HashMap<SinkId, SinkState>,
-    /// Those of which this shard has a share.
+    /// The views of which this shard computes a part.
     views: HashMap<ViewId, ViewState>,
     /// The views that may have completed a tick since the last report.
     dirty: BTreeSet<ViewId>,
     router: Router,
-    /// For each view, the exports that it can't do without.
+    /// For each view, the exports that it depends on.
     exports: HashMap<ViewId, Vec<SinkId>>,
-    /// What one sink's incomplete changes may take.
+    /// The memory that one sink's incomplete changes may take.
     max_bytes: usize,
     /// The views that have failed since the last report, and why.
     failed: Vec<(ViewId, String)>,
@@ -44,20 +45,23 @@ struct Collector {
 
 #[derive(Default)]
 struct SinkState {
-    /// The least of the workers'.
+    /// The least of `frontiers`.
     frontier: CommitTime,
+    /// For each worker, the time before which it has sent all its changes.
     frontiers: Vec<CommitTime>,
+    /// The changes at times that some worker has yet to finish.
     incomplete: BTreeMap<CommitTime, Vec<Chunk>>,
     incomplete_bytes: usize,
-    /// Why it has lost changes, if it has. It must then never advance.
+    /// Why the sink has lost changes, if it has. It must then never advance.
     failure: Option<String>,
+    /// The views that read the sink, by the parameter values of their instance.
     readers: HashMap<Vec<Value>, Vec<SinkReader>>,
 }
 
 struct SinkReader {
     view: ViewId,
     holds_errors: bool,
-    /// Earlier changes are part of the view's content.
+    /// The first time whose changes the view takes. Earlier changes are part of its initial content.
     from: CommitTime,
 }
 
@@ -68,6 +72,7 @@ struct ViewState {
     unreported: BTreeMap<CommitTime, PartialChanges>,
 }
 
+/// Runs the collector until every sender of `events` is gone.
 pub(crate) fn run(
     events: &mpsc::Receiver<Vec<CollectorEvent>>,
     workers: usize,
@@ -136,11 +141,11 @@ impl Collector {
         }
     }
 
-    /// Does `work` for one sink. If it fails, so do the views that need the sink, and no others.
+    /// Does `work` for one sink. If the work fails, the views that depend on the sink fail, and no others.
     fn work_for(&mut self, id: SinkId, work: impl FnOnce(&mut Self)) {
         let Err(reason) = contain(|| work(self)) else { return };
         let sink = self.sink(id);
-        // The frontier may have passed rows that never reached their views, so it is taken back.
+        // The frontier may have passed rows that never reached their views, so it is reset.
         sink.frontier = CommitTime::default();
         sink.incomplete.clear();
         sink.failure = Some(reason.clone());
@@ -190,11 +195,13 @@ impl Collector {
         }
     }
 
-    /// A join that explodes can fill any memory within one time, long before its view could be seen to lag.
+    /// Buffers `rows` until their time is complete, and fails the sink if it buffers too much. An exploding join could
+    /// otherwise fill all memory within one time, long before its view is seen to lag.
     fn hold(&mut self, id: SinkId, time: CommitTime, rows: Chunk) {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| sink.failure.is_none()) else { return };
         if id.purpose == Purpose::Export {
-            // A new view's large join sends a whole table across at one time, so this is allowed much more.
+            // A new view's large join sends a whole table to other shards at one time, so an export gets a higher
+            // limit.
             if self.router.export(id.node).add(time, rows).is_some_and(|bytes| bytes / 4 > self.max_bytes) {
                 containment::fail(TOO_WIDE);
             }
@@ -207,10 +214,10 @@ impl Collector {
         }
     }
 
-    /// Hands the rows of each time that every worker has now passed to the views that they belong to.
+    /// Advances one worker's frontier, and hands the rows of each time that all workers have passed to their views.
     ///
-    /// Word may still come from a sink that was dropped. If it has been added again since, that word is of times before
-    /// its readers began, and does no harm.
+    /// Events may still arrive from a sink that was dropped. If the sink has been added again since, those events
+    /// concern times before its readers began, and do no harm.
     fn advance(&mut self, id: SinkId, worker: usize, frontier: CommitTime) {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| sink.failure.is_none()) else { return };
         sink.frontiers[worker] = frontier;
@@ -276,7 +283,7 @@ impl ViewState {
     }
 }
 
-/// Each member that has rows, and those rows without the `width` columns that name it.
+/// Splits `rows` by instance. Returns the values of the first `width` columns with the remaining columns of their rows.
 fn split(rows: &Chunk, width: usize) -> Vec<(Vec<Value>, Chunk)> {
     let (firsts, instances) = rows.group(0..width);
     let mut shares = vec![Vec::new(); firsts.len()];

@@ -1,6 +1,7 @@
-//! The collector's dealings with other shards: it divides what leaves among them, and what arrives among the workers.
+//! Routes rows between this shard and the others: outgoing rows by shard, and incoming rows by worker.
 //!
-//! Here too the shares of a view are added up. A shard that is all there is has the only share, and nothing crosses.
+//! The router also adds up the shards' partial changes to each view that this shard owns. If there is only one shard,
+//! its partial changes are the whole, and nothing is exchanged.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use crate::{Changes, EngineReport, ExchangeMessage};
 /// For each time, the views that are complete then.
 pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, Changes)>>;
 
+/// The collector's end of the shard exchange.
 pub(super) struct Router {
     place: Place,
     workers: usize,
@@ -27,14 +29,14 @@ pub(super) struct Router {
     outgoing: Outgoing,
     exports: HashMap<NodeId, Export>,
     imports: HashMap<NodeId, Import>,
-    /// Those that have rows to hand on.
+    /// The nodes whose imports have rows that have yet to be delivered to the workers.
     delivering: BTreeSet<NodeId>,
-    /// The views of which this shard is the front.
+    /// The views that this shard owns.
     owned: HashMap<ViewId, OwnedView>,
     now: CommitTime,
-    /// As last reported.
+    /// The two times of the last [`EngineReport::Exchanged`].
     exchanged: (CommitTime, CommitTime),
-    /// The views whose shares could not be added up, and why, until the collector takes them.
+    /// The views whose partial changes could not be added up, and why, until the collector takes them.
     pub(super) failed: Vec<(ViewId, String)>,
 }
 
@@ -45,10 +47,11 @@ pub(super) struct PartialChanges {
     pub(super) errors: Vec<Chunk>,
 }
 
+/// A view whose partial changes this shard adds up and reports.
 struct OwnedView {
     no_rows: Chunk,
     has_the_only_share: bool,
-    /// If so its changes at some time are lost, and no later time may be reported.
+    /// Whether adding up has failed. The view's changes at some time are then lost, so no later time may be reported.
     has_failed: bool,
 }
 
@@ -81,7 +84,7 @@ impl Router {
         self.incoming.take(message);
     }
 
-    /// The earliest tick that is still of interest here.
+    /// The earliest tick that some channel has yet to send or receive.
     pub(super) fn oldest(&self) -> Option<CommitTime> {
         self.incoming.oldest().into_iter().chain(self.outgoing.oldest()).min()
     }
@@ -97,8 +100,9 @@ impl Router {
     }
 
     pub(super) fn add_view(&mut self, view: &InstalledView, first: CommitTime) {
-        let (channel, has_share, is_owner) =
-            (ExchangeChannel::View(view.id), !view.watches.is_empty(), self.place.is_owner_of(view.id));
+        let channel = ExchangeChannel::View(view.id);
+        let has_share = !view.watches.is_empty();
+        let is_owner = self.place.is_owner_of(view.id);
         let has_the_only_share = is_owner && has_share && view.shares == 1;
         if is_owner {
             self.owned.insert(
@@ -114,7 +118,7 @@ impl Router {
         }
     }
 
-    /// Forgets it in both directions.
+    /// Closes `channel` in both directions.
     pub(super) fn remove(&mut self, channel: ExchangeChannel) {
         match channel {
             ExchangeChannel::Node(node) => drop((self.exports.remove(&node), self.imports.remove(&node))),
@@ -137,7 +141,7 @@ impl Router {
         }
     }
 
-    /// Takes this shard's `share` of a view at its next `time`.
+    /// Takes this shard's partial changes to a view at the view's next `time`, and passes them to the view's owner.
     pub(super) fn add_share(
         &mut self,
         view: ViewId,
@@ -154,7 +158,8 @@ impl Router {
         self.outgoing.send(ExchangeChannel::View(view), time, [payload], &mut self.incoming);
     }
 
-    /// Hands on some of what has wholly arrived.
+    /// Delivers the times for which every sender's payload has arrived: to `completed` for a view, and to the workers,
+    /// one batch per call, for a node.
     pub(super) fn deliver_arrivals(&mut self, ticks: &BTreeSet<CommitTime>, completed: &mut Completed) {
         for (channel, time, ChannelPayload { rows, errors }) in self.incoming.take_complete(ticks) {
             match channel {
@@ -179,7 +184,7 @@ impl Router {
         }
     }
 
-    /// Notes that a view of which this shard is the front is complete at `time`, with the `sum` of all shards' shares.
+    /// Records that a view which this shard owns is complete at `time`, with the `sum` of all shards' partial changes.
     fn complete(
         &mut self,
         view: ViewId,
@@ -200,7 +205,7 @@ impl Router {
         }
     }
 
-    /// Reports the parcels that are ready, and says how soon there will be more to let in or out.
+    /// Reports the messages that are ready to be sent, and returns how soon the router will have more work.
     pub(super) fn dispatch(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
         let soon = self.outgoing.dispatch(report);
         // A view may yet be installed at the last tick.
@@ -217,12 +222,13 @@ impl Router {
 impl OwnedView {
     fn changes(&self, PartialChanges { rows, errors }: PartialChanges) -> Changes {
         let rows = rows.unwrap_or_else(|| self.no_rows.clone());
-        // Whoever gets these may count them, or drop columns and consolidate them again, with no fear of overflow.
+        // Fail now if the diffs could overflow, so that consumers can count or consolidate the rows without checks.
         diffs::volume(rows.diffs());
         Changes { rows, errors: decode_errors(&errors) }
     }
 }
 
+/// Consolidates rows that end in an error's code and message, and decodes them in a fixed order.
 fn decode_errors(errors: &[Chunk]) -> Vec<(i64, Error)> {
     if errors.is_empty() {
         return Vec::new();

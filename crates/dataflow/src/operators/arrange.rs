@@ -5,6 +5,7 @@ use deltaflow_model::{Chunk, CommitTime};
 use super::{PhysicalOperator, Pieces, first_input, one};
 use crate::arrangement::Arrangement;
 
+/// The operator that indexes its input by key.
 pub(super) struct ArrangeOperator(pub(super) Arrangement);
 
 impl PhysicalOperator for ArrangeOperator {

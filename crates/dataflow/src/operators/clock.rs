@@ -1,17 +1,19 @@
-//! Puts the time beside each row, for the uses of `now()` whose effect on a row can't be foreseen.
+//! Appends the current time to each row, for uses of `now()` whose effect on a row cannot be scheduled in advance.
 //!
-//! This is the one operator whose work follows the rows that it holds: when the time moves on, they all change.
+//! This is the only operator whose work grows with the rows that it holds: when the time advances, they all change.
 
 use deltaflow_model::{Chunk, CommitTime};
 
 use super::{PhysicalOperator, Pieces};
 use crate::arrangement::Arrangement;
 
-/// Its second input is the clock, which makes it step at every tick.
+/// The operator's second input is the clock, which makes it step at every tick.
 pub(super) struct ClockOperator {
-    /// Without the time.
+    /// The input rows, without the time.
     rows: Arrangement,
+    /// The time is rounded down to a multiple of this.
     grain_ms: u64,
+    /// The rounded time that the output currently shows.
     shown: CommitTime,
 }
 
@@ -32,10 +34,12 @@ impl PhysicalOperator for ClockOperator {
     }
 }
 
+/// Rounds `now` down to a multiple of `grain_ms`.
 pub(super) fn reading(now: CommitTime, grain_ms: u64) -> CommitTime {
     CommitTime(now.0 - now.0 % grain_ms)
 }
 
+/// Appends `time` to each row, as a timestamp.
 pub(super) fn beside(rows: &Chunk, time: CommitTime) -> Chunk {
     rows.with_columns([rows.columns(), &[vec![time.as_event_time().0; rows.len()].into()]].concat())
 }

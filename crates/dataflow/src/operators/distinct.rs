@@ -1,4 +1,4 @@
-//! Passes a row on when its first copy comes, and takes it back when its last one goes.
+//! `DISTINCT`: emits a row when its first copy arrives, and retracts it when its last copy leaves.
 
 use deltaflow_model::{Chunk, CommitTime, Layout};
 
@@ -9,6 +9,7 @@ use crate::arrangement::{Picks, RunFormat};
 /// Counts the copies of each row.
 pub(super) struct DistinctOperator(pub(super) SumOperator);
 
+/// The format of the state: each distinct row, followed by its count.
 pub(super) fn format(layouts: &[Layout]) -> RunFormat {
     sum::format(&[layouts, &[Layout::Word]].concat(), layouts.len())
 }
@@ -24,12 +25,13 @@ impl PhysicalOperator for DistinctOperator {
         one(output.gather(&content(&new)))
     }
 
-    /// A row that is common costs one update from each worker, however often it comes.
+    /// Counts are summed before they are routed, so a frequent row costs one update from each worker.
     fn preparation(&self) -> Preparation {
         self.0.preparation()
     }
 }
 
+/// The output rows that some rows of the state stand for.
 pub(super) fn content(counts: &Chunk) -> Chunk {
     counts.project(0..counts.width() - 1)
 }

@@ -1,9 +1,9 @@
-//! Joins two arrangements, keeping nothing of its own.
+//! Joins two arrangements, and keeps no state of its own.
 //!
 //! At each time the output changes by `Δleft ⋈ right as it is now` plus `left as it was ⋈ Δright`, which counts each
-//! pair once. However many rows a change meets, they are found and emitted a piece at a time.
+//! pair once. However many rows a change matches, they are found and emitted one piece at a time.
 //!
-//! Columns that no one reads are left blank, and a row that changes only in those is not looked up at all.
+//! Columns that no consumer reads are left blank, and a row that changes only in those columns is not looked up at all.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -29,7 +29,7 @@ pub(super) enum JoinInput {
     Right,
 }
 
-/// The columns of either side that are wanted, and its key. By rising position.
+/// For the left and the right input, the ascending positions of the columns that are needed, including the key.
 #[derive(Clone)]
 pub(super) struct ColumnsRead([Rc<[usize]>; 2]);
 
@@ -55,9 +55,10 @@ impl PhysicalOperator for JoinOperator {
                 JoinInput::Left => (Arc::clone(self.left.format()), self.right.before(time.next())),
                 JoinInput::Right => (Arc::clone(self.right.format()), self.left.before(time)),
             };
-            let (kind, read) = (self.kind, self.read.clone());
+            let kind = self.kind;
+            let read = self.read.clone();
             pieces.push(Box::new(changes.into_iter().flat_map(move |rows| {
-                // A node that a join can read emits its changes just as it inserts them.
+                // A node that a join can read emits its changes exactly as it inserts them, so they are already sorted.
                 let changes = format.groups(without_unseen(format.as_sorted(rows), &read.0[side as usize]));
                 match side {
                     JoinInput::Left => left_changed(changes, other.clone(), kind, read.clone()),
@@ -86,22 +87,28 @@ impl PhysicalOperator for JoinOperator {
     }
 }
 
+/// The whole result of joining two snapshots.
 pub(super) fn content(left: &Snapshot, right: Snapshot, kind: JoinKind) -> Pieces {
-    let (format, read) = (Arc::clone(left.format()), ColumnsRead::all([left.format(), right.format()]));
+    let format = Arc::clone(left.format());
+    let read = ColumnsRead::all([left.format(), right.format()]);
     Box::new(left.scan().flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind, read.clone())))
 }
 
+/// Sorts `rows` and groups them by the key of `format`.
 pub(super) fn by_key(format: &RunFormat, rows: &Chunk) -> Groups {
     format.groups(format.sort(rows))
 }
 
-/// Leaves out each pair of neighbours that replaces a row with one that agrees in the columns that are `read`.
+/// Drops each adjacent retraction and insertion that agree in all the columns that are `read`, since they would cancel.
 fn without_unseen(changes: Sorted, read: &[usize]) -> Sorted {
-    let (Sorted { ranks, rows }, diffs) = (&changes, changes.rows.diffs());
+    let Sorted { ranks, rows } = &changes;
+    let diffs = changes.rows.diffs();
     if read.len() == rows.width() {
         return changes;
     }
-    let (order, mut seen, mut row) = (RowOrder::by_columns(rows, rows, read.iter().rev().copied()), Vec::new(), 0);
+    let order = RowOrder::by_columns(rows, rows, read.iter().rev().copied());
+    let mut seen = Vec::new();
+    let mut row = 0;
     while row < rows.len() {
         let next = row + 1;
         if next < rows.len() && ranks[row] == ranks[next] && diffs[row] == -diffs[next] && order.equal(row, next) {
@@ -114,6 +121,7 @@ fn without_unseen(changes: Sorted, read: &[usize]) -> Sorted {
     if seen.len() == rows.len() { changes } else { changes.gather(&seen) }
 }
 
+/// The output changes that `changes` to the left input cause.
 fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
     if kind == JoinKind::Inner {
         return pair_up(changes, JoinInput::Left, right, read);
@@ -127,6 +135,7 @@ fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: ColumnsR
     one(if kept.len() == changes.rows.len() { changes.rows } else { kept.gather(&changes.rows) })
 }
 
+/// The output changes that `changes` to the right input cause.
 fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
     let sign = match kind {
         JoinKind::Inner => return pair_up(changes, JoinInput::Right, left, read),
@@ -140,13 +149,14 @@ fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: ColumnsR
     }
     let keys = flips.gather(&changes.rows.project(changes.key.clone()));
     let by_all_columns = RunFormat::new(&keys.layouts(), &(0..keys.width()).collect::<Vec<_>>(), &[]);
-    let (width, read) = (left.format().layouts.len(), ColumnsRead([Rc::clone(&read.0[0]), Rc::from([])]));
+    let width = left.format().layouts.len();
+    let read = ColumnsRead([Rc::clone(&read.0[0]), Rc::from([])]);
     Box::new(
         pair_up(by_key(&by_all_columns, &keys), JoinInput::Right, left, read).map(move |pairs| pairs.project(0..width)),
     )
 }
 
-/// Each of the `changes` to one side, beside each row of the `other` with its key.
+/// Pairs each of the `changes` to one side with each row of the `other` side that has the same key.
 pub(super) fn pair_up(changes: Groups, side: JoinInput, other: Snapshot, read: ColumnsRead) -> Pieces {
     let changes = Rc::new(changes);
     let pieces = other.lookup_in_pieces(Rc::clone(&changes), Rc::clone(&read.0[1 - side as usize]));
@@ -155,13 +165,14 @@ pub(super) fn pair_up(changes: Groups, side: JoinInput, other: Snapshot, read: C
     Box::new(pieces.flat_map(pairs))
 }
 
-/// Yields at least one piece, even an empty one, so that a long search for matches can't keep the worker.
+/// The pairs for one piece of a lookup. It yields at least one piece, even an empty one, so that the worker can turn to
+/// other work during a long search without matches.
 struct Pairs {
     changes: Rc<Groups>,
     side: JoinInput,
     found: Found,
     read: ColumnsRead,
-    /// A row that was found, and how many of its group's changes it has been paired with.
+    /// Where to resume: a row of `found`, and how many of its group's changes it has been paired with.
     next: Option<(usize, usize)>,
 }
 
@@ -171,7 +182,8 @@ impl Iterator for Pairs {
     fn next(&mut self) -> Option<Chunk> {
         let (mut next, mut paired) = self.next?;
         let capacity = PIECE_WEIGHT.min(2 * self.found.rows.len());
-        let (mut changed, mut found) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let mut changed = Vec::with_capacity(capacity);
+        let mut found = Vec::with_capacity(capacity);
         while let Some(&group) = self.found.groups.get(next).filter(|_| changed.len() < PIECE_WEIGHT) {
             let rows = self.changes.rows_of(group as usize);
             let end = rows.end.min(rows.start + paired + PIECE_WEIGHT);
@@ -183,7 +195,8 @@ impl Iterator for Pairs {
         }
         self.next = (next < self.found.rows.len()).then_some((next, paired));
 
-        let (changed, found) = ((&self.changes.rows, changed), (&self.found.rows, found));
+        let changed = (&self.changes.rows, changed);
+        let found = (&self.found.rows, found);
         let sides = match self.side {
             JoinInput::Left => [changed, found],
             JoinInput::Right => [found, changed],

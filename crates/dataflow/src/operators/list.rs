@@ -1,4 +1,5 @@
-//! Strings together the entries of each group. A change makes its group's list again, as it must send it again anyway.
+//! Aggregates the entries of each group into a list. A change rebuilds its group's list, which must be emitted whole
+//! anyway.
 
 use deltaflow_model::{Chunk, Column, CommitTime, Layout, Value};
 
@@ -6,7 +7,9 @@ use super::{Intake, PhysicalOperator, Pieces, first_input, one};
 use crate::arrangement::{Arrangement, RunFormat};
 
 pub(super) struct ListOperator {
+    /// The output: one list per group.
     pub(super) lists: Arrangement,
+    /// The input, by group.
     pub(super) entries: Arrangement,
 }
 
@@ -21,9 +24,11 @@ impl PhysicalOperator for ListOperator {
         let changes = format.sort(&first_input(&changes));
         self.entries.insert(time, &changes);
         let changed = format.groups(changes);
-        let (old, found) = (self.lists.latest().lookup(&changed).rows, self.entries.latest().lookup(&changed));
+        let old = self.lists.latest().lookup(&changed).rows;
+        let found = self.entries.latest().lookup(&changed);
 
-        let (last, diffs) = (old.width() - 1, found.rows.diffs());
+        let last = old.width() - 1;
+        let diffs = found.rows.diffs();
         let groups = found.by_group(changed.len()).filter(|rows| !rows.is_empty());
         let entry = |row| (found.rows.column(last).get(row), diffs[row]);
         let (firsts, lists): (Vec<u32>, Vec<Value>) =

@@ -1,8 +1,8 @@
 //! The operators of a plan, as one worker runs them on its share of the rows.
 //!
-//! Each is told what changed at a time, and answers with what changes in turn. Its work follows the rows that change,
-//! never the rows that it holds. It holds them in [`Arrangement`]s and nowhere else, and knows nothing of the other
-//! workers.
+//! An operator takes the changes to its inputs at one time, and returns the changes to its output. Its work is
+//! proportional to the rows that change, not to the rows that it holds. It keeps all its state in [`Arrangement`]s, and
+//! knows nothing of other workers.
 
 mod arrange;
 mod clock;
@@ -29,25 +29,27 @@ use deltaflow_model::{Chunk, CommitTime, Diff, ValueRef, containment, diffs};
 pub(crate) use self::table::{Narrow, content as table_content};
 use crate::arrangement::{Arrangement, RunFormat, Snapshot};
 
-/// Output that is only computed as it is asked for. A piece may be empty.
+/// An operator's output, which is computed lazily. A piece may be empty.
 pub(crate) type Pieces = Box<dyn Iterator<Item = Chunk>>;
 
-/// What is done to rows before they are routed to an operator.
+/// A transformation that is applied to rows before they are routed to an operator, such as partial aggregation.
 pub(crate) type Preparation = Box<dyn Fn(Chunk) -> Chunk>;
 
+/// One node of a plan, as it runs on one worker.
 pub(crate) trait PhysicalOperator {
-    /// Takes in the `changes` to each input at `time`. Its state is up to date when this returns, whether or not the
-    /// output is ever read.
+    /// Processes the `changes` to each input at `time`. The operator's state is up to date when this returns, whether
+    /// or not the output is ever read.
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces;
 
-    /// No more steps will come before `frontier`.
+    /// Promises that no more steps will come at times before `frontier`.
     fn advance_to(&mut self, _frontier: CommitTime) {}
 
+    /// How the operator needs its input to be divided into steps.
     fn intake(&self) -> Intake {
         Intake::InParts
     }
 
-    /// Whether, despite what [`step`](Self::step) says, its state is only up to date once the output has been read.
+    /// Whether, as an exception to [`step`](Self::step), the state is up to date only once the output has been read.
     fn works_as_it_is_read(&self) -> bool {
         false
     }
@@ -56,21 +58,23 @@ pub(crate) trait PhysicalOperator {
         Box::new(|rows| rows)
     }
 
-    /// From the next step on, only these columns of its output are read. It may put anything in the others.
+    /// Declares that from the next step on, only these output columns are read. The others may then hold anything.
     fn note_columns_read(&mut self, _columns: &BTreeSet<usize>) {}
 }
 
+/// How an operator's input may be divided into steps.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Intake {
-    /// Any part of any time's changes will do.
+    /// A step may have any part of any time's changes.
     AsItComes,
-    /// Times in order, each in as many steps as its size calls for. Retractions come after the additions that they undo.
+    /// Times come in order, each in as many steps as its size needs. Retractions come after the insertions that they
+    /// undo.
     InParts,
-    /// One step for each time, in order.
+    /// Times come in order, each in exactly one step.
     WholeTimes,
 }
 
-/// The arrangements that a node keeps. If a join can read the node, the first holds its rows.
+/// The formats of the arrangements that a node keeps. If a join can read the node, the first one holds its output.
 pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<RunFormat> {
     let layouts = graph.layouts(id);
     match graph.node(id) {
@@ -176,7 +180,8 @@ pub(crate) fn content(
     }
 }
 
-/// Prepared rows from which an empty operator would come to the same `state`: all of its arrangements, as of `now`.
+/// Reconstructs prepared input from which an empty operator would reach the same `state`, which is a snapshot of each
+/// of its arrangements as of `now`. Rescaling uses this.
 pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snapshot>) -> Pieces {
     let fullest = state.last().expect("the node keeps state");
     match graph.node(id) {
@@ -196,10 +201,10 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
     }
 }
 
-/// Fails the view if there is no room to give each copy of `rows` a row of its own, as window functions must. A few rows
-/// out of a join can stand for trillions.
+/// Fails the view if there is no room to list each copy of `rows` separately, as window functions must. A few rows out
+/// of a join can stand for trillions.
 fn check_expansion(rows: &Chunk) {
-    /// What the repeats may take. With the operator's own lists and its output, they come to several times as much.
+    /// The memory that the repeated rows may take. The operator's own lists and its output take several times as much.
     const MAX_EXPANDED_BYTES: usize = 256 << 20;
     let repeats = (diffs::volume(rows.diffs()) as usize).saturating_sub(rows.len());
     if repeats == 0 {

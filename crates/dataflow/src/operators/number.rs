@@ -1,4 +1,5 @@
-//! Gives each row its place in its group, by numbering again the groups that change.
+//! Numbers the rows of each group, as `row_number`, `rank` and `dense_rank` do, by renumbering every group that
+//! changes.
 
 use deltaflow_ir::Ranking;
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
@@ -8,7 +9,7 @@ use super::{PhysicalOperator, Pieces, check_expansion, first_input, one};
 use crate::arrangement::{Arrangement, Groups, RunFormat};
 
 pub(super) struct NumberOperator {
-    /// That of the input: the output's, less the place.
+    /// The format of the input, which is that of the output without the number.
     unnumbered: RunFormat,
     order: Vec<SortKey>,
     ranking: Ranking,
@@ -33,6 +34,7 @@ impl NumberOperator {
         Self { unnumbered, order: order.to_vec(), ranking, output: output.clone() }
     }
 
+    /// Appends its number to each row of `groups`, which are whole groups.
     fn number(&self, groups: &Groups) -> Chunk {
         if self.ranking == Ranking::RowNumber {
             check_expansion(&groups.rows);
@@ -40,12 +42,16 @@ impl NumberOperator {
         // A place is at most one more than the copies before it, so it is in range if their sum is.
         diffs::volume(groups.rows.diffs());
         let order = RowOrder::new(&groups.rows, &groups.rows, &self.order);
-        let (mut rows, mut numbers, mut diffs) = (Vec::new(), Vec::new(), Vec::new());
+        let mut rows = Vec::new();
+        let mut numbers = Vec::new();
+        let mut diffs = Vec::new();
         for group in 0..groups.len() {
             let mut places = PlaceCounter::new(self.ranking);
             for row in groups.rows_of(group) {
                 let copies = groups.rows.diffs()[row];
                 let place = places.next(copies, || order.equal(row - 1, row));
+                // `row_number` gives each copy of a row its own number. The other rankings give all the copies the same
+                // one.
                 let (places, each) = if self.ranking == Ranking::RowNumber { (copies, 1) } else { (1, copies) };
                 for place in place..place + places {
                     rows.push(row as u32);

@@ -1,11 +1,13 @@
-//! Gives out places to the rows of one group, taken in order.
+//! Assigns places (1, 2, 3 and so on) to the rows of one group, which are visited in order.
 
 use deltaflow_ir::Ranking;
 use deltaflow_model::Diff;
 
+/// Counts places under one [`Ranking`].
 #[derive(Clone, Copy)]
 pub(super) struct PlaceCounter {
     ranking: Ranking,
+    /// How many copies of rows have been visited.
     rows: Diff,
     last_place: Diff,
 }
@@ -15,8 +17,9 @@ impl PlaceCounter {
         Self { ranking, rows: 0, last_place: 0 }
     }
 
-    /// The place of the first of `copies` equal rows. Under [`Ranking::RowNumber`] the others follow it; otherwise they
-    /// share it. `ties` says whether they tie with the row before, and is only asked if that matters.
+    /// Returns the place of the first of `copies` equal rows. Under [`Ranking::RowNumber`] the other copies follow it,
+    /// and otherwise they share it. `ties` says whether the row ties with the previous one, and is called only if that
+    /// matters.
     #[inline]
     pub(super) fn next(&mut self, copies: Diff, ties: impl FnOnce() -> bool) -> Diff {
         if self.ranking == Ranking::RowNumber || self.rows == 0 || !ties() {
@@ -26,7 +29,7 @@ impl PlaceCounter {
         self.last_place
     }
 
-    /// The place that a row would get if it did not tie with the last.
+    /// The place that the next row would get if it did not tie with the previous one.
     #[inline]
     pub(super) fn next_untied(&self) -> Diff {
         match self.ranking {

@@ -5,9 +5,9 @@
 //!             ▲───────────────────── one deeper ─────────────────┘
 //! ```
 //!
-//! Invariant: a row is reached at the least depth that has a way to it, or under `UNION ALL` at each. Depths are settled
-//! in order, and each depends only on lesser ones, so the rows of a cycle that is cut off can't keep one another alive.
-//! See `journal/recursion.md`.
+//! Invariant: a row is reached at the least depth that has a derivation (a *way*) of it, or under `UNION ALL` at every
+//! such depth. Depths are settled in ascending order and each depends only on lesser ones, so the rows of a cycle that
+//! has been disconnected cannot keep one another alive. See `journal/recursion.md`.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -20,42 +20,48 @@ use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
 use super::{Intake, PhysicalOperator, Pieces, first_input, rowwise};
 use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
 
-/// Beyond either of these a recursion is taken to be endless, which is an error in its rows.
+/// A recursion that goes deeper than this is taken to be endless, and its rows become errors.
 const MAX_STEPS: i64 = 10_000;
+/// A recursion that derives one row more often than this is also taken to be endless.
 const MAX_WAYS: Diff = 1 << 31;
 
-/// What the ledger counts for a row at a depth: the ways to it, and the copies of it, and of the error, that were sent.
+/// The three counts that the ledger keeps for a row at a depth: its derivations, the copies of it that were emitted,
+/// and the errors that were emitted for it.
 const TALLIES: [i64; 3] = [0, 1, 2];
 
 #[derive(Clone)]
 pub(super) struct RecursionOperator {
+    /// The number of columns of a recursive row.
     width: usize,
+    /// Whether the recursion is a `UNION ALL`.
     all: bool,
-    /// Makes a row and its depth into what `reached` holds.
+    /// Maps a row and its depth to a row of `reached`.
     keying: Rc<Map>,
-    /// Reads a row, an edge and the row's depth. Makes the next row, followed by that same depth.
+    /// Maps a row, an edge and the row's depth to the next row, followed by that same depth.
     step: Rc<Map>,
     output: Arrangement,
-    /// Each row, a depth, and one of the [`TALLIES`].
+    /// Rows followed by a depth and one of the [`TALLIES`]. The diff is the count.
     ledger: Arrangement,
-    /// Each row, its depth, and its key.
+    /// The rows that have been reached, each followed by its depth and by its key for the join with `edges`.
     reached: Arrangement,
     edges: Arrangement,
 }
 
-/// The work for one time. It is done as its output is read, since a single change may lead anywhere.
+/// The work for one time. It is done as the output is read, since a single change can cause any amount of work.
 struct Descent {
     recursion: RecursionOperator,
     time: CommitTime,
-    /// Changes to `reached`, each beside an edge that leads from it.
+    /// Changes to `reached` that have yet to be followed, each paired with an edge that leads from it.
     pairs: Pieces,
-    /// By depth, changes to the ways to rows. One with no diff asks only that its row be looked at.
+    /// By depth, the changes to the derivations of rows. A diff of zero only asks for the row to be examined again.
     unsettled: BTreeMap<i64, Vec<Chunk>>,
 }
 
+/// The formats of the output, the ledger, the reached rows and the edges, in that order.
 pub(super) fn formats(input: &[Layout], recursion: &ir::Recursion) -> Vec<RunFormat> {
     let (row, edge) = input[..input.len() - 1].split_at(recursion.step.project.len());
-    let (width, keys) = (row.len(), recursion.key.len());
+    let width = row.len();
+    let keys = recursion.key.len();
     let format =
         |parts: &[&[Layout]], key: std::ops::Range<usize>| RunFormat::new(&parts.concat(), &Vec::from_iter(key), &[]);
     vec![
@@ -66,10 +72,11 @@ pub(super) fn formats(input: &[Layout], recursion: &ir::Recursion) -> Vec<RunFor
     ]
 }
 
-/// The seeds and the edges that it was given, from all its arrangements.
+/// Reconstructs the operator's input, its seeds and edges, from snapshots of all its arrangements.
 pub(super) fn input(state: &[Snapshot]) -> Pieces {
     let [_, ledger, _, edges] = state else { unreachable!("there are four formats") };
-    let (width, edge) = (ledger.format().layouts.len() - 2, edges.format().layouts.clone());
+    let width = ledger.format().layouts.len() - 2;
+    let edge = edges.format().layouts.clone();
     let row = ledger.format().layouts[..width].to_vec();
     let seeds = ledger.scan().map(move |entries| {
         let is_seed = |entry| [0, 1].map(|at| entries.column(width + at).words()[entry]) == [0, TALLIES[0]];
@@ -106,7 +113,8 @@ impl PhysicalOperator for RecursionOperator {
 impl RecursionOperator {
     pub(super) fn new(recursion: &ir::Recursion, arrangements: &[Arrangement]) -> Self {
         let [output, ledger, reached, edges] = std::array::from_fn(|index| arrangements[index].clone());
-        let (mut step, depth) = (recursion.step.clone(), |column| Expr::Column(column, Type::Int8));
+        let mut step = recursion.step.clone();
+        let depth = |column| Expr::Column(column, Type::Int8);
         let width = step.project.len();
         let row = step.project.iter().enumerate().map(|(column, next)| Expr::Column(column, next.ty()));
         let keying =
@@ -115,7 +123,7 @@ impl RecursionOperator {
         Self { width, all: recursion.all, keying: keying.into(), step: step.into(), output, ledger, reached, edges }
     }
 
-    /// Rows of the output for some errors, which are as [`rowwise::failures`] gives them.
+    /// Turns `errors`, as [`rowwise::failures`] encodes them, into rows of the output.
     fn failed(&self, errors: &Chunk) -> Chunk {
         errors.with_columns(
             [&nulls(&self.output.format().layouts[..self.width], errors.len()), errors.columns()].concat(),
@@ -136,25 +144,31 @@ impl Iterator for Descent {
 }
 
 impl Descent {
-    /// Notes the rows that these lead to. Its only output is errors.
+    /// Applies the recursive step to `pairs`, and queues the resulting rows one depth further down. Returns only
+    /// errors.
     fn follow(&mut self, pairs: &Chunk) -> Chunk {
-        let (width, edge) = (self.recursion.width, self.recursion.reached.format().layouts.len());
+        let width = self.recursion.width;
+        let edge = self.recursion.reached.format().layouts.len();
         let mapped = self.recursion.step.apply(&pairs.project((0..width).chain(edge..pairs.width()).chain([width])));
         self.put_off(&mapped.rows, 1);
         self.recursion.failed(&rowwise::failures(&pairs.project([]), mapped.failures))
     }
 
-    /// Decides which of some rows are reached at `depth`, now that all lesser depths are settled.
+    /// Applies `changes` to the derivations at `depth` and decides which of their rows are reached there. All lesser
+    /// depths must be settled. Returns the changes to the output.
     fn settle(&mut self, depth: i64, changes: &Chunk) -> Chunk {
         let RecursionOperator { width, all, ref keying, ref ledger, ref reached, ref edges, .. } = self.recursion;
         let tally = |rows: &Chunk, tally| followed_by(rows, [ValueRef::Word(depth), ValueRef::Word(tally)]);
+        // Record the changed derivations, and read back all that the ledger has for their rows.
         ledger.apply(self.time, &tally(changes, TALLIES[0]));
         let rows = by_key(ledger.format(), &tally(&changes.with_diffs(vec![1; changes.len()]), TALLIES[0]));
         let found = ledger.latest().lookup(&rows);
         let [depths, tallies] = [width, width + 1].map(|column| found.rows.column(column).words());
 
-        let (mut copies, mut errors, mut deeper) =
-            (Picks::with_capacity(rows.len()), Picks::with_capacity(0), Vec::new());
+        let mut copies = Picks::with_capacity(rows.len());
+        let mut errors = Picks::with_capacity(0);
+        let mut deeper = Vec::new();
+        // Compare the copies that each row should have at this depth with those that were emitted.
         for (row, entries) in found.by_group(rows.len()).enumerate() {
             let entry = |tally| entries.clone().find(|&entry| (depths[entry], tallies[entry]) == (depth, tally));
             let [ways, old_copies, old_errors] =
@@ -164,8 +178,10 @@ impl Descent {
             let change = [if is_endless { 0 } else { due } - old_copies, Diff::from(is_endless) - old_errors];
             copies.push(row, change[0]);
             errors.push(row, change[1]);
+            // A change here may make a deeper derivation of the same row the least, or stop it from being the least.
             deeper.extend(entries.filter(|&entry| change != [0; 2] && depths[entry] > depth).map(|entry| entry as u32));
         }
+        // Record what is emitted, and queue the join of the changed rows with the edges.
         let [copies, errors] = [copies, errors].map(|picks| picks.gather(&rows.rows.project(0..width)));
         ledger.apply(self.time, &Chunk::concat(&[tally(&copies, TALLIES[1]), tally(&errors, TALLIES[2])]));
         let keyed = reached.apply(self.time, &keying.apply(&tally(&copies, TALLIES[1])).rows);
@@ -180,7 +196,7 @@ impl Descent {
         Chunk::concat(&[copies.with_columns([copies.columns(), &no_error].concat()), self.recursion.failed(&errors)])
     }
 
-    /// Each row is followed by a depth, and belongs so much `further` down.
+    /// Queues `rows`, each of which is followed by a depth, to be settled at that depth plus `further`.
     fn put_off(&mut self, rows: &Chunk, further: i64) {
         let width = self.recursion.width;
         let mut by_depth: BTreeMap<i64, Vec<u32>> = BTreeMap::new();

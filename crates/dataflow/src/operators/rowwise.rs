@@ -1,7 +1,7 @@
-//! The operators that look at one row at a time, and so remember nothing.
+//! The stateless operators, which look at one row at a time.
 //!
-//! A row can cost a nanosecond or a millisecond, and nothing can interrupt a piece. So each operator times its pieces,
-//! and takes only as many rows at once as leave the worker's other views their turns.
+//! A row can cost a nanosecond or a millisecond, and a piece cannot be interrupted. So each operator times its pieces,
+//! and sizes them so that the worker's other views are not kept waiting.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -13,13 +13,15 @@ use deltaflow_scalar::meter;
 
 use super::{Intake, PhysicalOperator, Pieces};
 
+/// How long one piece should take.
 const TARGET_PIECE_DURATION: Duration = Duration::from_millis(2);
-/// A piece whose expressions come to more is given up, and begun again with fewer rows.
+/// A piece whose expressions allocate more than this is abandoned, and retried with fewer rows.
 const PIECE_BYTES: usize = 64 << 20;
 const FIRST_PIECE_ROWS: usize = 64;
-/// The rows that come next may be dearer than those that were timed.
+/// The largest factor by which a piece grows at once, since the next rows may cost more than those that were timed.
 const MAX_GROWTH: usize = 4;
 
+/// A stateless node, and the number of rows to take for its next piece.
 #[derive(Clone)]
 pub(super) struct RowwiseOperator(Rc<(Node, Cell<usize>)>);
 
@@ -28,19 +30,23 @@ impl RowwiseOperator {
         Self(Rc::new((node.clone(), Cell::new(FIRST_PIECE_ROWS))))
     }
 
+    /// Applies the node to `input` lazily, one timed piece at a time.
     pub(super) fn pieces(self, mut input: impl Iterator<Item = Chunk> + 'static) -> Pieces {
         let mut unfinished = None;
         Box::new(std::iter::from_fn(move || {
             let (rows, start): (Chunk, usize) = unfinished.take().or_else(|| Some((input.next()?, 0)))?;
-            let ((node, piece_rows), began) = (&*self.0, Instant::now());
+            let (node, piece_rows) = &*self.0;
+            let began = Instant::now();
             let (end, output) = loop {
                 let end = rows.len().min(start + piece_rows.get());
+                // A single row cannot be divided further, so it gets no limit.
                 let room_bytes = if end - start > 1 { PIECE_BYTES } else { usize::MAX };
                 match meter::within(room_bytes, || apply(node, rows.slice(start..end))) {
                     Some(output) => break (end, output),
                     None => piece_rows.set((end - start).div_ceil(MAX_GROWTH)),
                 }
             };
+            // Resize only after a piece that was full or too slow. A short, quick piece says little.
             let fits = ((end - start) as f64 * TARGET_PIECE_DURATION.div_duration_f64(began.elapsed())) as usize;
             if end < rows.len() || fits < end - start {
                 piece_rows.set(fits.clamp(1, MAX_GROWTH * piece_rows.get()));
@@ -70,6 +76,7 @@ fn apply(node: &Node, rows: Chunk) -> Chunk {
     }
 }
 
+/// Encodes `failures` as rows: the `blamed` columns of the failed row, then the error's code and its message.
 pub(super) fn failures(blamed: &Chunk, failures: Vec<(u32, Error)>) -> Chunk {
     let failed = blamed.gather(&failures.iter().map(|(row, _)| *row).collect::<Vec<_>>());
     let code = |error: &Error| Code::ALL.iter().position(|&code| code == error.code).expect("it lists them all") as i64;
@@ -78,6 +85,7 @@ pub(super) fn failures(blamed: &Chunk, failures: Vec<(u32, Error)>) -> Chunk {
     failed.with_columns([failed.columns(), &[codes.into(), messages.into()]].concat())
 }
 
+/// Multiplies each row's diff by its last column, and drops that column.
 fn repeat(rows: &Chunk) -> Chunk {
     let last = rows.width() - 1;
     let times = rows.column(last).words();

@@ -1,7 +1,7 @@
 //! Changes that are due at a later time.
 //!
-//! They are kept in the order in which they fall due, so a tick reads those that do and never looks at the rest.
-//! A change that is called off meets its opposite when runs merge, like any other.
+//! The changes are sorted by due time, so a tick reads those that are due and never looks at the rest. A change that is
+//! cancelled is consolidated with its opposite when runs merge, like any other.
 
 use deltaflow_model::{Chunk, CommitTime};
 
@@ -12,9 +12,9 @@ pub(super) struct Schedule {
     changes: Arrangement,
     /// Changes due by this time have been released.
     released: CommitTime,
-    /// No change that may still be deferred is due before this.
+    /// A lower bound on the due times of the changes that the arrangement may still be deferring.
     soonest_deferred: CommitTime,
-    /// Nor is any of the others due before this. At most ticks most schedules have nothing, and need not be searched.
+    /// A lower bound on the due times of all the other changes. It lets most ticks skip the search.
     soonest_written: CommitTime,
 }
 
@@ -23,7 +23,7 @@ impl Schedule {
         Self { changes: changes.clone(), released: now, soonest_deferred: CommitTime::END, soonest_written: now }
     }
 
-    /// Gives up the changes that are due by `now`. This comes before any are added at that time.
+    /// Returns the changes that have become due by `now`. Call it before adding any changes at that time.
     pub(super) fn release(&mut self, now: CommitTime) -> Pieces {
         let first = std::mem::replace(&mut self.released, now).next();
         self.changes.forget_before(first);
@@ -51,6 +51,7 @@ pub(super) fn outstanding(schedule: &Snapshot, now: CommitTime) -> Pieces {
     due(schedule, now.next(), CommitTime::END)
 }
 
+/// The changes that are due from `first` through `last`, without their due times.
 fn due(schedule: &Snapshot, first: CommitTime, last: CommitTime) -> Pieces {
     let changes = schedule.between(&RowMark::of_time(first), &RowMark::of_time(last));
     Box::new(changes.map(|changes| changes.project(0..changes.width() - 1)))

@@ -1,11 +1,11 @@
-//! Counts from 1 up to one of each row's values, a piece at a time however far that is.
+//! Expands each row into the numbers from 1 up to one of its values, in pieces of bounded size.
 
 use deltaflow_model::{Chunk, CommitTime};
 
 use super::{Intake, PhysicalOperator, Pieces};
 use crate::PIECE_WEIGHT;
 
-/// Knows which column to count up to.
+/// The field is the position of the column to count up to.
 pub(super) struct SeriesOperator(pub(super) usize);
 
 impl PhysicalOperator for SeriesOperator {
@@ -19,6 +19,7 @@ impl PhysicalOperator for SeriesOperator {
     }
 }
 
+/// Repeats each row once for each number from 1 to its value in the column `count`, and appends that number.
 pub(super) fn expand(rows: Chunk, count: usize) -> impl Iterator<Item = Chunk> {
     let counts = rows.column(count).words().to_vec();
     let mut pairs = (0..).zip(counts).flat_map(|(row, count)| (1..=count).map(move |number| (row, number)));

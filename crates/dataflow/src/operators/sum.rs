@@ -4,14 +4,14 @@
 //! rows ─▶ sum what this worker has ══ route ══▶ add to the group's old row ─▶ -old, +new
 //! ```
 //!
-//! Only partial sums change workers, so a hot key costs its owner one row from each of the others.
+//! Only partial sums move between workers, so a hot key costs its owner one row from each other worker.
 
 use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, ValueRef, diffs};
 
 use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
 use crate::arrangement::{Arrangement, Picks, RunFormat};
 
-/// Holds its output: each group's key, count and sums.
+/// The arrangement holds the output: each group's key, count and sums.
 pub(super) struct SumOperator(pub(super) Arrangement);
 
 pub(super) fn format(layouts: &[Layout], keys: usize) -> RunFormat {
@@ -33,6 +33,7 @@ impl PhysicalOperator for SumOperator {
             }
         }
         let changes = changes.gather(&Chunk::concat(&[old, new]));
+        // A join that reads this arrangement expects the changes to be sorted.
         one(if self.0.is_read() { self.0.format().sort(&changes).rows } else { changes })
     }
 
@@ -50,10 +51,13 @@ impl PhysicalOperator for SumOperator {
 }
 
 impl SumOperator {
-    /// The row of each group among `partial_sums`, before and after. Its diff is 0 where the group has no row.
+    /// Adds `partial_sums` to the state, and returns the row of each affected group before and after. A row's diff is 0
+    /// where the group does not exist.
     pub(super) fn add(&self, time: CommitTime, partial_sums: &Chunk) -> [Chunk; 2] {
-        let (keys, held) = (self.0.format().key.len(), self.0.held_under(partial_sums));
-        let (old, in_place) = (&held.rows, held.rows.positions().collect::<Vec<_>>());
+        let keys = self.0.format().key.len();
+        let held = self.0.held_under(partial_sums);
+        let old = &held.rows;
+        let in_place = held.rows.positions().collect::<Vec<_>>();
         let sum = |column: usize| {
             let added = (partial_sums.column(column), partial_sums.diffs(), &held.places[..]);
             add_up([(old.column(column), old.diffs(), &in_place), added], old.len())
@@ -64,8 +68,8 @@ impl SumOperator {
     }
 }
 
-/// For each of so many `groups`, the sum of its values in the `terms`. Each term gives values, how many times to take
-/// each, and whose it is.
+/// Sums values into this many `groups`. Each of the `terms` gives values, the multiplicity of each, and the group of
+/// each.
 fn add_up<const N: usize>(terms: [(&Column, &[Diff], &[u32]); N], groups: usize) -> Column {
     if terms[0].0.layout() == Layout::Bytes {
         return deltaflow_scalar::sum_numerics(&terms, groups);
@@ -79,7 +83,7 @@ fn add_up<const N: usize>(terms: [(&Column, &[Diff], &[u32]); N], groups: usize)
     sums.into()
 }
 
-/// Groups' rows, each with a diff of 1; or of 0 if its sums are all zero, the count among them.
+/// Builds one row per group. Its diff is 1, or 0 if the group's count and all its sums are zero.
 fn totals(keys: Vec<Column>, sums: Vec<Column>) -> Chunk {
     let mut counts: Vec<bool> = sums[0].words().iter().map(|&count| count != 0).collect();
     if counts.contains(&false) {
@@ -90,6 +94,7 @@ fn totals(keys: Vec<Column>, sums: Vec<Column>) -> Chunk {
     Chunk::new([keys, sums].concat(), counts.into_iter().map(Diff::from).collect())
 }
 
+/// Sets the mark of each row at which the two columns differ.
 fn mark_unequal(these: &Column, those: &Column, marks: &mut [bool]) {
     let is_unequal = |(this, that): (ValueRef<'_>, ValueRef<'_>)| this != that;
     let marks = marks.iter_mut();

@@ -11,7 +11,7 @@ use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
 
 pub(super) struct TableOperator {
     table: model::Table,
-    /// Not needed if rows leave only by expiring, since `expiries` then holds each of them.
+    /// The table's rows. This is `None` if rows leave only by expiring, since `expiries` then holds each of them.
     rows: Option<Arrangement>,
     expiries: Option<(Expiry, Schedule)>,
 }
@@ -49,7 +49,8 @@ impl PhysicalOperator for TableOperator {
             _ => sent,
         };
         if let Some((expiry, schedule)) = &mut self.expiries {
-            // What has expired by now is not there to be replaced, and what comes already expired never is there.
+            // A row that has expired by now cannot be replaced, and a row that arrives already expired is never
+            // inserted.
             changes = expiry.unexpired(&changes, now);
             schedule.add(now, &changes.negate(), expiry.of_each(&changes).map(|time| time.0 as i64).collect());
         }
@@ -74,13 +75,13 @@ impl TableOperator {
     }
 }
 
-/// Turns a table's changes into what must be sent to the same table with fewer columns.
+/// Turns a table's changes into the input for a version of the same table with fewer columns.
 pub(crate) struct Narrow {
     pub(crate) width: usize,
 }
 
 impl PhysicalOperator for Narrow {
-    /// Deletes go first, since the last word on a key stands. Rows that have expired come too, and are ignored.
+    /// Deletes go first, since the last change to a key wins. Expired rows come too, and the table ignores them.
     fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let rows = first_input(&changes).project(0..self.width);
         one(Chunk::concat(&[true, false].map(|deletes| rows.filter(|row| (rows.diffs()[row] < 0) == deletes))))
@@ -91,7 +92,7 @@ impl PhysicalOperator for Narrow {
     }
 }
 
-/// The last word on each key replaces whatever the table held under it.
+/// Returns the changes that `sent` makes to a keyed table: the last change to each key replaces the key's row.
 fn upsert(rows: &Arrangement, sent: &Chunk) -> Chunk {
     let format = rows.format();
     let (mut lasts, keys) = sent.group(format.key.iter().copied());
@@ -101,13 +102,13 @@ fn upsert(rows: &Arrangement, sent: &Chunk) -> Chunk {
     Chunk::concat(&[old.negate(), last.rows.filter(|row| last.rows.diffs()[row] > 0)])
 }
 
-/// Counts copies of each row up and down, but never below zero.
+/// Returns the changes that `sent` makes to a table without a key. A row's number of copies never goes below zero.
 fn add_and_remove(rows: &Arrangement, sent: &Chunk) -> Chunk {
     let format = rows.format();
     let distinct = format.groups(format.sort(&sent.with_diffs(vec![1; sent.len()])));
     let held = rows.latest().count(&distinct);
 
-    // With the distinct rows in front, the groups are numbered as they are.
+    // The distinct rows come first, so that each group's number is the position of its distinct row.
     let (_, groups) = Chunk::concat(&[distinct.rows.clone(), sent.clone()]).group(0..sent.width());
     let mut copies: Vec<Diff> = held.clone();
     for (&group, diff) in groups[distinct.len()..].iter().zip(sent.diffs()) {

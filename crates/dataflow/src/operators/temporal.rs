@@ -1,4 +1,4 @@
-//! Lets each row through for as long as `from <= now() < until`.
+//! The temporal filter: a row is in the output for as long as `from <= now() < until`, which are its last two columns.
 
 use deltaflow_model::{Chunk, CommitTime, EventTime};
 
@@ -6,7 +6,7 @@ use super::schedule::Schedule;
 use super::{PhysicalOperator, Pieces};
 use crate::arrangement::{Arrangement, Picks};
 
-/// Its second input is the clock, which makes it step at every tick.
+/// The operator's second input is the clock, which makes it step at every tick.
 pub(super) struct TemporalOperator(Schedule);
 
 impl TemporalOperator {
@@ -22,7 +22,9 @@ impl PhysicalOperator for TemporalOperator {
             return due;
         }
         let changes = Chunk::concat(&changes[0]);
-        let (mut later, mut times) = (Picks::with_capacity(changes.len()), Vec::with_capacity(changes.len()));
+        // Schedule an insertion at each row's start and a retraction at its end, where those lie in the future.
+        let mut later = Picks::with_capacity(changes.len());
+        let mut times = Vec::with_capacity(changes.len());
         for (row, ((start, end), &diff)) in lifetimes(&changes).zip(changes.diffs()).enumerate() {
             for (time, diff) in [(start, diff), (end, -diff)] {
                 if start < end && now < time && time != CommitTime::END && diff != 0 {
@@ -36,13 +38,13 @@ impl PhysicalOperator for TemporalOperator {
     }
 }
 
-/// The rows that are let through at `now`.
+/// The rows that pass the filter at `now`, without their bounds.
 pub(super) fn visible(rows: &Chunk, now: CommitTime) -> Chunk {
     let is_visible: Vec<bool> = lifetimes(rows).map(|(start, end)| start <= now && now < end).collect();
     without_bounds(rows).filter(|row| is_visible[row])
 }
 
-/// For each row, the first time at which it is let through, and the first at which it no longer is.
+/// For each row, the first time at which it passes the filter, and the first at which it no longer does.
 fn lifetimes(rows: &Chunk) -> impl Iterator<Item = (CommitTime, CommitTime)> {
     let reached = |&bound: &i64| if bound == i64::MAX { CommitTime::END } else { EventTime(bound).reached_at() };
     let [from, until] = [2, 1].map(|back| rows.column(rows.width() - back).words().iter().map(reached));

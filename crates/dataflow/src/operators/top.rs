@@ -1,8 +1,9 @@
-//! Keeps the first few rows of each group, without ever reading the whole of a large one.
+//! Top-k: keeps the first few rows of each group, without ever reading the whole of a large group.
 //!
-//! A group's new winners are among its old winners and its changes, unless some have left and the places must be
-//! filled from the losers. Those are kept in order, so filling reads on from the last old winner: everything before it
-//! has either won or gone, and the traces of what has gone are never waded through again.
+//! The rows in the top k are the *winners*, and the others are *losers*. A group's new winners are among its old
+//! winners and its changes, unless winners have left and their places must be filled from the losers. The losers are
+//! stored in order, so filling reads on from the last old winner. Every row before that one is a winner or has been
+//! deleted, so the deleted rows that have not been compacted yet are never read again.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -16,15 +17,18 @@ use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
 use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot, TopKCandidates};
 
 pub(super) struct TopOperator {
+    /// The last place that wins.
     limit: Diff,
     ranking: Ranking,
-    /// How many terms of the arrangements' order decide a row's place. The rest only keep ties in order.
+    /// How many leading terms of the arrangements' order decide a row's place. The other terms only order ties.
     deciding_terms: usize,
+    /// The output.
     winners: Arrangement,
-    /// The winners, and those losers that can come to win, if any can.
+    /// The winners, and the losers that may win later. It is `None` if no loser ever can.
     retained: Option<Arrangement>,
 }
 
+/// The formats of the winners and, if any losers are kept, of the retained rows.
 pub(super) fn formats(layouts: &[Layout], top: &ir::Top) -> Vec<RunFormat> {
     let format = || RunFormat::new(layouts, &top.group, &top.order);
     let winners = if top.limit == 1 && top.ranking == Ranking::RowNumber { format().unique() } else { format() };
@@ -35,7 +39,7 @@ pub(super) fn formats(layouts: &[Layout], top: &ir::Top) -> Vec<RunFormat> {
     }
 }
 
-/// Those of some rows of `retained` that are still there at `now`.
+/// Filters out the `rows` of the `retained` arrangement that have expired by `now`.
 pub(super) fn present(retained: &RunFormat, rows: Chunk, now: CommitTime) -> Chunk {
     match retained.candidates {
         Some(candidates) => candidates.expiry.unexpired(&rows, now),
@@ -47,31 +51,37 @@ impl PhysicalOperator for TopOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let format = self.winners.format();
         let changes = format.groups(format.sort(&first_input(&changes)));
+        // Record the changes for later refills. They are deferred, since most steps never read them.
         if let Some(retained) = &self.retained {
             let candidate_rows = retained.format().candidates.map(|candidates| candidates.among(&changes, time));
             retained
                 .defer(time, candidate_rows.map_or_else(|| changes.rows.clone(), |rows| changes.rows.gather(&rows)));
             retained.forget_before(time);
         }
+        // Settle each changed group from its old winners and its changes alone.
         let old = self.winners.latest().lookup(&changes);
 
         let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
         let selection = Selection::new(self, &rows);
-        let (mut settled, mut underfull) = (Picks::with_capacity(rows.len()), Vec::new());
+        let mut settled = Picks::with_capacity(rows.len());
+        let mut underfull = Vec::new();
         for (group, winners) in (0..).zip(old.by_group(changes.len())) {
             let changed = changes.rows_of(group as usize);
             let changed = old.rows.len() + changed.start..old.rows.len() + changed.end;
-            // Past the last winner of a full group there may be losers, which are not in this contest.
+            // Losers may follow the last winner of a full group, and they are not among `rows`.
             let horizon = (self.retained.is_some() && selection.is_full(winners.clone())).then(|| winners.end - 1);
             let settled_before = settled.len();
             let places = selection.settle(winners.clone(), changed.clone(), horizon, &mut settled);
             if horizon.is_some() && places.next_untied() <= self.limit {
+                // Places are left open that a stored loser may deserve. Undo this group's result and retract all its
+                // winners. The refill below emits the new winners in full.
                 settled.truncate(settled_before);
                 winners.clone().for_each(|row| settled.push(row, -rows.diffs()[row]));
                 underfull.push(UnderfullGroup { group, winners, changed });
             }
         }
         let settled = settled.gather(&rows);
+        // Refill the groups that were left underfull.
         let output = match self.retained.as_ref().filter(|_| !underfull.is_empty()) {
             None => format.as_sorted(settled),
             Some(retained) => {
@@ -83,7 +93,8 @@ impl PhysicalOperator for TopOperator {
         one(output.rows)
     }
 
-    /// A row is often replaced by one that differs only in columns that are gone by now. Those two need not be sorted.
+    /// A row is often replaced by one that differs only in columns that have been projected away. Consolidating cancels
+    /// the two before they are routed and sorted.
     fn preparation(&self) -> Preparation {
         let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates.is_none());
         Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
@@ -107,19 +118,22 @@ impl TopOperator {
     }
 }
 
-/// Decides between the rows of one chunk, a group at a time.
+/// Selects the winners among the rows of one chunk, one group at a time.
 struct Selection<'a> {
     top: &'a TopOperator,
     rows: &'a Chunk,
+    /// The total order of the rows within a group.
     order: RowOrder<'a>,
+    /// The prefix of that order which decides places.
     deciding: RowOrder<'a>,
 }
 
-/// A full group that has lost more winners than its changes make up for.
+/// A group that was full, and has lost more winners than its changes make up for.
 struct UnderfullGroup {
     group: u32,
-    /// Among the rows of the contest.
+    /// The positions of the group's old winners in the selection's rows.
     winners: Range<usize>,
+    /// The positions of the group's changes in the selection's rows.
     changed: Range<usize>,
 }
 
@@ -130,6 +144,7 @@ impl<'a> Selection<'a> {
         Self { top, rows, order: within_group(format.order.len()), deciding: within_group(top.deciding_terms) }
     }
 
+    /// Whether `winners` take up all the places of their group.
     fn is_full(&self, winners: Range<usize>) -> bool {
         let mut places = PlaceCounter::new(self.top.ranking);
         for row in winners {
@@ -138,8 +153,21 @@ impl<'a> Selection<'a> {
         places.next_untied() > self.top.limit
     }
 
-    /// Walks the old `winners` and the `changes` in order, as far as the place of `horizon`, and notes in `output` how
-    /// the winners change.
+    /// Merges one group's old `winners` with its `changes`, both sorted, and adds the changes to the winners to
+    /// `output`. Returns the places that were assigned.
+    ///
+    /// `horizon` is the last old winner of a full group. Changes that sort after it are ignored, because stored losers
+    /// may come before them. If that leaves places open, the caller must refill the group.
+    ///
+    /// For example, with a limit of 2, the winners `b d` and the changes `+a +c +e`:
+    ///
+    /// ```text
+    /// row   held   copies   place   kept   output
+    /// a      0      1        1       1      +a
+    /// b      1      1        2       1
+    /// c      0      1        3       0               the places have run out, so `e` is never visited
+    /// d      1      1                0      -d
+    /// ```
     fn settle(
         &self,
         winners: Range<usize>,
@@ -147,36 +175,49 @@ impl<'a> Selection<'a> {
         horizon: Option<usize>,
         output: &mut Picks,
     ) -> PlaceCounter {
-        let (mut winners, mut changes, diffs) = (winners, changes, self.rows.diffs());
-        let (mut places, mut previous, mut closed) = (PlaceCounter::new(self.top.ranking), 0, false);
+        debug_assert!(horizon.is_none_or(|horizon| horizon + 1 == winners.end), "the horizon is the last winner");
+        let mut winners = winners;
+        let mut changes = changes;
+        let diffs = self.rows.diffs();
+        let mut places = PlaceCounter::new(self.top.ranking);
+        let mut previous = 0;
+        let mut closed = false;
+        // Once the places have run out (`closed`), no change can win, but the remaining old winners must be retracted.
         while !winners.is_empty() || !(closed || changes.is_empty()) {
+            // Take the next row in order. If it is both an old winner and a change, take it from both.
             let next = match (winners.is_empty(), closed || changes.is_empty()) {
                 (false, false) => self.order.compare(winners.start, changes.start),
                 (true, _) => Ordering::Greater,
                 (_, true) => Ordering::Less,
             };
-            let (won, changed) = (next.is_le().then(|| winners.next()), next.is_ge().then(|| changes.next()));
-            let (won, changed) = (won.flatten(), changed.flatten());
+            let won = next.is_le().then(|| winners.next());
+            let changed = next.is_ge().then(|| changes.next());
+            let won = won.flatten();
+            let changed = changed.flatten();
             let row = won.or(changed).expect("one of the two has a row left");
             if won.is_none() && horizon.is_some_and(|horizon| self.deciding.compare(row, horizon).is_gt()) {
                 break;
             }
             let held = won.map_or(0, |row| diffs[row]);
-            // If losers aren't kept, this is negative for one that leaves.
+            debug_assert!(won.is_none() || held > 0, "a stored winner has at least one copy");
+            // If losers are not kept, this is negative for a loser that is deleted.
             let copies = diffs::add(held, changed.map_or(0, |row| diffs[row]));
             let mut kept = 0;
             if copies > 0 && !closed {
+                // `row_number` gives each copy its own place, so only some copies may fit. Under the other rankings all
+                // copies share a place.
                 let room = self.top.limit + 1 - places.next(copies, || self.deciding.equal(previous, row));
                 kept = if room <= 0 || self.top.ranking == Ranking::RowNumber { room.clamp(0, copies) } else { copies };
                 (previous, closed) = (row, kept < copies);
             }
+            debug_assert!((0..=copies.max(0)).contains(&kept), "only copies that exist can win");
             output.push(row, kept - held);
         }
         places
     }
 
-    /// The new winners of groups that are `underfull`. Searching a group costs as much as reading dozens of rows, so where
-    /// there are many, the small ones are read whole and all at once.
+    /// Returns the new winners of the `underfull` groups. Searching one group costs as much as reading dozens of rows,
+    /// so if there are many groups, the small ones are read whole in one batched lookup.
     fn fill_all(
         &self,
         mut underfull: Vec<UnderfullGroup>,
@@ -199,7 +240,8 @@ impl<'a> Selection<'a> {
                 let times = found.rows.column(expiry.column).words();
                 found = found.filter(|row| expiry.of(times[row]) > now);
             }
-            let (selection, mut winners) = (Selection::new(self.top, &found.rows), Picks::with_capacity(small.len()));
+            let selection = Selection::new(self.top, &found.rows);
+            let mut winners = Picks::with_capacity(small.len());
             for rows in found.by_group(small.len()) {
                 selection.settle(0..0, rows, None, &mut winners);
             }
@@ -209,7 +251,7 @@ impl<'a> Selection<'a> {
         filled
     }
 
-    /// The new winners of one group, found by reading on from its last old one.
+    /// Returns the new winners of one group, by reading the retained rows onwards from its last old winner.
     fn fill(
         &self,
         UnderfullGroup { group, winners, changed }: UnderfullGroup,
@@ -217,12 +259,16 @@ impl<'a> Selection<'a> {
         changes: &Groups,
         now: CommitTime,
     ) -> Chunk {
-        let (format, group, horizon) = (retained.format(), group as usize, winners.end - 1);
+        let format = retained.format();
+        let group = group as usize;
+        let horizon = winners.end - 1;
+        // The rows before the last old winner are already known: they are the old winners and the changes.
         let ahead = winners.chain(changed).filter(|&row| self.deciding.compare(row, horizon).is_lt());
         let mut known = self.rows.gather(&ahead.map(|row| row as u32).collect::<Vec<_>>());
 
         let first = RowMark::of_row(format, changes.ranks[group], self.rows, horizon, self.top.deciding_terms);
         let mut rest = retained.between(&first, &retained.mark_of(changes, group));
+        // Read ever larger pieces until the places are full or the group ends.
         let mut read_weight = 4;
         loop {
             let more = rest.next_piece(read_weight).map(|rows| present(format, rows, now));
@@ -231,7 +277,7 @@ impl<'a> Selection<'a> {
 
             let mut winners = Picks::with_capacity(known.len());
             let places = Selection::new(self.top, &known).settle(0..0, 0..known.len(), None, &mut winners);
-            // Where ties share a place, only a loser shows that there are no more of them to come.
+            // Where ties share a place, only a row that lost proves that no more ties follow.
             let no_more_ties = self.top.ranking == Ranking::RowNumber || winners.len() < known.len();
             if exhausted || places.next_untied() > self.top.limit && no_more_ties {
                 return winners.gather(&known);

@@ -1,7 +1,7 @@
 //! Divides a node's input among the shards that run it, and packs it.
 //!
-//! A tick's worth is done in one go. A new view may send a whole table at one time, and that is done as it comes, so
-//! that it keeps no other strand waiting.
+//! An ordinary tick's rows are divided all at once. A new view may send a whole table at one time, and those rows are
+//! divided in batches as they arrive, so that other channels are not kept waiting.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +10,7 @@ use deltaflow_model::{Chunk, CommitTime, Packed};
 
 use super::{BATCH_WEIGHT, ChannelPayload};
 
+/// The sending end of one node's exchange channel.
 pub(crate) struct Export {
     sharding: Sharding,
     route: Route,
@@ -17,11 +18,12 @@ pub(crate) struct Export {
     times: BTreeMap<CommitTime, ExportBuffer>,
 }
 
+/// The rows of one time that have yet to be sent.
 #[derive(Default)]
 struct ExportBuffer {
     undivided: Vec<Chunk>,
     undivided_weight: usize,
-    /// By shard.
+    /// The rows that have been divided and packed, by destination shard.
     payloads: BTreeMap<usize, ChannelPayload>,
     bytes: usize,
 }
@@ -32,7 +34,7 @@ impl Export {
         Self { sharding, route, to, times: BTreeMap::new() }
     }
 
-    /// Says how many bytes it now holds, or `None` if that has hardly changed.
+    /// Buffers `rows`. If that completes a batch, returns how many packed bytes the export now holds.
     pub(crate) fn add(&mut self, time: CommitTime, rows: Chunk) -> Option<usize> {
         let mut buffer = self.times.remove(&time).unwrap_or_default();
         buffer.undivided_weight += rows.heap_weight();
@@ -45,7 +47,8 @@ impl Export {
         is_enough.then(|| self.times.values().map(|buffer| buffer.bytes).sum())
     }
 
-    /// A load for each shard, now that all the rows of `time` have been added. Earlier times are forgotten.
+    /// Returns a payload for each destination shard, once all the rows of `time` have been added. Earlier times are
+    /// dropped.
     pub(crate) fn finish(&mut self, time: CommitTime) -> impl Iterator<Item = (usize, ChannelPayload)> + use<> {
         self.times = self.times.split_off(&time);
         let mut buffer = self.times.remove(&time).unwrap_or_default();

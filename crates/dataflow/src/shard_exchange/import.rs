@@ -8,10 +8,11 @@ use deltaflow_model::{CommitTime, Packed};
 use super::{BATCH_WEIGHT, unpack};
 use crate::worker::Arrival;
 
+/// The receiving end of one node's exchange channel.
 pub(crate) struct Import {
     node: NodeId,
     route: Route,
-    /// In order.
+    /// The rows that have yet to be delivered, in order of time.
     times: VecDeque<(CommitTime, Vec<Packed>)>,
 }
 
@@ -20,12 +21,12 @@ impl Import {
         Self { node, route, times: VecDeque::new() }
     }
 
-    /// Takes all the rows of the next `time`.
+    /// Queues all the rows of the next `time`.
     pub(crate) fn add(&mut self, time: CommitTime, rows: Vec<Packed>) {
         self.times.push_back((time, rows));
     }
 
-    /// Adds a batch to each worker's `arrivals`, and says whether more are left.
+    /// Divides one batch among the workers' `arrivals`, and returns whether more rows are left.
     pub(crate) fn deliver_batch(&mut self, arrivals: &mut [Vec<Arrival>]) -> bool {
         let mut room = BATCH_WEIGHT;
         while let Some((time, waiting)) = self.times.front_mut().filter(|_| room > 0) {
@@ -37,7 +38,9 @@ impl Import {
             let mut shares = vec![Vec::new(); arrivals.len()];
             let divided = unpack(&batch).map(|rows| self.route.divide(&rows, Among::Workers(arrivals.len())));
             divided.into_iter().flatten().for_each(|(worker, rows)| shares[worker].push(rows));
-            let (node, time, is_last) = (self.node, *time, waiting.is_empty());
+            let node = self.node;
+            let time = *time;
+            let is_last = waiting.is_empty();
             arrivals.iter_mut().zip(shares).for_each(|(all, rows)| all.push(Arrival { node, time, rows, is_last }));
             self.times.pop_front_if(|_| is_last);
         }

@@ -1,4 +1,4 @@
-//! Gathers the loads of each strand, and lets a time through once all of them have come.
+//! Gathers the payloads of each channel, and releases a time once every sender's payload has arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,31 +7,33 @@ use foldhash::{HashMap, HashSet};
 
 use super::{ChannelPayload, ExchangeChannel, ExchangeMessage};
 
+/// The payloads that this shard has received and not yet released.
 #[derive(Default)]
 pub(crate) struct Incoming {
     /// The time of the last tick.
     now: CommitTime,
     channels: HashMap<ExchangeChannel, Arrivals>,
-    /// Those that may have a time to let through.
+    /// The channels that may have a complete time to release.
     dirty: HashSet<ExchangeChannel>,
 }
 
 #[derive(Default)]
 struct Arrivals {
-    /// Other shards may install a strand, and send on it, before this one knows of it.
+    /// `None` until this shard installs the channel. Other shards may install it, and send on it, earlier.
     expected: Option<Expected>,
     times: BTreeMap<CommitTime, PartialInput>,
 }
 
 struct Expected {
     senders: usize,
-    /// The times before this have been let through.
+    /// The times before this have been released.
     next: CommitTime,
 }
 
+/// What has arrived on one channel for one time.
 #[derive(Default)]
 struct PartialInput {
-    /// In order.
+    /// The shards whose payloads have arrived, in ascending order.
     senders: Vec<usize>,
     payload: ChannelPayload,
 }
@@ -48,7 +50,7 @@ impl Incoming {
         });
     }
 
-    /// From `next` on, this many `senders` each send a load at every tick.
+    /// Declares that from `next` on, this many `senders` each send a payload on `channel` at every tick.
     pub(crate) fn expect(&mut self, channel: ExchangeChannel, senders: usize, next: CommitTime) {
         let arrivals = self.channels.entry(channel).or_default();
         arrivals.expected = Some(Expected { senders, next });
@@ -56,7 +58,7 @@ impl Incoming {
         self.dirty.insert(channel);
     }
 
-    /// Loads for later times are kept, since the strand may be installed again by then.
+    /// Stops expecting `channel`. Payloads for later times are kept, since the channel may be installed again by then.
     pub(crate) fn forget(&mut self, channel: ExchangeChannel) {
         self.channels.entry(channel).and_modify(|arrivals| arrivals.expected = None);
     }
@@ -65,6 +67,7 @@ impl Incoming {
         payloads.into_iter().for_each(|(channel, payload)| self.take_payload(from, time, channel, payload));
     }
 
+    /// Adds one payload, unless its time has been released or the same shard's payload has already arrived.
     pub(super) fn take_payload(
         &mut self,
         from: usize,
@@ -85,7 +88,8 @@ impl Incoming {
         }
     }
 
-    /// Each strand's times come in order, and none is skipped. `ticks` reaches back to [`oldest`](Self::oldest).
+    /// Takes the times that are complete. Each channel's times come in order, and none is skipped. `ticks` must reach
+    /// back to [`oldest`](Self::oldest).
     pub(crate) fn take_complete(
         &mut self,
         ticks: &BTreeSet<CommitTime>,
@@ -104,7 +108,7 @@ impl Incoming {
         complete
     }
 
-    /// The earliest time that some strand waits for.
+    /// The earliest time that some channel is waiting for.
     pub(crate) fn oldest(&self) -> Option<CommitTime> {
         self.channels.values().filter_map(|arrivals| Some(arrivals.expected.as_ref()?.next)).min()
     }

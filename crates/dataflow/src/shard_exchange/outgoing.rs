@@ -1,7 +1,7 @@
-//! Packs loads into parcels, so that a tick costs a pair of shards one message for each round, not one for each strand.
+//! Batches payloads into messages, so that a tick costs a pair of shards one message per round, not one per channel.
 //!
-//! A strand's *round* is how many crossings lie behind it. Strands of one round can be ready at about the same moment,
-//! and none depends on another. So a load waits for the others of its round, though never for long.
+//! A channel's *round* is the number of shard exchanges upstream of it. Channels of one round become ready at about the
+//! same moment, and none depends on another. So a payload waits briefly for the others of its round.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -12,14 +12,16 @@ use foldhash::HashMap;
 use super::{ChannelPayload, ExchangeChannel, ExchangeMessage, Incoming};
 use crate::EngineReport;
 
-/// The most that a slow strand can cost the others, and it does so once: after that it is behind, and not waited for.
+/// The longest that a payload waits for the others of its round. A slow channel causes this delay only once: after that
+/// it is behind, and is not waited for.
 const LINGER: Duration = Duration::from_millis(40);
 
+/// The payloads that this shard has yet to send.
 #[derive(Default)]
 pub(crate) struct Outgoing {
     shard: usize,
     channels: HashMap<ExchangeChannel, Sending>,
-    /// By time and round.
+    /// The payloads that are waiting to be batched, by time and round.
     held: BTreeMap<(CommitTime, usize), PendingMessages>,
 }
 
@@ -31,7 +33,7 @@ struct Sending {
 
 struct PendingMessages {
     since: Instant,
-    /// Just after the tick before. A strand that has yet to get there is behind.
+    /// The time just after the previous tick. A channel that has not reached it is behind.
     previous: CommitTime,
     by_shard: BTreeMap<usize, Vec<(ExchangeChannel, ChannelPayload)>>,
 }
@@ -49,7 +51,8 @@ impl Outgoing {
         self.channels.remove(&channel);
     }
 
-    /// Takes all of a strand's `payloads` for its next `time`, each with its shard. This shard's own goes straight in.
+    /// Takes all of a channel's `payloads` for its next `time`, each with its destination shard. The payload for this
+    /// shard goes straight into `own`.
     pub(crate) fn send(
         &mut self,
         channel: ExchangeChannel,
@@ -70,7 +73,7 @@ impl Outgoing {
         }
     }
 
-    /// Reports the parcels that are ready, and says how soon others will be, at the latest.
+    /// Reports the messages that are ready, and returns the longest that the caller may wait before calling again.
     pub(crate) fn dispatch(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
         let is_ready = |&(time, round): &(CommitTime, usize), held: &mut PendingMessages| {
             let is_awaited = |other: &Sending| other.round == round && (held.previous..=time).contains(&other.next);
@@ -84,11 +87,12 @@ impl Outgoing {
         self.held.values().map(|held| LINGER.saturating_sub(held.since.elapsed())).min()
     }
 
-    /// The earliest time for which a parcel may yet be reported.
+    /// The earliest time for which a message may still be reported.
     pub(crate) fn oldest(&self) -> Option<CommitTime> {
         self.channels.values().map(|sending| sending.next).chain(self.held.keys().next().map(|&(time, _)| time)).min()
     }
 
+    /// The first time that `channel` has not sent.
     pub(crate) fn next(&self, channel: ExchangeChannel) -> CommitTime {
         self.channels[&channel].next
     }

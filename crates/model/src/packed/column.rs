@@ -1,4 +1,4 @@
-//! How the values of one column become words in packed rows, and come back.
+//! Encodes the values of one column as words in packed rows, and decodes them.
 
 use std::ops::Range;
 
@@ -10,30 +10,35 @@ use super::texts::Texts;
 use crate::column::Values;
 use crate::{Column, ColumnBuilder, Layout, Strings, Value};
 
+/// The fields of the packed rows that hold one column, and any dictionary that they refer to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct PackedColumn {
     values: Encoding,
+    /// A field that is 1 for a null, if the column has any nulls.
     nulls: Option<Box<BitField>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Encoding {
+    /// The words themselves.
     Words(BitField),
-    /// Positions in a list of the distinct strings, which are short.
+    /// Positions in a dictionary of the distinct strings, which are all short.
     Listed(BitField, Box<Strings>),
-    /// Short strings that seldom repeat, as the halves of their [numbers](Strings::inline).
+    /// Short strings that seldom repeat, as the two halves of their [inline views](Strings::inline).
     Halves(Box<[BitField; 2]>),
-    /// Positions in a list of the distinct strings, some of which are long.
+    /// Positions in a dictionary of strings, some of which are long.
     Long(BitField, Box<Texts>),
 }
 
 impl PackedColumn {
+    /// Chooses an encoding for some `rows` of `column`, and adds its fields to `packer`.
     pub(super) fn new<'a>(column: &'a Column, rows: Range<usize>, packer: &mut BitPacker<'a>) -> Self {
         let nulls = column.nulls().map(|nulls| &nulls[rows.clone()]).filter(|nulls| nulls.contains(&true));
         let values = match (column.values(), nulls) {
             (Values::Words(words), None) => Encoding::Words(packer.add(&words[rows])),
             (Values::Words(words), Some(nulls)) => {
-                // A null's zero may be far from every value, so one of them stands in for it.
+                // A null's zero may be far from every value and widen the field, so a real value is stored in its
+                // place.
                 let words = words[rows].iter().zip(nulls);
                 let stand_in = words.clone().find(|&(_, &null)| !null).map_or(0, |(&word, _)| word);
                 let words: Vec<i64> = words.map(|(&word, &null)| if null { stand_in } else { word }).collect();
@@ -92,6 +97,7 @@ impl PackedColumn {
             _ => panic!("chunks of different layouts were unpacked into one"),
         }
         into.extend_nulls(start, self.nulls.as_deref().map(|&nulls| rows.map(move |row| packed.get(nulls, row) != 0)));
+        // Restore the invariant that a null's slot holds zero.
         if let (Values::Words(words), Some(_)) = (&mut into.values, &self.nulls) {
             words[start..].iter_mut().zip(&into.nulls[start..]).for_each(|(word, &null)| *word *= i64::from(!null));
         }
@@ -112,7 +118,7 @@ impl PackedColumn {
         if let Encoding::Long(_, texts) = &self.values { texts.unpacked_bytes() } else { 0 }
     }
 
-    /// Whether each of `len` rows can be read without going astray.
+    /// Whether each of `len` rows can be read without going out of bounds.
     pub(super) fn is_valid(&self, packed: &BitRows, len: usize) -> bool {
         let is_held = |field: &BitField| packed.holds(len, *field);
         let is_below =
@@ -129,6 +135,7 @@ impl PackedColumn {
     }
 }
 
+/// Reassembles a short string's inline view from its two halves.
 #[inline]
 fn join(packed: &BitRows, [high, low]: [BitField; 2], row: usize) -> u128 {
     u128::from(packed.get(high, row) as u64) << 64 | u128::from(packed.get(low, row) as u64)

@@ -1,4 +1,4 @@
-//! Replaces strings by their positions in a list of the distinct ones.
+//! Dictionary encoding: replaces strings with their positions in a list of the distinct ones.
 
 use std::ops::Range;
 
@@ -8,15 +8,17 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Strings;
 
-/// Short strings are worth listing if each stands for this many rows, and long ones looking for if one in so many is found.
+/// Short strings get a dictionary if each occurs this many times on average. Long strings are searched for duplicates
+/// while at least one lookup in this many finds one.
 const MIN_REPEATS: usize = 8;
 
-/// Returns the distinct strings among `rows`, which are all short, and for each row its position among them; or
-/// nothing, if too many differ.
+/// Returns the distinct strings among `rows`, which must all be short, and for each row its position among them.
+/// Returns `None` if too many are distinct.
 pub(super) fn of_short(strings: &Strings, rows: Range<usize>) -> Option<(Strings, Vec<i64>)> {
     let limit = Some(rows.len() / MIN_REPEATS).filter(|&limit| limit > 0)?;
-    let (mut distinct, mut known) = (Vec::new(), HashMap::<u128, i64>::new());
-    // Most columns have a few values, which this finds at a fraction of the map's cost.
+    let mut distinct = Vec::new();
+    let mut known = HashMap::<u128, i64>::new();
+    // Most columns have few values, which this direct-mapped cache finds at a fraction of the map's cost.
     let mut recent = [(u128::MAX, 0); 64];
     let mut positions = vec![0; rows.len()];
     for (row, position) in rows.zip(&mut positions) {
@@ -40,16 +42,21 @@ pub(super) fn of_short(strings: &Strings, rows: Range<usize>) -> Option<(Strings
     Some((list, positions))
 }
 
-/// Returns a list of the strings among `rows`, and for each row its position in it. Neighbours that are equal are
-/// listed once, and so are others if a trial finds enough of those to be worth looking for.
+/// Returns a list of the strings among `rows`, and for each row its position in the list. Equal neighbours are listed
+/// once. Other duplicates are too, unless the first lookups find too few of them to be worth the search.
 pub(super) fn of_long(strings: &Strings, rows: Range<usize>) -> (Vec<&[u8]>, Vec<i64>) {
     const TRIAL: usize = 128;
-    let (mut list, mut positions) = (Vec::<&[u8]>::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
-    // For each slot, the last string that hashed to it, and its position. One that is pushed out is just listed again.
+    let mut list = Vec::<&[u8]>::with_capacity(rows.len());
+    let mut positions = Vec::with_capacity(rows.len());
+    // For each slot, the hash and position of the last string that fell in it. An evicted string is simply listed
+    // again.
     let mut known = vec![(0, u32::MAX); (2 * rows.len()).next_power_of_two().min(1 << 14)];
-    let (mask, mut lookups, mut found) = (known.len() - 1, 0, 0);
+    let mask = known.len() - 1;
+    let mut lookups = 0;
+    let mut found = 0;
     for row in rows {
-        let (string, mut position) = (strings.get(row), list.len());
+        let string = strings.get(row);
+        let mut position = list.len();
         match positions.last() {
             Some(&previous) if strings.is_equal(row, strings, row - 1) => position = previous as usize,
             _ if lookups >= TRIAL && found < lookups / MIN_REPEATS => {}

@@ -1,8 +1,8 @@
 //! A chunk in few bytes, from which any row can still be read without unpacking the others.
 //!
-//! This is the form of rows at rest and on the wire: in arrangements, checkpoints, segments and feeds. Words are
-//! stored as their distance from the column's least, in as many bits as the greatest needs. Strings that repeat or are
-//! long are stored once each, and referred to by number.
+//! This is the form of rows at rest and on the wire: in arrangements, checkpoints, segments and feeds. A word is stored
+//! as its distance from the least in its column, in as many bits as the greatest distance needs (`bits` has an
+//! example). Strings that repeat or are long are stored once each in a dictionary, and rows hold their positions in it.
 
 mod bits;
 mod column;
@@ -20,8 +20,8 @@ use self::column::PackedColumn;
 use crate::size::fixed_row_bytes;
 use crate::{Chunk, ColumnBuilder, Diff, Layout, Value, weight};
 
-/// Equal values take no room, so a few bytes could stand for more rows than memory holds. The buffer is padded to rule
-/// that out.
+/// The buffer is padded so that a byte never stands for more values than this. Equal values take no bits, so a few
+/// bytes of hostile input could otherwise unpack into more rows than memory holds.
 const MAX_VALUES_PER_BYTE: usize = 4096;
 
 /// An immutable, bit-packed [`Chunk`].
@@ -35,52 +35,61 @@ pub struct Packed {
 
 /// Gathers some rows from each of several [`Packed`] chunks into one [`Chunk`].
 pub struct Unpacker {
-    /// Each with its position in the packed chunks.
+    /// The output columns, each with its position in the packed chunks.
     columns: Vec<(usize, ColumnBuilder)>,
     diffs: Vec<Diff>,
 }
 
 impl Packed {
+    /// Packs all the rows of `chunk`.
     pub fn new(chunk: &Chunk) -> Self {
         Self::of_rows(chunk, 0..chunk.len())
     }
 
+    /// Packs a range of the rows of `chunk`.
     pub fn of_rows(chunk: &Chunk, rows: Range<usize>) -> Self {
-        let (len, mut packer) = (rows.len(), BitPacker::new(rows.len()));
+        let len = rows.len();
+        let mut packer = BitPacker::new(rows.len());
         let columns =
             chunk.columns().iter().map(|column| PackedColumn::new(column, rows.clone(), &mut packer)).collect();
         let diffs = packer.add(&chunk.diffs()[rows]);
         Self { len, columns, diffs, rows: packer.pack(min_bytes(len, chunk.width())) }
     }
 
+    /// The number of rows.
     pub fn len(&self) -> usize {
         self.len
     }
 
+    /// Whether there are no rows.
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }
 
+    /// The layout of each column.
     pub fn layouts(&self) -> Vec<Layout> {
         self.columns.iter().map(PackedColumn::layout).collect()
     }
 
+    /// Unpacks every row. Use an [`Unpacker`] to read only some rows or columns.
     pub fn unpack(&self) -> Chunk {
         let mut unpacker = Unpacker::new(self.columns.iter().map(PackedColumn::layout).enumerate(), self.len);
         unpacker.push(self, 0..self.len);
         unpacker.finish()
     }
 
+    /// Reads one value, without unpacking any other.
     pub fn get(&self, column: usize, row: usize) -> Value {
         self.columns[column].get(&self.rows, row)
     }
 
-    /// Brings `row` into the cache, provided that the result is used. In a tight loop, the misses overlap.
+    /// Loads `row` into the CPU cache, provided that the caller uses the result. In a tight loop, the misses overlap.
     #[inline]
     pub fn touch(&self, row: usize) -> u8 {
         self.rows.touch(row)
     }
 
+    /// The memory that the packed rows and their dictionaries take.
     pub fn heap_bytes(&self) -> usize {
         self.rows.bytes() + self.columns.iter().map(PackedColumn::heap_bytes).sum::<usize>()
     }
@@ -96,7 +105,7 @@ impl Packed {
         weight(self.len, self.unpacked_bytes())
     }
 
-    /// Whether every row can be read without going astray.
+    /// Whether every row can be read without going out of bounds. Deserializing checks this.
     fn is_valid(&self) -> bool {
         let Self { len, columns, diffs, rows } = self;
         let is_padded = min_bytes(*len, columns.len()) <= rows.bytes() && u32::try_from(*len).is_ok();
@@ -109,12 +118,13 @@ fn min_bytes(rows: usize, columns: usize) -> usize {
 }
 
 impl Unpacker {
-    /// For about `len` rows of these `columns`, each given by its position and layout.
+    /// Prepares to gather about `len` rows of these `columns`, each given by its position and layout.
     pub fn new(columns: impl Iterator<Item = (usize, Layout)>, len: usize) -> Self {
         let columns = columns.map(|(position, layout)| (position, ColumnBuilder::new(layout, len))).collect();
         Self { columns, diffs: Vec::with_capacity(len) }
     }
 
+    /// Appends the `rows` of `packed`, in the given order.
     #[inline]
     pub fn push(&mut self, packed: &Packed, rows: impl Iterator<Item = usize> + Clone) {
         for (position, builder) in &mut self.columns {
@@ -123,6 +133,7 @@ impl Unpacker {
         packed.rows.unpack(packed.diffs, rows, &mut self.diffs);
     }
 
+    /// Returns all the rows that were appended.
     pub fn finish(self) -> Chunk {
         Chunk::new(self.columns.into_iter().map(|(_, builder)| builder.finish()).collect(), self.diffs)
     }

@@ -1,25 +1,31 @@
-//! Finds what the distances between some words are all multiples of, and divides by it.
+//! Finds a common divisor of the distances between some words, and divides by it.
 
-/// Divides exactly by multiplying, which is many times as fast.
+/// A divisor. Its exact multiples are divided by multiplying with its inverse, which is many times faster than
+/// division.
 #[derive(Clone, Copy)]
 pub(super) struct Stride {
     pub(super) size: u64,
-    /// Of the odd part of `size`, modulo 2^64.
+    /// The multiplicative inverse, modulo 2^64, of the odd part of `size`.
     inverse: u64,
 }
 
 impl Stride {
     const ONE: Self = Self { size: 1, inverse: 1 };
 
-    /// Guesses the whole span, and narrows the guess at each word that doesn't fit. Most columns rule any stride out
-    /// within a word or two.
+    /// The greatest common divisor of the distances of `words` from `base`, or 1 if that would save too little.
+    ///
+    /// The first guess is the whole span, and each distance that is not a multiple reduces it. For the distances 0,
+    /// 7200, 3600 and 10800, the guess 10800 fails at 7200, and their divisor 3600 fits the rest. Most columns rule out
+    /// any stride within a word or two.
     pub(super) fn common(words: &[i64], base: i64, greatest: i64) -> Self {
         const MIN_STRIDE: u64 = 256;
         const MIN_WORDS: usize = 32;
         let span = greatest.abs_diff(base);
-        let (mut size, mut distances) = (span, words.iter().map(|word| word.abs_diff(base)));
+        let mut size = span;
+        let mut distances = words.iter().map(|word| word.abs_diff(base));
         while size >= MIN_STRIDE && words.len() >= MIN_WORDS {
-            let (stride, limit) = (Self::new(size), span / size);
+            let stride = Self::new(size);
+            let limit = span / size;
             match distances.find(|&distance| stride.count(distance) > limit) {
                 Some(misfit) => size = gcd(size, misfit),
                 None => return stride,
@@ -35,7 +41,7 @@ impl Stride {
         Self { size, inverse }
     }
 
-    /// For a `distance` that is not a multiple, this is greater than for any that is.
+    /// Divides `distance` by the stride. If it is not a multiple, the result is greater than that of any multiple.
     #[inline]
     pub(super) fn count(self, distance: u64) -> u64 {
         distance.wrapping_mul(self.inverse).rotate_right(self.size.trailing_zeros())

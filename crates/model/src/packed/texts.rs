@@ -1,7 +1,13 @@
-//! A list of long strings, in which one that begins like an earlier one holds only the rest.
+//! A list of long strings with prefix compression: a string that begins like an earlier one stores only the rest.
 //!
 //! Addresses, paths and prefixed identifiers mostly differ in their last few bytes. Any string can still be read on its
-//! own, as two slices.
+//! own, as two slices of the buffer:
+//!
+//! ```text
+//! string                   stored bytes             prefix    suffix
+//! depots/north/parcel-17   depots/north/parcel-17   (0, 0)    (0, 22)
+//! depots/north/parcel-42   42                       (0, 20)   (22, 2)
+//! ```
 
 use std::ops::Range;
 
@@ -16,7 +22,7 @@ use crate::Strings;
 pub(super) struct Texts {
     len: usize,
     bytes: Bytes,
-    /// For each string: the start and length of its borrowed beginning, and then those of its own rest.
+    /// The fields of `places`: the start and length of a string's shared prefix, and those of its own suffix.
     fields: [BitField; 4],
     places: BitRows,
 }
@@ -25,7 +31,7 @@ impl Texts {
     pub(super) fn new(strings: &[&[u8]]) -> Self {
         let mut bytes = Vec::with_capacity(strings.iter().map(|string| string.len()).sum());
         let mut places = [(); 4].map(|()| vec![0; strings.len()]);
-        // Strings that are held whole, and where. Each is found by a hash of about its first half.
+        // Recent strings that are stored whole, with their offsets. Each is found by a hash of about its first half.
         let mut prefix_sources: [(&[u8], usize); 64] = [(&[], 0); 64];
         for (index, &string) in strings.iter().enumerate() {
             let half = string.len() / 8 * 4;
@@ -48,11 +54,13 @@ impl Texts {
         self.len
     }
 
+    /// The prefix and the suffix of the string at `index`.
     pub(super) fn get(&self, index: usize) -> [&[u8]; 2] {
         self.parts(index).map(|part| &self.bytes[part])
     }
 
-    /// Appends the strings at `positions`. Where they must repeat, each is copied only once.
+    /// Appends the strings at `positions`. If there are many more positions than strings, each string is copied only
+    /// once.
     pub(super) fn unpack(&self, positions: &[i64], into: &mut Strings) {
         if positions.len() > 2 * self.len {
             let mut all = Strings::with_capacity(self.len);
@@ -67,11 +75,12 @@ impl Texts {
         self.bytes.len() + self.places.bytes()
     }
 
-    /// The total length of the strings, with the beginnings that they borrow.
+    /// The total length of the strings, including their shared prefixes.
     pub(super) fn unpacked_bytes(&self) -> usize {
         self.bytes.len() + (0..self.len).map(|index| self.places.get(self.fields[1], index) as usize).sum::<usize>()
     }
 
+    /// Whether every string lies within the buffer.
     pub(super) fn is_valid(&self) -> bool {
         let is_held = self.len <= self.places.bytes() && self.fields.iter().all(|&f| self.places.holds(self.len, f));
         is_held && (0..self.len).flat_map(|index| self.parts(index)).all(|part| self.bytes.get(part).is_some())

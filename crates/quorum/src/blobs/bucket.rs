@@ -1,7 +1,7 @@
-//! An S3 bucket in place of the stores. It keeps its own copies, so there is nothing to repair.
+//! An S3 bucket in place of the stores. The bucket replicates its own data, so there is nothing to repair.
 //!
-//! Only plain reads and writes are used. A name fixes its bytes, so nothing rests on conditional writes, which some
-//! servers silently ignore.
+//! Only plain reads and writes are used. A blob's name determines its bytes, so nothing depends on conditional writes,
+//! which some servers silently ignore.
 
 use std::time::Duration;
 
@@ -17,15 +17,17 @@ use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 
 use crate::unavailable;
 
-/// Callers retry for themselves, and a gateway's client is waiting.
+/// How long a failed request is retried. It is short because callers also retry, and a gateway's client is waiting.
 const RETRY_FOR: Duration = Duration::from_secs(5);
 
+/// A blob store in one cluster's folder of an S3 bucket.
 pub struct Bucket(PrefixStore<AmazonS3>);
 
 impl Bucket {
     /// Opens `s3://BUCKET/PREFIX`. The usual `AWS_*` variables give the region, the credentials and any other endpoint.
     ///
-    /// Each cluster has a folder of its own there, since it deletes whatever in that folder its log doesn't name.
+    /// Each cluster has its own folder under the prefix, since it deletes whatever in that folder its log does not
+    /// name.
     pub async fn open(url: &str, cluster_name: &str) -> Result<Self> {
         let invalid = |why: &str| Error::new(Code::InvalidArgument, format!("cannot use the bucket {url}: {why}"));
         let path = url.strip_prefix("s3://").ok_or_else(|| invalid("it is not of the form s3://BUCKET/PREFIX"))?;
@@ -34,7 +36,7 @@ impl Bucket {
         let bucket = AmazonS3Builder::from_env().with_bucket_name(name).with_retry(retry).build();
         let bucket = bucket.map_err(|error| invalid(&error.to_string()))?;
         let bucket = PrefixStore::new(bucket, format!("{prefix}/{cluster_name}"));
-        // Later failures are waited out in silence, so a wrong name or key had better be reported now.
+        // Later failures are retried silently, so a wrong name or key must be reported now.
         bucket.list_with_delimiter(None).await.map_err(|error| invalid(&error.to_string()))?;
         Ok(Self(bucket))
     }

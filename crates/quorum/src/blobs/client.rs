@@ -1,4 +1,4 @@
-//! Writes to three stores and waits for two; reads from whichever answers.
+//! The client of the stores. It writes to three and waits for two, and reads from whichever answers first.
 //!
 //! Invariant: no call waits for a single store, except to conclude that a blob does not exist.
 
@@ -23,8 +23,9 @@ use super::{BlobRequest, BlobResponse, COPIES, QUORUM, StoreProtocol, assigned_s
 use crate::hedge::{Hedging, hedged};
 use crate::unavailable;
 
-/// A store that is dead or paused fails a call much sooner. This is for one whose disk has stalled.
+/// The timeout for a store whose disk has stalled. A store that is dead or paused fails a call much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a client takes to replace a link that it has found to be dead.
 const REDIALLED_WITHIN: Duration = Duration::from_millis(100);
 
 /// All of a cluster's stores, used as one.
@@ -35,7 +36,8 @@ pub struct Stores {
 }
 
 impl Stores {
-    /// Every node must list the same stores in the same order, and at least three.
+    /// Creates a client that connects on demand. Every node must list the same stores, at least three, in the same
+    /// order.
     pub fn connect(addresses: &[String], cluster: ClusterId) -> Self {
         assert!(addresses.len() >= COPIES, "a cluster has at least {COPIES} stores");
         let clients = addresses.iter().map(|address| Client::on_demand(address, cluster)).collect();
@@ -46,6 +48,7 @@ impl Stores {
         self.clients.len()
     }
 
+    /// Lists the blobs that one store has in `folder`.
     pub(super) async fn names_on(&self, store: usize, folder: &str) -> Result<Vec<BlobName>> {
         match self.ask(store, &BlobRequest::List { folder: folder.into() }).await? {
             BlobResponse::Names(names) => Ok(names),
@@ -53,6 +56,7 @@ impl Stores {
         }
     }
 
+    /// Reads a blob from one store, and verifies it against its name.
     pub(super) async fn read_from(&self, store: usize, name: &BlobName) -> Result<Option<Bytes>> {
         match self.ask(store, &BlobRequest::Get(name.clone())).await? {
             BlobResponse::Found(bytes) => name.verify(&bytes).map(|()| Some(bytes)),
@@ -60,7 +64,8 @@ impl Stores {
         }
     }
 
-    /// The store has checked the segment against its name, and each share has a checksum of its own.
+    /// Reads from one store the shares of a segment that `place` needs. The store has verified the segment against its
+    /// name, and each share has a checksum of its own.
     async fn shares_from(&self, store: usize, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
         match self.ask(store, &BlobRequest::GetShares(segment.clone(), place)).await? {
             BlobResponse::Shares(shares) if shares.iter().all(|share| verify(share).is_ok()) => Ok(Some(shares)),
@@ -69,13 +74,15 @@ impl Stores {
         }
     }
 
+    /// Makes a hedged read from the stores of a blob. The blob counts as absent only if a quorum of them say so.
     async fn read<T, F>(&self, name: &BlobName, from: impl Fn(usize) -> F) -> Result<Option<T>>
     where
         F: Future<Output = Result<Option<T>>>,
     {
         let reads = assigned_stores(name, self.len()).map(|store| self.reads.time(from(store)));
         let mut answers = pin!(hedged(reads, self.reads.delay()));
-        let (mut denials, mut failures) = (0, Vec::new());
+        let mut denials = 0;
+        let mut failures = Vec::new();
         while let Some(answer) = answers.next().await {
             match answer {
                 Ok(Some(found)) => return Ok(Some(found)),
@@ -86,8 +93,8 @@ impl Stores {
         if denials >= QUORUM { Ok(None) } else { Err(combine_errors(format!("cannot read {name}"), &failures)) }
     }
 
-    /// Succeeds once enough of the stores that have `synced` a blob say that they still have it. One might have lost its
-    /// disk and caught up before the next had any copy to give it.
+    /// Succeeds once a quorum of the stores that `synced` a blob confirm that they still have it. The first store might
+    /// have lost its disk and caught up before the second had a copy to give it.
     async fn confirm_copies(&self, name: &BlobName, synced: Vec<usize>) -> Result<()> {
         let request = BlobRequest::Confirm(name.clone());
         let answers: FuturesUnordered<_> = synced.into_iter().map(|store| self.ask(store, &request)).collect();
@@ -97,8 +104,8 @@ impl Stores {
         }
     }
 
-    /// A link to a store that lost its power looks alive until it is used, though the store may be back by then. If
-    /// another is down, that must not count as two.
+    /// Sends a request, and retries once. A link to a store that lost power looks alive until it is used, even if the
+    /// store is back by then. If another store is down, that stale link must not count as a second failure.
     async fn ask_twice(&self, store: usize, request: &BlobRequest) -> Result<BlobResponse> {
         match self.ask(store, request).await {
             Err(error) if error.code == Code::Unavailable => {
@@ -122,13 +129,16 @@ impl Stores {
 #[async_trait]
 impl BlobStore for Stores {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
-        // Each write is a task of its own, so that the third goes on after we return.
+        // Each write is a task of its own, so that the third continues after this function returns.
         let write = |store| {
-            let (stores, request) = (self.clone(), BlobRequest::Put(name.clone(), bytes.clone()));
+            let stores = self.clone();
+            let request = BlobRequest::Put(name.clone(), bytes.clone());
             tokio::spawn(async move { stores.ask_twice(store, &request).await.map(|_| store) })
         };
         let mut writes: FuturesUnordered<_> = assigned_stores(name, self.len()).map(write).collect();
-        let (mut synced, mut failures, mut confirmations) = (Vec::new(), Vec::new(), FuturesUnordered::new());
+        let mut synced = Vec::new();
+        let mut failures = Vec::new();
+        let mut confirmations = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
@@ -155,7 +165,7 @@ impl BlobStore for Stores {
 
     async fn get_shares(&self, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
         if place.is_whole() {
-            // All of it would travel anyway, so the stores are spared taking it apart.
+            // The whole segment is needed, so the stores are spared splitting it.
             return self.get(segment).await?.map(|bytes| Ok(Shares::of(segment, &bytes)?.needed_at(place))).transpose();
         }
         self.read(segment, |store| self.shares_from(store, segment, place)).await
@@ -173,7 +183,8 @@ impl BlobStore for Stores {
     }
 }
 
-/// Damage or a full disk is the verdict only if every store that failed says so. Otherwise, waiting may help.
+/// Combines the stores' errors. The code says damage or a full disk only if they all do, since otherwise a retry may
+/// help.
 fn combine_errors(message: String, failures: &[Error]) -> Error {
     let code = failures.iter().map(|failure| failure.code).all_equal_value().unwrap_or(Code::Unavailable);
     Error::new(code, message).with_detail(failures.iter().join("; "))

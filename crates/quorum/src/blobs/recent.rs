@@ -1,7 +1,7 @@
-//! The blobs that a store was last given, kept in memory.
+//! An in-memory cache of the blobs that a store received most recently.
 //!
-//! Every shard asks for its share of each segment a moment after it was written. From the disk, each such read would
-//! wake a thread.
+//! Every shard asks for its share of each segment a moment after it was written. Without the cache, each such read
+//! would wake a thread to read the disk.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, OnceLock};
@@ -17,14 +17,14 @@ const MAX_BLOBS: usize = 256;
 #[derive(Default)]
 pub(super) struct Recent {
     blobs: HashMap<BlobName, Arc<Blob>>,
-    /// Oldest first, each with its size. Some may have been removed.
+    /// The names and sizes of the blobs, oldest first. Some may already have been removed from `blobs`.
     order: VecDeque<(BlobName, usize)>,
     bytes: usize,
 }
 
 pub(super) struct Blob {
     bytes: Bytes,
-    /// Taken apart for the first shard that asks.
+    /// The segment split into shares, which is done when the first shard asks.
     shares: OnceLock<Result<Shares>>,
 }
 

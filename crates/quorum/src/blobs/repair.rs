@@ -1,7 +1,7 @@
-//! Brings every blob back to three intact copies. Each store fetches what it should hold and doesn't.
+//! Restores every blob to three intact copies. Each store fetches the blobs that are assigned to it and that it lacks.
 //!
-//! What it should hold comes from two places. The log names every blob that holds acknowledged data, whether or not any
-//! store lists it. The other stores list the blobs that are written and that no tick names yet. See
+//! A store learns what it should hold from two sources. The log names every blob that holds acknowledged data, whether
+//! or not any store lists it. The other stores list the blobs that have been written and that no tick names yet. See
 //! `journal/what-caught-up-means.md`.
 //!
 //! A store that missed a deletion will spread the blob again. That costs space only until the log's next sweep.
@@ -22,12 +22,13 @@ use crate::unavailable;
 
 const REPAIR_EVERY: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// Most blobs are small segments, whose cost is the wait for two syncs.
+/// How many blobs are copied concurrently. Most are small segments, whose cost is the wait for two syncs.
 const COPIES_AT_ONCE: usize = 32;
 const READS_AT_ONCE: usize = 8;
 const SCRUB_EVERY: Duration = Duration::from_secs(600);
 const SCRUB_BYTES_PER_S: f64 = 10e6;
-/// Reads of the log wait out any outage, which a repair must not. This is more than two of the witnesses' own timeouts.
+/// The timeout for reading the log, which would otherwise wait out any outage. It exceeds two of the witnesses'
+/// timeouts.
 const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How far the two long steps of catching up have got.
@@ -72,6 +73,7 @@ impl Store {
         self.copy_what_the_log_needs().await
     }
 
+    /// Copies the blobs that other stores list and this one lacks. If all goes well, this store has then caught up.
     async fn copy_what_peers_list(self: &Arc<Self>) -> Result<()> {
         let _alone = self.repairing.lock().await;
         let losses = *self.losses.borrow();
@@ -110,7 +112,7 @@ impl Store {
         outcome
     }
 
-    /// Fails unless this store ends up with its share of the blobs that the log needs.
+    /// Copies the blobs that the log names and this store lacks, and fails if any is still missing afterwards.
     async fn copy_what_the_log_needs(self: &Arc<Self>) -> Result<()> {
         let failure = |name| async move { self.fetch(&name).await.err().map(|error| (name, error)) };
         let fetches = stream::iter(self.needed_and_lacking().await?).map(failure).buffer_unordered(COPIES_AT_ONCE);
@@ -125,6 +127,7 @@ impl Store {
         Err(Error::new(first.code, message))
     }
 
+    /// The blobs that the log names, that are assigned to this store, and that it does not have.
     async fn needed_and_lacking(&self) -> Result<BTreeSet<BlobName>> {
         let reading = async {
             let mut needed = self.needed.lock().await;
@@ -137,7 +140,8 @@ impl Store {
 
     /// Reads each copy whose last read failed, and replaces one that fails again, as it would on a bad sector.
     ///
-    /// It stops at the first that it can't mend, so that a disk which reads nothing is not sent every blob again.
+    /// It stops at the first copy that it cannot repair, so that a disk that fails every read is not sent every blob
+    /// again.
     async fn repair_unreadable(self: &Arc<Self>) -> Result<()> {
         let names = self.unreadable.lock().clone();
         for name in names {
@@ -153,13 +157,15 @@ impl Store {
         Ok(())
     }
 
-    /// Copies a blob from whichever of its homes can read it, listed there or not. This store is asked too.
+    /// Copies a blob from any of its assigned stores that can read it, even one that does not list it, including this
+    /// one.
     async fn fetch(self: &Arc<Self>, name: &BlobName) -> Result<()> {
         let lost = || Error::new(Code::Damaged, format!("no store has {name}"));
         let bytes = self.peers.get(name).await?.ok_or_else(lost)?;
         self.write(name.clone(), bytes).await
     }
 
+    /// Repairs periodically, and at once whenever a loss is suspected.
     pub(super) async fn keep_repairing(self: &Arc<Self>) {
         loop {
             match self.repair_once().await {
@@ -174,7 +180,8 @@ impl Store {
         }
     }
 
-    /// Reads everything at once, and then again and again slowly, to find a rotten copy while the others are good.
+    /// Verifies every blob at startup, and then repeatedly at a low rate, to find a corrupt copy while the others are
+    /// intact.
     pub(super) async fn keep_scrubbing(&self) {
         let names = self.inventory.lock().clone();
         self.note_progress(|progress| progress.to_check = names.len());
@@ -199,6 +206,7 @@ impl Store {
         }
     }
 
+    /// Whether the blob is assigned to this store and missing from its inventory.
     fn lacks(&self, name: &BlobName) -> bool {
         !self.inventory.lock().contains(name)
             && assigned_stores(name, self.peers.len()).any(|store| store == self.number)
@@ -208,12 +216,13 @@ impl Store {
         change(&mut self.progress.lock());
     }
 
+    /// Copies a blob from the first of `holders` that can supply it.
     async fn copy(self: &Arc<Self>, name: BlobName, holders: Vec<usize>) -> Result<()> {
         let mut outcome = Ok(());
         for holder in holders {
             match self.peers.read_from(holder, &name).await {
                 Ok(Some(bytes)) => return self.write(name, bytes).await,
-                // It was deleted since it was listed, or this copy is of no use to anyone.
+                // The blob was deleted after it was listed, or this holder's copy is damaged.
                 Ok(None) => {}
                 Err(error) if error.code == Code::Damaged => {}
                 Err(error) => outcome = Err(error),

@@ -1,7 +1,7 @@
 //! One store: a folder of blobs, served to the cluster.
 //!
-//! Invariant: it confirms a write only once that is synced, and denies having a blob only once it has caught up.
-//! A blob leaves the inventory only if it is deleted, is not on the disk, or fails its checksum.
+//! Invariant: a store confirms a write only once it is synced, and denies having a blob only once it has caught up. A
+//! blob leaves the inventory only if it is deleted, is not on the disk, or fails its checksum.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,15 +18,16 @@ use super::repair::RepairProgress;
 use super::{BlobRequest, BlobResponse, StoreProtocol, Stores};
 use crate::unavailable;
 
-/// Each takes a thread while it syncs.
+/// The limit on concurrent writes, each of which occupies a thread while it syncs.
 const MAX_WRITES_AT_ONCE: usize = 48;
 
+/// The server that keeps one node's copies of blobs, and repairs them from the other stores.
 pub struct Store {
-    /// This store's place among `peers`.
+    /// This store's index among `peers`.
     pub(super) number: usize,
     pub(super) peers: Stores,
     pub(super) disk: Arc<dyn BlobStore>,
-    /// What is on the disk. Peers ask every few seconds, which is too often to walk the folder.
+    /// The blobs on the disk. Peers ask for the list every few seconds, which is too often to walk the folder.
     pub(super) inventory: Mutex<BTreeSet<BlobName>>,
     /// The blobs of the inventory whose last read failed without showing whether they are intact.
     pub(super) unreadable: Mutex<BTreeSet<BlobName>>,
@@ -40,15 +41,16 @@ pub struct Store {
     writes: Arc<Semaphore>,
 }
 
-/// Reasons to think that the store lacks something: its start, and each copy found missing or damaged since.
+/// Counts the reasons to think that the store lacks a blob: its start, and each copy found missing or damaged since.
 #[derive(Clone, Copy)]
 pub(super) struct SuspectedLosses {
     pub(super) raised: u64,
-    /// Those that were raised before a whole repair began.
+    /// The value of `raised` when the last successful repair began.
     pub(super) settled: u64,
 }
 
 impl SuspectedLosses {
+    /// Whether some suspected loss has not been repaired yet.
     pub(super) fn remain(&self) -> bool {
         self.settled < self.raised
     }
@@ -80,7 +82,7 @@ impl Store {
         }))
     }
 
-    /// Serves, repairs and scrubs, until dropped.
+    /// Serves requests, repairs and scrubs, until the future is dropped.
     pub async fn run(self: Arc<Self>, listener: impl Accept, cluster: ClusterId) {
         let store = self.clone();
         let serving = deltaflow_wire::serve(listener, cluster, move |request, replies: Replies<StoreProtocol>| {
@@ -94,7 +96,8 @@ impl Store {
         match request {
             BlobRequest::Put(name, bytes) => {
                 name.verify(&bytes)?;
-                // Before it is synced, so that the slowest of the three needn't turn readers away.
+                // Cache the blob before it is synced, so that the slowest of the three stores can already serve
+                // readers.
                 if name.holds_rows() {
                     self.recent.lock().insert(&name, &bytes);
                 }
@@ -124,6 +127,7 @@ impl Store {
         }
     }
 
+    /// Reads a blob. It returns `None` only if the store was caught up both before and after the read.
     async fn find(&self, name: &BlobName) -> Result<Option<Arc<Blob>>> {
         if let Some(blob) = self.recent.lock().get(name) {
             return Ok(Some(blob));
@@ -137,9 +141,11 @@ impl Store {
         }
     }
 
-    /// The bytes have been verified. Once begun, it finishes even if the caller gives up, so that the inventory stays true.
+    /// Writes a blob whose bytes have been verified. Once begun, the write finishes even if the caller gives up, so
+    /// that the inventory stays accurate.
     pub(super) async fn write(self: &Arc<Self>, name: BlobName, bytes: Bytes) -> Result<()> {
-        let (store, turn) = (self.clone(), self.writes.clone().acquire_owned().await);
+        let store = self.clone();
+        let turn = self.writes.clone().acquire_owned().await;
         let writing = tokio::spawn(async move {
             let _turn = turn;
             store.disk.put(&name, bytes).await?;
@@ -149,10 +155,11 @@ impl Store {
         writing.await.unwrap_or_else(|_| Err(unavailable("the store is stopping")))
     }
 
-    /// A copy that is missing or fails its checksum is struck from the inventory, so the next repair replaces it.
+    /// Reads a blob from the disk. A copy that is missing or fails its checksum is removed from the inventory, so that
+    /// the next repair replaces it.
     ///
-    /// Any other error may pass, as a lack of file descriptors does. That copy stays listed, since it may be the only
-    /// one, and the next repair reads it again.
+    /// Any other error may be transient, as a lack of file descriptors is. That copy stays listed, since it may be the
+    /// only one, and the next repair reads it again.
     pub(super) async fn read(&self, name: &BlobName) -> Result<Option<Bytes>> {
         let was_listed = self.inventory.lock().contains(name);
         let outcome = self.disk.get(name).await;

@@ -1,4 +1,4 @@
-//! The little that we use of etcd's API, by way of its JSON gateway. The gRPC clients need `protoc` in order to build.
+//! The small part of etcd's API that is used here, through its JSON gateway. The gRPC clients need `protoc` to build.
 //!
 //! Keys and values travel as base64, 64-bit numbers as strings, and a field that has its default value is left out.
 
@@ -14,13 +14,14 @@ use serde_json::Value;
 
 use crate::unavailable;
 
-/// Without TLS, our members answer only to this name. It can't resolve, so no web page can have a browser send it.
+/// Without TLS, the cluster's members accept only this host name. It cannot resolve, so no web page can make a browser
+/// send it.
 pub(super) const PLAIN_HOST: &str = "etcd.invalid";
 
 /// One member's JSON gateway.
 #[async_trait]
 pub trait Endpoint: Send + Sync + 'static {
-    /// `method` is a path such as `kv/range`.
+    /// Sends `request` to `method`, which is a path such as `kv/range`, and returns the response.
     async fn post(&self, method: &str, request: &Value) -> Result<Value>;
 }
 
@@ -93,7 +94,7 @@ impl RangeResponse {
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct KeyValue {
-    /// Still in base64.
+    /// The key, still encoded in base64.
     pub(super) key: String,
     #[serde(deserialize_with = "from_base64")]
     pub(super) value: Bytes,
@@ -110,7 +111,7 @@ pub(super) struct MemberList {
 pub(super) struct ListedMember {
     #[serde(rename = "ID")]
     pub(super) id: String,
-    /// Empty until the member has run.
+    /// The member's name, which is empty until it has run.
     pub(super) name: String,
     #[serde(rename = "peerURLs")]
     pub(super) peer_urls: Vec<String>,

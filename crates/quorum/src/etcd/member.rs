@@ -1,11 +1,12 @@
-//! Gets one of our own etcd members ready to start, whatever has become of its disk.
+//! Prepares one of the cluster's own etcd members to start, whatever has happened to its disk.
 //!
-//! Invariant: if the other members have a quorum, this one discards its disk and joins under a new identity. It can't
-//! tell an old disk from a good one, and with an old one etcd either panics or votes against what it once confirmed.
-//! Only when there is no quorum does it start from its disk, and then the witnesses guard against a shortened log.
+//! Invariant: if the other members have a quorum, this member discards its disk and joins under a new identity. It
+//! cannot tell an old disk from a current one, and with an old one etcd either panics or votes against what it once
+//! confirmed. It starts from its disk only when there is no quorum, and then the witnesses guard against a shortened
+//! log.
 //!
-//! Members that start together take turns, so that just two start from their disks. Their leader then has the longer
-//! log of the two. A third with a longer log still would refuse to follow it, for good.
+//! Members that start together are staggered, so that only two start from their disks. Their leader then has the longer
+//! log of the two. A third member with an even longer log would permanently refuse to follow it.
 
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -25,44 +26,52 @@ use crate::{Witnesses, unavailable};
 
 const PROGRAM: &str = "etcd";
 
-/// A dead or frozen leader is replaced in about a quarter of a second.
+/// With these timeouts, a dead or frozen leader is replaced in about a quarter of a second.
 const TIMING: [&str; 4] =
     ["--heartbeat-interval=15", "--election-timeout=150", "--pre-vote=true", "--initial-election-tick-advance=false"];
-/// Forty ticks a second would otherwise fill etcd's history, and lengthen the log that a new member replays.
+/// Without compaction, forty ticks a second would fill etcd's history, and lengthen the log that a new member replays.
 const COMPACTION: [&str; 3] =
     ["--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--snapshot-count=10000"];
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long members that are running get to elect a leader, before we conclude that they need our vote.
+/// How long the running members get to elect a leader, before this member concludes that they need its vote.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time enough for the member before us to start etcd.
+/// The delay between the starts of consecutive members, which is enough for the earlier one to start etcd.
 const START_STAGGER: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
-/// Each is `host:port`.
+/// The two addresses of an etcd member.
 #[derive(Clone)]
 pub struct MemberAddress {
+    /// The `host:port` on which the member serves clients.
     pub client: String,
+    /// The `host:port` on which the member talks to the other members.
     pub peer: String,
 }
 
+/// The configuration of one of the cluster's own etcd members.
 pub struct Member {
     /// All the members, this one included.
     pub members: Vec<MemberAddress>,
+    /// This member's index in `members`.
     pub number: usize,
+    /// The data folder, which is deleted whenever the member rejoins.
     pub folder: PathBuf,
+    /// The DeltaFlow cluster's name, which is used as etcd's cluster token.
     pub cluster_name: String,
-    /// It must be there if this process has an identity, and only then.
+    /// The certificates, which must be given exactly if this process has a TLS identity.
     pub tls: Option<MemberTls>,
 }
 
-/// PEM files.
+/// The PEM files with which a member secures its connections.
 pub struct MemberTls {
+    /// The certificate of the authority to trust.
     pub authority: PathBuf,
-    /// Its certificate and its key.
+    /// The member's own certificate and key.
     pub own: PathBuf,
 }
 
+/// Checks that the `etcd` program can be run. The error says how to install it.
 pub fn check_installed() -> io::Result<()> {
     Command::new(PROGRAM).arg("--version").stdout(Stdio::null()).status().map(drop).map_err(|error| {
         let hint = "install etcd 3.4 or later: on Debian or Ubuntu, `apt-get install etcd-server`";
@@ -90,9 +99,10 @@ impl MemberAddress {
 impl Member {
     /// Waits until the member can safely start, and returns the command that starts it.
     ///
-    /// With `refound`, a member with an empty disk and no quorum to join founds etcd anew, as in a new cluster.
+    /// With `refound`, a member that has an empty disk and no quorum to join bootstraps etcd afresh, as in a new
+    /// cluster.
     pub async fn prepare(&self, witnesses: &Witnesses, refound: bool) -> io::Result<Command> {
-        // etcd keeps the certificate that it made for itself, unsynced, and won't start if a loss of power has torn it.
+        // etcd does not sync its self-signed certificate, and won't start if a power loss has torn that file.
         fs::remove_dir_all(self.folder.join("fixtures")).ok();
         let our_turn = Instant::now() + START_STAGGER * self.number as u32;
         let mut is_first_try = true;
@@ -129,7 +139,8 @@ impl Member {
         false
     }
 
-    /// May be interrupted and repeated at any step.
+    /// Removes this member from etcd, empties its folder, and adds it again. It may be interrupted and repeated at any
+    /// step.
     async fn rejoin(&self) -> Result<()> {
         let sponsor = self.others().next().expect("others have a quorum");
         if let Some(former) = self.listing_by(sponsor).await? {
@@ -141,7 +152,8 @@ impl Member {
         }
         sponsor.call::<IgnoredAny>("cluster/member/add", json!({"peerURLs": [self.peer_url()]})).await?;
 
-        // etcd asks any one of the others who the members are, and gives up if that one has yet to hear of us.
+        // etcd asks any one of the others for the member list, and gives up if that one does not list the new member
+        // yet.
         for other in self.others() {
             if !self.listing_by(other).await?.is_some_and(|listed| listed.name.is_empty()) {
                 return Err(unavailable(format!("etcd at {} does not expect a new member", other.client)));
@@ -151,6 +163,7 @@ impl Member {
         Ok(())
     }
 
+    /// This member's entry in the member list of `other`, if it has one.
     async fn listing_by(&self, other: &MemberAddress) -> Result<Option<ListedMember>> {
         // A member lists what it has applied, which after a quorum read is up to date.
         other.check().await?;
@@ -181,7 +194,8 @@ impl Member {
                     command.arg(format!("{side}cert-file")).arg(own).arg(format!("{side}key-file")).arg(own);
                 }
             }
-            // Neither proves anything, but no web page gets past them: a browser won't take a certificate that nobody signed.
+            // Neither option authenticates anyone, but both keep web pages out: a browser rejects a self-signed
+            // certificate.
             None => _ = command.arg(format!("--host-whitelist={PLAIN_HOST}")).arg("--peer-auto-tls"),
         }
         command

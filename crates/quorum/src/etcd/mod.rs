@@ -1,4 +1,4 @@
-//! etcd as the judge of which tick gets each index, and the care of its members.
+//! Uses etcd to decide which tick gets each index of the log, and manages the cluster's own etcd members.
 //!
 //! ```text
 //! /deltaflow/CLUSTER/head          the index of the next tick
@@ -27,41 +27,45 @@ pub use self::member::{Member, MemberAddress, MemberTls, check_installed};
 use crate::hedge::hedged;
 use crate::unavailable;
 
-/// A follower drops what it forwarded to a leader that has died, so a request must be repeated, not just waited for.
+/// The delay before a request is also sent to the next member. A follower drops what it forwarded to a leader that has
+/// died, so waiting longer would not help.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TICKS_PER_READ: usize = 1024;
 
-/// Cheap to clone. It connects only when used.
+/// A client for one cluster's keys in etcd. It is cheap to clone, and connects only when it is used.
 #[derive(Clone)]
 pub struct Etcd {
     endpoints: Arc<[Box<dyn Endpoint>]>,
-    /// The endpoint that last answered first.
+    /// The endpoint that answered the last call, which is tried first.
     favourite: Arc<AtomicUsize>,
     prefix: Arc<str>,
 }
 
+/// The outcome of a compare-and-swap on the head of the log.
 pub(crate) enum Swap {
-    /// The index has this tick, ours or another's. It is absent if it has been trimmed.
+    /// The index holds this tick, which may be another sequencer's. It is `None` if the tick has been trimmed.
     Taken(Option<Bytes>),
-    /// The head is this, which is short of the index.
+    /// etcd's head is this index, which is before the one that was asked for.
     Behind(TickIndex),
 }
 
 impl Etcd {
-    /// `urls` are the members' client URLs.
+    /// Creates a client of the members whose client URLs are `urls`.
     pub fn new(urls: &[String], cluster_name: &str) -> Self {
         Self::with_endpoints(urls.iter().map(|url| endpoint_at(url)).collect(), cluster_name)
     }
 
+    /// Creates a client that reaches the members through `endpoints`, which a simulation can supply.
     pub fn with_endpoints(endpoints: Arc<[Box<dyn Endpoint>]>, cluster_name: &str) -> Self {
         assert!(!endpoints.is_empty(), "etcd has at least one member");
         Self { endpoints, favourite: Arc::default(), prefix: format!("/deltaflow/{cluster_name}").into() }
     }
 
-    /// Makes `tick` the one at `index`, and the last, if the head is `head`. It does no harm to repeat this.
+    /// Stores `tick` at `index` and makes it the last tick, if etcd's head is `head`. The operation is idempotent.
     pub(crate) async fn swap(&self, head: TickIndex, index: TickIndex, tick: &Bytes) -> Result<Swap> {
-        let (head_key, tick_key) = (self.head_key(), self.tick_key(index));
+        let head_key = self.head_key();
+        let tick_key = self.tick_key(index);
         let is_head = match head {
             0 => json!({"key": head_key, "target": "VERSION", "version": 0}),
             _ => json!({"key": head_key, "target": "VALUE", "value": base64(head.to_string())}),
@@ -91,7 +95,7 @@ impl Etcd {
         parse_head(self.call("kv/range", &json!({"key": self.head_key()})).await?)
     }
 
-    /// Some consecutive ticks, or none if etcd lacks the one at `from`.
+    /// Reads consecutive ticks starting at `from`. The result is empty if etcd lacks that tick.
     pub(crate) async fn ticks_from(&self, from: TickIndex) -> Result<Vec<Bytes>> {
         let end = self.tick_key(from + MAX_TICKS_PER_READ as TickIndex);
         let range: RangeResponse =
@@ -105,7 +109,7 @@ impl Etcd {
         self.call::<IgnoredAny>("kv/deleterange", &request).await.map(drop)
     }
 
-    /// Sends the request to one member after another, round and round, until any answers.
+    /// Sends the request to the members in rotation, until one answers or the timeout passes.
     async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T> {
         let attempt = |member: usize| async move {
             let outcome = self.endpoints[member].call(method, request).await;

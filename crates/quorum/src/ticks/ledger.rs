@@ -1,4 +1,4 @@
-//! The ticks that one witness holds, and the rules by which they change. No disk or socket in here.
+//! The ticks that one witness holds, and the rules by which they change. This module does no I/O.
 
 use std::collections::VecDeque;
 
@@ -6,15 +6,19 @@ use bytes::Bytes;
 use deltaflow_log::TickIndex;
 use serde::{Deserialize, Serialize};
 
+/// The consecutive ticks that a witness holds, starting at the index `first`.
 #[derive(Default)]
 pub(crate) struct TickLedger {
     first: TickIndex,
     ticks: VecDeque<Bytes>,
 }
 
+/// One change to a ledger, as it is written to the ledger's file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum LedgerEntry {
+    /// Appends a tick at the head, or corrects the tick at an earlier index.
     Hold(TickIndex, Bytes),
+    /// Drops the ticks before this index.
     TrimBefore(TickIndex),
 }
 
@@ -23,6 +27,7 @@ impl TickLedger {
         self.first
     }
 
+    /// The index after the last tick.
     pub(super) fn head(&self) -> TickIndex {
         self.first + self.ticks.len() as TickIndex
     }
@@ -31,18 +36,19 @@ impl TickLedger {
         self.ticks.back()
     }
 
-    /// Nothing, unless the tick at `from` is held.
+    /// The ticks starting at `from`, or none if the ledger does not hold that tick.
     pub(super) fn starting_at(&self, from: TickIndex) -> impl Iterator<Item = &Bytes> {
         self.ticks.range(self.offset(from).unwrap_or(self.ticks.len())..)
     }
 
-    /// Of ticks that etcd chose, takes those that continue the ledger. What is held already is never replaced.
+    /// The entries that append those of `ticks` that continue the ledger. The ticks were chosen by etcd and start at
+    /// `from`. A tick that is already held is never replaced.
     pub(super) fn adopt(&self, from: TickIndex, ticks: Vec<Bytes>) -> Vec<LedgerEntry> {
         let Some(known) = self.head().checked_sub(from) else { return Vec::new() };
         (from..).zip(ticks).skip(known as usize).map(|(index, tick)| LedgerEntry::Hold(index, tick)).collect()
     }
 
-    /// Replaces whatever differs from ticks that stand, and so was outvoted by both other witnesses.
+    /// The entries that replace each held tick that differs from the `standing` tick, which both other witnesses hold.
     pub(super) fn correct(&self, from: TickIndex, standing: Vec<Bytes>) -> Vec<LedgerEntry> {
         let differs = |index, tick: &Bytes| self.offset(index).is_some_and(|offset| self.ticks[offset] != tick);
         let outvoted = (from..).zip(standing).filter(|(index, tick)| differs(*index, tick));
@@ -53,7 +59,7 @@ impl TickLedger {
         Vec::from_iter((before > self.first).then_some(LedgerEntry::TrimBefore(before)))
     }
 
-    /// Whether `entry` could have come next. One read from a file might not, if a part of the file has gone astray.
+    /// Whether `entry` can be applied next. An entry read from a file might not be, if part of the file has been lost.
     pub(super) fn can_take(&self, entry: &LedgerEntry) -> bool {
         match *entry {
             LedgerEntry::Hold(index, _) => (self.first..self.head().saturating_add(1)).contains(&index),

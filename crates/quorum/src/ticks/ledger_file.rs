@@ -1,6 +1,7 @@
-//! A witness's ledger on disk: its entries one after another, each a length and an envelope.
+//! A witness's ledger on disk: a sequence of entries, each a length and an envelope.
 //!
-//! A torn or damaged entry ends the file. What came after is lost, just as with an old disk, and comes back the same way.
+//! A torn or damaged entry ends the file. The entries after it are lost, as with an old disk, and are recovered from
+//! the other witnesses in the same way.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -12,7 +13,7 @@ use super::ledger::{LedgerEntry, TickLedger};
 
 pub(crate) const FORMAT: Format = Format::new("witness ledger", 1);
 const FILE_NAME: &str = "ledger";
-/// Spares a short ledger from being rewritten all the time.
+/// The extra entries that a file may have before it is rewritten, so that a short ledger is not rewritten constantly.
 const SLACK_ENTRIES: u64 = 1000;
 
 pub(super) struct LedgerFile {
@@ -22,6 +23,7 @@ pub(super) struct LedgerFile {
 }
 
 impl LedgerFile {
+    /// Reads the ledger in `folder`, or starts an empty one, and rewrites the file without any damaged tail.
     pub(super) fn open(folder: &Path) -> io::Result<(Self, TickLedger)> {
         fs::create_dir_all(folder)?;
         File::open(folder.join(".."))?.sync_all()?;
@@ -33,11 +35,12 @@ impl LedgerFile {
         Ok((Self::create(folder, &ledger.entries())?, ledger))
     }
 
+    /// Whether most of the file's entries are obsolete, so that it is worth rewriting.
     pub(super) fn is_mostly_trimmed(&self, ledger: &TickLedger) -> bool {
         self.entries as u64 > 2 * (ledger.head() - ledger.first()) + SLACK_ENTRIES
     }
 
-    /// Returns once they are synced. After an error the file must not be used again.
+    /// Appends `entries` and syncs them. After an error the file must not be used again.
     pub(super) fn append(&mut self, entries: &[LedgerEntry]) -> io::Result<()> {
         let mut bytes = Vec::new();
         for sealed in entries.iter().map(|entry| FORMAT.encode(entry)) {
@@ -49,7 +52,7 @@ impl LedgerFile {
         self.file.sync_data()
     }
 
-    /// Puts these entries in place of all the others, atomically.
+    /// Atomically replaces the whole file with `entries`.
     pub(super) fn rewrite(&mut self, entries: &[LedgerEntry]) -> io::Result<()> {
         *self = Self::create(&self.folder, entries)?;
         Ok(())
@@ -70,6 +73,8 @@ pub(super) fn peek(folder: &Path) -> Option<TickLedger> {
     replay(&fs::read(folder.join(FILE_NAME)).ok()?).ok()
 }
 
+/// Rebuilds a ledger from a file's bytes, up to the first damaged entry. It fails only on another kind or version of
+/// file.
 pub(crate) fn replay(mut bytes: &[u8]) -> Result<TickLedger, FormatError> {
     let mut ledger = TickLedger::default();
     while let Some((length, rest)) = bytes.split_first_chunk()

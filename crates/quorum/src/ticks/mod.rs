@@ -4,8 +4,9 @@
 //! elect a leader with a shortened log. So a tick that has won its index in etcd is offered to the witnesses, each of
 //! which keeps the first tick it is offered for an index.
 //!
-//! Invariant: a tick stands once two witnesses hold it, and nobody is shown it before. A rival that etcd lets through
-//! after forgetting can't gather two. See `journal/etcd-forgets.md`.
+//! Invariant: a tick *stands*, which means that it is committed, once two witnesses hold it, and no reader sees it
+//! before then. A conflicting tick that etcd accepts after forgetting cannot get two witnesses. See
+//! `journal/etcd-forgets.md`.
 
 mod ledger;
 pub(crate) mod ledger_file;
@@ -26,30 +27,32 @@ pub use witnesses::Witnesses;
 
 use crate::etcd::{Etcd, Swap};
 
-/// Several of etcd's elections fit in this.
+/// The time after which an append is reported as in doubt. Several of etcd's elections fit in it.
 const APPEND_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The tick store of a cluster.
 pub struct Ticks {
     etcd: Etcd,
     witnesses: Witnesses,
 }
 
 impl Ticks {
-    /// Only appending and trimming talk to etcd.
+    /// Creates the store. Reads use only the witnesses, while appends and trims also use etcd.
     pub fn new(etcd: Etcd, witnesses: Witnesses) -> Self {
         Self { etcd, witnesses }
     }
 
-    /// The tick that stands at `index`, which is `ours` unless another came first. `None` if it has been trimmed.
+    /// Proposes `ours` at `index`, and returns the tick that stands there, which differs if another sequencer came
+    /// first. Returns `None` if that tick has been trimmed.
     async fn settle(&self, index: TickIndex, ours: &Bytes) -> Result<Option<Bytes>> {
         let mut head = index;
         loop {
             match self.etcd.swap(head, index, ours).await? {
-                // Even if it is a rival's, we pass it on: the rival may have died before it could.
+                // Offer the chosen tick even if it is another sequencer's, which may have died before it could do so.
                 Swap::Taken(Some(chosen)) => break self.witnesses.offer(index, chosen),
                 Swap::Taken(None) => break,
                 Swap::Behind(shortened) => {
-                    // We skip etcd's head forward only over ticks that stand.
+                    // etcd's head is moved forward only over ticks that stand.
                     if self.witnesses.read(index - 1).await.is_err() {
                         break;
                     }

@@ -1,4 +1,4 @@
-//! What may be asked of a witness.
+//! The requests that a witness serves.
 
 use bytes::Bytes;
 use deltaflow_log::TickIndex;
@@ -16,25 +16,29 @@ impl Protocol for WitnessProtocol {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum WitnessRequest {
-    /// Answered at once.
+    /// Asks for the witness's status, which it sends at once.
     Status,
-    /// Answered, with ticks, once the witness has the one at this index or has trimmed it.
+    /// Asks for the ticks from this index on. The witness answers once it holds that tick or has trimmed it.
     Read(TickIndex),
-    /// etcd has chosen this tick.
+    /// Asks the witness to hold this tick, which etcd has chosen for this index.
     Offer(TickIndex, Bytes),
+    /// Asks the witness to drop the ticks before this index.
     Trim(TickIndex),
-    /// Answered as having caught up only if [`Witness::catch_up`](super::Witness::catch_up) succeeds afresh.
+    /// Runs [`Witness::catch_up`](super::Witness::catch_up). The status says that the witness has caught up only if
+    /// that succeeds.
     CatchUp,
 }
 
-/// The answer to any request. It speaks only of what is synced to the witness's disk.
+/// The response to any request. It describes only what is synced to the witness's disk.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct WitnessStatus {
     /// The ticks before this one have been trimmed.
     pub(super) first: TickIndex,
+    /// The index after the last tick that the witness holds.
     pub(super) head: TickIndex,
-    /// Until it has, `head` may be less than it once was.
+    /// Whether the witness has caught up since it started. Until it has, `head` may be lower than it once was.
     pub(super) has_caught_up: bool,
     pub(super) clock: Option<CommitTime>,
+    /// The ticks that a read asked for. It is empty for other requests.
     pub(super) ticks: Vec<Bytes>,
 }

@@ -1,7 +1,8 @@
-//! One witness: it syncs each tick it is offered, and fills its gaps from its peers.
+//! One witness: it syncs each tick that it is offered, and fills its gaps from the other witnesses.
 //!
-//! Invariant: after a start, its head doesn't count and it takes no offer until it has everything that two of three
-//! sources have: its two peers, and etcd. A tick that it once vouched for is in etcd and with a peer, so it has it again.
+//! Invariant: after a start, a witness's head does not count, and it accepts no offer, until it has everything that two
+//! of three sources have: its two peers and etcd. Any tick that it once helped to commit is in etcd and with a peer, so
+//! it recovers that tick.
 
 use std::io;
 use std::path::Path;
@@ -24,26 +25,29 @@ use crate::etcd::Etcd;
 use crate::{ClusterLayout, unavailable};
 
 const MAX_TICKS_PER_READ: usize = 1024;
-/// If one witness dies just as another has missed an offer, readers wait this long.
+/// The interval between attempts to copy from a peer. Readers wait this long if one witness dies just as another has
+/// missed an offer.
 const COPY_EVERY: Duration = Duration::from_millis(100);
 const AUDIT_EVERY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The server that keeps one of the three durable copies of the log's ticks.
 pub struct Witness {
-    /// This witness's place among `witnesses`.
+    /// This witness's index among `witnesses`.
     number: usize,
     witnesses: Witnesses,
     etcd: Etcd,
     clock: Arc<dyn Clock>,
-    /// Changes only after the file has, and only under its lock.
+    /// The ledger in memory. It changes only after the file has, and only under the file's lock.
     ledger: watch::Sender<TickLedger>,
     file: Arc<Mutex<LedgerFile>>,
     has_caught_up: watch::Sender<bool>,
-    /// The ticks held before this one are known to stand.
+    /// The held ticks before this index are known to stand.
     audited: AtomicU64,
 }
 
 impl Witness {
+    /// Opens witness `number` of `witnesses`, and reads or creates its ledger in `folder`.
     pub fn open(
         folder: &Path,
         number: usize,
@@ -52,8 +56,10 @@ impl Witness {
         clock: Arc<dyn Clock>,
     ) -> io::Result<Arc<Self>> {
         let (file, ledger) = LedgerFile::open(folder)?;
-        let (file, ledger) = (Arc::new(Mutex::new(file)), watch::Sender::new(ledger));
-        let (has_caught_up, audited) = (watch::Sender::new(false), AtomicU64::new(0));
+        let file = Arc::new(Mutex::new(file));
+        let ledger = watch::Sender::new(ledger);
+        let has_caught_up = watch::Sender::new(false);
+        let audited = AtomicU64::new(0);
         Ok(Arc::new(Self { number, witnesses, etcd, clock, ledger, file, has_caught_up, audited }))
     }
 
@@ -67,7 +73,7 @@ impl Witness {
         ClusterLayout::of_tick(ledger_file::peek(folder)?.last()?)
     }
 
-    /// Serves and keeps up with its peers, until dropped.
+    /// Serves requests and keeps up with the other witnesses, until the future is dropped.
     pub async fn run(self: Arc<Self>, listener: impl Accept, cluster: ClusterId) {
         let witness = self.clone();
         let serving = deltaflow_wire::serve(listener, cluster, move |request, replies: Replies<WitnessProtocol>| {
@@ -82,13 +88,14 @@ impl Witness {
         });
     }
 
-    /// Succeeds once this witness holds every tick that stood when the call began, and no rival to any. A rival would
-    /// come to stand if a peer lost its disk and copied it.
+    /// Succeeds once this witness holds every tick that stood when the call began, and no tick that conflicts with one.
+    /// A conflicting tick would come to stand if a peer lost its disk and copied it.
     pub async fn catch_up(&self) -> Result<()> {
         self.recover().await?;
         timeout(CALL_TIMEOUT, self.audit()).await.map_err(|_| unavailable("the witness is still checking its ticks"))?
     }
 
+    /// Catches up with the highest head among at least two of the two peers and etcd.
     async fn recover(&self) -> Result<()> {
         let peers = join_all(self.peers().map(|peer| self.witnesses.ask(peer, &WitnessRequest::Status)));
         let (peers, etcd_head) = tokio::join!(peers, self.etcd.head());
@@ -99,7 +106,7 @@ impl Witness {
             return Err(unavailable("a witness needs both its peers, or one and etcd, to catch up"));
         }
 
-        // Our peers come first, since after forgetting etcd may hold ticks that never stood.
+        // Ticks are taken from the peers first, since after forgetting, etcd may hold ticks that never stood.
         let target = heads.into_iter().fold(0, TickIndex::max);
         timeout(CALL_TIMEOUT, self.reach(peers_head))
             .await
@@ -120,7 +127,8 @@ impl Witness {
     }
 
     async fn answer(&self, request: WitnessRequest) -> WitnessStatus {
-        let (mut ticks, mut is_behind) = (Vec::new(), false);
+        let mut ticks = Vec::new();
+        let mut is_behind = false;
         match request {
             WitnessRequest::Status => {}
             WitnessRequest::CatchUp => is_behind = self.catch_up().await.is_err(),
@@ -140,7 +148,8 @@ impl Witness {
         WitnessStatus { first: ledger.first(), head: ledger.head(), has_caught_up, clock: self.clock.now(), ticks }
     }
 
-    /// Whatever a peer holds was chosen by etcd, so it is as good as an offer that came late.
+    /// Copies ticks from `peer` continuously. Whatever a peer holds was chosen by etcd, so it is equivalent to a late
+    /// offer.
     async fn keep_copying(&self, peer: usize) {
         loop {
             let from = self.head();
@@ -164,7 +173,8 @@ impl Witness {
         }
     }
 
-    /// Compares each tick held with the one that stands. They differ only if etcd forgot, and chose twice.
+    /// Corrects each held tick that differs from the one that stands. They differ only if etcd forgot a tick and chose
+    /// again.
     async fn audit(&self) -> Result<()> {
         let head = self.head();
         while let from = self.audited.load(Ordering::Relaxed).max(self.first())
@@ -178,17 +188,17 @@ impl Witness {
         Ok(())
     }
 
-    /// Syncs the entries that `decide` makes of the ledger, and only then shows them.
+    /// Syncs the entries that `decide` derives from the ledger, and only then makes them visible.
     async fn amend(&self, decide: impl FnOnce(&TickLedger) -> Vec<LedgerEntry>) {
         let mut file = self.file.clone().lock_owned().await;
         let entries = decide(&self.ledger.borrow());
         if entries.is_empty() {
             return;
         }
-        // The task keeps the lock and finishes the job, even if our caller is cancelled.
+        // The task keeps the lock and finishes the write, even if the caller is cancelled.
         let ledger = self.ledger.clone();
         let writing = offload(move || {
-            // After a failed sync nobody knows what the disk holds, so the only safe way on is a restart.
+            // After a failed sync the disk's content is unknown, so the only safe course is a restart.
             file.append(&entries).expect("a witness stops when it can't write its ledger");
             ledger.send_modify(|ledger| entries.into_iter().for_each(|entry| ledger.apply(entry)));
             if file.is_mostly_trimmed(&ledger.borrow()) {
@@ -199,6 +209,7 @@ impl Witness {
         writing.await;
     }
 
+    /// Waits until the ledger's head is at least `head`.
     async fn reach(&self, head: TickIndex) {
         self.ledger.subscribe().wait_for(|ledger| ledger.head() >= head).await.ok();
     }

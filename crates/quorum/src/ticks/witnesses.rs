@@ -1,4 +1,4 @@
-//! Asks the three witnesses, and believes what two of them say.
+//! The client of the witnesses. It asks all three, and accepts what two of them agree on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,27 +15,30 @@ use tokio::time::{sleep, timeout};
 use super::protocol::{WitnessProtocol, WitnessRequest, WitnessStatus};
 use crate::unavailable;
 
-/// Between tries of a witness that is out of touch or has yet to catch up.
+/// The pause before asking again a witness that is unreachable or has not caught up.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A client of the three witnesses. Clones share its connections.
 #[derive(Clone)]
 pub struct Witnesses(Arc<[Client<WitnessProtocol>; Self::COUNT]>);
 
 impl Witnesses {
+    /// The number of witnesses in every cluster. Two of them are a quorum.
     pub const COUNT: usize = 3;
 
+    /// Creates a client that connects on demand.
     pub fn connect(addresses: &[String; Self::COUNT], cluster: ClusterId) -> Self {
         Self(Arc::new(addresses.each_ref().map(|address| Client::on_demand(address, cluster))))
     }
 
-    /// Whether two witnesses have yet to hear of any tick, which is so only of a new cluster.
+    /// Whether two witnesses have never seen a tick, which is true only of a new cluster.
     pub async fn know_no_ticks(&self) -> Result<bool> {
         Ok(self.first_two(&WitnessRequest::Status, |_| true).await?.iter().all(|status| status.head == 0))
     }
 
     /// Succeeds once the witnesses hold whatever etcd may have forgotten: two or more answer, and all of those have
-    /// caught up. A third that is out of touch is not waited for, since its own node reports it.
+    /// caught up. An unreachable third is not waited for, since its own node reports it.
     pub async fn catch_up(&self) -> Result<()> {
         let statuses = join_all((0..Self::COUNT).map(|witness| self.ask(witness, &WitnessRequest::CatchUp))).await;
         let statuses: Vec<WitnessStatus> = statuses.into_iter().flatten().collect();
@@ -48,7 +51,7 @@ impl Witnesses {
         }
     }
 
-    /// Waits for some consecutive ticks that stand.
+    /// Waits until the tick at `from` stands, and returns it with some of the standing ticks that follow it.
     pub(super) async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
         loop {
             // Asking afresh lets a witness that was outvoted give its corrected answer.
@@ -58,16 +61,19 @@ impl Witnesses {
         }
     }
 
-    /// A tick that stands is held by two witnesses, and so by one of any two that have caught up.
+    /// An index past every tick that stands. Such a tick is held by two witnesses, and so by one of any two that have
+    /// caught up.
     pub(super) async fn head(&self) -> Result<TickIndex> {
         let [one, other] = self.first_two(&WitnessRequest::Status, |status| status.has_caught_up).await?;
         Ok(one.head.max(other.head))
     }
 
-    /// Doesn't wait, since reading tells what came of it. A witness that misses an offer learns of it from the others.
+    /// Offers a tick to all witnesses without waiting, since a read shows the outcome. A witness that misses the offer
+    /// copies the tick from the others.
     pub(super) fn offer(&self, index: TickIndex, tick: Bytes) {
         for client in self.0.iter() {
-            let (client, request) = (client.clone(), WitnessRequest::Offer(index, tick.clone()));
+            let client = client.clone();
+            let request = WitnessRequest::Offer(index, tick.clone());
             tokio::spawn(async move { timeout(CALL_TIMEOUT, client.call(&request)).await });
         }
     }
@@ -76,6 +82,7 @@ impl Witnesses {
         self.first_two(&WitnessRequest::Trim(before), |_| true).await.map(drop)
     }
 
+    /// The current time by one witness's clock, if it answers.
     pub(crate) async fn clock_of(&self, witness: usize) -> Option<CommitTime> {
         self.ask(witness, &WitnessRequest::Status).await?.clock
     }
@@ -84,6 +91,7 @@ impl Witnesses {
         self.0[witness].call(request).await.ok()
     }
 
+    /// Returns the ticks from `from` on that the first two agreeing witnesses have in common.
     async fn read_once(&self, from: TickIndex) -> Result<Vec<Bytes>> {
         let request = WitnessRequest::Read(from);
         let mut statuses = self.ask_all(&request, |_| true);
@@ -101,6 +109,7 @@ impl Witnesses {
         std::future::pending().await
     }
 
+    /// The first two statuses for which `counts` holds, or an error after the timeout.
     async fn first_two(
         &self,
         request: &WitnessRequest,
@@ -111,7 +120,7 @@ impl Witnesses {
         statuses.ok_or_else(|| unavailable("cannot reach two of the log's three witnesses"))
     }
 
-    /// Asks each witness until it gives a statement that `counts`.
+    /// Asks each witness repeatedly, until it gives a status for which `counts` holds.
     fn ask_all(
         &self,
         request: &WitnessRequest,

@@ -105,7 +105,9 @@ fn check(seed: u64, processes: usize, threads: usize) {
         Command::Install { graph: graph.clone(), tables: tables.clone(), views }
     };
 
-    let (mut now, mut held, mut contents) = (CommitTime(1_000_000), Tables::default(), BTreeMap::<ViewId, Rows>::new());
+    let mut now = CommitTime(1_000_000);
+    let mut held = Tables::default();
+    let mut contents = BTreeMap::<ViewId, Rows>::new();
     let mut replica = Replica::start(processes, threads, &memory, Vec::new());
     for tick in 0..40 {
         now = CommitTime(now.0 + random.u64(1..100));

@@ -1,4 +1,4 @@
-//! Folds many frames in one pass over their rows, however much they overlap.
+//! Aggregates many window frames in one pass over their rows, however much the frames overlap.
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -7,8 +7,9 @@ use std::ops::Range;
 use deltaflow_ir::Fold;
 use deltaflow_model::{Chunk, Column, Layout, ValueRef, diffs};
 
-/// The value of each frame. Their edges never move back. `so_far` is the value of some rows, at least one, that belong
-/// at the start of them all.
+/// Computes the aggregate of each of `frames`, whose starts and ends must never decrease.
+///
+/// `so_far` is the aggregate of one or more earlier rows that belong at the start of every frame.
 pub(super) fn fold(
     fold: Fold,
     rows: &Chunk,
@@ -38,7 +39,9 @@ pub(super) fn fold(
             Column::from_values(column.layout(), frames.map(|frame| pick(frame).unwrap_or(ValueRef::Null)))
         }
         Fold::Last { column, marker } => {
-            let (column, mut latest, mut seen) = (rows.column(column), None, 0);
+            let column = rows.column(column);
+            let mut latest = None;
+            let mut seen = 0;
             let is_marked = |&row: &usize| marker.is_none_or(|marker| !rows.column(marker).is_null(row));
             let pick = |frame: Range<usize>| {
                 latest = (std::mem::replace(&mut seen, frame.end)..frame.end).rfind(is_marked).or(latest);
@@ -49,20 +52,22 @@ pub(super) fn fold(
     }
 }
 
+/// Sums each frame as the difference of two prefix sums, plus `base`.
 fn sums(words: impl Iterator<Item = i64>, base: i64, frames: impl Iterator<Item = Range<usize>>) -> Column {
     let mut before = vec![0_i64];
     words.enumerate().for_each(|(row, word)| before.push(diffs::add(before[row], word)));
     frames.map(|frame| diffs::add(diffs::add(before[frame.end], -before[frame.start]), base)).collect::<Vec<_>>().into()
 }
 
-/// Keeps, best first, the rows that no later row has beaten.
+/// The sliding minimum or maximum of each frame. A monotonic queue holds, best first, the rows that no later row beats.
 fn extremes(
     column: &Column,
     better: Ordering,
     earlier: ValueRef<'_>,
     frames: impl Iterator<Item = Range<usize>>,
 ) -> Column {
-    let (mut unbeaten, mut seen) = (VecDeque::new(), 0);
+    let mut unbeaten = VecDeque::new();
+    let mut seen = 0;
     let best = |frame: Range<usize>| {
         for row in (std::mem::replace(&mut seen, frame.end)..frame.end).filter(|&row| !column.is_null(row)) {
             while unbeaten.pop_back_if(|&mut other| column.get(other).cmp(&column.get(row)) != better).is_some() {}

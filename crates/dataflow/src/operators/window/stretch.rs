@@ -1,4 +1,5 @@
-//! Rows in order with their frames: several whole groups, or a part of one that may be cut at either end.
+//! Sorted rows with their window frames: either several whole groups, or a part of one that may be truncated at either
+//! end.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -13,20 +14,24 @@ use crate::operators::check_expansion;
 pub(super) struct Stretch<'a> {
     framing: &'a Framing,
     format: &'a RunFormat,
-    /// Each copy by itself.
+    /// The rows, with each copy of a row listed separately.
     rows: Chunk,
     bookkeeping: [Vec<i64>; 2],
-    /// For each row, the number of its set of ties.
+    /// For each row, the number of its peer group: the set of rows that tie with it.
     ties: Vec<usize>,
-    /// For each call, each row's frame. One that runs past a cut stops there.
+    /// For each function call, each row's frame. A frame is clipped where the stretch is truncated.
     frames: Vec<Vec<Range<usize>>>,
+    /// Whether the group has more rows before the stretch, and after it.
     is_truncated: [bool; 2],
 }
 
 impl<'a> Stretch<'a> {
     pub(super) fn new(framing: &'a Framing, format: &'a RunFormat, sorted: &Groups, is_truncated: [bool; 2]) -> Self {
         check_expansion(&sorted.rows);
-        let (mut picks, mut copies, mut groups) = (Vec::new(), Vec::new(), Vec::new());
+        // Expand the copies of each row.
+        let mut picks = Vec::new();
+        let mut copies = Vec::new();
+        let mut groups = Vec::new();
         for group in 0..sorted.len() {
             let start = picks.len();
             for row in sorted.rows_of(group) {
@@ -37,7 +42,10 @@ impl<'a> Stretch<'a> {
         }
         let rows = Chunk::new(sorted.rows.gather_columns(&picks), vec![1; picks.len()]);
 
-        let (mut ends, mut ties, mut tie_starts) = (vec![0; rows.len()], Vec::new(), Vec::new());
+        // Mark the ends of each group, and number the peer groups.
+        let mut ends = vec![0; rows.len()];
+        let mut ties = Vec::new();
+        let mut tie_starts = Vec::new();
         let order = RowOrder::new(&rows, &rows, &framing.order);
         for group in groups.iter().filter(|group| !group.is_empty()) {
             for (side, row) in
@@ -67,7 +75,8 @@ impl<'a> Stretch<'a> {
         self.rows.len()
     }
 
-    /// Some `rows` as the state holds them. If the stretch is cut before them, `anchor` is the state of the row before.
+    /// Computes the state for some `rows`. If the stretch is truncated before them, `anchor` is the state of the
+    /// preceding row.
     pub(super) fn state(&self, rows: Range<usize>, anchor: Option<&Chunk>) -> Chunk {
         let values = self.framing.calls.iter().zip(&self.frames).enumerate().map(|(index, (call, frames))| {
             let so_far = anchor.filter(|_| call.start == Edge::Unbounded).map(|anchor| self.value(anchor, 0, index));
@@ -80,8 +89,8 @@ impl<'a> Stretch<'a> {
         own.with_columns(own.columns().iter().cloned().chain(bookkeeping).chain(values).collect())
     }
 
-    /// How the state changes, given the `old` state of this stretch and the `changes` that have been made to it. Or
-    /// else the side on which the stretch is too short to tell: 0 for before, and 1 for after.
+    /// Returns the changes to the state, given the `old` state of this stretch and the `changes` that were applied to
+    /// it. The error is the side on which the stretch is too short to tell: 0 for before, and 1 for after.
     pub(super) fn revision(&self, old: &Chunk, changes: &Chunk) -> Result<Chunk, usize> {
         let order = RowOrder::new(&self.rows, changes, &self.format.order);
         let before = |change, passes: fn(Ordering) -> bool| {
@@ -94,6 +103,7 @@ impl<'a> Stretch<'a> {
         let start = anchor.map_or(0, |anchor| anchor + 1);
         let new = self.state(start..end, anchor.map(|anchor| old.slice(anchor..start)).as_ref());
         let old = old.slice(start..old.len() - (self.len() - end));
+        // A running value that still differs at the last row also differs in the rows beyond the stretch.
         let still_differs = |(index, call): (usize, &Framed)| {
             call.start == Edge::Unbounded
                 && self.value(&new, new.len() - 1, index) != self.value(&old, old.len() - 1, index)
@@ -104,8 +114,8 @@ impl<'a> Stretch<'a> {
         Ok(Chunk::concat(&[old.negate(), new]))
     }
 
-    /// The last row whose frames end before the first change, if they are clear of the cut. Its neighbour is unchanged
-    /// too, so it can't have become the group's last.
+    /// The last row whose frames end before the first change, provided that none of them is clipped. The row after it
+    /// is unchanged too, so it cannot have become the group's last row.
     fn anchor(&self, first_change: usize) -> Option<usize> {
         let is_before = |&row: &usize| self.frames_of(row).all(|(_, frame)| frame.end < first_change);
         let is_clear = |&row: &usize| {
@@ -114,7 +124,7 @@ impl<'a> Stretch<'a> {
         (0..first_change.saturating_sub(1)).rfind(is_before).filter(is_clear)
     }
 
-    /// The last row whose frames are clear of the cut, if they have left the changes behind or taken them all in.
+    /// The last row whose frames are not clipped, provided that each of them is past the changes or includes them all.
     fn last(&self, after_changes: usize) -> Option<usize> {
         let is_clear = |&row: &usize| self.frames_of(row).all(|(_, frame)| frame.start.max(frame.end) < self.len());
         let is_past = |&row: &usize| {
@@ -124,7 +134,7 @@ impl<'a> Stretch<'a> {
         (after_changes..self.len()).rfind(is_clear).filter(is_past)
     }
 
-    /// Each with whether it starts where the group does.
+    /// The frames of `row`, each with whether it starts at the start of the group.
     fn frames_of(&self, row: usize) -> impl Iterator<Item = (bool, &Range<usize>)> {
         self.framing
             .calls
@@ -133,6 +143,7 @@ impl<'a> Stretch<'a> {
             .map(move |(call, frames)| (call.start == Edge::Unbounded, &frames[row]))
     }
 
+    /// The value of one function `call` in a row of the state.
     fn value<'s>(&self, state: &'s Chunk, row: usize, call: usize) -> ValueRef<'s> {
         state.column(self.rows.width() + BOOKKEEPING.len() + call).get(row)
     }
@@ -152,7 +163,8 @@ impl<'a> Stretch<'a> {
             Edge::Value { of, bound } => {
                 let [values, bounds] = [of, bound].map(|column| self.rows.project([column]));
                 let order = RowOrder::new(&values, &bounds, &[SortKey { column: 0, ..self.framing.order[0] }]);
-                let (mut position, passes) = (0, [Ordering::is_lt, Ordering::is_le][side]);
+                let mut position = 0;
+                let passes = [Ordering::is_lt, Ordering::is_le][side];
                 let advance = |(row, group): (usize, &Range<usize>)| {
                     position = position.max(group.start);
                     position += (position..group.end).take_while(|&other| passes(order.compare(other, row))).count();
