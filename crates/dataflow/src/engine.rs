@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Shutdown, TcpStream};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, mpsc};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle, Thread};
 
 use deltaflow_ir::{Among, Node, NodeId, Place, Route};
-use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId, containment};
+use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId};
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
 use timely::communication::allocator::zero_copy::initialize::{CommsGuard, initialize_networking_from_sockets};
@@ -16,6 +16,8 @@ use timely::communication::allocator::{AllocatorBuilder, ProcessBuilder};
 use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 
 use crate::collector::CollectorEvent;
+use crate::context::{EngineContext, lock};
+use crate::orders::Orders;
 use crate::peer::PeerStream;
 use crate::worker::{self, Leader, Order};
 use crate::{
@@ -56,22 +58,6 @@ pub struct Shape {
     pub process: usize,
     /// A connection to each process of the replica, and `None` in place of this one.
     pub peers: Vec<Option<Duplex>>,
-}
-
-/// The state that all of the engine's threads share.
-pub(crate) struct EngineContext {
-    pub(crate) place: Place,
-    pub(crate) stopping: AtomicBool,
-    pub(crate) memory: Arc<MemoryBudget>,
-    stats: Mutex<BTreeMap<usize, WorkerStats>>,
-    pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,
-}
-
-/// The channel to the first worker, which forwards each of the other workers its order.
-#[derive(Clone)]
-pub(crate) struct Orders {
-    sender: mpsc::Sender<Vec<Order>>,
-    first_worker: Arc<OnceLock<Thread>>,
 }
 
 impl Shape {
@@ -234,33 +220,6 @@ impl Engine {
     }
 }
 
-impl Orders {
-    /// Sends one order for each worker, by worker index.
-    pub(crate) fn give(&self, orders: Vec<Order>) {
-        // If the first worker is gone, its failure has already been reported.
-        if self.sender.send(orders).is_ok() {
-            self.first_worker.get().inspect(|worker| worker.unpark());
-        }
-    }
-}
-
-impl EngineContext {
-    /// Replaces one worker's statistics.
-    pub(crate) fn publish(&self, stats: WorkerStats) {
-        lock(&self.stats).insert(stats.worker, stats);
-    }
-
-    /// Runs `body`. A panic, which is how timely signals a lost peer, is reported as a failure and stops the other
-    /// threads.
-    fn guard(&self, body: impl FnOnce()) {
-        if let Err(panic) = catch_unwind(AssertUnwindSafe(body))
-            && !self.stopping.swap(true, Ordering::Relaxed)
-        {
-            (self.report)(EngineReport::Failed(containment::describe(&*panic).into()));
-        }
-    }
-}
-
 impl Drop for Engine {
     fn drop(&mut self) {
         self.shared.stopping.store(true, Ordering::Relaxed);
@@ -274,8 +233,4 @@ impl Drop for Engine {
         // The network threads panic when their sockets close, and dropping their guard propagates that panic.
         let _ = catch_unwind(AssertUnwindSafe(|| drop(self.network.take())));
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no thread panics while it holds the lock")
 }

@@ -10,8 +10,11 @@
 
 mod arrangement;
 mod collector;
+mod context;
 mod engine;
+mod inbox;
 mod operators;
+mod orders;
 mod peer;
 mod protocol;
 mod shard_exchange;
@@ -20,11 +23,12 @@ mod worker;
 
 pub use arrangement::{Contents, Lease, MemoryBudget, Page, PageBlock, Run};
 pub use engine::{Engine, Shape};
+pub use inbox::Inbox;
 pub use protocol::{
-    Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, STATE_VERSION, TraceId, WorkerState, WorkerStats,
+    Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, RescalingState, STATE_VERSION, TraceId, WorkerState,
+    WorkerStats,
 };
-pub use shard_exchange::{ExchangeMessage, Inbox};
-pub use worker::RescalingState;
+pub use shard_exchange::ExchangeMessage;
 
 /// About how many rows an operator handles before the worker may turn to another: enough to spread the fixed cost of
 /// a chunk thin, and few enough to stay in cache. It is a [weight](deltaflow_model::weight), so for wide rows it is 2 MiB.

@@ -1,5 +1,6 @@
 //! The commands that an [`Engine`](crate::Engine) takes, and the reports that it makes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,28 +8,53 @@ use deltaflow_ir::{Graph, NodeId, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ExchangeMessage, RescalingState, Run};
+use crate::{ExchangeMessage, Run};
 
 /// An instruction to the engine. Commands take effect in order. The first must be a tick, and every other kind takes
 /// effect as of the last tick before it.
 pub enum Command {
     /// Applies the batches in order, all at `time`, which is later than any before. Rows expire and `now()` advances
     /// too. Batches for tables that aren't installed are ignored.
-    Tick { time: CommitTime, batches: Vec<(TableId, Op, Chunk)> },
+    Tick {
+        /// The commit time of the tick.
+        time: CommitTime,
+        /// Each batch with its table and its operation.
+        batches: Vec<(TableId, Op, Chunk)>,
+    },
     /// Starts the nodes of `graph` that `tables` and `views` need and that are not running. Each node resumes from its
     /// restored state if there is any, and otherwise backfills from its inputs in the background.
     ///
     /// All shards must have the same views at each time, and cannot drop a view and then install one at the same time.
     /// Rows that shards exchange cannot be sent later, so either all the views open with their content in every shard,
     /// or this shard has restored all the state that they need.
-    Install { graph: Graph, tables: Vec<NodeId>, views: Vec<(ViewId, ViewPlan, Opening)> },
+    Install {
+        /// The nodes of the tables and views, and all that they read.
+        graph: Graph,
+        /// The nodes of `graph` that are tables to start.
+        tables: Vec<NodeId>,
+        /// Each view with its plan and what to report of it first.
+        views: Vec<(ViewId, ViewPlan, Opening)>,
+    },
     /// From the next install on, runs these nodes too, in place of those of any earlier `Hold`.
-    Hold { held: HeldNodes, opening: Opening },
+    Hold {
+        /// The nodes to run although no view reads them.
+        held: HeldNodes,
+        /// What the nodes that are not running yet first send to other shards. It must match the views of that install.
+        opening: Opening,
+    },
     /// Removes tables and views, and frees whatever only they used.
-    Drop { tables: Vec<TableId>, views: Vec<ViewId> },
+    Drop {
+        /// The tables to remove.
+        tables: Vec<TableId>,
+        /// The views to remove.
+        views: Vec<ViewId>,
+    },
     /// Has each worker report the state of the tables and of `views` once it has reached the last tick, without
     /// pausing.
-    Checkpoint { views: Vec<ViewId> },
+    Checkpoint {
+        /// The views whose state is saved.
+        views: Vec<ViewId>,
+    },
 }
 
 /// Nodes that run although no view reads them yet, because other shards are running them.
@@ -61,7 +87,12 @@ impl Opening {
 pub enum EngineReport {
     /// These views are complete at `time`, with these changes, if any. Each view is reported once for each tick, in
     /// order. One time may be spread over several reports, since a slow view holds back no other.
-    Completed { time: CommitTime, views: Vec<(ViewId, Changes)> },
+    Completed {
+        /// The tick at which the views are complete.
+        time: CommitTime,
+        /// Each view with its changes at that tick.
+        views: Vec<(ViewId, Changes)>,
+    },
     /// These views have failed, each for this reason: a count overflowed, an assertion failed, or the view changed by
     /// more at one time than memory has room for. The times that they have completed are right, but they must be
     /// dropped, since they will reach a time that they never complete. A view may be reported more than once, and even
@@ -71,13 +102,33 @@ pub enum EngineReport {
     Applied(CommitTime),
     /// Every replica of the shard `to` needs this message in its [`Inbox`](crate::Inbox), or the equivalent message
     /// from another replica of this shard.
-    Message { to: usize, message: ExchangeMessage },
+    Message {
+        /// The index of the destination shard.
+        to: usize,
+        /// The message to deliver.
+        message: ExchangeMessage,
+    },
     /// The progress of the exchange with other shards. It is never reported if there is only one shard.
-    Exchanged { sent_before: CommitTime, received_before: CommitTime },
+    Exchanged {
+        /// Every outgoing message for an earlier time has been reported.
+        sent_before: CommitTime,
+        /// No incoming message for an earlier time is still needed.
+        received_before: CommitTime,
+    },
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
-    Checkpoint { time: CommitTime, worker: usize, state: WorkerState },
+    Checkpoint {
+        /// The tick as of which the state is saved.
+        time: CommitTime,
+        /// The worker's index in its replica.
+        worker: usize,
+        /// The runs to save.
+        state: WorkerState,
+    },
     /// A worker will not report its part of a checkpoint, because a node was dropped before it reached that time.
-    CheckpointAbandoned { time: CommitTime },
+    CheckpointAbandoned {
+        /// The tick of the checkpoint that cannot be completed.
+        time: CommitTime,
+    },
     /// The engine has failed: a peer process was lost, a table or the disk failed, or a panic could not be attributed
     /// to a view. Nothing more will be completed.
     Failed(String),
@@ -102,6 +153,36 @@ pub struct WorkerState {
     pub traces: Vec<(TraceId, Vec<Arc<Run>>)>,
     /// The former workers' state that this worker must redistribute, if the number of workers has changed.
     pub rescaling: Option<RescalingState>,
+}
+
+/// The states of some workers of a replica of another size, which one new worker must redistribute.
+///
+/// Each former worker's state goes to exactly one new worker. It does not matter which, since its rows are routed again.
+#[derive(Clone)]
+pub struct RescalingState {
+    /// The number of workers that the former replica had.
+    pub(crate) workers: usize,
+    /// The states, each with the index of its former worker.
+    pub(crate) states: Vec<(usize, WorkerState)>,
+}
+
+impl WorkerState {
+    /// Divides saved states among this process's `threads`, for a replica whose number of workers has changed.
+    ///
+    /// `states` are some of those of the former replica, which had this many `workers`, each with its worker's index.
+    /// Every former state must be given to exactly one process, and the first process must get at least one.
+    pub fn rescale(states: Vec<(usize, Self)>, workers: usize, threads: usize) -> Vec<Self> {
+        let mut parts = vec![RescalingState { workers, states: Vec::new() }; threads];
+        states.into_iter().enumerate().for_each(|(index, state)| parts[index % threads].states.push(state));
+        parts.into_iter().map(|rescaling| Self { traces: Vec::new(), rescaling: Some(rescaling) }).collect()
+    }
+}
+
+impl RescalingState {
+    /// The nodes that have state, which are the same for every former worker.
+    pub(crate) fn nodes(&self) -> BTreeSet<NodeId> {
+        self.states.iter().flat_map(|(_, state)| &state.traces).map(|(trace, _)| trace.node).collect()
+    }
 }
 
 /// Identifies one of a node's arrangements.

@@ -41,7 +41,7 @@ macro_rules! codes {
     ($($code:ident $name:literal $sqlstate:literal,)*) => {
         /// The kind of an error. Clients may rely on its name and its SQLSTATE.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub enum Code { $($code,)* }
+        pub enum Code { $(#[doc = concat!("The error `", $name, "`, with SQLSTATE ", $sqlstate, ".")] $code,)* }
 
         impl Code {
             /// Every code, in the order of declaration.

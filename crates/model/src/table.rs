@@ -61,21 +61,19 @@ impl Table {
 
     /// Defines a table with no key and no options.
     pub fn new(id: TableId, name: impl Into<String>, fields: Vec<Field>) -> Self {
-        let (key, append_only, event_time, lateness, earliness, retention, partition_by, replicated) =
-            Default::default();
         let name = name.into();
         Self {
             id,
             name,
             fields,
-            key,
-            append_only,
-            event_time,
-            lateness,
-            earliness,
-            retention,
-            partition_by,
-            replicated,
+            key: Vec::new(),
+            append_only: false,
+            event_time: None,
+            lateness: None,
+            earliness: None,
+            retention: None,
+            partition_by: Vec::new(),
+            replicated: false,
             max_row_bytes: Self::DEFAULT_MAX_ROW_BYTES,
         }
     }

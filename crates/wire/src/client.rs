@@ -31,7 +31,7 @@ pub struct Client<P: Protocol> {
     state: watch::Receiver<State<P>>,
     /// The number of calls in flight, if this is an on-demand client.
     demand: Option<watch::Sender<usize>>,
-    _keeper: Arc<AbortOnDropHandle<()>>,
+    _connector: Arc<AbortOnDropHandle<()>>,
 }
 
 /// The current session, or why there is none. It is `None` until an attempt to connect has succeeded or failed.
@@ -51,11 +51,11 @@ impl<P: Protocol> Client<P> {
     fn start(address: String, cluster: ClusterId, demand: Option<watch::Sender<usize>>) -> Self {
         let peer = Arc::new(Peer { address, format: P::FORMAT, cluster, silence: P::SILENCE });
         let (publish, state) = watch::channel(None);
-        let keeper = match &demand {
+        let connector = match &demand {
             Some(demand) => tokio::spawn(connect_on_demand(peer.clone(), publish, demand.subscribe())),
             None => tokio::spawn(stay_connected(peer.clone(), publish)),
         };
-        Self { peer, state, demand, _keeper: Arc::new(AbortOnDropHandle::new(keeper)) }
+        Self { peer, state, demand, _connector: Arc::new(AbortOnDropHandle::new(connector)) }
     }
 
     /// The server's address, as `host:port`.
@@ -99,8 +99,8 @@ impl<P: Protocol> Client<P> {
 
 impl<P: Protocol> Clone for Client<P> {
     fn clone(&self) -> Self {
-        let Self { peer, state, demand, _keeper } = self;
-        Self { peer: peer.clone(), state: state.clone(), demand: demand.clone(), _keeper: _keeper.clone() }
+        let Self { peer, state, demand, _connector } = self;
+        Self { peer: peer.clone(), state: state.clone(), demand: demand.clone(), _connector: _connector.clone() }
     }
 }
 

@@ -27,10 +27,22 @@ pub enum FormatError {
     Damaged,
     /// The envelope is intact, but holds another kind of data.
     #[error("expected a {expected}, but found a {found}")]
-    WrongKind { expected: &'static str, found: String },
+    WrongKind {
+        /// The kind that the reader asked for.
+        expected: &'static str,
+        /// The kind that the envelope states.
+        found: String,
+    },
     /// The envelope is intact and of the right kind, but another release wrote it.
     #[error("this {kind} has format version {found}, but this release of DeltaFlow knows only version {known}")]
-    UnknownVersion { kind: &'static str, found: u16, known: u16 },
+    UnknownVersion {
+        /// The kind of the data.
+        kind: &'static str,
+        /// The version that the envelope states.
+        found: u16,
+        /// The version that this release reads and writes.
+        known: u16,
+    },
 }
 
 impl Format {

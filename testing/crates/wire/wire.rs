@@ -99,8 +99,8 @@ async fn a_client_on_demand_is_in_touch_only_while_it_has_calls_to_make() {
 async fn strangers_and_other_versions_are_told_why() {
     let (listener, address) = listen().await;
     let _server = count_down(listener);
-    let stranger = Client::<Countdown<1>>::new(&address, ClusterId::named("theirs"));
-    assert!(matches!(stranger.call(&1).await, Err(WireError::ClusterMismatch)));
+    let other_cluster = Client::<Countdown<1>>::new(&address, ClusterId::named("theirs"));
+    assert!(matches!(other_cluster.call(&1).await, Err(WireError::ClusterMismatch)));
     assert_eq!(
         Client::<Countdown<2>>::new(&address, ours()).call(&1).await.unwrap_err().to_string(),
         "this countdown has format version 1, but this release of DeltaFlow knows only version 2"

@@ -7,23 +7,13 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use deltaflow_ir::Expiry;
 use deltaflow_model::{CommitTime, Value};
 
-use super::format::{Groups, RunFormat, Sorted};
+use super::format::{Groups, RunFormat, Sorted, TopKCandidates};
 use super::run::Run;
 
 /// How many pages of a run are sampled to estimate its number of expired rows.
 const SAMPLES: usize = 32;
-
-/// The rule that decides which rows of a top-k's input are worth keeping.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct TopKCandidates {
-    /// The k of the top-k.
-    pub(crate) places: u64,
-    /// When a row expires.
-    pub(crate) expiry: Expiry,
-}
 
 impl TopKCandidates {
     /// Returns the ascending positions of the rows of `groups` that are insertions, have not expired at `now`, and are

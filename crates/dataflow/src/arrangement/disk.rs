@@ -18,8 +18,6 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::page_block::Lease;
-
 const BLOCK_BYTES: u64 = 4096;
 const FILE_BYTES: u64 = 1 << 30;
 const MAX_UNUSED_BYTES: u64 = 128 << 20;
@@ -57,6 +55,15 @@ pub(super) struct Spilled {
 enum Owner {
     Disk(Arc<Mutex<PendingCleanup>>),
     Checkpoint { _lease: Arc<Lease> },
+}
+
+/// The right to read a page block from a file. Whoever grants it leaves those bytes alone until it is dropped.
+#[derive(Debug)]
+pub struct Lease {
+    /// The file that holds the block.
+    pub file: Arc<File>,
+    /// The offset in the file at which the block's encoding ends.
+    pub end: u64,
 }
 
 impl SpillDisk {

@@ -9,9 +9,9 @@
 
 use std::ops::Range;
 
+use deltaflow_ir::Expiry;
 use deltaflow_model::{Chunk, Column, Diff, Layout, Packed, RowOrder, SortKey, Value, diffs};
 
-use super::candidates::TopKCandidates;
 use super::rank::{KeyRank, ranks};
 use super::sort::{SortedPositions, sort};
 
@@ -32,6 +32,15 @@ pub(crate) struct RunFormat {
     pub(super) is_unique: bool,
     /// How many runs are merged at once, where few rows cancel. Each run makes every lookup slower.
     pub(super) fan_in: usize,
+}
+
+/// The rule that decides which rows of a top-k's input are worth keeping.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TopKCandidates {
+    /// The k of the top-k.
+    pub(crate) places: u64,
+    /// When a row expires.
+    pub(crate) expiry: Expiry,
 }
 
 /// Consolidated rows in the order of a [`RunFormat`].
@@ -249,7 +258,8 @@ pub(super) fn with_words(rows: &Chunk, column: usize, words: Vec<i64>) -> Chunk 
 fn add_up(rows: &Chunk, ranks: &[KeyRank], order: SortedPositions, replaces: bool) -> Sorted {
     debug_assert_eq!(order.rows.len(), rows.len(), "the order covers every row");
     debug_assert_ne!(order.is_last.last(), Some(&false), "the last row ends its set");
-    let (SortedPositions { rows: mut picked, is_last }, diffs) = (order, rows.diffs());
+    let SortedPositions { rows: mut picked, is_last } = order;
+    let diffs = rows.diffs();
     let mut sums = vec![0; picked.len()];
     let mut sum = 0 as Diff;
     let mut len = 0;

@@ -1,7 +1,7 @@
 //! Keeps a process's arrangements within a budget, by leaving to the disk the pages that have gone longest unused.
 //!
 //! A thread of its own keeps some room free. If it falls behind, whoever needs room makes it, so merges and restores
-//! keep the budget too. The budget is for the whole process: the keeper sees how much else is resident, and leaves the
+//! keep the budget too. The budget is for the whole process: the thread sees how much else is resident, and leaves the
 //! arrangements what remains. See `journal/spilling.md`.
 
 use std::path::PathBuf;
@@ -26,7 +26,7 @@ const BURST_BYTES: usize = 8 << 20;
 #[derive(Debug)]
 pub struct MemoryBudget {
     budget_bytes: usize,
-    /// What the keeper holds the arrangements to.
+    /// The limit that the eviction thread holds the arrangements to.
     share_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
     /// The part of that which is the rows of pages that could be evicted.
@@ -105,7 +105,7 @@ impl MemoryBudget {
         }
     }
 
-    /// For a merger to call before each piece. It begins to make room sooner than workers do, and so spares them that.
+    /// A merge thread calls this before each piece. It starts evicting sooner than workers do, which spares them.
     pub(super) fn make_room(&self) {
         self.evict_down_to(self.share_bytes.load(Relaxed) + self.budget_bytes / SLACK / 2, BURST_BYTES / 8);
     }

@@ -33,14 +33,14 @@ use std::sync::Arc;
 use deltaflow_model::{Chunk, CommitTime};
 
 use self::cache::{Cache, CachedRows};
-pub(crate) use self::candidates::TopKCandidates;
-pub(crate) use self::format::{Groups, Picks, RunFormat, Sorted};
+pub use self::disk::Lease;
+pub(crate) use self::format::{Groups, Picks, RunFormat, Sorted, TopKCandidates};
 pub(crate) use self::mark::RowMark;
 use self::memory::Charge;
 pub use self::memory::MemoryBudget;
 pub(crate) use self::merge_thread::merge_thread_busy;
 pub use self::page::Page;
-pub use self::page_block::{Contents, Lease, PageBlock};
+pub use self::page_block::{Contents, PageBlock};
 pub use self::run::Run;
 pub(crate) use self::snapshot::{Found, Snapshot};
 pub(crate) use self::trace::ArrangementReader;

@@ -3,13 +3,12 @@
 //! Each page's rows are encoded exactly as they would be for spilling. Once a block is in a file, its pages can
 //! therefore be evicted without being written again, and a spilled page is saved without being decoded.
 
-use std::fs::File;
 use std::sync::{Arc, Weak};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::disk::Spilled;
+use super::disk::{Lease, Spilled};
 use super::page::Page;
 
 /// Consecutive pages of a run, which are serialized together.
@@ -33,15 +32,6 @@ struct PageExtent {
     from_end: usize,
     bytes: usize,
     checksum: u64,
-}
-
-/// The right to read a page block from a file. Whoever grants it leaves those bytes alone until it is dropped.
-#[derive(Debug)]
-pub struct Lease {
-    /// The file that holds the block.
-    pub file: Arc<File>,
-    /// The offset in the file at which the block's encoding ends.
-    pub end: u64,
 }
 
 impl PageBlock {

@@ -37,7 +37,7 @@ fn state_beyond_the_budget_is_read_from_disk() {
     let folder = tempfile::tempdir().unwrap();
     let memory = MemoryBudget::new(500_000, folder.path().into());
     assert!(agree_with_a_plain_map(&memory) > 300_000);
-    // The keeper may have a page in hand.
+    // The eviction thread may be holding a page.
     while memory.used_bytes() > 0 {
         std::thread::yield_now();
     }
@@ -48,7 +48,7 @@ fn state_stays_in_memory_if_the_disk_will_not_have_it() {
     assert_eq!(agree_with_a_plain_map(&MemoryBudget::new(500_000, "/no/such/folder".into())), 0);
 }
 
-/// Says how many bytes ended up on disk.
+/// Returns how many bytes ended up on disk.
 fn agree_with_a_plain_map(memory: &Arc<MemoryBudget>) -> usize {
     let mut random = Rng::with_seed(1);
     let format = RunFormat::new(&LAYOUTS, &[0], &[SortKey { column: 1, descending: true, nulls_first: true }]);

@@ -29,7 +29,7 @@ pub(crate) enum CollectorEvent {
     Dropped {
         views: Vec<ViewId>,
         sinks: Vec<SinkId>,
-        crossings: Vec<NodeId>,
+        exchanges: Vec<NodeId>,
     },
     /// Some of a sink's changes at one time, from one worker.
     Rows {

@@ -18,7 +18,8 @@ use foldhash::HashMap;
 pub(crate) use self::event::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
 use self::router::{Completed, PartialChanges, Router};
 use crate::EngineReport;
-use crate::engine::{EngineContext, Orders};
+use crate::context::EngineContext;
+use crate::orders::Orders;
 use crate::shard_exchange::ExchangeChannel;
 
 const TOO_WIDE: &str = "it changed by more at one time than memory has room for";
@@ -125,10 +126,10 @@ impl Collector {
                 self.router.add_import(node, route, senders, first)
             }
             CollectorEvent::Installed(view) => self.install(view),
-            CollectorEvent::Dropped { views, sinks, crossings } => {
+            CollectorEvent::Dropped { views, sinks, exchanges } => {
                 views.into_iter().for_each(|view| self.remove(view));
                 sinks.iter().for_each(|sink| drop(self.sinks.remove(sink)));
-                crossings.into_iter().for_each(|node| self.router.remove(ExchangeChannel::Node(node)));
+                exchanges.into_iter().for_each(|node| self.router.remove(ExchangeChannel::Node(node)));
             }
             CollectorEvent::Message(message) => self.router.take(message),
             CollectorEvent::Rows { sink, time, rows } => {
@@ -250,7 +251,7 @@ impl Collector {
     fn report_views(&mut self, report: &dyn Fn(EngineReport)) {
         let mut completed = Completed::new();
         for id in std::mem::take(&mut self.dirty) {
-            let view = self.views.get_mut(&id).expect("only views that exist are stirred");
+            let view = self.views.get_mut(&id).expect("only views that exist are marked dirty");
             let frontier = view.frontier(&self.sinks);
             for &time in self.ticks.range((Included(view.next), Excluded(frontier.max(view.next)))) {
                 view.next = time.next();

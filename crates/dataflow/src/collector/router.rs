@@ -12,7 +12,7 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId, diffs};
 use foldhash::HashMap;
 
 use super::InstalledView;
-use crate::engine::Orders;
+use crate::orders::Orders;
 use crate::shard_exchange::{ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, unpack};
 use crate::worker::Order;
 use crate::{Changes, EngineReport, ExchangeMessage};
@@ -57,20 +57,19 @@ struct OwnedView {
 
 impl Router {
     pub(super) fn new(place: Place, workers: usize, orders: Orders) -> Self {
-        let (incoming, exports, imports, delivering, owned, now, exchanged) = Default::default();
         let outgoing = Outgoing::new(place.shard);
         Self {
             place,
             workers,
             orders,
-            incoming,
+            incoming: Incoming::default(),
             outgoing,
-            exports,
-            imports,
-            delivering,
-            owned,
-            now,
-            exchanged,
+            exports: HashMap::default(),
+            imports: HashMap::default(),
+            delivering: BTreeSet::new(),
+            owned: HashMap::default(),
+            now: CommitTime::default(),
+            exchanged: Default::default(),
             failed: Vec::new(),
         }
     }
@@ -171,7 +170,7 @@ impl Router {
                     self.complete(view, time, sum, completed);
                 }
                 ExchangeChannel::Node(node) => {
-                    self.imports.get_mut(&node).expect("only what is expected is let through").add(time, rows);
+                    self.imports.get_mut(&node).expect("only what is expected is released").add(time, rows);
                     self.delivering.insert(node);
                 }
             }
@@ -192,7 +191,7 @@ impl Router {
         sum: impl FnOnce() -> PartialChanges,
         completed: &mut Completed,
     ) {
-        let owned = self.owned.get_mut(&view).expect("only a view's front adds it up");
+        let owned = self.owned.get_mut(&view).expect("only a view's owner adds it up");
         if owned.has_failed {
             return;
         }

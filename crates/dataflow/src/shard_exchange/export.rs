@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use deltaflow_ir::{Route, Sharding, Tier};
 use deltaflow_model::{Chunk, CommitTime, Packed};
 
-use super::{BATCH_WEIGHT, ChannelPayload};
+use super::message::{BATCH_WEIGHT, ChannelPayload};
 
 /// The sending end of one node's exchange channel.
 pub(crate) struct Export {

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use deltaflow_ir::{Among, NodeId, Route};
-use deltaflow_model::{CommitTime, Packed};
+use deltaflow_model::{Chunk, CommitTime, Packed};
+use serde::{Deserialize, Serialize};
 
-use super::{BATCH_WEIGHT, unpack};
-use crate::worker::Arrival;
+use super::message::{BATCH_WEIGHT, unpack};
 
 /// The receiving end of one node's exchange channel.
 pub(crate) struct Import {
@@ -14,6 +14,15 @@ pub(crate) struct Import {
     route: Route,
     /// The rows that have yet to be delivered, in order of time.
     times: VecDeque<(CommitTime, Vec<Packed>)>,
+}
+
+/// Some of one worker's input to a node at one time.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Arrival {
+    pub(crate) node: NodeId,
+    pub(crate) time: CommitTime,
+    pub(crate) rows: Vec<Chunk>,
+    pub(crate) is_last: bool,
 }
 
 impl Import {

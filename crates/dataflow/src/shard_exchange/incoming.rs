@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltaflow_model::CommitTime;
 use foldhash::{HashMap, HashSet};
 
-use super::{ChannelPayload, ExchangeChannel, ExchangeMessage};
+use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage};
 
 /// The payloads that this shard has received and not yet released.
 #[derive(Default)]

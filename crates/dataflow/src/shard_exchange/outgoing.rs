@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use deltaflow_model::CommitTime;
 use foldhash::HashMap;
 
-use super::{ChannelPayload, ExchangeChannel, ExchangeMessage, Incoming};
+use super::incoming::Incoming;
+use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage};
 use crate::EngineReport;
 
 /// The longest that a payload waits for the others of its round. A slow channel causes this delay only once: after that
@@ -60,7 +61,7 @@ impl Outgoing {
         payloads: impl IntoIterator<Item = (usize, ChannelPayload)>,
         own: &mut Incoming,
     ) {
-        let sending = self.channels.get_mut(&channel).expect("a strand is opened before it is used");
+        let sending = self.channels.get_mut(&channel).expect("a channel is opened before it is used");
         let previous = std::mem::replace(&mut sending.next, time.next());
         for (shard, payload) in payloads {
             if shard == self.shard {

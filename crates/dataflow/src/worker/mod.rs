@@ -26,15 +26,14 @@ use timely::communication::Allocator;
 
 use self::background::Background;
 use self::mailbox::Mailbox;
-pub use self::rescaling::RescalingState;
 use self::shapes::Relay;
-pub(crate) use self::shard_exchange::Arrival;
 use self::sink::Sink;
 use crate::arrangement::Arrangement;
 use crate::collector::{CollectorEvent, Purpose, SinkId};
-use crate::engine::EngineContext;
+use crate::context::EngineContext;
+use crate::shard_exchange::Arrival;
 use crate::wiring::{Agenda, Network, Outlet, Running, Switchboard};
-use crate::{EngineReport, MemoryBudget, Opening, Run, TraceId, WorkerState};
+use crate::{EngineReport, MemoryBudget, Opening, RescalingState, Run, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
 const ROUNDS_EVERY: Duration = Duration::from_millis(800);
@@ -227,7 +226,7 @@ impl Worker {
         let exports = sinks.iter().filter(|sink| sink.purpose == Purpose::Export).map(|sink| sink.node);
         let imports = self.imports.extract_if(.., |&id, _| !self.graph.contains(id)).map(|(id, _)| id);
         let crossings = exports.chain(imports).collect();
-        self.announce(CollectorEvent::Dropped { views, sinks, crossings });
+        self.announce(CollectorEvent::Dropped { views, sinks, exchanges: crossings });
         for (_, node) in self.nodes.extract_if(.., |&id, _| !self.graph.contains(id)) {
             self.retired_updates += node.running.meter.updates.get();
         }

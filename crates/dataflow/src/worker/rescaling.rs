@@ -3,7 +3,6 @@
 //! Where the plan knows how a node's rows are placed, its old rows are routed to their new workers, as if they were
 //! opening content. That covers tables and all that other replicas feed. The rest catch up with those, as a new view does.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use deltaflow_ir::{Among, NodeId, Route};
@@ -12,31 +11,7 @@ use super::Worker;
 use crate::arrangement::Snapshot;
 use crate::operators::{self, Pieces, Preparation};
 use crate::wiring::{Inlet, Meter, Outlet};
-use crate::{TraceId, WorkerState};
-
-/// The states of some of a replica's former `workers`. Each former worker has exactly one heir, and any will do.
-#[derive(Clone)]
-pub struct RescalingState {
-    workers: usize,
-    states: Vec<(usize, WorkerState)>,
-}
-
-impl WorkerState {
-    /// A state for each of a process's `threads`, given some of the `states` of a replica of so many `workers`, each with
-    /// its worker's index. Between them, the new replica's processes must be given each state once, and the first some.
-    pub fn rescale(states: Vec<(usize, Self)>, workers: usize, threads: usize) -> Vec<Self> {
-        let mut parts = vec![RescalingState { workers, states: Vec::new() }; threads];
-        states.into_iter().enumerate().for_each(|(index, state)| parts[index % threads].states.push(state));
-        parts.into_iter().map(|rescaling| Self { traces: Vec::new(), rescaling: Some(rescaling) }).collect()
-    }
-}
-
-impl RescalingState {
-    /// The nodes that have state, which are the same for every former worker.
-    pub(crate) fn nodes(&self) -> BTreeSet<NodeId> {
-        self.states.iter().flat_map(|(_, state)| &state.traces).map(|(trace, _)| trace.node).collect()
-    }
-}
+use crate::{RescalingState, TraceId};
 
 impl Worker {
     /// The way in for the node's former rows, which go where `route` says.

@@ -3,24 +3,14 @@
 use std::rc::Rc;
 
 use deltaflow_ir::{NodeId, Route, Tier};
-use deltaflow_model::{Chunk, CommitTime};
-use serde::{Deserialize, Serialize};
 
 use super::Worker;
 use super::sink::Sink;
 use crate::Opening;
 use crate::collector::{CollectorEvent, SinkId};
 use crate::operators::PhysicalOperator;
+use crate::shard_exchange::Arrival;
 use crate::wiring::{Inlet, Outlet};
-
-/// Some of one worker's input to a node at one time.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Arrival {
-    pub(crate) node: NodeId,
-    pub(crate) time: CommitTime,
-    pub(crate) rows: Vec<Chunk>,
-    pub(crate) is_last: bool,
-}
 
 impl Worker {
     /// Sends this worker's share of the node's input, as its `operator` would prepare it, if this shard has a share.

@@ -50,7 +50,7 @@ impl Rig {
         self.folder.path().join(format!("{kind}-{number}"))
     }
 
-    /// Starts them all at once, and waits until they have caught up.
+    /// Starts the given servers all at once, and waits until they have caught up.
     async fn start_members(&mut self, numbers: &[usize]) {
         self.start_members_with(numbers, false).await;
     }

@@ -1,0 +1,42 @@
+//! The configuration, statistics and report callback that the engine shares with its threads.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use deltaflow_ir::Place;
+use deltaflow_model::containment;
+
+use crate::{EngineReport, MemoryBudget, WorkerStats};
+
+/// The state that all of the engine's threads share.
+pub(crate) struct EngineContext {
+    pub(crate) place: Place,
+    pub(crate) stopping: AtomicBool,
+    pub(crate) memory: Arc<MemoryBudget>,
+    pub(crate) stats: Mutex<BTreeMap<usize, WorkerStats>>,
+    pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,
+}
+
+impl EngineContext {
+    /// Replaces one worker's statistics.
+    pub(crate) fn publish(&self, stats: WorkerStats) {
+        lock(&self.stats).insert(stats.worker, stats);
+    }
+
+    /// Runs `body`. A panic, which is how timely signals a lost peer, is reported as a failure and stops the other
+    /// threads.
+    pub(crate) fn guard(&self, body: impl FnOnce()) {
+        if let Err(panic) = catch_unwind(AssertUnwindSafe(body))
+            && !self.stopping.swap(true, Ordering::Relaxed)
+        {
+            (self.report)(EngineReport::Failed(containment::describe(&*panic).into()));
+        }
+    }
+}
+
+/// Locks a mutex that is never poisoned.
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds the lock")
+}
