@@ -1,7 +1,7 @@
 //! Makes the rows of a source's table of refused records.
 
 use deltaflow_log::Write;
-use deltaflow_model::{Chunk, CommitTime, Error, Op, Table, Value};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Table, Value};
 
 /// The longest key, value or message that is stored. It is Kafka's usual limit on a record, so few are ever truncated.
 const MAX_TEXT_BYTES: usize = 1 << 20;
@@ -49,4 +49,9 @@ fn text(bytes: Option<&[u8]>) -> Value {
             format!("\\x{digits}").as_str().into()
         }
     }
+}
+
+/// The error for a record that is refused as malformed.
+pub(crate) fn bad(fault: impl Into<String>) -> Error {
+    Error::new(Code::BadRow, fault)
 }

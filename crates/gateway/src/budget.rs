@@ -8,11 +8,10 @@
 //! whole budget by stalling many requests.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use deltaflow_model::{Code, Error, Result};
-
-use crate::access::AccountCharge;
 
 /// How many bytes a request must leave free for each byte that it holds, up to a quarter of the budget.
 const SPARE_FOR_EACH_BYTE: usize = 8;
@@ -74,6 +73,39 @@ impl Allowance {
 impl Drop for Allowance {
     fn drop(&mut self) {
         self.budget.spent_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+/// An amount that is added to one of an account's totals until the charge is dropped.
+pub(crate) struct AccountCharge {
+    total: Arc<AtomicUsize>,
+    amount: usize,
+}
+
+impl AccountCharge {
+    pub(crate) fn empty(total: &Arc<AtomicUsize>) -> Self {
+        Self { total: total.clone(), amount: 0 }
+    }
+
+    pub(crate) fn within(total: &Arc<AtomicUsize>, amount: usize, limit: usize) -> Option<Self> {
+        let add = |held: usize| held.checked_add(amount).filter(|&sum| sum <= limit);
+        total.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Self { total: total.clone(), amount })
+    }
+
+    /// The part of the total that the token's other charges make up.
+    pub(crate) fn others(&self) -> usize {
+        self.total.load(Relaxed) - self.amount
+    }
+
+    pub(crate) fn grow(&mut self, amount: usize) {
+        self.total.fetch_add(amount, Relaxed);
+        self.amount += amount;
+    }
+}
+
+impl Drop for AccountCharge {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.amount, Relaxed);
     }
 }
 

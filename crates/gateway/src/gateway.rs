@@ -1,21 +1,19 @@
 //! The state that all connections of a gateway share.
 
-use std::convert::Infallible;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use deltaflow_cluster::{Replicas, no_replica};
-use deltaflow_connectors::{ConnectorContext, RowCounters};
+use deltaflow_connectors::RowCounters;
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result};
 
-use crate::access::Authenticator;
+use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
-use crate::follow::Snapshots;
+use crate::follow::snapshots::Snapshots;
 use crate::intake::IntakeStats;
-use crate::{Listener, http, postgres};
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
@@ -83,20 +81,6 @@ impl Gateway {
             verifying: tokio::sync::Mutex::default(),
             neighbours,
         }))
-    }
-
-    /// Serves both protocols and runs this node's share of the connectors, until the future is dropped. Dropping it
-    /// also closes every connection.
-    pub async fn serve(self, http: Listener, postgres: Listener) -> Infallible {
-        let address = http.address().map(|address| address.to_string()).unwrap_or_default();
-        let context = ConnectorContext {
-            writer: self.writer.clone(),
-            replicas: self.replicas.clone(),
-            rows: self.counters.rows.clone(),
-        };
-        let http = http::serve(self.clone(), http);
-        let postgres = postgres::serve(self.clone(), postgres);
-        tokio::join!(http, postgres, deltaflow_connectors::serve(context, address), self.watch_access()).0
     }
 
     /// See [`Neighbours::check_nodes`].

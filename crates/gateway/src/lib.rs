@@ -21,6 +21,7 @@ mod listener;
 mod offload;
 mod postgres;
 mod read;
+mod serve;
 mod session;
 mod tls;
 mod unauthenticated;

@@ -6,8 +6,8 @@ use std::fmt::Display;
 
 use deltaflow_model::{Chunk, Code, Column, ColumnBuilder, Error, Layout, Op, Result, Table, Type, Value, ValueRef};
 
-use super::quota::Cell;
-use super::{Decoded, MAX_ROWS, Quota, too_large};
+use super::limits::{MAX_ROWS, too_large};
+use super::quota::{Cell, Quota};
 
 /// The longest message that is kept for a malformed row. A message may quote a value, and a value may be huge.
 const MAX_FAULT_BYTES: usize = 300;
@@ -235,4 +235,13 @@ impl<'a> BatchBuilder<'a> {
 
 fn empty_columns(table: &Table, capacity: usize) -> Vec<ColumnBuilder> {
     table.fields.iter().map(|field| ColumnBuilder::new(field.ty.layout(), capacity)).collect()
+}
+
+/// The result of decoding a batch.
+#[derive(Debug)]
+pub struct Decoded {
+    /// The well-formed rows, in the order sent.
+    pub rows: Chunk,
+    /// Each malformed row's position in the body, in ascending order, with what is wrong with the row.
+    pub malformed: Vec<(u32, String)>,
 }

@@ -3,7 +3,7 @@
 use csv_core::ReadFieldResult;
 use deltaflow_model::{Code, Error, Result};
 
-use super::BatchBuilder;
+use super::builder::BatchBuilder;
 
 /// Reads a CSV body into `builder`. The first record names the columns.
 pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {

@@ -6,24 +6,21 @@
 mod arrow;
 mod builder;
 mod csv;
+mod limits;
 mod ndjson;
 mod notation;
 mod objects;
 mod quota;
 
 use bytes::Bytes;
-use deltaflow_model::{Chunk, Code, Error, Op, Result, Table, ValueRef};
+use deltaflow_model::{Op, Result, Table, ValueRef};
 
 use self::builder::BatchBuilder;
+pub use self::builder::Decoded;
+pub use self::limits::{MAX_BYTES, MAX_ROWS};
 pub use self::notation::{Notation, Notations};
 pub use self::objects::Objects;
 pub use self::quota::Quota;
-
-/// The most rows that one batch may hold.
-pub const MAX_ROWS: usize = 100_000;
-/// The most bytes that one batch may hold. The limit applies to the body as it is sent, and again after decompression
-/// and the expansion of dictionaries.
-pub const MAX_BYTES: usize = 64 << 20;
 
 /// Text of this size usually takes well under a millisecond to decode.
 pub const QUICK_TEXT_BYTES: usize = 32 << 10;
@@ -39,22 +36,13 @@ pub enum BatchFormat {
     Arrow,
 }
 
-/// The result of decoding a batch.
-#[derive(Debug)]
-pub struct Decoded {
-    /// The well-formed rows, in the order sent.
-    pub rows: Chunk,
-    /// Each malformed row's position in the body, in ascending order, with what is wrong with the row.
-    pub malformed: Vec<(u32, String)>,
-}
-
 impl BatchFormat {
     /// Decodes a batch within the quota for its size.
     pub fn decode(self, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
         self.decode_within(Quota::for_input(body.len()), body, table, op)
     }
 
-    /// Decodes a batch, and fails with [`Code::TooLarge`] if that would take more than `quota`.
+    /// Decodes a batch, and fails with `Code::TooLarge` if that would take more than `quota`.
     pub fn decode_within(self, quota: Quota, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
         let mut builder = BatchBuilder::new(table, op, quota);
         match self {
@@ -83,12 +71,6 @@ pub fn variable_bytes(value: ValueRef<'_>) -> usize {
         ValueRef::Bytes(bytes) => bytes.len(),
         ValueRef::Word(_) | ValueRef::Null => 0,
     }
-}
-
-/// The error for a batch that exceeds [`MAX_ROWS`] or [`MAX_BYTES`].
-pub(crate) fn too_large() -> Error {
-    let message = format!("a batch may hold at most {MAX_ROWS} rows and {} MiB", MAX_BYTES >> 20);
-    Error::new(Code::TooLarge, message).with_hint("Send it as several batches.")
 }
 
 #[cfg(test)]

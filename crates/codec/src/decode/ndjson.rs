@@ -8,7 +8,7 @@ use serde::de::{Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::BatchBuilder;
+use super::builder::BatchBuilder;
 
 /// An object is not read beyond this many members, each of which takes 40 bytes. It is several times the number of
 /// columns that a table may have, since a Kafka record may have members that fill no column.

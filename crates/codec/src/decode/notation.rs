@@ -10,7 +10,7 @@ use deltaflow_model::{Code, Error, Result, Type, ValueRef};
 use deltaflow_scalar::check_range;
 use serde::Deserialize;
 
-use super::BatchBuilder;
+use super::builder::BatchBuilder;
 
 /// The longest binary decimal that is read. It holds more than the thousand digits that a `numeric` may be declared
 /// with.

@@ -6,9 +6,11 @@ use std::borrow::Cow;
 
 use deltaflow_model::{Code, Error, Op, Result, Table};
 
+use super::builder::{BatchBuilder, Decoded};
+use super::limits::MAX_BYTES;
 use super::ndjson::{Object, text};
 use super::notation::Notations;
-use super::{BatchBuilder, Decoded, MAX_BYTES, Quota};
+use super::quota::Quota;
 
 /// What Debezium sends for a large value that an update left alone, unless the table's replica identity is full.
 const UNAVAILABLE: &str = "\"__debezium_unavailable_value\"";

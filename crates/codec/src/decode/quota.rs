@@ -6,7 +6,7 @@
 use deltaflow_model::{Code, Error, Result, Table, Type, ValueRef};
 use deltaflow_scalar::{Cost, text};
 
-use super::MAX_BYTES;
+use super::limits::MAX_BYTES;
 
 /// Input may expand to this many times its size. With the floor below, that keeps an input of 64 KiB within 100 MB,
 /// counting its buffers, its cells, its values and their copies. A body of 512 KiB may expand to a whole batch.

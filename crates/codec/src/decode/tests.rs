@@ -4,7 +4,7 @@ use arrow_array::types::Int8Type;
 use arrow_array::*;
 use arrow_ipc::CompressionType;
 use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
-use deltaflow_model::{Field, TableId, Type};
+use deltaflow_model::{Code, Field, TableId, Type};
 
 use super::*;
 use crate::json::{Bigints, RowWriter};

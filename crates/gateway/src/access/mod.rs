@@ -5,60 +5,25 @@
 //! action, in the latest catalog, so a request that first learns the head of the log respects every acknowledged
 //! revocation.
 
-mod accounts;
+pub(crate) mod accounts;
+mod limits;
+mod principal;
 mod rights;
 pub(crate) mod secret;
 mod statements;
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{ADMIN, AccessToken, MONITOR, Verifier};
+use deltaflow_catalog::{ADMIN, MONITOR};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Result};
 use tokio::sync::watch;
 
-use self::accounts::Accounts;
-pub(crate) use self::accounts::{AccountCharge, ConnectionPermit};
+pub(crate) use self::limits::ConnectionPermit;
+pub(crate) use self::principal::Principal;
 pub(crate) use self::rights::Rights;
 pub(crate) use self::statements::privileges;
 use crate::Gateway;
-
-/// The identity that a client has proved.
-#[derive(Clone)]
-pub(crate) enum Principal {
-    /// Any client of a server that has no token.
-    Anyone,
-    /// A client that has presented the server's own token.
-    Owner,
-    /// A client that has presented this token from the catalog.
-    Holder(Arc<AccessToken>),
-}
-
-/// The state that a gateway needs, besides the catalog, to authenticate clients and enforce their limits.
-pub(crate) struct Authenticator {
-    /// The verifier of the server's own token, if the server has one.
-    pub owner: Option<Verifier>,
-    accounts: Accounts,
-    /// Signalled when roles or tokens change, so that tasks waiting for a revocation need not wake at every tick.
-    changes: watch::Sender<()>,
-}
-
-impl Principal {
-    /// Returns the principal's token if a role's limits apply to it.
-    pub(crate) fn limited(&self) -> Option<&AccessToken> {
-        match self {
-            Self::Holder(token) if token.role != ADMIN => Some(token),
-            _ => None,
-        }
-    }
-}
-
-impl Authenticator {
-    pub(crate) fn new(token: Option<&str>) -> Self {
-        let owner = token.map(|token| secret::verifier(secret::OWNER, token));
-        Self { owner, accounts: Accounts::default(), changes: watch::Sender::new(()) }
-    }
-}
 
 impl Gateway {
     /// Whether the gateway accepts clients without a token. It does not if the catalog has tokens, even when this

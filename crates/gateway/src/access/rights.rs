@@ -5,7 +5,7 @@ use std::sync::Arc;
 use deltaflow_catalog::{Catalog, Limits, Privilege, Role, View};
 use deltaflow_model::{Code, Error, Result};
 
-use super::Principal;
+use super::principal::Principal;
 
 /// The privileges of a principal at one moment.
 #[derive(Clone)]

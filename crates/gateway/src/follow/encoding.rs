@@ -37,3 +37,6 @@ pub(crate) enum SharedAs {
     BinaryRows,
     CopyRows,
 }
+
+/// The target size of one piece of output. A piece ends with the line that takes it past this size.
+pub(crate) const PIECE_BYTES: usize = 256 << 10;

@@ -8,8 +8,8 @@ use deltaflow_catalog::View;
 use deltaflow_codec::decode::variable_bytes;
 use deltaflow_model::{Chunk, CommitTime};
 
+use super::encoding::{LineEncoding, PIECE_BYTES};
 use super::snapshots::{Correction, SharedSnapshot};
-use super::{LineEncoding, PIECE_BYTES};
 use crate::offload::QUICK_ROWS;
 
 /// Rows are encoded about this many bytes at a time, so a piece is not much longer than [`PIECE_BYTES`].

@@ -9,7 +9,8 @@
 mod encoding;
 mod lag_tracker;
 mod long_line;
-mod snapshots;
+mod sharing;
+pub(crate) mod snapshots;
 mod succession;
 
 use std::collections::VecDeque;
@@ -24,18 +25,15 @@ use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use tokio::sync::watch;
 
-pub(crate) use self::encoding::{LineEncoding, SharedAs};
+pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
-pub(crate) use self::snapshots::Snapshots;
-use self::succession::{feeds_of, successors};
+use self::succession::{feeds_of, start_again, successors};
 use crate::Gateway;
 use crate::access::Principal;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::declared;
 
-/// The target size of one piece of output. A piece ends with the line that takes it past this size.
-pub(crate) const PIECE_BYTES: usize = 256 << 10;
 /// An update that is larger than this when packed is sent in pieces. A smaller one is encoded once for all subscribers.
 const LARGE_UPDATE_BYTES: usize = 512 << 10;
 /// A generous estimate of a line's size without its values, so that its buffer seldom has to grow.
@@ -241,6 +239,36 @@ impl ViewFollower {
         }
         self.due.push_back(Line::Complete(self.position));
         Ok(())
+    }
+
+    /// Handles the error that ended the feeds. If it ended them only because views were replaced, this switches to the
+    /// new views and queues one step that leads from the old contents to the new. Otherwise it returns the error.
+    async fn hand_over(&mut self, mut ending: Error) -> Result<()> {
+        let subscription = self.subscription.as_mut().expect("only a view can end");
+        loop {
+            let head;
+            (head, self.views) = successors(&self.gateway, &self.views, &self.origins, ending).await?;
+            // A time that has been declared sealed must stay sealed, so the new views may not accept later rows.
+            let lateness = self.views.iter().filter_map(|view| head.catalog.lateness(view)).max();
+            if self.lateness.is_some() && lateness > self.lateness {
+                return Err(start_again("a view has been replaced by one that takes later rows".into()));
+            }
+            self.lateness = self.lateness.max(lateness);
+            let step = async {
+                self.feeds = feeds_of(&self.gateway, &self.views, &head).await?;
+                let widths = self.views.iter().map(|view| view.fields.len());
+                subscription.hand_over(self.feeds.iter().cloned().zip(widths).collect(), head.time).await
+            };
+            match self.gateway.replicas.while_live(step).await {
+                Ok(advance) => {
+                    self.position = advance.complete;
+                    self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));
+                    self.due.push_back(Line::Complete(self.position));
+                    return Ok(());
+                }
+                Err(error) => ending = error,
+            }
+        }
     }
 
     /// Starts the line with a view's initial content. Even an empty view gets one.

@@ -9,16 +9,13 @@
 use std::sync::{Arc, Weak};
 
 use deltaflow_catalog::View;
-use deltaflow_cluster::{Changes, Content, Update, ViewFeed, visible_changes};
+use deltaflow_cluster::{Changes, Update, ViewFeed, visible_changes};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result, ValueRef, ViewId};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 
-use super::PIECE_BYTES;
-use crate::Gateway;
-use crate::access::Principal;
+use super::encoding::PIECE_BYTES;
 use crate::budget::{Allowance, ByteBudget};
-use crate::offload::{QUICK_ROWS, offload, offload_if};
 
 /// The budget for snapshots and corrections. It is the same size as the budget for input.
 const BUDGET_BYTES: usize = 512 << 20;
@@ -35,7 +32,7 @@ pub(crate) struct Snapshots {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum SnapshotKey {
+pub(super) enum SnapshotKey {
     /// The most recently read content of a view.
     Content(ViewId),
     /// One large update of a view.
@@ -44,7 +41,7 @@ enum SnapshotKey {
 
 /// Refers to the snapshot for one key. It is locked while the snapshot is being made, so that subscribers who arrive
 /// together make only one.
-type Slot = tokio::sync::Mutex<Weak<SharedSnapshot>>;
+pub(super) type Slot = tokio::sync::Mutex<Weak<SharedSnapshot>>;
 
 /// A view's content at one time, or its changes at one time, in the columns that subscribers see.
 pub(super) struct SharedSnapshot {
@@ -72,7 +69,7 @@ impl Default for Snapshots {
 }
 
 impl Snapshots {
-    fn slot(&self, key: SnapshotKey) -> Arc<Slot> {
+    pub(super) fn slot(&self, key: SnapshotKey) -> Arc<Slot> {
         let mut slots = self.slots.lock();
         // Slots that are not in use are forgotten whenever the map would otherwise grow.
         if slots.len() == slots.capacity() {
@@ -83,82 +80,14 @@ impl Snapshots {
     }
 }
 
-impl Gateway {
-    /// Charges `rows` to the budget for snapshots while they are sent to a limited role that reads a whole view.
-    pub(crate) fn room_to_send(&self, caller: &Principal, rows: &Chunk) -> Result<Option<Allowance>> {
-        if caller.limited().is_none() {
-            return Ok(None);
-        }
-        let mut allowance = self.snapshot_allowance(caller);
-        charge(&mut allowance, rows.heap_bytes()).map(|()| Some(allowance))
-    }
-
-    /// Returns the content of a view at `time`, as a snapshot that may be of another time and the correction that it
-    /// then needs.
-    pub(super) async fn share_content(
-        &self,
-        caller: &Principal,
-        view: &Arc<View>,
-        feed: &ViewFeed,
-        time: CommitTime,
-    ) -> Result<(Arc<SharedSnapshot>, Option<Correction>)> {
-        let slot = self.snapshots.slot(SnapshotKey::Content(view.id));
-        let mut latest = slot.lock().await;
-        // Reuse the snapshot that another subscriber holds, if few rows have changed between its time and ours.
-        if let Some(snapshot) = latest.upgrade()
-            && let Some(updates) = snapshot.few_updates_to(time, feed)
-        {
-            if updates.is_empty() {
-                return Ok((snapshot, None));
-            }
-            let view = view.clone();
-            let allowance = self.snapshot_allowance(caller);
-            let base = snapshot.clone();
-            if let Some(correction) = offload(move || base.correction(&view, time, &updates, allowance)).await? {
-                return Ok((snapshot, Some(correction)));
-            }
-        }
-        // Otherwise read the view, and offer the new snapshot to later subscribers.
-        let Content { rows, errors, .. } = feed.read_as_of(time).await?;
-        let view = view.clone();
-        let allowance = self.snapshot_allowance(caller);
-        let is_long = rows.len() > QUICK_ROWS;
-        let make = move || SharedSnapshot::new(time, visible_changes(&view, &Changes { rows, errors }), allowance);
-        let snapshot = offload_if(is_long, make).await?;
-        *latest = Arc::downgrade(&snapshot);
-        Ok((snapshot, None))
-    }
-
-    /// Returns the changes in an update, unpacked once for all the subscribers that are being sent it.
-    pub(super) async fn share_update(
-        &self,
-        caller: &Principal,
-        view: &Arc<View>,
-        update: Arc<Update>,
-    ) -> Result<Arc<SharedSnapshot>> {
-        let slot = self.snapshots.slot(SnapshotKey::Update(view.id, update.time()));
-        let mut shared = slot.lock().await;
-        if let Some(snapshot) = shared.upgrade() {
-            return Ok(snapshot);
-        }
-        let view = view.clone();
-        let allowance = self.snapshot_allowance(caller);
-        let snapshot =
-            offload(move || SharedSnapshot::new(update.time(), visible_changes(&view, &update.changes()), allowance))
-                .await?;
-        *shared = Arc::downgrade(&snapshot);
-        Ok(snapshot)
-    }
-}
-
 impl SharedSnapshot {
-    fn new(time: CommitTime, changes: Changes, mut allowance: Allowance) -> Result<Arc<Self>> {
+    pub(super) fn new(time: CommitTime, changes: Changes, mut allowance: Allowance) -> Result<Arc<Self>> {
         charge(&mut allowance, changes.rows.heap_bytes())?;
         Ok(Arc::new(Self { time, changes, _allowance: allowance }))
     }
 
     /// Returns the updates between this snapshot's time and `time`, unless they are too many or no longer known.
-    fn few_updates_to(&self, time: CommitTime, feed: &ViewFeed) -> Option<Vec<Arc<Update>>> {
+    pub(super) fn few_updates_to(&self, time: CommitTime, feed: &ViewFeed) -> Option<Vec<Arc<Update>>> {
         let updates = feed.updates_between(self.time.min(time), self.time.max(time)).ok()?;
         let changed_rows: usize = updates.iter().map(|update| update.rows()).sum();
         (changed_rows * ROWS_PER_CHANGE <= self.changes.rows.len()).then_some(updates)
@@ -166,7 +95,7 @@ impl SharedSnapshot {
 
     /// Computes the correction that turns this snapshot into the content at `time`. Returns `None` if the view's errors
     /// have changed, which is rare enough to be worth a new snapshot.
-    fn correction(
+    pub(super) fn correction(
         &self,
         view: &View,
         time: CommitTime,
@@ -203,7 +132,7 @@ impl SharedSnapshot {
 }
 
 /// Charges `bytes` to the allowance. What fits in one piece is free, since every subscriber may hold a piece anyway.
-fn charge(allowance: &mut Allowance, bytes: usize) -> Result<()> {
+pub(super) fn charge(allowance: &mut Allowance, bytes: usize) -> Result<()> {
     if bytes <= PIECE_BYTES {
         return Ok(());
     }

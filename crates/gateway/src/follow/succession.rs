@@ -7,40 +7,7 @@ use deltaflow_cluster::ViewFeed;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Field, Result, ViewId};
 
-use super::{Line, ViewFollower};
 use crate::Gateway;
-
-impl ViewFollower {
-    /// Handles the error that ended the feeds. If it ended them only because views were replaced, this switches to the
-    /// new views and queues one step that leads from the old contents to the new. Otherwise it returns the error.
-    pub(super) async fn hand_over(&mut self, mut ending: Error) -> Result<()> {
-        let subscription = self.subscription.as_mut().expect("only a view can end");
-        loop {
-            let head;
-            (head, self.views) = successors(&self.gateway, &self.views, &self.origins, ending).await?;
-            // A time that has been declared sealed must stay sealed, so the new views may not accept later rows.
-            let lateness = self.views.iter().filter_map(|view| head.catalog.lateness(view)).max();
-            if self.lateness.is_some() && lateness > self.lateness {
-                return Err(start_again("a view has been replaced by one that takes later rows".into()));
-            }
-            self.lateness = self.lateness.max(lateness);
-            let step = async {
-                self.feeds = feeds_of(&self.gateway, &self.views, &head).await?;
-                let widths = self.views.iter().map(|view| view.fields.len());
-                subscription.hand_over(self.feeds.iter().cloned().zip(widths).collect(), head.time).await
-            };
-            match self.gateway.replicas.while_live(step).await {
-                Ok(advance) => {
-                    self.position = advance.complete;
-                    self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));
-                    self.due.push_back(Line::Complete(self.position));
-                    return Ok(());
-                }
-                Err(error) => ending = error,
-            }
-        }
-    }
-}
 
 /// Returns the feed of each view.
 pub(super) async fn feeds_of(gateway: &Gateway, views: &[Arc<View>], head: &Position) -> Result<Vec<Arc<ViewFeed>>> {
@@ -75,6 +42,6 @@ pub(super) async fn successors(
     if successors.iter().zip(views).all(|(new, old)| new.id == old.id) { Err(ending) } else { Ok((head, successors)) }
 }
 
-fn start_again(message: String) -> Error {
+pub(super) fn start_again(message: String) -> Error {
     Error::new(Code::HistoryGone, message).with_hint("Start again from the view's present content.")
 }

@@ -12,7 +12,8 @@ use deltaflow_log::{BlobName, Inventory, TickIndex};
 use deltaflow_model::{Code, Error};
 use serde::Deserialize;
 
-use super::{HttpFailure, Options};
+use super::extract::Options;
+use super::failure::HttpFailure;
 use crate::Gateway;
 
 /// How long a backup waits for a log snapshot. Compaction makes one every ten seconds, unless the log is overloaded.

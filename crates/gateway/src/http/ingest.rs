@@ -19,8 +19,9 @@ use deltaflow_log::{Batch, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
 use serde::{Deserialize, Serialize};
 
-use super::failure::{ErrorJson, RefusalJson};
-use super::{HttpFailure, Name, Options, body};
+use super::body;
+use super::extract::{Name, Options};
+use super::failure::{ErrorJson, HttpFailure, RefusalJson};
 use crate::Gateway;
 use crate::access::Principal;
 use crate::budget::Allowance;

@@ -4,6 +4,7 @@ mod answer;
 mod backup;
 mod body;
 mod console;
+mod extract;
 mod failure;
 mod guard;
 mod ingest;
@@ -17,7 +18,6 @@ use std::io;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
@@ -35,6 +35,7 @@ use serde::Deserialize;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
+use self::extract::{Name, Options};
 use self::failure::HttpFailure;
 use self::guard::ConnectionGuard;
 use crate::access::Principal;
@@ -49,11 +50,6 @@ const MAX_HANDSHAKE: Duration = Duration::from_secs(15);
 /// The most bytes for the first line of a request and its headers. A subscription's list of views may take 60 kB of
 /// that.
 const MAX_HEADER_BYTES: usize = 72 << 10;
-
-/// A name from the path. Handlers take extractors as results, so that a rejection is sent in our own error format.
-type Name = Result<Path<String>, PathRejection>;
-/// The options in a query string, or the reason why they could not be read.
-type Options<T> = Result<Query<T>, QueryRejection>;
 
 /// Serves HTTP on `listener` until the future is dropped.
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {

@@ -7,7 +7,9 @@ use deltaflow_codec::json::Bigints;
 use deltaflow_model::{Chunk, Code, Error, Result};
 use serde::Deserialize;
 
-use super::{HttpFailure, Options, answer, body};
+use super::extract::Options;
+use super::failure::HttpFailure;
+use super::{answer, body};
 use crate::Gateway;
 use crate::access::Principal;
 use crate::read::Answer;

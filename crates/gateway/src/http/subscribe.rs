@@ -16,8 +16,8 @@ use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::failure::ErrorEnvelope;
-use super::{HttpFailure, Options};
+use super::extract::Options;
+use super::failure::{ErrorEnvelope, HttpFailure};
 use crate::Gateway;
 use crate::access::{Principal, Rights};
 use crate::follow::{LineEncoding, SharedAs, ViewFollower};

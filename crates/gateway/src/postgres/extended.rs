@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use deltaflow_codec::decode::QUICK_TEXT_BYTES;
-use deltaflow_model::{Code, Error, Field, Result, Type};
+use deltaflow_model::{Code, Error, Field, Result};
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -16,38 +16,14 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::Connection;
-use super::rows::{self, Formats, RowCursor};
-use super::{Stop, subscribe, types};
-use crate::access::AccountCharge;
+use super::portal::{Portal, Prepared, Stage};
+use super::rows::Formats;
+use super::socket::Stop;
+use super::{subscribe, types};
 use crate::session::{StatementCall, check_name};
 
 /// The most prepared statements that one connection may hold, and also the most portals.
 const MAX_NAMES: usize = 10_000;
-
-/// A prepared statement, with the types of its parameters and of its result.
-pub(super) struct Prepared {
-    /// The statement, or `None` if the text was empty.
-    call: Option<StatementCall>,
-    parameters: Vec<Type>,
-    columns: Option<Arc<[Field]>>,
-}
-
-/// A prepared statement whose parameters have been bound, and which may be partly executed.
-pub(super) struct Portal {
-    columns: Option<Arc<[Field]>>,
-    formats: Formats,
-    stage: Stage,
-    /// The charge for the portal's answer against its role's memory limit.
-    room: Option<AccountCharge>,
-}
-
-/// How far a portal has been executed.
-enum Stage {
-    Empty,
-    Bound(StatementCall),
-    Listing(RowCursor),
-    Done,
-}
 
 impl Connection {
     pub(super) async fn prepare(&mut self, message: Parse) -> Result<(), Stop> {
@@ -133,7 +109,7 @@ impl Connection {
                     check_unchanged(columns.as_deref(), description.fields.as_deref())?;
                 }
                 let outcome = self.run_call(&call, is_last && call.parsed.writes()).await?;
-                check_unchanged(columns.as_deref(), rows::columns(&outcome).as_deref())?;
+                check_unchanged(columns.as_deref(), super::statement::columns(&outcome).as_deref())?;
                 let cursor = self.begin_answer(outcome, formats).await?;
                 // Only named portals are charged. There is just one unnamed portal, so its answers cannot accumulate.
                 if let (Some(cursor), Some(name)) = (&cursor, &message.name) {

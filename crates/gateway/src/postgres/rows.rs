@@ -3,16 +3,8 @@
 use deltaflow_model::{Code, Error, Field, Result, Type, ValueRef};
 use deltaflow_scalar::postgres::{self, About};
 use deltaflow_scalar::{binary, text};
-use futures::FutureExt;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
-use pgwire::messages::extendedquery::PortalSuspended;
-
-use super::connection::Connection;
-use super::{Stop, subscribe};
-use crate::follow;
-use crate::read::Answer;
-use crate::session::StatementOutcome;
 
 pub(super) const PIECE_BYTES: usize = 128 << 10;
 
@@ -21,70 +13,6 @@ pub(super) const PIECE_BYTES: usize = 128 << 10;
 pub(super) enum Formats {
     All { is_binary: bool },
     Each(Vec<bool>),
-}
-
-/// An answer, of which some rows may have been sent.
-pub(super) enum RowCursor {
-    Rows {
-        answer: Answer,
-        listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
-        formats: Formats,
-        /// The command tag, such as `SELECT`, which is sent with the number of rows at the end.
-        tag: &'static str,
-    },
-    Changes(Box<subscribe::Following>),
-}
-
-/// Returns the columns of a statement's result, or `None` if it has no row description.
-pub(super) fn columns(outcome: &StatementOutcome) -> Option<Vec<Field>> {
-    match outcome {
-        StatementOutcome::Rows(answer) | StatementOutcome::Returned(answer, _) => Some(answer.fields.clone()),
-        StatementOutcome::Subscribe(subscribe) => subscribe::columns(subscribe),
-        StatementOutcome::Done(_)
-        | StatementOutcome::CopyIn(_)
-        | StatementOutcome::CopyOut(..)
-        | StatementOutcome::Deallocate { .. } => None,
-    }
-}
-
-impl Connection {
-    /// Sends the rest of the answer, or at most `max_rows` rows of it.
-    pub(super) async fn send_rows(&mut self, cursor: &mut RowCursor, max_rows: Option<usize>) -> Result<(), Stop> {
-        let (Answer { rows, fields, .. }, listing, formats, tag) = match cursor {
-            RowCursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
-            RowCursor::Changes(following) => return self.send_changes(following, max_rows).await,
-        };
-        let mut piece = Vec::new();
-        let mut count = 0;
-        for row in listing.take(max_rows.unwrap_or(usize::MAX)) {
-            formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &mut piece);
-            count += 1;
-            if piece.len() >= PIECE_BYTES {
-                self.send_encoded(&std::mem::take(&mut piece)).await?;
-                self.session.interruptible(tokio::task::yield_now().map(Ok)).await?;
-            }
-        }
-        self.socket.write_buffer_mut().extend_from_slice(&piece);
-        if Some(count) == max_rows {
-            self.queue(Backend::PortalSuspended(PortalSuspended::new())).await
-        } else {
-            self.complete(format!("{tag} {count}")).await
-        }
-    }
-}
-
-impl RowCursor {
-    pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str) -> Self {
-        Self::Rows { listing: Box::new(answer.listing()), answer, formats, tag }
-    }
-
-    pub(super) fn heap_bytes(&self) -> usize {
-        match self {
-            Self::Rows { answer, .. } => answer.rows.heap_bytes(),
-            // The rows of a subscription are shared, and have a budget of their own.
-            Self::Changes(_) => follow::PIECE_BYTES,
-        }
-    }
 }
 
 impl Default for Formats {

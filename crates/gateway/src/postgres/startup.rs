@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
-use super::{PostgresSocket, error_info, receive};
+use super::socket::{PostgresSocket, error_info, receive};
 use crate::access::{Principal, secret};
 use crate::session::{Settings, SqlSession};
 use crate::unauthenticated::UnauthenticatedConnection;

@@ -10,10 +10,11 @@ use deltaflow_sql::Spelling;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::extendedquery::PortalSuspended;
 
-use super::Stop;
 use super::connection::Connection;
 use super::copy::{copy_out_response, copy_row};
+use super::portal::Following;
 use super::rows::Formats;
+use super::socket::Stop;
 use crate::follow::{LineEncoding, SharedAs, ViewFollower};
 use crate::session::Subscribe;
 
@@ -38,13 +39,6 @@ fn fields(views: &[Arc<View>]) -> Vec<Field> {
     let field = |(name, ty): (&str, Type)| Field { name: name.into(), ty, nullable: true };
     let own = if let [view] = views { view.fields.clone() } else { MIXED.map(field).into() };
     LEADING.map(field).into_iter().chain(own).collect()
-}
-
-/// A running subscription, and the messages that it has produced but the client has not fetched yet.
-pub(super) struct Following {
-    follower: ViewFollower,
-    unsent: Bytes,
-    copy: bool,
 }
 
 impl Connection {
@@ -100,7 +94,7 @@ fn length_of_first(wanted: &mut usize, messages: &[u8]) -> usize {
         && let Some((_kind, mut rest)) = messages[end..].split_first()
     {
         end = end + 1 + rest.get_u32() as usize;
-        *wanted = *wanted - 1;
+        *wanted -= 1;
     }
     end
 }

@@ -7,15 +7,20 @@
 //! Invariant: a commit is tried again only when the log has said that it was not applied.
 //! See `journal/changing-rows-that-were-read.md`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_log::TableLease;
 use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::choose_plans;
 use deltaflow_sql::Statement;
 
 use super::changes::find_again;
+use super::shadow_view::{ShadowViews, shadow_views_for};
+use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
-use super::{SqlSession, StatementOutcome};
+use crate::offload::offload;
 
 /// The length of the table lease for each attempt to run a transaction again. A lease ends with its commit, so the
 /// length matters only to slow statements, and if this node fails. The longest is shorter than the time for which a
@@ -48,6 +53,27 @@ impl SqlSession {
         let detail =
             "Others keep writing to the tables that it read, and it takes too long for them to be made to wait.";
         Err(conflict().with_detail(detail))
+    }
+
+    /// If the transaction replaces a materialized view, creates the shadow views and waits until they have caught up.
+    async fn backfill_shadow_views(&mut self) -> Result<()> {
+        while self.transaction.edits().iter().any(|edit| matches!(edit, Edit::Replace(view) if view.materialized)) {
+            self.transaction.refresh().await?;
+            let mut draft = self.transaction.catalog().clone();
+            let edits = self.transaction.edits();
+            let Some(views) = shadow_views_for(edits, &draft) else { break };
+            let version = draft.version();
+            let ids = views.iter().map(|view| view.id).collect();
+            let plans = offload(move || choose_plans(&mut draft)).await;
+            let edits = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view)))).chain(plans).collect();
+            if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
+                let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };
+                self.interruptible(shadow_views.catch_up()).await?;
+                self.transaction.shadow_views = Some(shadow_views);
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Takes a lease of `length` on the tables in the read set.

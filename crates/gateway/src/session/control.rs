@@ -3,19 +3,10 @@
 //! As in PostgreSQL, a setting is part of the transaction: a rollback undoes it, and a commit undoes `SET LOCAL`.
 
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_sql::Control;
+use deltaflow_sql::{Control, Settings};
 
-use super::{Settings, SqlSession, StatementOutcome};
+use super::state::{Block, SqlSession, StatementOutcome};
 use crate::read::Answer;
-
-/// Whether a session is inside a transaction block, which `BEGIN` opens.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Block {
-    Outside,
-    Open,
-    /// A statement in the block has failed, so only statements that end the block or roll it back are accepted.
-    Failed,
-}
 
 impl SqlSession {
     pub(super) async fn control(&mut self, control: Control) -> Result<StatementOutcome> {

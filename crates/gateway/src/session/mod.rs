@@ -10,102 +10,33 @@ mod changes;
 mod commit;
 mod control;
 mod overlay;
+mod parse;
 mod read_set;
 mod rows;
 mod savepoints;
 mod shadow_view;
+mod state;
 mod tokens;
 mod transaction;
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Edit, Privilege, View};
+use deltaflow_catalog::{Edit, Privilege};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, ViewId};
 use deltaflow_plan::explain;
+use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, WriteStatement};
+
+use self::transaction::Step;
+use crate::offload::offload;
+use crate::read::Answer;
 pub(crate) use deltaflow_sql::Settings;
-use deltaflow_sql::{Control, CopyIn, Description, Parsed, SelectSource, Spelling, Statement, WriteStatement};
-use tokio::sync::watch;
 
 pub(crate) use self::call::{MAX_SCRIPT_BYTES, StatementCall};
 pub(crate) use self::changes::too_large;
-pub(crate) use self::control::Block;
-use self::savepoints::Savepoint;
-use self::transaction::{Step, Transaction};
-use crate::Gateway;
-use crate::access::Principal;
-use crate::offload::offload;
-use crate::read::Answer;
-
-const MAX_NAME_BYTES: usize = 1 << 10;
-
-/// One client's SQL session: its open transaction, its settings and its savepoints.
-pub(crate) struct SqlSession {
-    gateway: Gateway,
-    pub caller: Principal,
-    transaction: Transaction,
-    block: Block,
-    settings: Settings,
-    /// The settings that take effect if the transaction commits.
-    settings_on_commit: Settings,
-    /// The settings that take effect if the transaction rolls back.
-    settings_on_rollback: Settings,
-    /// The savepoints of the open transaction, oldest first.
-    savepoints: Vec<Savepoint>,
-    /// Set to cancel the statement that is running.
-    pub cancelled: watch::Sender<bool>,
-}
-
-/// The result of a statement, which the protocol must send or act on.
-pub(crate) enum StatementOutcome {
-    /// The statement has no rows. This is its command tag, as PostgreSQL words it.
-    Done(String),
-    Rows(Answer),
-    /// The rows of `RETURNING`, and the command tag that is sent with their number.
-    Returned(Answer, &'static str),
-    /// The protocol must ask the client for rows, and pass them to [`SqlSession::insert`].
-    CopyIn(CopyIn),
-    CopyOut(Answer, Spelling),
-    Subscribe(Subscribe),
-    /// The protocol must forget the prepared statement of this name, or all of them for `None`.
-    Deallocate {
-        name: Option<String>,
-        tag: &'static str,
-    },
-}
-
-/// A `SUBSCRIBE` that has been bound and authorized, for the protocol to start.
-pub(crate) struct Subscribe {
-    pub head: Position,
-    pub views: Vec<Arc<View>>,
-    pub after: Option<CommitTime>,
-    pub copy: bool,
-}
+pub(crate) use self::state::{Block, SqlSession, StatementOutcome, Subscribe, check_name};
 
 impl SqlSession {
-    pub(crate) fn new(gateway: Gateway, caller: Principal, settings: Settings) -> Self {
-        Self {
-            transaction: Transaction::new(&gateway, &caller),
-            gateway,
-            caller,
-            block: Block::Outside,
-            settings_on_commit: settings.clone(),
-            settings_on_rollback: settings.clone(),
-            settings,
-            savepoints: Vec::new(),
-            cancelled: watch::Sender::new(false),
-        }
-    }
-
-    pub(crate) fn block(&self) -> Block {
-        self.block
-    }
-
-    /// The time of the last commit, or of the last head that was seen.
-    pub(crate) fn time(&self) -> CommitTime {
-        self.transaction.head().time
-    }
-
     /// Executes one statement. After an error from here, or from anywhere else in the client's request, call
     /// [`Self::fail`].
     pub(crate) async fn execute(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
@@ -247,28 +178,6 @@ impl SqlSession {
         }
     }
 
-    /// Runs `read` until it ends, is cancelled, times out, or the caller's token is revoked. Commits must not use this:
-    /// an abandoned commit might still be applied, and so cannot be reported as cancelled.
-    pub(crate) fn interruptible<T, F>(&self, read: F) -> impl Future<Output = Result<T>> + use<T, F>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        let mut cancelled = self.cancelled.subscribe();
-        let timeout = self.settings.statement_timeout();
-        let revoked = self.gateway.revocation(&self.caller);
-        let cancel = |why| Err(Error::new(Code::Cancelled, format!("canceling statement due to {why}")));
-        async move {
-            let expiry = tokio::time::sleep(timeout.unwrap_or_default());
-            tokio::select! {
-                biased;
-                Ok(_) = cancelled.wait_for(|&cancelled| cancelled) => cancel("user request"),
-                outcome = read => outcome,
-                error = revoked => Err(error),
-                () = expiry, if timeout.is_some() => cancel("statement timeout"),
-            }
-        }
-    }
-
     /// Binds a statement against the head of the log, unless it only adds to a transaction that already has a catalog.
     /// The commit detects a stale catalog, so a long run of inserts need not ask the log for each one.
     async fn bind(&mut self, call: &StatementCall) -> Result<Statement> {
@@ -308,18 +217,6 @@ impl SqlSession {
         }
         Ok(self.transaction.head().clone())
     }
-
-    fn view(&self, id: ViewId) -> Arc<View> {
-        self.transaction.catalog().view(id).expect("it was just bound").clone()
-    }
-}
-
-/// Checks the length of the name of a savepoint, a prepared statement or a portal.
-pub(crate) fn check_name(name: &str) -> Result<()> {
-    if name.len() > MAX_NAME_BYTES {
-        return Err(Error::new(Code::TooLarge, format!("a name may have at most {MAX_NAME_BYTES} bytes")));
-    }
-    Ok(())
 }
 
 fn aborted() -> Error {

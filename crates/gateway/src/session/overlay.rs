@@ -8,7 +8,7 @@ use deltaflow_model::{Chunk, Table, ValueRef};
 use deltaflow_scalar::{Comparison, Expr};
 use foldhash::HashMap;
 
-use super::Transaction;
+use super::transaction::Transaction;
 
 /// Rewrites `relation` so that it includes the transaction's uncommitted changes.
 pub(super) fn apply(relation: &Relation, transaction: &Transaction) -> Relation {

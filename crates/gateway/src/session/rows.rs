@@ -8,8 +8,10 @@ use deltaflow_model::{Code, CommitTime, Error, Field, Result};
 use deltaflow_plan::{check_heights, check_union_branches};
 use deltaflow_sql::{SelectSource, Statement, WriteEffect, WriteStatement};
 
+use super::call::StatementCall;
+use super::overlay;
+use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
-use super::{SqlSession, StatementCall, StatementOutcome, overlay};
 use crate::access::privileges;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::Answer;

@@ -6,19 +6,9 @@
 
 use deltaflow_model::{Code, Error, Result};
 
-use super::{Block, Settings, SqlSession, check_name};
+use super::state::{Block, Savepoint, SqlSession, check_name};
 
 const MAX_SAVEPOINTS: usize = 1_000;
-
-/// A point in a transaction to which it can be rolled back.
-pub(super) struct Savepoint {
-    name: String,
-    /// The number of steps before the savepoint, or `None` in a serializable transaction, which cannot be rolled back
-    /// in part.
-    steps: Option<usize>,
-    settings: Settings,
-    settings_on_commit: Settings,
-}
 
 impl SqlSession {
     pub(super) fn save(&mut self, name: String) -> Result<()> {

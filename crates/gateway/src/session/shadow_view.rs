@@ -7,17 +7,13 @@
 //! Invariant: nothing here affects any answer. See `journal/replacing-a-view.md`.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, View};
 use deltaflow_cluster::no_replica;
 use deltaflow_model::{Result, ViewId};
-use deltaflow_plan::choose_plans;
 
-use super::SqlSession;
 use crate::Gateway;
-use crate::offload::offload;
 
 /// A view that reaches the head of the log within this time counts as caught up.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(200);
@@ -26,32 +22,9 @@ const MAX_CATCH_UP_ATTEMPTS: usize = 20;
 
 /// The shadow views of one transaction. Dropping this drops any that the transaction has not taken over.
 pub(super) struct ShadowViews {
-    gateway: Gateway,
+    pub(super) gateway: Gateway,
     /// The shadow views, each listed after the views that it reads.
-    views: Vec<ViewId>,
-}
-
-impl SqlSession {
-    /// If the transaction replaces a materialized view, creates the shadow views and waits until they have caught up.
-    pub(super) async fn backfill_shadow_views(&mut self) -> Result<()> {
-        while self.transaction.edits().iter().any(|edit| matches!(edit, Edit::Replace(view) if view.materialized)) {
-            self.transaction.refresh().await?;
-            let mut draft = self.transaction.catalog().clone();
-            let edits = self.transaction.edits();
-            let Some(views) = shadow_views_for(edits, &draft) else { break };
-            let version = draft.version();
-            let ids = views.iter().map(|view| view.id).collect();
-            let plans = offload(move || choose_plans(&mut draft)).await;
-            let edits = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view)))).chain(plans).collect();
-            if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
-                let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };
-                self.interruptible(shadow_views.catch_up()).await?;
-                self.transaction.shadow_views = Some(shadow_views);
-                break;
-            }
-        }
-        Ok(())
-    }
+    pub(super) views: Vec<ViewId>,
 }
 
 impl ShadowViews {
@@ -60,7 +33,7 @@ impl ShadowViews {
         drop_edits(&self.views, catalog)
     }
 
-    async fn catch_up(&self) -> Result<()> {
+    pub(super) async fn catch_up(&self) -> Result<()> {
         for _ in 0..MAX_CATCH_UP_ATTEMPTS {
             let head = self.gateway.writer.head().await?;
             let began = Instant::now();
@@ -98,7 +71,7 @@ impl Drop for ShadowViews {
 
 /// Returns a shadow view, with the same id, for each view that `edits` create or replace. Returns `None` if the views
 /// may depend on something that is not committed yet.
-fn shadow_views_for(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
+pub(super) fn shadow_views_for(edits: &[Edit], draft: &Catalog) -> Option<Vec<View>> {
     let mut views = Vec::new();
     let mut names = BTreeMap::new();
     for edit in edits {
@@ -123,8 +96,10 @@ fn drop_edits(views: &[ViewId], catalog: &Catalog) -> Vec<Edit> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use deltaflow_model::CommitTime;
-    use deltaflow_plan::Planner;
+    use deltaflow_plan::{Planner, choose_plans};
     use deltaflow_sql::Statement;
 
     use super::*;

@@ -8,7 +8,8 @@ use deltaflow_catalog::{AccessEdit, CatalogChange, Edit};
 use deltaflow_model::{Chunk, Code, Error, Layout, Result, Value};
 use deltaflow_sql::Issue;
 
-use super::{Block, SqlSession, StatementCall};
+use super::call::StatementCall;
+use super::state::{Block, SqlSession};
 use crate::access::{Principal, secret};
 use crate::offload::offload;
 use crate::read::Answer;

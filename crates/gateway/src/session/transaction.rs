@@ -12,7 +12,7 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
 use deltaflow_plan::choose_plans;
 use deltaflow_sql::Statement;
 
-use super::StatementCall;
+use super::call::StatementCall;
 use super::changes::TransactionChanges;
 use super::read_set::ReadSet;
 use super::shadow_view::ShadowViews;

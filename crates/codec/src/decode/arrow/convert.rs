@@ -19,7 +19,8 @@ use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word};
 use deltaflow_scalar::{Cost, Interval, check_range};
 use foldhash::HashMap;
 
-use super::{BatchBuilder, Quota};
+use crate::decode::builder::BatchBuilder;
+use crate::decode::quota::Quota;
 
 const MILLIS_PER_DAY: i64 = 86_400_000;
 

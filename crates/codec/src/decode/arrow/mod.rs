@@ -18,7 +18,9 @@ use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
 use flatbuffers::VerifierOptions;
 
-use super::{BatchBuilder, MAX_BYTES, Quota};
+use super::builder::BatchBuilder;
+use super::limits::MAX_BYTES;
+use super::quota::Quota;
 
 /// The marker before each message's length. Streams from before Arrow 0.15 lack it.
 const CONTINUATION: [u8; 4] = [0xff; 4];

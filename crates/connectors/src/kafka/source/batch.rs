@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
-use deltaflow_model::{Chunk, Code, Error, Op, Result, Table};
+use deltaflow_model::{Chunk, Error, Op, Result, Table};
 
-use super::Offsets;
 use super::debezium::DebeziumEvents;
-use crate::refused::SourceRecord;
+use super::offsets::Offsets;
+use crate::refused::{SourceRecord, bad};
 
 /// A record is refused unread if it is this many times larger than a row may be. A change event holds the row twice,
 /// with its names and its schema.
@@ -180,9 +180,4 @@ fn in_order(upserts: RowRun, deletes: RowRun, table: &Table) -> Vec<RowRun> {
         RowRun { op: Op::Upsert, rows: upserts.rows.gather(rows), records }
     };
     vec![pick(&undone), deletes, pick(&lasting)]
-}
-
-/// The error for a record that is refused as malformed.
-pub(super) fn bad(fault: impl Into<String>) -> Error {
-    Error::new(Code::BadRow, fault)
 }

@@ -8,7 +8,7 @@ use deltaflow_model::{Code, Error, Op, Result};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use super::batch::bad;
+use crate::refused::bad;
 
 /// Reads a sequence of change events, and caches what their schemas say.
 pub(super) struct DebeziumEvents<'a> {

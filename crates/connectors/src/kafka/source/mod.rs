@@ -6,23 +6,25 @@
 
 mod batch;
 mod debezium;
+mod offsets;
 mod reader;
 
 use std::convert::Infallible;
-use std::fmt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, Connector, ConnectorId, Inflow, Item};
-use deltaflow_log::{ConnectorRecord, Divert, Position, Write};
+use deltaflow_catalog::{Catalog, Connector, Inflow, Item};
+use deltaflow_log::{ConnectorRecord, Divert, Write};
 use deltaflow_model::{Code, Error, Result, Table};
 use tokio::sync::mpsc;
 
 use self::batch::SourceBatch;
+use self::offsets::Offsets;
 use self::reader::TopicReader;
 use crate::context::ConnectorContext;
-use crate::offsets::{committed_offsets, offsets_id};
+use crate::offsets::offsets_id;
 use crate::refused;
 use crate::report::StatusReporter;
 use crate::thread::DedicatedThread;
@@ -32,10 +34,6 @@ use crate::thread::DedicatedThread;
 const MAX_BATCHES_PER_COMMIT: usize = 20;
 const MAX_BYTES_PER_COMMIT: usize = 64 << 20;
 const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
-
-/// The offset of the next record to read, by partition.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Offsets(Vec<i64>);
 
 /// The tables that a source writes: one for its rows and one for the records that it refuses.
 #[derive(Clone, PartialEq)]
@@ -156,21 +154,6 @@ impl SourceTables {
             table.ok_or_else(|| Error::new(Code::UndefinedTable, format!("table \"{name}\" has been dropped")))
         };
         Ok(Self { rows: table(&inflow.table)?, refused: table(&inflow.refused)? })
-    }
-}
-
-impl Offsets {
-    /// Returns the committed offsets, or `None` if the source has never reached its topic.
-    pub(super) fn at(position: &Position, source: ConnectorId) -> Option<Self> {
-        let text = committed_offsets(position, source)?;
-        Some(Self(serde_json::from_str(text).expect("only the source writes its offsets")))
-    }
-}
-
-/// Formats the offsets as a JSON array, which is how the log stores them.
-impl fmt::Display for Offsets {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "[{}]", itertools::join(&self.0, ", "))
     }
 }
 

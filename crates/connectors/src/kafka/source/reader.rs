@@ -10,8 +10,8 @@ use deltaflow_catalog::{Connector, Inflow};
 use deltaflow_model::{Code, Error, Result, Table};
 use rdkafka::Message;
 
-use super::Offsets;
 use super::batch::{Records, SourceBatch};
+use super::offsets::Offsets;
 use crate::kafka::client::{Consumer, Polled};
 use crate::refused::SourceRecord;
 

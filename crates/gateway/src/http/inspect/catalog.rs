@@ -9,9 +9,9 @@ use deltaflow_model::Field;
 use deltaflow_plan::Planner;
 use serde_json::{Map, Value, json};
 
-use super::HttpFailure;
 use crate::Gateway;
 use crate::access::Principal;
+use crate::http::failure::HttpFailure;
 use crate::offload::offload_if;
 use crate::read::outward;
 

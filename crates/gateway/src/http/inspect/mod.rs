@@ -9,7 +9,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 
-use super::HttpFailure;
+use super::failure::HttpFailure;
 use crate::Gateway;
 
 pub(super) fn routes() -> Router<Gateway> {

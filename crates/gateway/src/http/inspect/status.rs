@@ -30,8 +30,8 @@ pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
     for node in processes.iter().flat_map(|process| &process.workers).flat_map(|worker| &worker.nodes) {
         let cost = operators.entry(node.node).or_default();
         cost.busy_s += node.busy.as_secs_f64();
-        cost.rows = cost.rows + node.rows;
-        cost.bytes = cost.bytes + node.bytes;
+        cost.rows += node.rows;
+        cost.bytes += node.bytes;
         cost.spilled_bytes += node.spilled_bytes;
     }
     let operators = BTreeMap::from_iter(operators.into_iter().map(|(id, cost)| (id.to_string(), cost)));

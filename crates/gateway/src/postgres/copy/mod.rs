@@ -13,12 +13,9 @@ use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as
 pub(super) use self::write::copy_row;
 use super::connection::Connection;
 use super::rows::PIECE_BYTES;
-use super::{Stop, receive};
+use super::socket::{Stop, receive};
 use crate::read::Answer;
 use crate::session::{MAX_SCRIPT_BYTES, too_large};
-
-/// The letter that follows a backslash to stand for each of the control bytes from 8 to 13.
-const ESCAPE_LETTERS: [u8; 6] = *b"btnvfr";
 
 impl Connection {
     /// Receives the rows of a `COPY FROM`, adds them to the transaction, and returns their number. After an error, the

@@ -123,7 +123,7 @@ impl CopyLines<'_> {
             [other, ..] => {
                 self.input = &self.input[1..];
                 (8..)
-                    .zip(super::ESCAPE_LETTERS)
+                    .zip(super::write::ESCAPE_LETTERS)
                     .find(|&(_, letter)| letter == other)
                     .map_or(other, |(control, _)| control)
             }

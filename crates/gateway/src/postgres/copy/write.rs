@@ -59,9 +59,12 @@ fn quote(printed: &[u8], Quotes { quote, escape }: Quotes, out: &mut Vec<u8>) {
 fn escape(printed: &[u8], delimiter: u8, out: &mut Vec<u8>) {
     for &byte in printed {
         match byte {
-            8..=13 => out.extend([b'\\', super::ESCAPE_LETTERS[usize::from(byte - 8)]]),
+            8..=13 => out.extend([b'\\', ESCAPE_LETTERS[usize::from(byte - 8)]]),
             _ if byte == b'\\' || byte == delimiter => out.extend([b'\\', byte]),
             _ => out.push(byte),
         }
     }
 }
+
+/// The letter that follows a backslash to stand for each of the control bytes from 8 to 13.
+pub(super) const ESCAPE_LETTERS: [u8; 6] = *b"btnvfr";

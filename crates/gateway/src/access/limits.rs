@@ -1,0 +1,92 @@
+//! Enforces the limits of a token's role on connections, memory and threads, by charging the token's account.
+
+use std::sync::Arc;
+
+use deltaflow_catalog::{AccessToken, Limits};
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_scalar::meter;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::principal::Principal;
+use crate::Gateway;
+use crate::budget::{AccountCharge, Allowance};
+use crate::offload::{offload, offload_untrusted};
+
+/// Counts one connection against a token's limit until it is dropped.
+pub(crate) struct ConnectionPermit {
+    token: Arc<AccessToken>,
+    _charge: AccountCharge,
+}
+
+impl Gateway {
+    /// Counts a connection against its token's limit.
+    pub(crate) fn connection_permit(&self, token: &Arc<AccessToken>) -> Result<ConnectionPermit> {
+        let limit = self.rights(&Principal::Holder(token.clone()))?.limits().map_or(u32::MAX, |it| it.connections);
+        let Some(charge) = AccountCharge::within(&self.authenticator.accounts.of(token).connections, 1, limit as usize)
+        else {
+            let message = format!("token \"{}\" has as many connections as its role allows: {limit}", token.name);
+            return Err(Error::new(Code::Overloaded, message).with_hint("Close one, or raise its CONNECTION LIMIT."));
+        };
+        Ok(ConnectionPermit { token: token.clone(), _charge: charge })
+    }
+
+    /// Returns an empty allowance of the gateway's budget for input.
+    pub(crate) fn allowance(&self, caller: &Principal) -> Allowance {
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).input_bytes);
+        self.budget.empty_allowance(caller.limited().map(charge))
+    }
+
+    /// Waits until the caller's token may decode one more input, which it may until the permit is dropped. A caller
+    /// without limits needs no permit.
+    pub(crate) async fn decoding_permit(&self, caller: &Principal) -> Option<OwnedSemaphorePermit> {
+        let permits = self.authenticator.accounts.of(caller.limited()?).decoding_permits.clone();
+        Some(permits.acquire_owned().await.expect("the semaphore is never closed"))
+    }
+
+    /// Returns an empty allowance of the gateway's budget for rows that are being sent to subscribers.
+    pub(crate) fn snapshot_allowance(&self, caller: &Principal) -> Allowance {
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).snapshot_bytes);
+        self.snapshots.budget.empty_allowance(caller.limited().map(charge))
+    }
+
+    /// Charges the caller's token for keeping `bytes` of a statement, its parameters or its answer. A caller without
+    /// limits is not charged.
+    pub(crate) fn keep(&self, caller: &Principal, bytes: usize) -> Result<Option<AccountCharge>> {
+        let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else { return Ok(None) };
+        let charge =
+            AccountCharge::within(&self.authenticator.accounts.of(token).sql_bytes, bytes, limits.query_bytes as usize);
+        charge.map(Some).ok_or_else(|| {
+            beyond(limits, "this token's statements and portals")
+                .with_hint("Send less at once, close what you have prepared, or have the MEMORY LIMIT raised.")
+        })
+    }
+
+    /// Runs `work`, which parses or binds a statement, on a blocking thread. The statement's author controls how long
+    /// that takes, so the work of a limited role has its own permits and cannot delay anyone's batches.
+    pub(crate) async fn interpret<T, F>(&self, caller: &Principal, work: F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> Result<T> + Send + 'static,
+    {
+        let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else {
+            return offload(work).await;
+        };
+        let permit = self.authenticator.accounts.of(token).permits.clone().acquire_owned().await;
+        let outcome = offload_untrusted(move || (meter::within(limits.query_bytes as usize, work), permit).0).await;
+        outcome.unwrap_or_else(|| Err(beyond(limits, "the statement's constants")))
+    }
+}
+
+impl ConnectionPermit {
+    pub(crate) fn holder(&self) -> Principal {
+        Principal::Holder(self.token.clone())
+    }
+
+    pub(crate) fn is_for(&self, token: &Arc<AccessToken>) -> bool {
+        Arc::ptr_eq(&self.token, token)
+    }
+}
+
+pub(super) fn beyond(limits: Limits, what: &str) -> Error {
+    Error::new(Code::TooLarge, format!("{what} would take more than its role's {} MB", limits.query_bytes >> 20))
+}

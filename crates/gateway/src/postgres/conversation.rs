@@ -1,0 +1,100 @@
+//! Reads an authenticated client's messages and dispatches them, from its first query to its last.
+
+use deltaflow_model::{Code, Error};
+use futures::SinkExt;
+use pgwire::error::PgWireResult;
+use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
+
+use super::connection::Connection;
+use super::rows::Formats;
+use super::socket::{Stop, error_info, receive};
+use crate::session::{Block, MAX_SCRIPT_BYTES};
+
+impl Connection {
+    /// Serves the client until it leaves or its token is revoked. Whatever it has not committed by then is rolled back.
+    pub(super) async fn run(mut self) -> PgWireResult<()> {
+        let revoked = tokio::select! {
+            biased;
+            revoked = self.gateway.revocation(&self.session.caller) => revoked,
+            outcome = self.converse() => return outcome,
+        };
+        Ok(self.socket.send(Backend::ErrorResponse(error_info("FATAL", revoked).into())).await?)
+    }
+
+    async fn converse(&mut self) -> PgWireResult<()> {
+        // After an error in the extended protocol, messages are ignored until the next `Sync`, as in PostgreSQL.
+        let mut skipping_to_sync = false;
+        while let Some(message) = receive(&mut self.socket, MAX_SCRIPT_BYTES).await? {
+            let ends_request = match message {
+                Frontend::Terminate(_) => break,
+                Frontend::Sync(_) => true,
+                _ if skipping_to_sync => continue,
+                Frontend::Query(_) => true,
+                _ => false,
+            };
+            let outcome = self.handle(message).await;
+            skipping_to_sync = outcome.is_err() && !ends_request;
+            match outcome {
+                Ok(()) => {}
+                Err(Stop::Refused(error)) => self.refuse(error).await?,
+                Err(Stop::Broken(error)) => return Err(error),
+            }
+            if ends_request {
+                self.ready_for_query().await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn handle(&mut self, message: Frontend) -> Result<(), Stop> {
+        // A cancellation that came while we were idle was meant for an earlier statement.
+        self.session.cancelled.send_replace(false);
+        match message {
+            Frontend::Query(query) => self.simple_query(query.query).await,
+            Frontend::Parse(parse) => self.prepare(parse).await,
+            Frontend::Bind(bind) => self.bind(bind).await,
+            Frontend::Describe(describe) => self.describe(describe).await,
+            Frontend::Execute(execute) => self.execute(execute).await,
+            Frontend::Close(close) => self.close(close).await,
+            Frontend::Sync(_) => Ok(self.session.finish().await?),
+            Frontend::Flush(_) => Ok(self.socket.flush().await?),
+            Frontend::CopyData(_) | Frontend::CopyDone(_) | Frontend::CopyFail(_) => Ok(()),
+            _ => Err(Error::new(Code::BadRequest, "that message has no place in a conversation under way").into()),
+        }
+    }
+
+    async fn simple_query(&mut self, script: String) -> Result<(), Stop> {
+        let calls = self.session.parse(script).await?;
+        if calls.is_empty() {
+            return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
+        }
+        for (position, call) in calls.iter().enumerate() {
+            let outcome = self.run_call(call, position + 1 == calls.len()).await?;
+            if let Some(fields) = super::statement::columns(&outcome) {
+                self.queue(Formats::default().describe(&fields)).await?;
+            }
+            if let Some(mut cursor) = self.begin_answer(outcome, Formats::default()).await? {
+                self.send_rows(&mut cursor, None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn refuse(&mut self, error: Error) -> PgWireResult<()> {
+        self.session.fail();
+        Ok(self.socket.send(Backend::ErrorResponse(error_info("ERROR", error).into())).await?)
+    }
+
+    async fn ready_for_query(&mut self) -> PgWireResult<()> {
+        let status = match self.session.block() {
+            Block::Outside => TransactionStatus::Idle,
+            Block::Open => TransactionStatus::Transaction,
+            Block::Failed => TransactionStatus::Error,
+        };
+        if self.session.block() != Block::Open {
+            self.portals.clear();
+        }
+        Ok(self.socket.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?)
+    }
+}

@@ -1,0 +1,70 @@
+//! What a connection keeps between messages: prepared statements, portals, and answers that are partly sent.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltaflow_model::{Field, Type};
+
+use super::rows::Formats;
+use crate::budget::AccountCharge;
+use crate::follow::{self, ViewFollower};
+use crate::read::Answer;
+use crate::session::StatementCall;
+
+/// A prepared statement, with the types of its parameters and of its result.
+pub(super) struct Prepared {
+    /// The statement, or `None` if the text was empty.
+    pub(super) call: Option<StatementCall>,
+    pub(super) parameters: Vec<Type>,
+    pub(super) columns: Option<Arc<[Field]>>,
+}
+
+/// A prepared statement whose parameters have been bound, and which may be partly executed.
+pub(super) struct Portal {
+    pub(super) columns: Option<Arc<[Field]>>,
+    pub(super) formats: Formats,
+    pub(super) stage: Stage,
+    /// The charge for the portal's answer against its role's memory limit.
+    pub(super) room: Option<AccountCharge>,
+}
+
+/// How far a portal has been executed.
+pub(super) enum Stage {
+    Empty,
+    Bound(StatementCall),
+    Listing(RowCursor),
+    Done,
+}
+
+/// An answer, of which some rows may have been sent.
+pub(super) enum RowCursor {
+    Rows {
+        answer: Answer,
+        listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
+        formats: Formats,
+        /// The command tag, such as `SELECT`, which is sent with the number of rows at the end.
+        tag: &'static str,
+    },
+    Changes(Box<Following>),
+}
+
+impl RowCursor {
+    pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str) -> Self {
+        Self::Rows { listing: Box::new(answer.listing()), answer, formats, tag }
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Rows { answer, .. } => answer.rows.heap_bytes(),
+            // The rows of a subscription are shared, and have a budget of their own.
+            Self::Changes(_) => follow::PIECE_BYTES,
+        }
+    }
+}
+
+/// A running subscription, and the messages that it has produced but the client has not fetched yet.
+pub(super) struct Following {
+    pub(super) follower: ViewFollower,
+    pub(super) unsent: Bytes,
+    pub(super) copy: bool,
+}

@@ -1,0 +1,88 @@
+//! Runs one statement and sends its result, for both the simple and the extended protocol.
+
+use deltaflow_model::{Field, Result};
+use futures::FutureExt;
+use pgwire::messages::PgWireBackendMessage as Backend;
+use pgwire::messages::extendedquery::PortalSuspended;
+
+use super::connection::Connection;
+use super::portal::RowCursor;
+use super::rows::{Formats, PIECE_BYTES};
+use super::socket::Stop;
+use super::subscribe;
+use crate::read::Answer;
+use crate::session::{StatementCall, StatementOutcome};
+
+impl Connection {
+    /// Runs one statement, including the data of a `COPY FROM`. A request commits before its last statement is
+    /// answered, so that a client is never told "UPDATE 1" and then that the commit failed.
+    pub(super) async fn run_call(&mut self, call: &StatementCall, is_last: bool) -> Result<StatementOutcome, Stop> {
+        let outcome = if is_last { self.session.execute_last(call).await? } else { self.session.execute(call).await? };
+        let StatementOutcome::CopyIn(copy) = outcome else { return Ok(outcome) };
+        let count = self.copy_in(copy).await?;
+        if is_last {
+            self.session.finish().await?;
+        }
+        Ok(StatementOutcome::Done(format!("COPY {count}")))
+    }
+
+    /// Sends the whole response to a statement, unless it has rows. For rows it returns a cursor, since the client may
+    /// fetch them a few at a time.
+    pub(super) async fn begin_answer(
+        &mut self,
+        outcome: StatementOutcome,
+        formats: Formats,
+    ) -> Result<Option<RowCursor>, Stop> {
+        match outcome {
+            StatementOutcome::Rows(answer) => return Ok(Some(RowCursor::new(answer, formats, "SELECT"))),
+            StatementOutcome::Returned(answer, tag) => return Ok(Some(RowCursor::new(answer, formats, tag))),
+            StatementOutcome::CopyOut(answer, spelling) => self.copy_out(answer, &spelling).await?,
+            StatementOutcome::CopyIn(_) => unreachable!("its rows have been read"),
+            StatementOutcome::Done(tag) => self.complete(tag).await?,
+            StatementOutcome::Subscribe(subscribe) => {
+                return Ok(Some(RowCursor::Changes(self.subscribe(subscribe, formats).await?.into())));
+            }
+            StatementOutcome::Deallocate { name, tag } => {
+                self.statements.retain(|held, _| name.as_ref().is_some_and(|name| name != held));
+                self.complete(tag.into()).await?;
+            }
+        }
+        Ok(None)
+    }
+
+    /// Sends the rest of the answer, or at most `max_rows` rows of it.
+    pub(super) async fn send_rows(&mut self, cursor: &mut RowCursor, max_rows: Option<usize>) -> Result<(), Stop> {
+        let (Answer { rows, fields, .. }, listing, formats, tag) = match cursor {
+            RowCursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
+            RowCursor::Changes(following) => return self.send_changes(following, max_rows).await,
+        };
+        let mut piece = Vec::new();
+        let mut count = 0;
+        for row in listing.take(max_rows.unwrap_or(usize::MAX)) {
+            formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &mut piece);
+            count += 1;
+            if piece.len() >= PIECE_BYTES {
+                self.send_encoded(&std::mem::take(&mut piece)).await?;
+                self.session.interruptible(tokio::task::yield_now().map(Ok)).await?;
+            }
+        }
+        self.socket.write_buffer_mut().extend_from_slice(&piece);
+        if Some(count) == max_rows {
+            self.queue(Backend::PortalSuspended(PortalSuspended::new())).await
+        } else {
+            self.complete(format!("{tag} {count}")).await
+        }
+    }
+}
+
+/// Returns the columns of a statement's result, or `None` if it has no row description.
+pub(super) fn columns(outcome: &StatementOutcome) -> Option<Vec<Field>> {
+    match outcome {
+        StatementOutcome::Rows(answer) | StatementOutcome::Returned(answer, _) => Some(answer.fields.clone()),
+        StatementOutcome::Subscribe(subscribe) => subscribe::columns(subscribe),
+        StatementOutcome::Done(_)
+        | StatementOutcome::CopyIn(_)
+        | StatementOutcome::CopyOut(..)
+        | StatementOutcome::Deallocate { .. } => None,
+    }
+}

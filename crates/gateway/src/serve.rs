@@ -1,0 +1,23 @@
+//! Starts everything that a gateway node runs: both protocols, the connectors, and the watch for revocations.
+
+use std::convert::Infallible;
+
+use deltaflow_connectors::ConnectorContext;
+
+use crate::{Gateway, Listener, http, postgres};
+
+impl Gateway {
+    /// Serves both protocols and runs this node's share of the connectors, until the future is dropped. Dropping it
+    /// also closes every connection.
+    pub async fn serve(self, http: Listener, postgres: Listener) -> Infallible {
+        let address = http.address().map(|address| address.to_string()).unwrap_or_default();
+        let context = ConnectorContext {
+            writer: self.writer.clone(),
+            replicas: self.replicas.clone(),
+            rows: self.counters.rows.clone(),
+        };
+        let http = http::serve(self.clone(), http);
+        let postgres = postgres::serve(self.clone(), postgres);
+        tokio::join!(http, postgres, deltaflow_connectors::serve(context, address), self.watch_access()).0
+    }
+}

@@ -1,0 +1,47 @@
+//! Parses a client's text into calls, and charges their memory to its role.
+
+use std::sync::Arc;
+
+use deltaflow_model::{Result, Type, Value};
+use deltaflow_sql::Settings;
+
+use super::call::StatementCall;
+use super::state::SqlSession;
+use crate::budget::AccountCharge;
+
+/// About how many bytes of syntax tree one byte of a script becomes, if the script is dense with tokens.
+const SYNTAX_BYTES_A_BYTE: usize = 128;
+
+/// The memory that a call is charged for besides its syntax tree and its parameters.
+const CALL_BYTES: usize = 2 << 10;
+
+impl SqlSession {
+    /// Splits a script into its statements, none of which may have parameters.
+    pub(crate) async fn parse(&self, script: String) -> Result<Vec<StatementCall>> {
+        let room = self.room_for(script.len() * SYNTAX_BYTES_A_BYTE)?;
+        let parse = move || deltaflow_sql::parse(&script).map(|statements| (statements, Vec::from_iter(room)));
+        let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
+        let call = |parsed| StatementCall {
+            parsed: Arc::new(parsed),
+            parameters: Vec::new(),
+            settings: Settings::default(),
+            room: room.clone(),
+        };
+        Ok(statements.into_iter().map(call).collect())
+    }
+
+    /// Gives a call its parameters, and charges their memory to the caller's role.
+    pub(crate) fn with_parameters(
+        &self,
+        mut call: StatementCall,
+        parameters: Vec<(Value, Type)>,
+    ) -> Result<StatementCall> {
+        let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
+        call.room.extend(self.room_for(size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>())?);
+        Ok(StatementCall { parameters, ..call })
+    }
+
+    fn room_for(&self, bytes: usize) -> Result<Option<Arc<AccountCharge>>> {
+        Ok(self.gateway.keep(&self.caller, CALL_BYTES + bytes)?.map(Arc::new))
+    }
+}

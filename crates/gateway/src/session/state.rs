@@ -1,0 +1,137 @@
+//! The state of a SQL session, and the outcomes of its statements.
+
+use std::sync::Arc;
+
+use deltaflow_catalog::View;
+use deltaflow_log::Position;
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_sql::{CopyIn, Settings, Spelling};
+use tokio::sync::watch;
+
+use super::transaction::Transaction;
+use crate::Gateway;
+use crate::access::Principal;
+use crate::read::Answer;
+
+/// One client's SQL session: its open transaction, its settings and its savepoints.
+pub(crate) struct SqlSession {
+    pub(super) gateway: Gateway,
+    pub caller: Principal,
+    pub(super) transaction: Transaction,
+    pub(super) block: Block,
+    pub(super) settings: Settings,
+    /// The settings that take effect if the transaction commits.
+    pub(super) settings_on_commit: Settings,
+    /// The settings that take effect if the transaction rolls back.
+    pub(super) settings_on_rollback: Settings,
+    /// The savepoints of the open transaction, oldest first.
+    pub(super) savepoints: Vec<Savepoint>,
+    /// Set to cancel the statement that is running.
+    pub cancelled: watch::Sender<bool>,
+}
+
+/// The result of a statement, which the protocol must send or act on.
+pub(crate) enum StatementOutcome {
+    /// The statement has no rows. This is its command tag, as PostgreSQL words it.
+    Done(String),
+    Rows(Answer),
+    /// The rows of `RETURNING`, and the command tag that is sent with their number.
+    Returned(Answer, &'static str),
+    /// The protocol must ask the client for rows, and pass them to [`SqlSession::insert`].
+    CopyIn(CopyIn),
+    CopyOut(Answer, Spelling),
+    Subscribe(Subscribe),
+    /// The protocol must forget the prepared statement of this name, or all of them for `None`.
+    Deallocate {
+        name: Option<String>,
+        tag: &'static str,
+    },
+}
+
+/// A `SUBSCRIBE` that has been bound and authorized, for the protocol to start.
+pub(crate) struct Subscribe {
+    pub head: Position,
+    pub views: Vec<Arc<View>>,
+    pub after: Option<CommitTime>,
+    pub copy: bool,
+}
+
+/// Whether a session is inside a transaction block, which `BEGIN` opens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Block {
+    Outside,
+    Open,
+    /// A statement in the block has failed, so only statements that end the block or roll it back are accepted.
+    Failed,
+}
+
+/// A point in a transaction to which it can be rolled back.
+pub(super) struct Savepoint {
+    pub(super) name: String,
+    /// The number of steps before the savepoint, or `None` in a serializable transaction, which cannot be rolled back
+    /// in part.
+    pub(super) steps: Option<usize>,
+    pub(super) settings: Settings,
+    pub(super) settings_on_commit: Settings,
+}
+
+const MAX_NAME_BYTES: usize = 1 << 10;
+
+/// Checks the length of the name of a savepoint, a prepared statement or a portal.
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    if name.len() > MAX_NAME_BYTES {
+        return Err(Error::new(Code::TooLarge, format!("a name may have at most {MAX_NAME_BYTES} bytes")));
+    }
+    Ok(())
+}
+
+impl SqlSession {
+    pub(crate) fn new(gateway: Gateway, caller: Principal, settings: Settings) -> Self {
+        Self {
+            transaction: Transaction::new(&gateway, &caller),
+            gateway,
+            caller,
+            block: Block::Outside,
+            settings_on_commit: settings.clone(),
+            settings_on_rollback: settings.clone(),
+            settings,
+            savepoints: Vec::new(),
+            cancelled: watch::Sender::new(false),
+        }
+    }
+
+    pub(crate) fn block(&self) -> Block {
+        self.block
+    }
+
+    /// The time of the last commit, or of the last head that was seen.
+    pub(crate) fn time(&self) -> CommitTime {
+        self.transaction.head().time
+    }
+
+    /// Runs `read` until it ends, is cancelled, times out, or the caller's token is revoked. Commits must not use this:
+    /// an abandoned commit might still be applied, and so cannot be reported as cancelled.
+    pub(crate) fn interruptible<T, F>(&self, read: F) -> impl Future<Output = Result<T>> + use<T, F>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut cancelled = self.cancelled.subscribe();
+        let timeout = self.settings.statement_timeout();
+        let revoked = self.gateway.revocation(&self.caller);
+        let cancel = |why| Err(Error::new(Code::Cancelled, format!("canceling statement due to {why}")));
+        async move {
+            let expiry = tokio::time::sleep(timeout.unwrap_or_default());
+            tokio::select! {
+                biased;
+                Ok(_) = cancelled.wait_for(|&cancelled| cancelled) => cancel("user request"),
+                outcome = read => outcome,
+                error = revoked => Err(error),
+                () = expiry, if timeout.is_some() => cancel("statement timeout"),
+            }
+        }
+    }
+
+    pub(super) fn view(&self, id: ViewId) -> Arc<View> {
+        self.transaction.catalog().view(id).expect("it was just bound").clone()
+    }
+}
