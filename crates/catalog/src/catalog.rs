@@ -166,7 +166,8 @@ impl Catalog {
 
     /// The longest lateness among the tables that the view reads, directly or not.
     pub fn lateness(&self, view: &View) -> Option<Duration> {
-        let (mut longest, mut seen) = (None, BTreeSet::new());
+        let mut longest = None;
+        let mut seen = BTreeSet::new();
         let mut names: Vec<&String> = view.dependencies.iter().collect();
         while let Some(name) = names.pop() {
             match self.get(name) {

@@ -25,7 +25,9 @@ struct Entry {
 impl Graph {
     /// Adds a node whose inputs are here, unless it is here too.
     pub fn add(&mut self, node: Node) -> NodeId {
-        let (id, layouts, tier) = (node.id(), self.layouts_of(&node), self.tier_of(&node));
+        let id = node.id();
+        let layouts = self.layouts_of(&node);
+        let tier = self.tier_of(&node);
         let behind = node.inputs().into_iter().map(|input| self.round(input)).max().unwrap_or(0);
         let round = behind + usize::from(self.shard_exchange_of(&node).is_some());
         self.nodes.entry(id).or_insert(Entry { node, layouts, tier, round });
@@ -76,7 +78,8 @@ impl Graph {
 
     /// The `roots` and all that they read, each once, and each after its inputs.
     pub fn reachable(&self, roots: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
-        let (mut order, mut seen) = (Vec::new(), BTreeSet::new());
+        let mut order = Vec::new();
+        let mut seen = BTreeSet::new();
         let mut stack: Vec<(NodeId, bool)> = roots.into_iter().map(|root| (root, false)).collect();
         while let Some((id, inputs_done)) = stack.pop() {
             if inputs_done {

@@ -221,7 +221,8 @@ impl Relation {
 
     /// This relation and all that it reads, each once, and each after its inputs.
     pub fn parts(&self) -> Vec<&Self> {
-        let (mut order, mut seen) = (Vec::new(), HashSet::new());
+        let mut order = Vec::new();
+        let mut seen = HashSet::new();
         let mut stack = vec![(self, false)];
         while let Some((part, inputs_done)) = stack.pop() {
             work::spend(VISIT_UNITS);

@@ -76,7 +76,8 @@ impl Route {
 
     /// The same, with the shares laid end to end in one chunk.
     pub fn partition(&self, rows: &Chunk, among: Among) -> (Chunk, Vec<(usize, Range<usize>)>) {
-        let (count, copies) = (among.count(), self.copies(among));
+        let count = among.count();
+        let copies = self.copies(among);
         let (sorted, ends) = match self.first_places(rows, among) {
             Places::Each(firsts) => sort_by_place(rows, &firsts, count),
             Places::All(first) => (rows.clone(), std::iter::repeat_n(0, first).chain([rows.len()]).collect()),
@@ -91,7 +92,8 @@ impl Route {
 
     /// What [`divide`](Self::divide) gives to one `place`.
     pub fn share(&self, rows: &Chunk, among: Among, place: usize) -> Chunk {
-        let (count, copies) = (among.count(), self.copies(among));
+        let count = among.count();
+        let copies = self.copies(among);
         let gets = |first: usize| (place + count - first) % count < copies;
         match self.first_places(rows, among) {
             Places::Each(firsts) => rows.filter(|row| gets(firsts[row] as usize)),

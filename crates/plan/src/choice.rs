@@ -35,7 +35,8 @@ pub fn choose_plans(draft: &mut Catalog) -> Vec<Edit> {
 /// The same, with another idea of how many queries are a threshold.
 pub fn choose_plans_with_threshold(threshold: usize, draft: &mut Catalog) -> Vec<Edit> {
     let mut waiting: Vec<NewView> = draft.unplanned_views().map(NewView::new).collect();
-    let (mut planner, mut edits) = (Planner::default(), Vec::new());
+    let mut planner = Planner::default();
+    let mut edits = Vec::new();
     while !waiting.is_empty() {
         let unplanned: BTreeSet<ViewId> = waiting.iter().map(|view| view.id).collect();
         let is_ready = |view: &mut NewView| view.relation.views().all(|read| !unplanned.contains(&read));

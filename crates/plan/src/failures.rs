@@ -19,7 +19,9 @@ type Blame = Vec<(usize, Expr)>;
 /// The first `parameters` columns of `root` pick a instance. The search stops at `ends`, which answer for themselves.
 pub(crate) fn sources(graph: &mut Graph, root: NodeId, parameters: usize, ends: &BTreeSet<NodeId>) -> BTreeSet<Source> {
     let blame: Blame = opaque_columns(&graph.layouts(root)[..parameters]).into_iter().enumerate().collect();
-    let (mut stack, mut seen, mut sources) = (vec![(root, blame)], BTreeSet::new(), BTreeSet::new());
+    let mut stack = vec![(root, blame)];
+    let mut seen = BTreeSet::new();
+    let mut sources = BTreeSet::new();
     while let Some((id, blame)) = stack.pop() {
         if ends.contains(&id) || !seen.insert((id, blame.clone())) {
             continue;

@@ -41,7 +41,8 @@ impl Planner {
             catalog.view(view).is_some() && catalog.suspension(view).is_none()
                 || catalog.ad_hoc_queries().contains_key(&view)
         };
-        let (mut tables, mut has_widened) = (Vec::new(), false);
+        let mut tables = Vec::new();
+        let mut has_widened = false;
         for table in catalog.tables() {
             let known = self.tables.get(&table.id).map(|&node| self.graph.layouts(node).len());
             if known != Some(table.fields.len()) {

@@ -23,7 +23,8 @@ pub fn rescaling_routes(graph: &Graph) -> BTreeMap<NodeId, Route> {
         if let Node::Table(table) = node {
             return Some((id, Route::Hash(table.placement())));
         }
-        let (route, input) = (node.route()?, node.inputs()[0]);
+        let route = node.route()?;
+        let input = node.inputs()[0];
         match (route, &facts[&input].placement) {
             _ if is_partial(id) || is_partial(input) => None,
             (Route::Stay, Placement::Hashed(by)) => Some((id, Route::by(by.clone(), facts[&input].worker))),

@@ -7,7 +7,7 @@ use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Function, TimeFunction, Unit, text};
 
 use super::micros::{DAY, months_and_micros};
-use super::turning_points;
+use super::solve::turning_points;
 
 const TICK: i64 = 1000;
 const SECOND: i64 = 1000 * TICK;

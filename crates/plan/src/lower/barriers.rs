@@ -29,7 +29,8 @@ pub(super) fn find(root: &Relation) -> HashSet<Relation> {
     for input in parts.iter().flat_map(|part| part.operator().inputs()) {
         *readers.entry(input).or_default() += 1;
     }
-    let (mut barriers, mut bulks) = (HashSet::new(), HashMap::new());
+    let mut barriers = HashSet::new();
+    let mut bulks = HashMap::new();
     for part in parts {
         let mut bulk = Bulk::of(part, &bulks);
         let is_copied = readers.get(part).is_some_and(|&count| count > 1) && bulk.operators > MAX_OPERATORS;
@@ -44,7 +45,8 @@ pub(super) fn find(root: &Relation) -> HashSet<Relation> {
 
 /// The parts that the root reads in more than one way.
 pub(super) fn repeated(root: &Relation) -> HashSet<Relation> {
-    let (mut seen, mut repeated) = (HashSet::new(), HashSet::new());
+    let mut seen = HashSet::new();
+    let mut repeated = HashSet::new();
     for part in root.parts().into_iter().rev() {
         for input in part.operator().inputs() {
             if !seen.insert(input) || repeated.contains(part) {

@@ -4,7 +4,9 @@ use deltaflow_ir::{Framing, Node, Relation, RoutedInput};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
-use super::{Lowering, Needed, Stream, columns_read, take_filters};
+use super::context::Lowering;
+use super::request::{Needed, columns_read, take_filters};
+use super::stream::Stream;
 use crate::exprs::intern;
 
 impl Lowering<'_> {

@@ -9,41 +9,34 @@
 //! unless it is the key of a join.
 
 mod aggregate;
+mod apply;
 mod barriers;
+mod context;
+mod demand;
 mod frames;
 mod join;
 mod placement;
 mod recursion;
+mod request;
 mod sets;
 mod sharing;
 mod stream;
 mod time;
 mod top;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
-use deltaflow_ir::SharingCandidates;
-use deltaflow_ir::{AssignedWorker, Graph, JoinType, Node, NodeId, Operator, Relation, ViewPlan};
+use deltaflow_ir::{Graph, JoinType, Node, NodeId, Operator, Relation, SharingCandidates};
 use deltaflow_model::{Type, Value, ViewId};
 use deltaflow_scalar::{Comparison, Expr, Map};
 
 pub use self::aggregate::aggregate_over_frame;
-pub(crate) use self::sharing::{Sharing, SharingDemand};
+use self::context::Lowering;
+pub(crate) use self::context::LoweringContext;
+pub(crate) use self::demand::{Sharing, SharingDemand};
+use self::request::everything;
 use self::stream::Stream;
-use crate::exprs::{columns_of, conjuncts, inline_map, is_never_true, opaque_columns};
-use crate::facts::Facts;
-
-/// What a query is planned beside.
-#[derive(Clone, Copy)]
-pub(crate) struct LoweringContext<'a> {
-    pub(crate) graph: &'a Graph,
-    pub(crate) views: &'a BTreeMap<ViewId, ViewPlan>,
-    pub(crate) sharing: Sharing<'a>,
-    /// Whether to take every node whole regardless, to learn what the query candidates for.
-    pub(crate) is_survey: bool,
-    /// Whether the query is one of hundreds: see `threshold.rs`.
-    pub(crate) places_per_query: bool,
-}
+use crate::exprs::{conjuncts, inline_map, is_never_true, opaque_columns};
 
 pub(crate) struct Lowered {
     /// Has `root` and what it reads, among nodes that were only considered.
@@ -67,18 +60,6 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
     let stream = lowering.lower(relation, everything(relation));
     let root = lowering.materialize(&stream);
     Lowered { graph: lowering.graph, root, candidates: lowering.candidates }
-}
-
-struct Lowering<'a> {
-    context: LoweringContext<'a>,
-    graph: Graph,
-    facts: HashMap<NodeId, Facts>,
-    barriers: HashSet<Relation>,
-    repeated: HashSet<Relation>,
-    lowered_barriers: HashMap<Relation, Stream>,
-    /// For a node, and a filter on it.
-    assigned_workers: HashMap<(NodeId, Vec<Expr>), AssignedWorker>,
-    candidates: SharingCandidates,
 }
 
 impl Lowering<'_> {
@@ -153,57 +134,11 @@ impl Lowering<'_> {
         let project = types.iter().zip(rows.instance.len()..).map(|(&ty, column)| Expr::Column(column, ty)).collect();
         Stream { node: rows.node, map: Map { filter: conjuncts(instance.map(is_ours)), project } }
     }
-
-    fn constant(&mut self, types: &[Type], rows: Vec<Vec<Value>>) -> Stream {
-        Stream::of(self.add(Node::Constant { layouts: types.iter().map(|ty| ty.layout()).collect(), rows }), types)
-    }
-
-    fn add(&mut self, node: Node) -> NodeId {
-        let id = self.graph.add(node);
-        if !self.facts.contains_key(&id) {
-            let facts = Facts::of(id, &self.graph, |input| &self.facts[&input]);
-            self.facts.insert(id, facts);
-        }
-        id
-    }
 }
 
-fn everything(relation: &Relation) -> Map {
-    Map { filter: Vec::new(), project: relation.columns() }
-}
-
-/// The columns that a reader needs of a relation, which it gets side by side, in their order.
-#[derive(Clone, Debug)]
-struct Needed(Vec<usize>);
-
-impl Needed {
-    fn new(columns: BTreeSet<usize>) -> Self {
-        Self(columns.into_iter().collect())
+impl Lowered {
+    /// The nodes that might have been narrow, and are whole.
+    pub(crate) fn whole_nodes(&self) -> BTreeSet<NodeId> {
+        self.graph.reachable([self.root]).into_iter().filter(|node| self.candidates.contains_key(node)).collect()
     }
-
-    fn request(&self, relation: &Relation, filter: Vec<Expr>) -> Map {
-        Map { filter: conjuncts(filter), project: self.0.iter().map(|&column| relation.column(column)).collect() }
-    }
-
-    fn position(&self, column: usize) -> usize {
-        self.0.iter().position(|&needed| needed == column).expect("every column that is read was asked for")
-    }
-
-    fn relocate(&self, expr: &Expr) -> Expr {
-        expr.clone().remap(|column| self.position(column))
-    }
-
-    fn relocate_map(&self, map: &Map) -> Map {
-        let relocate_all = |exprs: &[Expr]| exprs.iter().map(|expr| self.relocate(expr)).collect();
-        Map { filter: relocate_all(&map.filter), project: relocate_all(&map.project) }
-    }
-}
-
-/// Takes from `request` the terms that cannot fail and read only columns that pass `may_read`.
-fn take_filters(request: &mut Map, may_read: impl Fn(usize) -> bool) -> Vec<Expr> {
-    request.filter.extract_if(.., |term| !term.can_fail() && term.columns().into_iter().all(&may_read)).collect()
-}
-
-fn columns_read(map: &Map) -> BTreeSet<usize> {
-    columns_of(map.filter.iter().chain(&map.project))
 }

@@ -2,12 +2,13 @@
 //!
 //! An operator costs each worker that runs it some microseconds a tick, however few rows it gets. With thousands of
 //! operators that is most of the work, and there are enough queries to keep all workers evenly busy. So workers then
-//! divide the queries among them, and not the rows. See `journal/a-threshold-of-queries.md`.
+//! divide the queries among them, and not the rows. See `journal/a-crowd-of-queries.md`.
 
 use deltaflow_ir::{AssignedWorker, Node, Route, RoutedInput};
 use deltaflow_scalar::{Expr, Map};
 
-use super::{Lowering, Stream};
+use super::context::Lowering;
+use super::stream::Stream;
 
 /// Telling every worker of all a node's changes costs about as much as each of so many queries saves by it.
 const READERS_FOR_BROADCAST: f64 = 4.0;
@@ -33,8 +34,8 @@ impl Lowering<'_> {
         let (Route::Hash(by), Some(worker)) = (&route, self.assign_worker(rows, &keys)) else {
             return RoutedInput { node, route };
         };
-        let (broadcast, route) =
-            (self.add(Node::Broadcast { input: rows.node }), Route::Assigned { worker, by: by.clone() });
+        let broadcast = self.add(Node::Broadcast { input: rows.node });
+        let route = Route::Assigned { worker, by: by.clone() };
         if !self.shares(broadcast, 1.0 / READERS_FOR_BROADCAST) {
             return RoutedInput { node, route };
         }

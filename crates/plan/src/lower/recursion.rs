@@ -4,8 +4,10 @@ use deltaflow_ir::{Node, Recursion, Relation, Route, RoutedInput};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
+use super::context::Lowering;
 use super::join::{Key, take_right_terms};
-use super::{Lowering, Stream, columns_read, everything};
+use super::request::{columns_read, everything};
+use super::stream::Stream;
 use crate::exprs::conjuncts;
 
 impl Lowering<'_> {
@@ -25,8 +27,8 @@ impl Lowering<'_> {
         let moved = |column| read.binary_search(&column).map_or(column, |at| width + key.len() + at);
         step.filter.iter_mut().chain(&mut step.project).for_each(|expr| *expr = expr.clone().remap(moved));
 
-        let (seeds, edges) =
-            (self.lower(seed, everything(seed)), self.lower(edges, Map { filter: conjuncts(filter), project }));
+        let seeds = self.lower(seed, everything(seed));
+        let edges = self.lower(edges, Map { filter: conjuncts(filter), project });
         let nulls = |side: &Stream| side.types().into_iter().map(Expr::null).collect::<Vec<_>>();
         let both = vec![
             seeds.with_project([seeds.map.project.clone(), nulls(&edges), vec![Expr::boolean(false)]].concat()),

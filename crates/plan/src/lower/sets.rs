@@ -4,7 +4,9 @@ use deltaflow_ir::{Node, Relation};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
-use super::{Lowering, Stream, take_filters};
+use super::context::Lowering;
+use super::request::take_filters;
+use super::stream::Stream;
 use crate::exprs::{call, case};
 
 #[derive(Clone, Copy)]
@@ -47,7 +49,8 @@ impl Lowering<'_> {
 
     /// Counts the copies of each row on either side, in one `Sum`, and keeps as many as the two counts call for.
     pub(super) fn compare_copies(&mut self, keep: Keep, left: Stream, right: Stream, all: bool) -> Stream {
-        let (types, columns) = (left.types(), left.columns());
+        let types = left.types();
+        let columns = left.columns();
         let tagged = [(left, [1, 0]), (right, [0, 1])].map(|(side, tags)| {
             side.with_project(side.map.project.iter().cloned().chain(tags.map(Expr::bigint)).collect())
         });

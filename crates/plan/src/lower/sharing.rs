@@ -5,50 +5,12 @@
 //! Queries say what they could use in a survey, which lowers each as if all were shared. See
 //! `journal/sharing-and-narrowing.md`.
 
-use std::collections::BTreeSet;
+use deltaflow_ir::NodeId;
 
-use deltaflow_ir::{Graph, NodeId, SharingCandidates};
-
-use super::{Lowered, Lowering, Stream};
+use super::context::Lowering;
+use super::demand::{Sharing, WHOLE};
+use super::stream::Stream;
 use crate::exprs::{columns_of, selectivity};
-
-const WHOLE: u32 = 1000;
-
-/// The candidates of all standing queries, added up.
-pub(crate) struct SharingDemand(SharingCandidates);
-
-/// Which nodes to take whole, besides those that a query needs all of.
-#[derive(Clone, Copy)]
-pub(crate) enum Sharing<'a> {
-    /// Those that are wanted enough. This is how a choice is made.
-    By(&'a SharingDemand),
-    /// Those that were chosen.
-    These(&'a BTreeSet<NodeId>),
-    /// Those that are there, for a query that will soon be gone.
-    Existing(&'a Graph),
-}
-
-impl SharingDemand {
-    pub(crate) fn of<'a>(queries: impl Iterator<Item = &'a SharingCandidates>) -> Self {
-        let mut totals = SharingCandidates::new();
-        for (&node, cost) in queries.flatten() {
-            *totals.entry(node).or_default() += cost;
-        }
-        Self(totals)
-    }
-
-    /// Notes that these are built, and so cost nothing more.
-    pub(crate) fn fulfil<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeId>) {
-        self.0.extend(nodes.into_iter().map(|&node| (node, WHOLE)));
-    }
-}
-
-impl Lowered {
-    /// The nodes that might have been narrow, and are whole.
-    pub(crate) fn whole_nodes(&self) -> BTreeSet<NodeId> {
-        self.graph.reachable([self.root]).into_iter().filter(|node| self.candidates.contains_key(node)).collect()
-    }
-}
 
 impl Lowering<'_> {
     /// Whether to use `whole`, rather than a narrow copy that costs `fraction` of it.

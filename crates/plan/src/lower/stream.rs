@@ -2,13 +2,12 @@
 //!
 //! Invariant: what is put off never mentions `now()`, and is in normal form, so equal streams become equal nodes.
 
-use deltaflow_ir::{Node, NodeId};
+use deltaflow_ir::NodeId;
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
-use super::{Lowering, take_filters};
-use crate::exprs::{as_column, conjuncts, inline, intern, is_never_true, simplify};
-use crate::facts::Facts;
+use super::request::take_filters;
+use crate::exprs::{as_column, intern};
 
 #[derive(Clone, Debug)]
 pub(super) struct Stream {
@@ -84,83 +83,5 @@ impl Stream {
 
     pub(super) fn node_columns(&self, exprs: &[Expr]) -> Vec<usize> {
         exprs.iter().filter_map(|expr| self.node_column(expr)).collect()
-    }
-}
-
-impl Lowering<'_> {
-    pub(super) fn facts(&self, stream: &Stream) -> &Facts {
-        &self.facts[&stream.node]
-    }
-
-    /// Whether no two rows agree on `exprs`.
-    pub(super) fn is_unique_on(&self, stream: &Stream, exprs: &[Expr]) -> bool {
-        self.facts(stream).is_unique_on(&stream.node_columns(exprs))
-    }
-
-    pub(super) fn is_nullable(&self, stream: &Stream, expr: &Expr) -> bool {
-        let nullable = |column| self.facts(stream).is_nullable_after(&stream.map.filter, column);
-        inline(expr, &stream.map.project).nullable(&nullable)
-    }
-
-    pub(super) fn is_empty(&self, stream: &Stream) -> bool {
-        matches!(self.graph.node(stream.node), Node::Constant { rows, .. } if rows.is_empty())
-    }
-
-    /// Applies any request, whether or not it mentions `now()`.
-    pub(super) fn apply(&mut self, stream: Stream, request: Map) -> Stream {
-        if request.filter.iter().chain(&request.project).any(Expr::mentions_now) {
-            self.apply_over_time(stream, request)
-        } else {
-            self.fuse(stream, &request)
-        }
-    }
-
-    pub(super) fn filter(&mut self, stream: Stream, filter: Vec<Expr>) -> Stream {
-        let project = stream.columns();
-        self.apply(stream, Map { filter, project })
-    }
-
-    pub(super) fn project(&mut self, stream: Stream, project: Vec<Expr>) -> Stream {
-        self.apply(stream, Map { filter: Vec::new(), project })
-    }
-
-    /// The node whose columns are exactly those of the stream.
-    pub(super) fn materialize(&mut self, stream: &Stream) -> NodeId {
-        let all = (0..self.graph.layouts(stream.node).len()).map(Some);
-        if stream.map.filter.is_empty() && stream.map.project.iter().map(as_column).eq(all) {
-            return stream.node;
-        }
-        self.add(Node::Map { input: stream.node, map: stream.map.clone() })
-    }
-
-    /// The same stream with nothing put off, on a node that has each of its columns once, in their order.
-    pub(super) fn settle(&mut self, stream: &Stream) -> Stream {
-        let (stored, map) = stream.each_column_once();
-        Stream { node: self.materialize(&stored), map }
-    }
-
-    pub(super) fn union(&mut self, mut branches: Vec<Stream>) -> Stream {
-        let types = branches[0].types();
-        branches.retain(|branch| !self.is_empty(branch));
-        match branches.len() {
-            0 => self.constant(&types, Vec::new()),
-            1 => branches.remove(0),
-            _ => {
-                let inputs = branches.iter().map(|branch| self.materialize(branch)).collect();
-                Stream::of(self.add(Node::Union(inputs)), &types)
-            }
-        }
-    }
-
-    fn fuse(&mut self, stream: Stream, next: &Map) -> Stream {
-        let nullable = |column| self.facts(&stream).is_nullable_after(&stream.map.filter, column);
-        let fused = |expr: &Expr| simplify(inline(expr, &stream.map.project), &nullable);
-        let filter = conjuncts(stream.map.filter.iter().cloned().chain(next.filter.iter().map(fused)));
-        let project = next.project.iter().map(fused).collect();
-        let fused = Stream { node: stream.node, map: Map { filter, project } };
-        if self.is_empty(&fused) || fused.map.filter.iter().any(is_never_true) {
-            return self.constant(&fused.types(), Vec::new());
-        }
-        fused
     }
 }

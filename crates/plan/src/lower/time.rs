@@ -9,7 +9,9 @@ use deltaflow_ir::Node;
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
-use super::{Lowering, Needed, Stream, columns_read};
+use super::context::Lowering;
+use super::request::{Needed, columns_read};
+use super::stream::Stream;
 use crate::clock::{Bound, instant, offset_from_column, read_clock, turning_points};
 use crate::exprs::{call, case, inline, intern, opaque_columns};
 

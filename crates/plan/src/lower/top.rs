@@ -9,8 +9,10 @@ use deltaflow_ir::{
 use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Comparison, Expr, Function, Map};
 
+use super::context::Lowering;
+use super::request::{Needed, columns_read, take_filters};
 use super::sets::Keep;
-use super::{Lowering, Needed, Stream, columns_read, take_filters};
+use super::stream::Stream;
 use crate::exprs::{as_column, intern};
 use crate::facts::Facts;
 use crate::prepare::upper_bound;
@@ -96,7 +98,8 @@ impl Lowering<'_> {
         if self.is_unique_on(rows, &window.group.iter().map(|&column| rows.column(column)).collect::<Vec<_>>()) {
             return rows.clone();
         }
-        let (width, rows) = (rows.width(), self.with_window_time(rows));
+        let width = rows.width();
+        let rows = self.with_window_time(rows);
         let (rows, window) = self.with_expiry(&rows, window);
         let (rows, mut input, Window { group, order, ranking }) = self.gather_ranked(&rows, &window);
         let losers = losers(self.facts(&rows), &order, ranking);
@@ -110,7 +113,9 @@ impl Lowering<'_> {
 
     /// If the rows leave only by expiring, but don't say when: the same with that as a last column, and a last term.
     fn with_expiry(&self, rows: &Stream, window: &Window) -> (Stream, Window) {
-        let (facts, mut rows, mut window) = (self.facts(rows), rows.clone(), window.clone());
+        let facts = self.facts(rows);
+        let mut rows = rows.clone();
+        let mut window = window.clone();
         if let Some(Expiry { column, .. }) = facts.expiry.filter(|_| facts.only_expires)
             && window.ranking == Ranking::RowNumber
             && !rows.map.project.iter().any(|expr| as_column(expr) == Some(column))

@@ -9,7 +9,7 @@ use deltaflow_ir::{Aggregate, AggregateFunction, Framing, JoinType, Operator, Re
 use deltaflow_model::Value;
 use deltaflow_scalar::{Comparison, Expr};
 
-use super::{Site, as_site};
+use super::site::{Site, as_site};
 use crate::exprs::{as_equality, same};
 
 /// The part's own columns, followed by one for each of `parameters`.
@@ -48,7 +48,8 @@ impl Lifter<'_> {
             return Some(Lifted { relation: part.clone(), parameters: Vec::new(), is_multiplied: false });
         }
         let first = inputs[0].clone();
-        let (input, extra) = (first.relation.clone(), first.parameter_columns());
+        let input = first.relation.clone();
+        let extra = first.parameter_columns();
         let regrouped =
             |window: &Window| Window { group: extra.clone().chain(window.group.clone()).collect(), ..window.clone() };
         let relation = match &operator {
@@ -121,7 +122,8 @@ impl Lifter<'_> {
         });
         let split = left.relation.width();
         let moved = |column| if column < left.width() { column } else { column + left.parameters.len() };
-        let (mut columns, mut terms) = (left.definitions(0), vec![on.clone().remap(moved)]);
+        let mut columns = left.definitions(0);
+        let mut terms = vec![on.clone().remap(moved)];
         for (parameter, theirs) in right.definitions(split) {
             let ours = columns.entry(parameter).or_insert(theirs.clone());
             if *ours != theirs {
@@ -153,7 +155,8 @@ impl Lifter<'_> {
     }
 
     fn only_instances(&self, input: &Lifted) -> Lifted {
-        let (relation, instances) = (&input.relation, self.instances(input));
+        let relation = &input.relation;
+        let instances = self.instances(input);
         let is_theirs =
             |(at, column)| same(relation.column(column), instances.column(at).remap(|at| relation.width() + at));
         let on = Expr::and(input.parameter_columns().enumerate().map(is_theirs));

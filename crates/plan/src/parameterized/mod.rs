@@ -1,18 +1,20 @@
-//! Plans views that differ only in what they compare with `=` as one query. See `journal/parameterized_plans.md`.
+//! Plans views that differ only in what they compare with `=` as one query. See `journal/families.md`.
 //!
 //! `WHERE hub = 7 GROUP BY kind` is the rows of `GROUP BY hub, kind` that have 7 for their hub. A thousand such views
 //! cost one aggregation, and the next one costs nothing, as it comes to the very same nodes.
 
 mod lift;
+mod site;
 
 use std::collections::HashMap;
 
 use deltaflow_ir::{Choice, Parameters, QueryTemplate};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Value, ViewId};
-use deltaflow_scalar::{Comparison, Expr, Function};
+use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 
+use self::site::{Site, as_site, sites};
 use crate::exprs::intern;
 
 /// A parameterized works out the answer for every value, wanted or not, which doesn't pay for fewer instances than this.
@@ -25,9 +27,6 @@ pub(crate) struct ParameterizedPlan {
     /// The values of those columns for each instance.
     pub(crate) instances: Vec<Vec<Value>>,
 }
-
-/// A term of a filter that compares with a literal: the filter, and the term's position among its conjuncts.
-type Site = (Relation, usize);
 
 pub(crate) fn template_of(relation: &Relation) -> QueryTemplate {
     let mut literals = Vec::new();
@@ -87,22 +86,4 @@ impl ParameterizedPlan {
         let relation = if lifted.is_empty() { relation.clone() } else { lift::lift(relation, &lifted, &instances)? };
         Some(Self { relation, instances })
     }
-}
-
-/// In the order of [`QueryTemplate::literals`].
-fn sites(relation: &Relation) -> impl Iterator<Item = Site> {
-    relation.parts().into_iter().flat_map(|part| {
-        let terms = match part.operator() {
-            Operator::Filter { predicate, .. } => predicate.clone().conjuncts(),
-            _ => Vec::new(),
-        };
-        terms.into_iter().enumerate().filter(|(_, term)| as_site(term).is_some()).map(|(at, _)| (part.clone(), at))
-    })
-}
-
-/// The two sides of `key = literal`, if the key can be computed for any row.
-fn as_site(term: &Expr) -> Option<(&Expr, &Value)> {
-    let Expr::Call(Function::Compare(Comparison::Eq), sides, _) = term else { return None };
-    let ([key, Expr::Literal(value, _)] | [Expr::Literal(value, _), key]) = &sides[..] else { return None };
-    (*value != Value::Null && !key.can_fail() && !key.mentions_now()).then_some((key, value))
 }

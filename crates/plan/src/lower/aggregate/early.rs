@@ -7,10 +7,12 @@ use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
-use super::{Measure, MeasureKind};
+use super::measures::{Measure, MeasureKind};
 use crate::exprs::{conjuncts, inline_map, intern};
+use crate::lower::context::Lowering;
 use crate::lower::join::{JoinBlock, JoinPart, JoinStep, Key, tighten};
-use crate::lower::{Lowering, Needed, Stream};
+use crate::lower::request::Needed;
+use crate::lower::stream::Stream;
 
 impl Lowering<'_> {
     /// Lowers `wanted`, which ends with the argument of each measure. Its rows may each stand for many.
@@ -63,7 +65,8 @@ impl Lowering<'_> {
     /// If the groups tell kinds apart anyway, it costs nothing to group first, and then the change meets only groups.
     fn best_joined_last(&self, block: &JoinBlock, measures: usize) -> Option<usize> {
         let JoinStep { left, right, keys } = self.next_step(block)?;
-        let (things, kinds) = (&block.parts[left], &block.parts[right]);
+        let things = &block.parts[left];
+        let kinds = &block.parts[right];
         let Map { filter, project } = &block.pending;
         let (groups, arguments) = project.split_at(project.len() - measures);
         let reads_kinds = |expr: &&Expr| expr.columns().into_iter().any(|column| kinds.has(column));

@@ -10,10 +10,12 @@ use deltaflow_scalar::{Expr, Map};
 
 pub use self::measures::aggregate_over_frame;
 use self::measures::{Measure, MeasureKind, decompose};
-use super::join::Key;
-use super::{Lowering, Needed, Stream, columns_read, take_filters};
 use crate::clock::Bound;
 use crate::exprs::{conjuncts, inline, inline_map, intern};
+use crate::lower::context::Lowering;
+use crate::lower::join::Key;
+use crate::lower::request::{Needed, columns_read, take_filters};
+use crate::lower::stream::Stream;
 
 /// Some of the measures, by position, and a stream of the keys followed by their values.
 type Piece = (Vec<usize>, Stream);
@@ -68,7 +70,8 @@ impl Lowering<'_> {
 
         let mut pieces: Vec<Piece> = Vec::new();
         for instances in partition(measures, arguments) {
-            let (first, argument) = (&measures[instances[0]], arguments[instances[0]].clone());
+            let first = &measures[instances[0]];
+            let argument = arguments[instances[0]].clone();
             let values = match (first.kind, &first.distinct) {
                 (MeasureKind::Sum, None) => {
                     self.sum(&keyed(instances.iter().map(|&at| arguments[at].clone()).collect()), keys.len())
@@ -112,14 +115,16 @@ impl Lowering<'_> {
     }
 
     fn join_pieces(&mut self, (left_order, left): Piece, (right_order, right): Piece, keys: usize) -> Piece {
-        let (split, on) = (left.width(), Key::leading(&left, keys));
+        let split = left.width();
+        let on = Key::leading(&left, keys);
         let joined = self.join(left, right, on, JoinKind::Inner);
         ([left_order, right_order].concat(), joined.select((0..split).chain(split + keys..joined.width())))
     }
 
     /// The first `keys` columns, followed by the sum of each other one.
     fn sum(&mut self, rows: &Stream, keys: usize) -> Stream {
-        let (mut stored, mut summed) = (Vec::new(), rows.map.project[keys..].to_vec());
+        let mut stored = Vec::new();
+        let mut summed = rows.map.project[keys..].to_vec();
         let mut project: Vec<Expr> = rows.map.project[..keys]
             .iter()
             .map(|key| Expr::Column(intern(&mut stored, key.clone()), key.ty()))
@@ -146,7 +151,8 @@ impl Lowering<'_> {
 
 /// Gathers the measures that one node can keep: all plain sums, or all those of one `DISTINCT` argument.
 fn partition(measures: &[Measure], arguments: &[Expr]) -> Vec<Vec<usize>> {
-    let (mut keepers, mut instances) = (Vec::new(), Vec::new());
+    let mut keepers = Vec::new();
+    let mut instances = Vec::new();
     for (at, measure) in measures.iter().enumerate() {
         let keeper = match (measure.kind, &measure.distinct) {
             (_, Some(_)) => (None, Some(&arguments[at])),

@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 use deltaflow_ir::{JoinKind, JoinType, Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Map, work};
 
-use super::{JoinStep, Key};
+use super::key::Key;
 use crate::exprs::{as_equality, conjuncts, inline, inline_map};
-use crate::lower::{Lowering, Needed, Stream, columns_read, take_filters};
+use crate::lower::context::Lowering;
+use crate::lower::request::{Needed, columns_read, take_filters};
+use crate::lower::stream::Stream;
 
 pub(in crate::lower) struct JoinBlock {
     pub(in crate::lower) parts: Vec<JoinPart>,
@@ -24,6 +26,13 @@ pub(in crate::lower) struct JoinPart {
     pub(in crate::lower) rows: Stream,
     /// The block's number for each column of `rows`.
     pub(in crate::lower) columns: Needed,
+}
+
+/// Two parts, by position, and the keys between them. The left one changes faster, or looks up the right one.
+pub(in crate::lower) struct JoinStep {
+    pub(in crate::lower) left: usize,
+    pub(in crate::lower) right: usize,
+    pub(in crate::lower) keys: Vec<Key>,
 }
 
 #[derive(Default)]
@@ -75,7 +84,8 @@ impl Lowering<'_> {
     }
 
     pub(in crate::lower) fn take_step(&mut self, block: &mut JoinBlock, step: JoinStep) {
-        let (left, right) = (block.parts[step.left].clone(), block.parts[step.right].clone());
+        let left = block.parts[step.left].clone();
+        let right = block.parts[step.right].clone();
         block.pending.filter.retain(|term| Key::find(term, |c| left.has(c), |c| right.has(c)).is_none());
         let columns = Needed([left.columns.0, right.columns.0].concat());
         let rows = self.join(left.rows, right.rows, step.keys, JoinKind::Inner);
@@ -116,7 +126,8 @@ impl Lowering<'_> {
 
 /// From `a = b` and `a = 7` it follows that `b = 7`, which can be applied before the join.
 fn with_implied(filter: Vec<Expr>) -> Vec<Expr> {
-    let (mut links, mut constants) = (Vec::new(), BTreeSet::new());
+    let mut links = Vec::new();
+    let mut constants = BTreeSet::new();
     for equality in filter.iter().filter_map(as_equality) {
         match equality {
             (a @ Expr::Column(..), b @ Expr::Column(..), _) => links.extend([(a, b), (b, a)]),
@@ -139,6 +150,12 @@ impl Flattened {
         self.inputs.push((input.clone(), first));
         self.width += input.width();
         input.types().iter().zip(first..).map(|(&ty, column)| Expr::Column(column, ty)).collect()
+    }
+}
+
+impl JoinStep {
+    pub(in crate::lower) fn left_key(&self) -> Vec<Expr> {
+        self.keys.iter().map(|key| key.left.clone()).collect()
     }
 }
 

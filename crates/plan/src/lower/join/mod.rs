@@ -1,82 +1,12 @@
 //! Joins of every kind, built from the one physical join in `pair.rs`.
 
 mod block;
+mod key;
 mod order;
 mod pair;
 mod partial;
 mod window;
 
-use deltaflow_ir::JoinKind;
-use deltaflow_scalar::{Comparison, Expr};
-
-pub(super) use self::block::{JoinBlock, JoinPart};
-pub(super) use self::order::JoinStep;
+pub(super) use self::block::{JoinBlock, JoinPart, JoinStep};
+pub(super) use self::key::{Key, take_right_terms};
 pub(super) use self::partial::tighten;
-use super::{Lowering, Stream};
-use crate::exprs::{as_equality, conjuncts, same};
-
-/// An equality between the two sides of a join. Each expression reads its own side's columns.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Key {
-    pub(super) right: Expr,
-    pub(super) left: Expr,
-    pub(super) nulls_match: bool,
-}
-
-impl Key {
-    /// Reads `term` as a key, given which columns belong to each side. The columns keep their numbers.
-    fn find(term: &Expr, is_left: impl Fn(usize) -> bool, is_right: impl Fn(usize) -> bool) -> Option<Self> {
-        let (first, second, nulls_match) = as_equality(term).filter(|_| !term.mentions_now())?;
-        let reads_only = |expr: &Expr, is_side: &dyn Fn(usize) -> bool| {
-            let columns = expr.columns();
-            !columns.is_empty() && columns.into_iter().all(is_side)
-        };
-        let fits = |(left, right): &(&Expr, &Expr)| reads_only(left, &is_left) && reads_only(right, &is_right);
-        let (left, right) = [(first, second), (second, first)].into_iter().find(fits)?;
-        Some(Self { left: left.clone(), right: right.clone(), nulls_match })
-    }
-
-    /// Takes the keys out of a condition on `split` left columns followed by the right ones.
-    pub(super) fn take_all(terms: &mut Vec<Expr>, split: usize) -> Vec<Self> {
-        let mut keys = Vec::new();
-        terms.retain(|term| {
-            let Some(key) = Self::find(term, |column| column < split, |column| column >= split) else { return true };
-            keys.push(Self { right: key.right.remap(|column| column - split), ..key });
-            false
-        });
-        keys
-    }
-
-    /// As a condition on `split` left columns followed by the right ones.
-    fn into_term(self, split: usize) -> Expr {
-        let right = self.right.remap(|column| split + column);
-        if self.nulls_match { same(self.left, right) } else { self.left.compare(Comparison::Eq, right) }
-    }
-
-    /// The first `count` columns of either side are the same.
-    pub(super) fn leading(side: &Stream, count: usize) -> Vec<Self> {
-        (0..count).map(|at| Self { left: side.column(at), right: side.column(at), nulls_match: true }).collect()
-    }
-}
-
-impl Lowering<'_> {
-    /// The pairs of rows that pass `terms`, which read the left columns followed by the right ones.
-    fn join_on(&mut self, left: Stream, right: Stream, terms: &[Expr]) -> Stream {
-        let (mut terms, split) = (conjuncts(terms.iter().cloned()), left.width());
-        let left = self.filter(left, take_left_terms(&mut terms, split));
-        let right = self.filter(right, take_right_terms(&mut terms, split));
-        let keys = Key::take_all(&mut terms, split);
-        let pairs = self.join(left, right, keys, JoinKind::Inner);
-        self.filter(pairs, terms)
-    }
-}
-
-fn take_left_terms(terms: &mut Vec<Expr>, split: usize) -> Vec<Expr> {
-    terms.extract_if(.., |term| !term.can_fail() && term.columns().iter().all(|&column| column < split)).collect()
-}
-
-/// They are renumbered to read the right side alone.
-pub(super) fn take_right_terms(terms: &mut Vec<Expr>, split: usize) -> Vec<Expr> {
-    let taken = terms.extract_if(.., |term| !term.can_fail() && term.columns().iter().all(|&column| column >= split));
-    taken.map(|term| term.remap(|column| column - split)).collect()
-}

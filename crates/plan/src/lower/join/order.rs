@@ -10,16 +10,9 @@ use std::collections::{BTreeSet, HashMap};
 use deltaflow_ir::NodeId;
 use deltaflow_scalar::Expr;
 
-use super::{JoinBlock, JoinPart, Key};
+use super::block::{JoinBlock, JoinPart, JoinStep};
 use crate::exprs::selectivity;
-use crate::lower::Lowering;
-
-/// Two parts, by position, and the keys between them. The left one changes faster, or looks up the right one.
-pub(in crate::lower) struct JoinStep {
-    pub(in crate::lower) left: usize,
-    pub(in crate::lower) right: usize,
-    pub(in crate::lower) keys: Vec<Key>,
-}
+use crate::lower::context::Lowering;
 
 /// Best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
@@ -89,23 +82,19 @@ impl Lowering<'_> {
     }
 
     fn rank(&self, block: &JoinBlock, step: &JoinStep, kind: StepKind) -> Rank {
-        let (left, right) = (&block.parts[step.left], &block.parts[step.right]);
+        let left = &block.parts[step.left];
+        let right = &block.parts[step.right];
         let rate = match kind {
             StepKind::Tip | StepKind::Lookup => self.facts(&left.rows).rate + self.facts(&right.rows).rate,
             _ => self.filtered_rate(left) * self.filtered_rate(right),
         };
-        let (nodes, left_key) = ([left.rows.node, right.rows.node], left.rows.node_columns(&step.left_key()));
+        let nodes = [left.rows.node, right.rows.node];
+        let left_key = left.rows.node_columns(&step.left_key());
         Rank { kind, must_move: self.must_move(block, step), rate, nodes, left_key }
     }
 
     fn filtered_rate(&self, part: &JoinPart) -> f64 {
         self.facts(&part.rows).rate * selectivity(&part.rows.map.filter)
-    }
-}
-
-impl JoinStep {
-    pub(in crate::lower) fn left_key(&self) -> Vec<Expr> {
-        self.keys.iter().map(|key| key.left.clone()).collect()
     }
 }
 

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use deltaflow_ir::{JoinKind, Node, NodeId, Route, RoutedInput};
 use deltaflow_scalar::{Expr, Map};
 
-use super::Key;
+use super::key::Key;
 use crate::exprs::{as_column, conjuncts, inline, inline_map, selectivity};
 use crate::facts::Placement;
-use crate::lower::{Lowering, Stream};
+use crate::lower::context::Lowering;
+use crate::lower::stream::Stream;
 
 /// A filter that passes fewer rows than this saves more in probes than a copy of those rows costs.
 const SELECTIVE: f64 = 0.5;
@@ -175,7 +176,8 @@ impl Lowering<'_> {
 
     fn whole(&mut self, side: &Side, route: &Route, is_right: bool) -> Option<Whole> {
         let key: Vec<usize> = side.key.iter().map(as_column).collect::<Option<_>>().filter(|_| side.can_defer)?;
-        let (rows, facts) = (&side.rows, self.facts(&side.rows));
+        let rows = &side.rows;
+        let facts = self.facts(&side.rows);
         let is_lookup = is_right && facts.is_unique_on(&key);
         let is_table_in_place = matches!(self.graph.node(rows.node), Node::Table(_)) && facts.is_placed_within(&key);
         let arranged = self.arrange(rows.node, key, route);

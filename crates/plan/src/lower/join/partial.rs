@@ -8,9 +8,12 @@ use std::ops::Range;
 use deltaflow_ir::{JoinKind, JoinType, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 
-use super::{JoinBlock, JoinStep, Key, take_left_terms, take_right_terms};
+use super::block::{JoinBlock, JoinStep};
+use super::key::{Key, take_left_terms, take_right_terms};
 use crate::exprs::{as_equality, columns_of, conjuncts, same, simplify};
-use crate::lower::{Lowering, Needed, Stream};
+use crate::lower::context::Lowering;
+use crate::lower::request::Needed;
+use crate::lower::stream::Stream;
 
 /// A join whose two sides are lowered. They are the parts of `block`, whose first filters are the join's condition.
 pub(in crate::lower) struct PartialJoin {
@@ -40,8 +43,10 @@ impl Lowering<'_> {
         let &Operator::Join { ref left, ref right, kind, ref on } = join.operator() else {
             unreachable!("it is a join")
         };
-        let (mut terms, split) = (conjuncts([on.clone()]), left.width());
-        let (mut left_filter, mut right_filter) = (Vec::new(), Vec::new());
+        let mut terms = conjuncts([on.clone()]);
+        let split = left.width();
+        let mut left_filter = Vec::new();
+        let mut right_filter = Vec::new();
         if kind != JoinType::Full {
             left_filter.extend(request.filter.extract_if(.., |term| can_sink(term, split)));
             right_filter = take_right_terms(&mut terms, split);
@@ -92,6 +97,17 @@ impl Lowering<'_> {
         branches
     }
 
+    /// The pairs of rows that pass `terms`, which read the left columns followed by the right ones.
+    fn join_on(&mut self, left: Stream, right: Stream, terms: &[Expr]) -> Stream {
+        let mut terms = conjuncts(terms.iter().cloned());
+        let split = left.width();
+        let left = self.filter(left, take_left_terms(&mut terms, split));
+        let right = self.filter(right, take_right_terms(&mut terms, split));
+        let keys = Key::take_all(&mut terms, split);
+        let pairs = self.join(left, right, keys, JoinKind::Inner);
+        self.filter(pairs, terms)
+    }
+
     /// The left rows that have a match, for a semi join, or that have none.
     fn matching(&mut self, left: Stream, right: Stream, mut terms: Vec<Expr>, kind: JoinKind) -> Stream {
         if let ([Expr::Or(choices)], JoinKind::Anti) = (&terms[..], kind) {
@@ -129,7 +145,8 @@ impl Lowering<'_> {
 /// An outer join need not pad the rows that `filter` would then remove.
 pub(in crate::lower) fn tighten(join: &Relation, filter: &[Expr]) -> Option<Relation> {
     let Operator::Join { left, right, kind, on } = join.operator() else { return None };
-    let (split, width) = (left.width(), left.width() + right.width());
+    let split = left.width();
+    let width = left.width() + right.width();
     let needs = |side: Range<usize>| filter.iter().any(|term| term.rejects_null(&|column| side.contains(&column)));
     match kind {
         JoinType::Left if needs(split..width) => Some(left.clone().join(right.clone(), JoinType::Inner, on.clone())),

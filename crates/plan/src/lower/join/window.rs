@@ -1,14 +1,15 @@
 //! Moves a sliding window above a join that is there anyway.
 //!
 //! A window below a join keeps the join's state small. But a threshold of queries has many lengths of window, and each
-//! would be stored and joined again, beside a join of all the rows that others need. See `journal/a-threshold-of-queries.md`.
+//! would be stored and joined again, beside a join of all the rows that others need. See `journal/a-crowd-of-queries.md`.
 
 use deltaflow_ir::{JoinKind, Node};
 use deltaflow_scalar::{Expr, Map};
 
-use super::Key;
+use super::key::Key;
 use crate::exprs::{conjuncts, inline_map};
-use crate::lower::{Lowering, Stream};
+use crate::lower::context::Lowering;
+use crate::lower::stream::Stream;
 
 impl Lowering<'_> {
     /// The same as [`join`](Self::join), if `left` is a window and others have the join without it built.

@@ -1,0 +1,96 @@
+//! x
+
+use deltaflow_scalar::{Comparison, Expr, Function};
+
+use super::invert::TurningPoints;
+
+/// One end of a row's life: `now() >= from`, or `now() < until`.
+pub(crate) enum Bound {
+    From(Expr),
+    Until(Expr),
+}
+
+impl Bound {
+    pub(crate) fn of(term: &Expr) -> Option<Self> {
+        match oriented(term)? {
+            (Expr::Now, Comparison::Ge, from) => Some(Self::From(from.clone())),
+            (Expr::Now, Comparison::Lt, until) => Some(Self::Until(until.clone())),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn at(&self) -> &Expr {
+        let (Self::From(at) | Self::Until(at)) = self;
+        at
+    }
+}
+
+/// Restates as [`Bound`]s each comparison that can be.
+pub(crate) fn solve_for_now(mut expr: Expr) -> Expr {
+    expr.rewrite(&mut |part| {
+        if let Some(solved) = solve(part) {
+            *part = solved;
+        }
+    });
+    expr
+}
+
+/// Instants between which `expr` is constant, or `None` if it is not known to be.
+pub(crate) fn turning_points(expr: &Expr) -> Option<Vec<Expr>> {
+    if *expr == Expr::Now {
+        return None;
+    }
+    if let Some(bound) = Bound::of(expr) {
+        return Some(vec![bound.at().clone()]);
+    }
+    gather(expr.children().map(turning_points)).or_else(|| match expr {
+        Expr::Call(Function::Compare(_) | Function::Same | Function::In, operands, _) => {
+            gather(operands[1..].iter().map(|other| meeting_points(&operands[0], other)))
+        }
+        _ => None,
+    })
+}
+
+fn solve(term: &Expr) -> Option<Expr> {
+    let (moving, comparison, fixed) = oriented(term)?;
+    let [reached, passed] = TurningPoints::of_both(moving, fixed)?.map(TurningPoints::into_condition);
+    let reached = reached?;
+    let passed = passed?;
+    let solved = match comparison {
+        Comparison::Ge => reached,
+        Comparison::Gt => passed,
+        Comparison::Lt => !reached,
+        Comparison::Le => !passed,
+        Comparison::Eq => Expr::and([reached, !passed]),
+        Comparison::Ne => Expr::or([!reached, passed]),
+    };
+    Some(solved.fold())
+}
+
+/// The instants at which any comparison between the two can turn.
+fn meeting_points(left: &Expr, right: &Expr) -> Option<Vec<Expr>> {
+    let (moving, fixed) = if left.mentions_now() { (left, right) } else { (right, left) };
+    if fixed.mentions_now() {
+        return None;
+    }
+    match moving {
+        Expr::Coalesce(_) | Expr::Case(..) | Expr::Call(Function::Greatest | Function::Least, ..) => {
+            gather(moving.children().map(|choice| turning_points(choice).or_else(|| meeting_points(choice, fixed))))
+        }
+        _ => Some(TurningPoints::of_both(moving, fixed)?.map(|crossings| crossings.points).concat()),
+    }
+}
+
+/// A comparison with `now()` on one side only, with that side first.
+fn oriented(term: &Expr) -> Option<(&Expr, Comparison, &Expr)> {
+    let Expr::Call(Function::Compare(comparison), sides, _) = term else { return None };
+    match (sides[0].mentions_now(), sides[1].mentions_now()) {
+        (true, false) => Some((&sides[0], *comparison, &sides[1])),
+        (false, true) => Some((&sides[1], comparison.flipped(), &sides[0])),
+        _ => None,
+    }
+}
+
+fn gather(lists: impl Iterator<Item = Option<Vec<Expr>>>) -> Option<Vec<Expr>> {
+    Some(lists.collect::<Option<Vec<_>>>()?.concat())
+}
