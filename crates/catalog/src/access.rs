@@ -1,7 +1,8 @@
-//! Who may do what: roles, what they are granted, and the tokens that act for them.
+//! Access control: roles, their grants, and the tokens that authenticate as them.
 //!
 //! Invariant: every token's role exists, and every grant names a table or a materialized view that exists.
-//! Invariant: no token is kept, only what is needed to recognise it. See `journal/tokens-and-roles.md`.
+//!
+//! Invariant: a token's secret is never stored, only a verifier for it. See `journal/tokens-and-roles.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -12,85 +13,103 @@ use serde::{Deserialize, Serialize};
 
 /// The built-in role that may do anything.
 pub const ADMIN: &str = "admin";
-/// The built-in role that may read the engine's figures, and none of its rows.
+/// The built-in role that may read the engine's metrics, but no rows.
 pub const MONITOR: &str = "monitor";
 
+/// All the roles and tokens of a catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Access {
     roles: BTreeMap<String, Arc<Role>>,
-    /// Apart, so that a grant doesn't copy a fleet's tokens.
+    /// Tokens have an `Arc` of their own, so that changing a grant does not copy thousands of them.
     tokens: Arc<BTreeMap<Arc<str>, Arc<AccessToken>>>,
 }
 
+/// The rights that the tokens of one role have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Role {
-    /// By the name of a table or a materialized view.
+    /// The role's privileges, by the name of a table or a materialized view.
     pub grants: BTreeMap<String, BTreeSet<Privilege>>,
+    /// The resources that each of the role's tokens may use.
     pub limits: Limits,
 }
 
-/// What each of a role's tokens may take.
+/// The resource limits that apply to each token of a role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
-    /// Whether it may send SQL, whose cost only the sender decides. Batches, views and subscriptions need none.
+    /// Whether the token may send SQL, which can be arbitrarily costly. Sending batches, reading views and subscribing
+    /// do not need this right.
     pub login: bool,
-    /// At each gateway.
+    /// The maximum number of open connections at each gateway.
     pub connections: u32,
-    /// For each one-off query, on each worker.
+    /// The maximum memory of one ad-hoc query on each node. It also bounds a token's SQL work at a gateway.
     pub query_bytes: u64,
 }
 
+/// A right on one table or materialized view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Privilege {
+    /// The right to read rows.
     Select,
+    /// The right to add rows.
     Insert,
+    /// The right to change rows.
     Update,
+    /// The right to remove rows.
     Delete,
 }
 
+/// The catalog's record of a token that has been issued.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessToken {
+    /// The name by which administrators know the token. It is unique.
     pub name: Arc<str>,
+    /// The name of the role whose rights the token has.
     pub role: String,
+    /// The hashes against which a client's secret is checked.
     pub verifier: Verifier,
 }
 
-/// Recognises a token, and is of no use in its place.
+/// Hashes of a token's secret. They can check a secret, but cannot be used in its place.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verifier {
-    /// Its SHA-256, for HTTP.
+    /// The secret's SHA-256, for HTTP.
     pub digest: [u8; 32],
-    /// SCRAM's two keys, for the PostgreSQL protocol.
+    /// SCRAM's `StoredKey`, with which the PostgreSQL protocol authenticates the client.
     pub stored_key: [u8; 32],
+    /// SCRAM's `ServerKey`, with which the server proves itself to the client.
     pub server_key: [u8; 32],
 }
 
+/// A change to the roles or the tokens.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AccessEdit {
-    /// Creates the role, or replaces it.
+    /// Creates or replaces the role with this name.
     SetRole(String, Arc<Role>),
-    /// Its tokens go with it.
+    /// Drops the role with this name, and all its tokens.
     DropRole(String),
-    /// Each replaces any token of its name.
+    /// Adds these tokens. Each replaces any existing token with the same name.
     Issue(Vec<Arc<AccessToken>>),
+    /// Revokes the tokens with these names.
     DropTokens(Vec<String>),
 }
 
 impl Access {
-    /// Those that are not built in.
+    /// The roles by name, without the built-in ones.
     pub fn roles(&self) -> &BTreeMap<String, Arc<Role>> {
         &self.roles
     }
 
+    /// The tokens by name.
     pub fn tokens(&self) -> &BTreeMap<Arc<str>, Arc<AccessToken>> {
         &self.tokens
     }
 
+    /// Whether a role has this name, counting the built-in ones.
     pub fn has_role(&self, name: &str) -> bool {
         [ADMIN, MONITOR].contains(&name) || self.roles.contains_key(name)
     }
 
-    /// It takes any edit that the whole would.
+    /// A copy with the roles alone. It accepts the same edits as the original, since no edit depends on a token.
     pub(crate) fn without_tokens(&self) -> Self {
         Self { roles: self.roles.clone(), tokens: Arc::default() }
     }
@@ -116,7 +135,7 @@ impl Access {
         Ok(())
     }
 
-    /// Whatever takes the name of a dropped table or view must not inherit its readers.
+    /// Removes all grants on a dropped table or view, so that they do not apply to a new one with the same name.
     pub(crate) fn forget(&mut self, relation: &str) {
         for role in self.roles.values_mut().filter(|role| role.grants.contains_key(relation)) {
             Arc::make_mut(role).grants.remove(relation);
@@ -125,6 +144,7 @@ impl Access {
 }
 
 impl Role {
+    /// Whether the role has `privilege` on the table or view with this name.
     pub fn may(&self, privilege: Privilege, relation: &str) -> bool {
         self.grants.get(relation).is_some_and(|held| held.contains(&privilege))
     }
@@ -137,8 +157,10 @@ impl Default for Limits {
 }
 
 impl Privilege {
+    /// Every privilege, as `GRANT ALL` gives them.
     pub const ALL: [Self; 4] = [Self::Select, Self::Insert, Self::Update, Self::Delete];
 
+    /// The privilege's SQL keyword.
     pub fn name(self) -> &'static str {
         match self {
             Self::Select => "SELECT",

@@ -1,4 +1,4 @@
-//! The edits that change a table or a view, rather than make or drop one.
+//! The edits that alter an existing table or view: adding columns, replacing, resuming and purging.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -9,7 +9,8 @@ use deltaflow_model::{Chunk, Op, Result, Table, TableId, ViewId};
 use crate::{Catalog, Item, Purge, View};
 
 impl Catalog {
-    /// The same for a view and for whichever views replace it, and for no other.
+    /// The id of the first view in the chain of replacements that led to `view`. It identifies a view across
+    /// replacements.
     pub fn origin(&self, view: ViewId) -> ViewId {
         self.origins.get(&view).copied().unwrap_or(view)
     }
@@ -19,7 +20,7 @@ impl Catalog {
         self.get(name)?.as_view().filter(|view| self.origin(view.id) == origin)
     }
 
-    /// Without the columns that tables have gained since the view was written. It is for binding that text again.
+    /// A copy without the columns that tables have gained since `view` was created, for binding the view's SQL again.
     pub fn known_to(&self, view: &View) -> Self {
         let mut known = self.clone();
         for (id, &width) in &view.table_widths {
@@ -30,7 +31,8 @@ impl Catalog {
         known
     }
 
-    /// The same view, but taking its columns from the tables as they now are, so that no earlier shape is kept for it.
+    /// Rewrites `view` to select its columns from the current definitions of its tables. Workers then need not keep an
+    /// older, narrower form of a table for it.
     pub fn on_whole_tables(&self, view: View) -> View {
         let whole = |read: &Table| self.table(read.id).filter(|table| table.fields.len() > read.fields.len());
         let relation = view.relation.rewrite(|_, operator| match &operator {
@@ -42,7 +44,7 @@ impl Catalog {
         View { relation, ..view }
     }
 
-    /// Materialized views go on reading the table as it was, since their plans never change.
+    /// Adds columns to a table. Materialized views keep reading the old definition, since their plans never change.
     pub(crate) fn widen(&mut self, table: &Arc<Table>) {
         let old = self.table(table.id).expect("it was bound against this catalog").clone();
         assert!(table.fields.starts_with(&old.fields) && table.placement() == old.placement(), "rows keep their place");
@@ -52,7 +54,7 @@ impl Catalog {
         Arc::make_mut(&mut self.items).extend(widened.into_iter().map(|view| (view.id.0, Item::View(view.into()))));
     }
 
-    /// Grants and connectors go by name, and so pass to the new view.
+    /// Replaces the view that has the same name. Grants and connectors refer to names, so they pass to the new view.
     pub(crate) fn replace(&mut self, view: &Arc<View>) -> Result<()> {
         let old = Arc::make_mut(&mut self.ids).remove(view.name.as_str()).expect("it was bound against this catalog");
         let origin = self.origin(ViewId(old));
@@ -61,17 +63,20 @@ impl Catalog {
         self.create(&Item::View(view.clone()))
     }
 
-    /// A suspended view has a gap in its history, and its feeds have ended. Under a new id it begins afresh like any new
-    /// view, so nothing downstream has to know of resuming.
+    /// Resumes a suspended view under a new id. The view has a gap in its history and its feeds have ended. With a new
+    /// id it backfills like any new view, so no other component needs to know about resuming.
     pub(crate) fn resume(&mut self, id: ViewId) {
         let Some(first) = self.view(id).filter(|_| self.suspension(id).is_some()).cloned() else { return };
         self.renew_views(&first.name);
     }
 
-    /// Gives a new id to the view with this `name`, if it is a view's, and to every view that depends on it, as if each had
-    /// been replaced by itself. Returns the new ids by the old. Only a view that reads a suspended one stays suspended.
+    /// Gives a new id to the view called `name`, if there is one, and to every view that depends on `name`, as if each
+    /// had been replaced by itself. Returns the new ids by the old ones.
+    ///
+    /// The renewed views are no longer suspended, unless they read another view that still is.
     pub(crate) fn renew_views(&mut self, name: &str) -> BTreeMap<ViewId, ViewId> {
-        // Each view comes after all that it reads, so one pass finds indirect dependents too.
+        // Find the affected views. Each view comes after those that it reads, so one pass finds indirect dependents
+        // too.
         let mut names = BTreeSet::from([name.to_owned()]);
         let mut affected = Vec::from_iter(self.get(name).and_then(Item::as_view).cloned());
         for view in self.items().filter_map(Item::as_view) {
@@ -81,12 +86,14 @@ impl Catalog {
             }
         }
 
+        // Recreate the views in the same order, so that the new ids of a view's inputs are known when its turn comes.
         let mut new_ids = BTreeMap::new();
         for old in affected {
             let origin = self.origin(old.id);
             self.remove_item(old.id.0);
             Arc::make_mut(&mut self.ids).remove(old.name.as_str());
-            // Whoever made an understudy knows it by its id, and so would never drop one that was made anew.
+
+            // A shadow view is dropped instead. Its creator knows it by its id, and so would never drop a renewed one.
             if old.is_shadow() {
                 continue;
             }
@@ -98,7 +105,7 @@ impl Catalog {
                 other => other.into(),
             });
             let view = self.on_whole_tables(View { id, relation, ..View::clone(&old) });
-            // A dependent that also reads another suspended view has to wait for that one.
+            // A dependent that also reads another suspended view stays suspended.
             if let Some(reason) = self.inherited_suspension(&view) {
                 Arc::make_mut(&mut self.suspensions).insert(id, reason);
             }
@@ -111,7 +118,7 @@ impl Catalog {
 }
 
 impl Catalog {
-    /// The purges that this catalog has had since it was `earlier`, oldest first.
+    /// The purges that were applied after the catalog `earlier`, oldest first.
     pub fn purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
         self.purges.range(earlier.build.number + 1..).map(|(_, purge)| purge)
     }
@@ -132,10 +139,10 @@ impl Catalog {
         batches
     }
 
-    /// Records a purge. Plans assume that nothing is deleted from an append-only table, so the views that read its table
-    /// begin again under new ids, and the one-off queries that read it end.
+    /// Records a purge. Plans assume that nothing is deleted from an append-only table, so the views that read the
+    /// purged table restart under new ids, and the ad-hoc queries that read it end.
     pub(crate) fn purge(&mut self, purge: &Arc<Purge>) {
-        // A suspended view stays so, since it may be one that kills workers.
+        // A suspended view stays suspended, since it may be one that crashes workers.
         let suspensions = self.suspensions.clone();
         for (old, new) in self.renew_views(&purge.table.name) {
             if let Some(reason) = suspensions.get(&old) {

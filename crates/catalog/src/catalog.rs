@@ -1,4 +1,4 @@
-//! The tables and views that exist, by name and by id.
+//! The catalog's contents, and lookups by name and by id.
 //!
 //! Invariant: whatever an item depends on exists, and has a lower id. A change is bound against one version of the
 //! catalog and applies to that version alone, so everyone who applies the same changes holds the same catalog.
@@ -13,38 +13,44 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Access, AdHocQuery, Connector, Item, Purge, Role, View};
 
-/// A snapshot, which is cheap to clone.
+/// A snapshot of all definitions. It is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
     pub(crate) version: u64,
     pub(crate) next_id: u64,
+    /// Tables and views, by id.
     pub(crate) items: Arc<BTreeMap<u64, Item>>,
+    /// The id of each table and view, by name.
     pub(crate) ids: Arc<BTreeMap<Arc<str>, u64>>,
-    /// What `next_id` was when this version began. Later items are a draft's.
+    /// The value of `next_id` when this version began. Items with this id or a higher one exist only in a draft.
     pub(crate) first_draft_id: u64,
+    /// The planner's recorded decisions, oldest first.
     pub(crate) choices: Arc<Vec<Arc<Choice>>>,
+    /// The reason for each suspended view.
     pub(crate) suspensions: Arc<BTreeMap<ViewId, String>>,
     pub(crate) ad_hoc_queries: Arc<BTreeMap<ViewId, Arc<AdHocQuery>>>,
     pub(crate) build: Build,
     /// Each purge of a table that still exists, by the number of the build that it began.
     pub(crate) purges: Arc<BTreeMap<u64, Arc<Purge>>>,
-    /// They have names of their own.
+    /// Connectors by name. Their names are separate from those of tables and views.
     pub(crate) connectors: Arc<BTreeMap<String, Arc<Connector>>>,
     pub(crate) access: Arc<Access>,
-    /// For each view that has taken the place of another, the first of that line.
+    /// For each view that replaced another, the id of the first view in that chain of replacements.
     pub(crate) origins: Arc<BTreeMap<ViewId, ViewId>>,
 }
 
-/// One start of all the shards from the log's tables. The first is from the start of the log.
+/// One start of all the shards from the log's table files. The first build starts from the beginning of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Build {
+    /// How many builds came before this one.
     pub number: u64,
-    /// The index of the first tick that is not in those tables.
+    /// The index of the first tick that the table files do not include.
     pub base: u64,
 }
 
 impl Catalog {
-    /// How many changes have been applied, leaving out ad_hoc_queries, on which no statement's meaning depends.
+    /// How many changes have been applied. The start and the end of an ad-hoc query do not count, since they cannot
+    /// change the meaning of a statement.
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -54,27 +60,32 @@ impl Catalog {
         self.next_id
     }
 
+    /// The table or view with this name.
     pub fn get(&self, name: &str) -> Option<&Item> {
         self.ids.get(name).map(|id| &self.items[id])
     }
 
+    /// The table with this id, unless it has been dropped.
     pub fn table(&self, id: TableId) -> Option<&Arc<Table>> {
         self.items.get(&id.0)?.as_table()
     }
 
+    /// The plain or materialized view with this id, unless it has been dropped or replaced.
     pub fn view(&self, id: ViewId) -> Option<&Arc<View>> {
         self.items.get(&id.0)?.as_view()
     }
 
-    /// Oldest first, so each comes after those it depends on.
+    /// All tables and views, oldest first, so each comes after those that it depends on.
     pub fn items(&self) -> impl DoubleEndedIterator<Item = &Item> {
         self.items.values()
     }
 
+    /// All tables, oldest first.
     pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
         self.items().filter_map(Item::as_table)
     }
 
+    /// All materialized views, oldest first, including suspended and shadow views.
     pub fn materialized_views(&self) -> impl Iterator<Item = &Arc<View>> {
         self.items().filter_map(Item::as_view).filter(|view| view.materialized)
     }
@@ -89,33 +100,38 @@ impl Catalog {
         }
     }
 
+    /// The ad-hoc queries that are running on several shards, by the view id that each runs under.
     pub fn ad_hoc_queries(&self) -> &BTreeMap<ViewId, Arc<AdHocQuery>> {
         &self.ad_hoc_queries
     }
 
-    /// In the order of their names.
+    /// All connectors, in the order of their names.
     pub fn connectors(&self) -> impl Iterator<Item = &Arc<Connector>> {
         self.connectors.values()
     }
 
+    /// The connector with this name.
     pub fn connector(&self, name: &str) -> Option<&Arc<Connector>> {
         self.connectors.get(name)
     }
 
+    /// The build that shards must be running at this version.
     pub fn build(&self) -> Build {
         self.build
     }
 
+    /// The roles and tokens.
     pub fn access(&self) -> &Arc<Access> {
         &self.access
     }
 
-    /// For a shard's checkpoints, which have no use for them. A fleet's take megabytes.
+    /// A copy for a shard's checkpoints. Shards do not use tokens, and thousands of them take megabytes.
     pub fn without_tokens(&self) -> Self {
         Self { access: self.access.without_tokens().into(), ..self.clone() }
     }
 
-    /// Only what the role has some grant on, and nothing of roles or plans. It is for binding names, not for editing.
+    /// A copy with only the tables and views on which `role` has a grant, and without roles or plans. Use it to bind
+    /// names, and never edit it.
     pub fn seen_by(&self, role: &Role) -> Self {
         let ids = role.grants.keys().filter_map(|name| self.ids.get_key_value(name.as_str()));
         let ids: BTreeMap<_, _> = ids.map(|(name, &id)| (name.clone(), id)).collect();
@@ -130,8 +146,9 @@ impl Catalog {
         }
     }
 
-    /// This catalog without the tables, views and ad_hoc_queries that are gone in a `later` one, and with the views suspended
-    /// that are suspended there. `None` if that would change nothing. It is for planning, not for editing.
+    /// A copy without the tables, views and ad-hoc queries that the `later` catalog lacks, and with the views suspended
+    /// that are suspended there. Returns `None` if the copy would equal this catalog. Use it to plan, and never edit
+    /// it.
     pub fn surviving_in(&self, later: &Self) -> Option<Self> {
         let mut surviving = self.clone();
         Arc::make_mut(&mut surviving.items).retain(|id, _| later.items.contains_key(id));
@@ -143,23 +160,23 @@ impl Catalog {
         (counts(&surviving) != counts(self)).then_some(surviving)
     }
 
-    /// Each has a view that still exists.
+    /// The planner's recorded decisions, oldest first. At least one view of each still exists.
     pub fn choices(&self) -> impl Iterator<Item = &Arc<Choice>> {
         self.choices.iter()
     }
 
-    /// The materialized views that this draft has gained, and made no choice for.
+    /// The materialized views that were added to this draft, and that have no recorded [`Choice`] yet.
     pub fn unplanned_views(&self) -> impl Iterator<Item = &Arc<View>> {
         let planned: BTreeSet<ViewId> = self.choices().flat_map(|choice| choice.views()).collect();
         self.materialized_views().filter(move |view| view.id.0 >= self.first_draft_id && !planned.contains(&view.id))
     }
 
-    /// Why the view is no longer maintained, if it isn't.
+    /// The reason why the view is suspended, or `None` if it is being maintained.
     pub fn suspension(&self, view: ViewId) -> Option<&str> {
         self.suspensions.get(&view).map(String::as_str)
     }
 
-    /// The views that mention this name.
+    /// The views whose SQL mentions the table or view with this name.
     pub fn dependents(&self, name: &str) -> impl Iterator<Item = &Arc<View>> {
         self.items().filter_map(Item::as_view).filter(move |view| view.dependencies.contains(name))
     }
@@ -179,13 +196,14 @@ impl Catalog {
         longest
     }
 
-    /// Why the view cannot run even if there is nothing wrong with it: it reads one that is suspended.
+    /// If `view` reads a suspended view, a sentence that says so. Such a view cannot run either.
     pub fn inherited_suspension(&self, view: &View) -> Option<String> {
         let is_suspended =
             |name: &&String| self.ids.get(name.as_str()).is_some_and(|&id| self.suspension(ViewId(id)).is_some());
         view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
     }
 
+    /// Adds a table or a view, whose id must be [`Self::next_id`].
     pub(crate) fn create(&mut self, item: &Item) -> Result<()> {
         let name = item.name();
         if self.ids.contains_key(name) {
@@ -201,6 +219,7 @@ impl Catalog {
         Ok(())
     }
 
+    /// Removes an item and everything that is recorded about its id. The caller removes the name.
     pub(crate) fn remove_item(&mut self, id: u64) {
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));

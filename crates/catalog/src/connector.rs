@@ -1,61 +1,79 @@
-//! Sources and sinks, as the catalog holds them.
+//! The definitions of Kafka sources and sinks.
 //!
-//! Invariant: no secret is in here, only its name. So the catalog may be shown, logged and backed up as it is.
+//! Invariant: a definition holds the names of secrets, and never their values. The catalog can therefore be shown,
+//! logged and backed up without redaction.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// Names a connector for good: one that is dropped and made again gets a new id, and starts afresh.
+/// A connector's permanent id. A connector that is dropped and created again gets a new id, and so new offsets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectorId(pub u64);
 
-/// Ties a Kafka topic to a table or a view. Those are given by name, so a connector outlives their being altered.
+/// Connects a Kafka topic to a table or a view. It refers to those by name, so it survives when they are altered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Connector {
+    /// The id under which the log stores the connector's offsets.
     pub id: ConnectorId,
+    /// The name in SQL, which is unique among connectors.
     pub name: String,
+    /// The Kafka topic that is read or written.
     pub topic: String,
+    /// The Kafka cluster that has the topic.
     pub brokers: Brokers,
+    /// Whether this is a source or a sink, with the settings for that kind.
     pub flow: Flow,
+    /// Whether an administrator has stopped the connector for now.
     pub paused: bool,
 }
 
+/// The direction in which a connector moves data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Flow {
+    /// From a topic into a table.
     Source(Inflow),
+    /// From a view into a topic.
     Sink(Outflow),
 }
 
+/// A [`Flow`] without its settings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectorKind {
+    /// A connector that reads a topic.
     Source,
+    /// A connector that writes a topic.
     Sink,
 }
 
+/// The settings of a source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inflow {
+    /// The name of the table that receives the records.
     pub table: String,
-    /// The table for the records that `table` can't take.
+    /// The name of the dead-letter table, which receives the records that do not fit `table`.
     pub refused: String,
+    /// The format of each record's value.
     pub envelope: Envelope,
-    /// Passes over what the topic holds when the source first reaches it.
+    /// Whether to skip the records that the topic already holds when the source first connects.
     pub starts_at_end: bool,
-    /// What a number stands for in a timestamp column, as a count to the second. Without it, a number is refused.
+    /// The units per second of a number in a timestamp column, such as 1000 for milliseconds. `None` refuses numbers.
     pub epoch_unit: Option<u32>,
 }
 
-/// What a record's value is.
+/// The format of a source record's value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Envelope {
-    /// A row.
+    /// A JSON object that holds one row.
     Json,
-    /// A change to a row.
+    /// A Debezium event that describes a change to one row.
     Debezium,
 }
 
+/// The settings of a sink.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outflow {
+    /// The name of the materialized view whose changes are written.
     pub view: String,
     /// The columns that make up each record's key, and so choose its partition.
     pub key: Vec<String>,
@@ -64,23 +82,30 @@ pub struct Outflow {
 /// How to reach a Kafka cluster.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Brokers {
-    /// A list of `host:port`, with commas.
+    /// A comma-separated list of `host:port`.
     pub addresses: String,
+    /// Whether connections are encrypted.
     pub tls: bool,
-    /// In PEM, as is the next. Without it, the system's authorities are trusted.
+    /// The certificate authority to trust, in PEM. `None` trusts the system's authorities.
     pub tls_authority: Option<String>,
+    /// The client certificate for mutual TLS, in PEM.
     pub tls_certificate: Option<String>,
+    /// The private key of the client certificate.
     pub tls_key: Option<Secret>,
+    /// The name of the SASL mechanism, such as `PLAIN`, if SASL is used.
     pub sasl_mechanism: Option<String>,
+    /// The user name for SASL.
     pub username: Option<String>,
+    /// The password for SASL.
     pub password: Option<Secret>,
 }
 
-/// The name of a value that only the gateways' environment holds.
+/// The name of a secret. Only the gateways' environment holds its value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secret(pub String);
 
 impl Connector {
+    /// Whether the connector is a source or a sink.
     pub fn kind(&self) -> ConnectorKind {
         match self.flow {
             Flow::Source(_) => ConnectorKind::Source,
@@ -88,7 +113,7 @@ impl Connector {
         }
     }
 
-    /// The names of the tables that it writes, or of the view that it reads.
+    /// The names of the tables that a source writes, or of the view that a sink reads.
     pub fn dependencies(&self) -> Vec<&str> {
         match &self.flow {
             Flow::Source(inflow) => vec![&inflow.table, &inflow.refused],
@@ -98,7 +123,8 @@ impl Connector {
 }
 
 impl Secret {
-    /// The prefix keeps SQL from sending any other variable to a broker of its choice.
+    /// The environment variable that holds the secret. The fixed prefix stops SQL from sending any other variable to a
+    /// broker.
     pub fn variable(&self) -> String {
         format!("DELTAFLOW_SECRET_{}", self.0.to_ascii_uppercase())
     }

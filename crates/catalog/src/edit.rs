@@ -13,50 +13,59 @@ use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, Item, Purge, View
 /// Edits that take effect together, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogChange {
-    /// The version of the catalog that they were bound against.
+    /// The version of the catalog that the edits were bound against.
     pub version: u64,
+    /// The edits, each of which sees the effects of those before it.
     pub edits: Vec<Edit>,
 }
 
+/// One step of a [`CatalogChange`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
-    /// The item's id is [`Catalog::next_id`].
+    /// Adds a table or a view, whose id must be [`Catalog::next_id`].
     Create(Item),
-    /// Drops the item with this name, on which nothing depends.
+    /// Drops the table or view with this name. It fails if anything depends on that item.
     Drop(String),
     /// Records the decisions that the planner made for some new views.
     Plan(Arc<Choice>),
     /// Stops maintaining a view, if it still exists, and with it every view that reads it.
     Suspend {
+        /// The view to suspend.
         view: ViewId,
+        /// The explanation that the view's readers get.
         reason: String,
     },
-    /// Has no effect if a table that it reads is gone. Its id is one that no view will ever have.
+    /// Starts an ad-hoc query under an id that no view will ever have. It has no effect if the query reads a dropped
+    /// table.
     StartQuery(ViewId, Arc<AdHocQuery>),
+    /// Ends the ad-hoc query with this id, if it is still running.
     EndQuery(ViewId),
     /// Begins the next [`Build`].
     Rebuild {
+        /// The new [`Build::base`].
         base: u64,
     },
-    /// A new connector has [`Catalog::next_id`]. One with an older id is a new definition of that one.
+    /// Creates a connector if its id is [`Catalog::next_id`], and otherwise redefines the connector that has its id.
     Connect(Arc<Connector>),
+    /// Drops the connector with this name.
     Disconnect(String),
+    /// Changes the roles or the tokens.
     Access(AccessEdit),
-    /// The table with this id gains columns at its end, which may be null. It keeps its placement.
+    /// Appends nullable columns to the table that has this table's id. The table's placement must not change.
     Widen(Arc<Table>),
-    /// Takes the place of the view with its name, under [`Catalog::next_id`]. Edits of the same kind must follow for the
-    /// views that depend on that.
+    /// Replaces the view of the same name with this one, whose id must be [`Catalog::next_id`]. The change must go on
+    /// to replace every view that depends on it.
     Replace(Arc<View>),
     /// Removes rows from a table, and begins the next [`Build`]. The views that depend on the table get new ids, as if
     /// each had been replaced by itself.
     Purge(Arc<Purge>),
-    /// Has a suspended view, and every view that reads it, computed again from the start. They get new ids, as if each
+    /// Recomputes a suspended view, and every view that reads it, from the start. Those views get new ids, as if each
     /// had been replaced by itself.
     Resume(ViewId),
 }
 
 impl CatalogChange {
-    /// The purges among its edits.
+    /// The purges among the change's edits.
     pub fn purges(&self) -> impl Iterator<Item = &Arc<Purge>> {
         self.edits.iter().filter_map(|edit| if let Edit::Purge(purge) = edit { Some(purge) } else { None })
     }
@@ -103,6 +112,7 @@ impl Catalog {
         Ok(())
     }
 
+    /// Drops the table or view with this name, unless a view or a connector depends on it.
     fn remove(&mut self, name: &str) -> Result<()> {
         let views = self.dependents(name).map(|view| format!("View \"{}\"", view.name));
         let connectors = self.connectors().filter(|connector| connector.dependencies().contains(&name));
@@ -119,6 +129,7 @@ impl Catalog {
         Ok(())
     }
 
+    /// Suspends a view and its dependents. Those have higher ids, so one pass in the order of ids finds them all.
     fn suspend(&mut self, id: ViewId, reason: &str) {
         for view in self.items.clone().range(id.0..).filter_map(|(_, item)| item.as_view()) {
             let reason = if view.id == id { Some(reason.to_owned()) } else { self.inherited_suspension(view) };

@@ -1,4 +1,4 @@
-//! Says what a query reads in the end, once the views in it are seen through.
+//! Expands the materialized views in a query, to find what the query ultimately reads.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -8,7 +8,7 @@ use deltaflow_model::ViewId;
 use crate::Catalog;
 
 impl Catalog {
-    /// The same rows, from tables alone.
+    /// An equivalent of `relation` that reads only tables, with each materialized view replaced by its query.
     pub fn without_views(&self, relation: &Relation) -> Relation {
         let mut inlined = HashMap::new();
         for (id, query) in self.views_under(relation) {
@@ -17,8 +17,8 @@ impl Catalog {
         substitute(relation, &inlined)
     }
 
-    /// The queries of the materialized views in this catalog that `relation` reads, directly or not. Each comes after
-    /// those that it reads, since its id is above theirs.
+    /// The queries of the materialized views that `relation` reads, directly or not. Each view comes after the views
+    /// that it reads, since its id is higher.
     pub fn views_under(&self, relation: &Relation) -> BTreeMap<ViewId, &Relation> {
         let mut queries = BTreeMap::new();
         let mut unvisited = Vec::from_iter(relation.views());
@@ -32,7 +32,7 @@ impl Catalog {
         queries
     }
 
-    /// The names of the tables that it reads, directly or not.
+    /// The names of the tables that `relation` reads, directly or through views.
     pub fn tables_under(&self, relation: &Relation) -> BTreeSet<String> {
         let name = |part: &Relation| {
             if let Operator::Table(table) = part.operator() { Some(table.name.clone()) } else { None }

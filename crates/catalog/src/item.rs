@@ -1,4 +1,4 @@
-//! What a catalog holds: tables and views, which have names, and ad_hoc_queries, which don't.
+//! The definitions that a catalog holds: tables, views and ad-hoc queries.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,65 +7,75 @@ use deltaflow_ir::{Graph, Node, Relation, ViewPlan};
 use deltaflow_model::{CommitTime, Field, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-/// Comes between the name of a view and an id, in the name of its understudy.
+/// Separates a view's name from its id in the name of a shadow view.
 const SHADOW_INFIX: &str = " (replacement ";
 
-/// Tables and views share one space of names, and one of ids.
+/// A table or a view. The two kinds share one space of names and one space of ids.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Item {
+    /// A table, which clients write to.
     Table(Arc<Table>),
+    /// A plain or materialized view.
     View(Arc<View>),
 }
 
+/// The definition of a plain or materialized view.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
+    /// The view's id, which changes when the view is replaced or resumed.
     pub id: ViewId,
+    /// The view's name in SQL.
     pub name: String,
-    /// A standing query, rather than just a name for one.
+    /// Whether workers maintain the result. A plain view is only a name for its query.
     pub materialized: bool,
     /// The query's text.
     pub sql: String,
-    /// Has a column for each of `fields`, and then any that only `order` needs, which clients never see.
+    /// The bound query. It has a column for each of `fields`, followed by hidden columns that only `order` needs.
     pub relation: Relation,
+    /// The columns that clients see.
     pub fields: Vec<Field>,
-    /// The order in which its rows are listed.
+    /// The order in which the view's rows are listed.
     pub order: Vec<SortKey>,
     /// The names of the tables and views that `sql` mentions.
     pub dependencies: BTreeSet<String>,
-    /// How many columns each of those tables had when `sql` was written. With more, it might mean something else.
+    /// How many columns each of those tables had when `sql` was bound. Added columns could change what `sql` means.
     pub table_widths: BTreeMap<TableId, usize>,
 }
 
-/// A one-off query that several shards must begin at one tick. It comes with its plan, and has no name.
+/// An ad-hoc query that several shards must start at the same tick. It has no name, and carries its own plan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AdHocQuery {
+    /// The nodes that `plan` needs.
     pub graph: Graph,
+    /// The nodes that hold the query's rows and errors.
     pub plan: ViewPlan,
-    /// What it may hold on any one node, if its asker has a limit.
+    /// The memory that the query may use on any one node, if the client's role has a limit.
     pub max_bytes: Option<u64>,
-    /// The last tick that the shard that was asked had read, for an administrator to tell how old the query is.
+    /// The last tick that the receiving shard had read when the query arrived. It tells administrators the query's age.
     pub asked_at: CommitTime,
 }
 
 impl View {
-    /// The name under which it is kept while it catches up, before it takes the place of another.
+    /// The name under which this view backfills as a shadow view, before it replaces the view that has its real name.
     pub fn shadow_name(&self) -> String {
         format!("{}{SHADOW_INFIX}{})", self.name, self.id.0)
     }
 
+    /// Whether this is a shadow view, which exists only to backfill the replacement for another view.
     pub fn is_shadow(&self) -> bool {
         self.name.ends_with(&format!("{SHADOW_INFIX}{})", self.id.0))
     }
 }
 
 impl AdHocQuery {
-    /// The tables that it reads, directly or by way of views. One that has gained columns may come twice.
+    /// The tables that the query reads, directly or through views. A table that has gained columns may appear twice.
     pub fn tables(&self) -> impl Iterator<Item = TableId> {
         self.graph.iter().filter_map(|(_, node)| if let Node::Table(table) = node { Some(table.id) } else { None })
     }
 }
 
 impl Item {
+    /// The item's name in SQL.
     pub fn name(&self) -> &str {
         match self {
             Self::Table(table) => &table.name,
@@ -73,6 +83,7 @@ impl Item {
         }
     }
 
+    /// The columns that clients see.
     pub fn fields(&self) -> &[Field] {
         match self {
             Self::Table(table) => &table.fields,
@@ -80,10 +91,12 @@ impl Item {
         }
     }
 
+    /// The table, or `None` if the item is a view.
     pub fn as_table(&self) -> Option<&Arc<Table>> {
         if let Self::Table(table) = self { Some(table) } else { None }
     }
 
+    /// The view, or `None` if the item is a table.
     pub fn as_view(&self) -> Option<&Arc<View>> {
         if let Self::View(view) = self { Some(view) } else { None }
     }

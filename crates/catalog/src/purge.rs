@@ -1,9 +1,9 @@
-//! Removes rows from a table by a condition, without the help of any worker.
+//! Removes the rows that match a condition from a table, without involving any worker.
 //!
-//! A purge replaces every view that reads its table, and begins a new [`Build`](crate::Build), so every shard starts again
-//! from the log's tables. On the way to the purge's tick, a shard leaves the rows out of whatever it reads. Nobody can
-//! tell that they left early, because the views that would have shown them are never built.
-//! See `journal/leaving-a-poisoned-log.md`.
+//! A purge replaces every view that reads its table and begins a new [`Build`](crate::Build), so every shard restarts
+//! from the log's table files. While a shard replays the log up to the purge's tick, it already omits the purged rows.
+//! No client can observe this early removal, because the views that would have shown the rows are never built. See
+//! `journal/leaving-a-poisoned-log.md`.
 
 use std::sync::Arc;
 
@@ -14,20 +14,20 @@ use serde::{Deserialize, Serialize};
 /// Removes the rows that a table holds at one tick, and for which a condition is true.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
-    /// The table, with the columns that it had at that tick.
+    /// The table, with the columns that it had at the purge's tick.
     pub table: Arc<Table>,
-    /// It depends on the row alone. A row on which it fails is kept.
+    /// A boolean expression that depends on the row alone. A row on which it fails is kept.
     pub condition: Expr,
 }
 
 impl Purge {
-    /// The `rows` that are kept, in their order.
+    /// The `rows` that the purge does not remove, in their original order.
     pub fn remove_from(&self, rows: &Chunk) -> Chunk {
         let is_purged = self.matches(rows);
         rows.filter(|row| !is_purged[row])
     }
 
-    /// For each of the `rows`, whether the condition is true of it.
+    /// For each of the `rows`, whether the condition is true.
     fn matches(&self, rows: &Chunk) -> Vec<bool> {
         // Each row carries its position through the filter as its diff.
         let numbered = self.table.fit(rows.clone()).with_diffs(rows.positions().map(i64::from).collect());
@@ -45,7 +45,9 @@ impl Purge {
     /// and then `(1, 'bad')` were written, and `'bad'` is purged, no row must be left with the key 1.
     pub(crate) fn rewrite(&self, op: Op, rows: Chunk) -> Vec<(Op, Chunk)> {
         let key = &self.table.key;
-        // A condition on the key alone says the same of every write to that key, as it does of every copy in a multiset.
+
+        // Filtering is enough if the condition treats all writes of a row alike: without a key, or if it reads only the
+        // key.
         if key.is_empty() || self.condition.columns().iter().all(|column| key.contains(column)) {
             return vec![(op, self.remove_from(&rows))];
         }
@@ -53,7 +55,7 @@ impl Purge {
             return vec![(op, rows)];
         }
 
-        // Only the last row for each key counts. Once the others are gone, the order of the rows no longer matters.
+        // Keep only the last write for each key. After that, the order of the rows no longer matters.
         let (mut last_rows, groups) = rows.group(key.iter().copied());
         for (row, group) in rows.positions().zip(groups) {
             last_rows[group as usize] = row;
@@ -61,7 +63,7 @@ impl Purge {
         let rows = rows.gather(&last_rows);
         let is_purged = self.matches(&rows);
 
-        // A delete has nulls outside the key, so the values that did the harm go no further.
+        // Turn the purged rows into deletes. Those have nulls outside the key, so the harmful values go no further.
         let purged = rows.filter(|row| is_purged[row]);
         let key_or_nulls = |(at, layout)| match key.contains(&at) {
             true => purged.column(at).clone(),

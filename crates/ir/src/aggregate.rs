@@ -7,37 +7,49 @@ use serde::{Deserialize, Serialize};
 /// One call of an aggregate function. Its expressions read the input of the aggregation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
+    /// The function that is called.
     pub function: AggregateFunction,
-    /// Rows for which it is null are skipped. `count(*)` counts any literal but null.
+    /// The value to aggregate. Rows for which it is null are skipped. `count(*)` has a non-null literal here.
     pub argument: Expr,
+    /// Whether equal values count once, as in `count(DISTINCT x)`.
     pub distinct: bool,
+    /// The condition of a `FILTER (WHERE ...)` clause, if the call has one.
     pub filter: Option<Expr>,
 }
 
+/// The aggregate functions that the planner knows. The binder expresses all others in terms of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum AggregateFunction {
+    /// The number of non-null values.
     Count,
+    /// The sum of the values, or null if there are none.
     Sum,
+    /// The arithmetic mean of the values, or null if there are none.
     Avg,
+    /// The smallest value.
     Min,
+    /// The largest value.
     Max,
+    /// Whether every value is true.
     BoolAnd,
+    /// Whether any value is true.
     BoolOr,
-    /// The [list](deltaflow_scalar::list) of some entries.
+    /// Collects the values into a [list](deltaflow_scalar::list).
     List,
 }
 
 impl Aggregate {
+    /// A call without `DISTINCT` or `FILTER`.
     pub fn new(function: AggregateFunction, argument: Expr) -> Self {
         Self { function, argument, distinct: false, filter: None }
     }
 
-    /// `count(*)`.
+    /// The call `count(*)`.
     pub fn count_rows() -> Self {
         Self::new(AggregateFunction::Count, Expr::Literal(1.into(), Type::Bool))
     }
 
-    /// The argument, or null for a row that the filter rejects.
+    /// An expression that is the argument for rows that pass the filter, and null for the others.
     pub fn filtered_argument(&self) -> Expr {
         match &self.filter {
             Some(filter) => {
@@ -47,22 +59,24 @@ impl Aggregate {
         }
     }
 
-    /// Its argument, and its filter if it has one.
+    /// The call's argument, followed by its filter if it has one.
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         std::iter::once(&self.argument).chain(&self.filter)
     }
 
+    /// The same expressions as [`exprs`](Self::exprs), for rewriting.
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         std::iter::once(&mut self.argument).chain(&mut self.filter)
     }
 
+    /// The type of the call's result.
     pub fn ty(&self) -> Type {
         self.function.result_type(self.argument.ty()).expect("the binder checks an aggregate's argument")
     }
 }
 
 impl AggregateFunction {
-    /// `None` if it takes no argument of this type.
+    /// The type of the function's result, or `None` if the function takes no argument of this type.
     pub fn result_type(self, argument: Type) -> Option<Type> {
         use Type::{Bool, Float4, Float8, Int2, Int4, Int8, Interval, Numeric, Text, Varchar};
         match (self, argument) {

@@ -1,68 +1,84 @@
-//! Window functions as nodes compute them: a few folds, each over a frame of the rows around a row.
+//! Window functions in the form that workers compute: each is a fold over a frame of the rows around the current row.
 //!
-//! Invariant: as one goes through a group's rows in order, neither edge of a frame ever moves back. That is what lets a
-//! change be confined to the rows near it.
+//! Invariant: as the current row advances through its group, neither edge of its frame moves backwards. A change to one
+//! row therefore affects only a contiguous range of its neighbours.
 
 use deltaflow_model::{Layout, SortKey, Type};
 use serde::{Deserialize, Serialize};
 
 use crate::Ranking;
 
-/// Follows each row by the value of each of `calls`. Ties in `order` are broken by the other columns.
+/// Window functions that share one `PARTITION BY` and `ORDER BY`. Each call appends one column to every row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Framing {
+    /// The columns of `PARTITION BY`.
     pub group: Vec<usize>,
+    /// The terms of `ORDER BY`. Ties are broken by the remaining columns.
     pub order: Vec<SortKey>,
+    /// The functions, in the order of the columns that they append.
     pub calls: Vec<Framed>,
 }
 
-/// A fold of the rows from `start` through `end`.
+/// One window function: a fold of the rows from `start` through `end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Framed {
+    /// What is computed from the rows of the frame.
     pub fold: Fold,
+    /// The first row of the frame.
     pub start: Edge,
+    /// The last row of the frame, inclusive.
     pub end: Edge,
 }
 
-/// Those that pick a value give null if there is none to pick.
+/// A computation over the rows of a frame. A fold that picks a value gives null if there is no value to pick.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fold {
-    /// As [`Node::Sum`](crate::Node::Sum) adds.
+    /// The sum of a column, with the same arithmetic as [`Node::Sum`](crate::Node::Sum).
     Sum(usize),
+    /// The smallest value of a column.
     Least(usize),
+    /// The largest value of a column.
     Greatest(usize),
-    /// From the frame's row at `index`, counted from 0.
+    /// A value from one row of the frame.
     Nth {
+        /// The column that holds the value.
         column: usize,
+        /// The row's position in the frame, counted from 0.
         index: u32,
     },
-    /// From the last row, or the last in which `marker` is not null.
+    /// A value from the last row of the frame.
     Last {
+        /// The column that holds the value.
         column: usize,
+        /// If set, rows in which this column is null are skipped.
         marker: Option<usize>,
     },
-    /// One more than there are rows.
+    /// The number of rows in the frame, plus one.
     Place,
-    /// One more than there are sets of tied rows.
+    /// The number of sets of tied rows in the frame, plus one.
     DensePlace,
 }
 
-/// Where a frame starts or ends. A negative distance is backwards.
+/// Where a frame starts or ends, relative to the current row. A negative distance goes backwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edge {
+    /// The group's first row for a start, or its last row for an end.
     Unbounded,
+    /// This many rows away, as in a `ROWS` frame.
     Rows(i64),
-    /// So many sets of tied rows away.
+    /// This many sets of tied rows away, as in a `GROUPS` frame.
     Ties(i64),
-    /// At the rows whose column `of`, which runs as the order's first term does, has this row's value of `bound`.
+    /// At the rows whose column `of` reaches the current row's column `bound`, as in a `RANGE` frame.
     Value {
+        /// A column that sorts the same way as the first term of the order.
         of: usize,
+        /// The column that holds each row's limit for `of`.
         bound: usize,
     },
 }
 
 impl Framing {
-    /// The same, for an input whose columns have moved.
+    /// A copy for an input whose columns have moved. `to` maps each old column number to the new one.
     pub fn remap(&self, mut to: impl FnMut(usize) -> usize) -> Self {
         let mut moved = self.clone();
         let order = moved.order.iter_mut().map(|key| &mut key.column);
@@ -71,6 +87,7 @@ impl Framing {
         moved
     }
 
+    /// Every input column that the partition, the order or a call reads. A column may appear more than once.
     pub fn columns(&self) -> Vec<usize> {
         let mut columns = Vec::new();
         self.remap(|column| {
@@ -80,12 +97,14 @@ impl Framing {
         columns
     }
 
+    /// The layouts of the appended columns, given those of the input.
     pub(crate) fn layouts<'a>(&'a self, input: &'a [Layout]) -> impl Iterator<Item = Layout> + 'a {
         self.calls.iter().map(|call| call.fold.argument().map_or(Layout::Word, |column| input[column]))
     }
 }
 
 impl Framed {
+    /// The call that computes `row_number()`, `rank()` or `dense_rank()`, by counting what precedes the current row.
     pub fn ranking(ranking: Ranking) -> Self {
         let (fold, end) = match ranking {
             Ranking::RowNumber => (Fold::Place, Edge::Rows(-1)),
@@ -111,6 +130,7 @@ impl Framed {
 }
 
 impl Fold {
+    /// The type of the fold's result, given the types of the input's columns.
     pub fn ty(self, input: &[Type]) -> Type {
         match (self, self.argument().map(|column| input[column])) {
             (Self::Sum(_), Some(Type::Numeric(_))) => Type::Numeric(None),

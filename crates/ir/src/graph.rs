@@ -1,6 +1,6 @@
-//! A set of nodes, with what follows from each one's inputs: its columns' layouts, its tier and its round.
+//! A set of physical nodes, with the properties that follow from each node's inputs: column layouts, tier and round.
 //!
-//! Invariant: it includes the inputs of all its nodes.
+//! Invariant: a graph contains the inputs of all its nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,11 +9,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{JoinKind, Node, NodeId, Route, Tier, Top};
 
+/// A physical plan, for one query or many. Equal sub-plans have equal ids, and so are stored once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Graph {
     nodes: BTreeMap<NodeId, Entry>,
 }
 
+/// A node and its derived properties.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     node: Node,
@@ -23,7 +25,7 @@ struct Entry {
 }
 
 impl Graph {
-    /// Adds a node whose inputs are here, unless it is here too.
+    /// Adds a node, unless the graph has it already, and returns its id. The node's inputs must be in the graph.
     pub fn add(&mut self, node: Node) -> NodeId {
         let id = node.id();
         let layouts = self.layouts_of(&node);
@@ -34,32 +36,37 @@ impl Graph {
         id
     }
 
+    /// The node with this id. Like the other lookups, it panics if the graph lacks the node.
     pub fn node(&self, id: NodeId) -> &Node {
         &self.nodes[&id].node
     }
 
+    /// The layout of each column of the node's output.
     pub fn layouts(&self, id: NodeId) -> &[Layout] {
         &self.nodes[&id].layouts
     }
 
+    /// The shards on which the node runs.
     pub fn tier(&self, id: NodeId) -> Tier {
         self.nodes[&id].tier
     }
 
-    /// How many times, at most, rows have changed shards by the time that they reach the node.
+    /// The largest number of shard exchanges on any path from a table to the node.
     pub fn round(&self, id: NodeId) -> usize {
         self.nodes[&id].round
     }
 
-    /// The node's input and its route, if rows come to it from other shards.
+    /// The node's input and its route, if the node receives rows from other shards.
     pub fn shard_exchange(&self, id: NodeId) -> Option<(NodeId, &Route)> {
         self.shard_exchange_of(self.node(id))
     }
 
+    /// Whether the graph has a node with this id.
     pub fn contains(&self, id: NodeId) -> bool {
         self.nodes.contains_key(&id)
     }
 
+    /// All nodes in the order of their ids. Use [`reachable`](Self::reachable) to visit inputs first.
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Node)> {
         self.nodes.iter().map(|(&id, entry)| (id, &entry.node))
     }
@@ -76,7 +83,7 @@ impl Graph {
         }
     }
 
-    /// The `roots` and all that they read, each once, and each after its inputs.
+    /// The `roots` and every node that they read, directly or not. Each node comes once, after its inputs.
     pub fn reachable(&self, roots: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
         let mut order = Vec::new();
         let mut seen = BTreeSet::new();
@@ -92,20 +99,20 @@ impl Graph {
         order
     }
 
-    /// Adds `roots` and all that they read, from `other`.
+    /// Copies `roots`, and every node that they read, from the graph `other`.
     pub fn import(&mut self, other: &Self, roots: impl IntoIterator<Item = NodeId>) {
         for id in other.reachable(roots) {
             self.nodes.entry(id).or_insert_with(|| other.nodes[&id].clone());
         }
     }
 
-    /// Forgets the nodes that `roots` do not need.
+    /// Removes the nodes that are not reachable from `roots`.
     pub fn retain(&mut self, roots: impl IntoIterator<Item = NodeId>) {
         let needed: BTreeSet<_> = self.reachable(roots).into_iter().collect();
         self.nodes.retain(|id, _| needed.contains(id));
     }
 
-    /// Rows that every shard has need not be sent. Each keeps its own share of them.
+    /// An input that every shard has in full needs no exchange, since each shard can filter out its own part.
     fn shard_exchange_of<'a>(&self, node: &'a Node) -> Option<(NodeId, &'a Route)> {
         let route = node.route().filter(|route| matches!(route, Route::Across { .. }))?;
         Some((node.inputs()[0], route)).filter(|&(input, _)| self.tier(input) != Tier::Every)

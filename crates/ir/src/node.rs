@@ -1,12 +1,12 @@
-//! The physical plan: a graph of operators that every worker runs on its share of the rows.
+//! The operators of a physical plan. Every worker runs each operator on its own partition of the rows.
 //!
-//! A node is named by a hash of its operator and its inputs' names. Equal sub-plans are therefore one node, whichever
-//! view asked for them and whenever, and a checkpoint finds its node again with no bookkeeping.
+//! A node's id is a hash of its operator and of its inputs' ids. Equal sub-plans are therefore one node, whichever view
+//! asked for them and whenever, and a checkpoint can be matched to its node by id alone.
 //!
-//! Invariant: a row is retracted on the worker where it was added, so each worker's share of a node is a multiset in
-//! its own right. That is what lets a worker rank or sum its share without asking the others.
+//! Invariant: a row is retracted on the worker where it was added, so each worker's partition of a node is itself a
+//! valid multiset. A worker can therefore rank or sum its partition without asking the other workers.
 //!
-//! Throughout, values are equal if their representations are, and null equals null.
+//! All operators compare values by their representation, and treat null as equal to null.
 
 use std::fmt;
 
@@ -16,108 +16,213 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AssignedWorker, Framing, Ranking, Route, Top};
 
+/// One operator of a physical plan. Each variant's comment describes the rows that it outputs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Node {
     /// A table's rows, less those that have expired, placed by a hash of [`Table::placement`].
     Table(Table),
-    /// These rows, all on the first worker.
-    Constant { layouts: Vec<Layout>, rows: Vec<Vec<Value>> },
-    /// Filters and projects. Rows that fail are left out. Its expressions never mention `now()`.
-    Map { input: NodeId, map: Map },
-    /// For each row that `map` fails on: its `blame` columns, the error's position in `Code::ALL`, and its message.
-    Failures { input: NodeId, map: Map, blame: Vec<usize> },
-    /// Each row without its last column, which says how many times to repeat it, and is not negative.
-    Repeat { input: NodeId },
-    /// The rows of its input, whose changes every worker is told. It is only fit to be read by [`Node::OnWorker`].
-    Broadcast { input: NodeId },
-    /// The rows of a [`Node::Broadcast`], whose changes only one worker passes on. Its content stays where it was, so
-    /// whatever keeps these rows, or something made of them, must have them sent by a [`Route::Assigned`].
-    OnWorker { input: NodeId, worker: AssignedWorker },
-    /// The rows of all its inputs.
+    /// A fixed set of rows, all held by the first worker.
+    Constant {
+        /// The layout of each column.
+        layouts: Vec<Layout>,
+        /// The rows, each with one value for each layout.
+        rows: Vec<Vec<Value>>,
+    },
+    /// The input, filtered and projected. Rows on which an expression fails are left out.
+    Map {
+        /// The node whose rows are mapped.
+        input: NodeId,
+        /// The filter and the projection, which never mention `now()`.
+        map: Map,
+    },
+    /// For each row on which `map` fails: its `blame` columns, the error's position in `Code::ALL`, and the message.
+    Failures {
+        /// The input of the [`Node::Map`] whose errors are reported.
+        input: NodeId,
+        /// The filter and the projection of that node.
+        map: Map,
+        /// The input columns that tell which instances of a parameterized plan an error belongs to.
+        blame: Vec<usize>,
+    },
+    /// Each input row without its last column, repeated as many times as that column says.
+    Repeat {
+        /// A node whose last column is a count that is never negative.
+        input: NodeId,
+    },
+    /// The input's rows, with every change sent to every worker. Only a [`Node::OnWorker`] may read this node.
+    Broadcast {
+        /// The node whose changes are broadcast.
+        input: NodeId,
+    },
+    /// The rows of a [`Node::Broadcast`], whose changes only one worker passes on.
+    ///
+    /// The input's existing content stays on its original workers. So a stateful node that stores these rows, or rows
+    /// derived from them, must receive them by a [`Route::Assigned`].
+    OnWorker {
+        /// A [`Node::Broadcast`].
+        input: NodeId,
+        /// The worker that passes the changes on.
+        worker: AssignedWorker,
+    },
+    /// The rows of all the inputs, as `UNION ALL` gives them.
     Union(Vec<NodeId>),
-    /// Each row without its last two columns, which are timestamps, for as long as `from <= now() < until`.
-    /// Neither is null: `i64::MIN` and `i64::MAX` leave an end open.
-    Temporal { input: NodeId },
-    /// Each row followed by `now()`, rounded down to a multiple of `grain_ms`. So all of them change that often.
-    Clock { input: NodeId, grain_ms: u64 },
-    /// The rows of its input, indexed by `key`.
-    Arrange { input: RoutedInput, key: Vec<usize> },
-    /// Matches the rows that two nodes hold on the same worker. Both are [arranged](crate::Graph::arranged_by), by keys of
-    /// the same layouts. It keeps no state of its own.
-    Join { left: NodeId, right: NodeId, kind: JoinKind },
-    /// One copy of each row.
-    Distinct { input: RoutedInput },
-    /// For each group of rows that agree on the first `keys` columns: those, the number of rows, and the sum of each
-    /// other column. Nulls count as zero. Words that overflow fail the view. Bytes are numerics, summed exactly.
-    /// Each worker sums what it has before routing it, so the route may only name keys, and a hot key costs nothing.
-    Sum { input: RoutedInput, keys: usize },
-    /// For each group of rows that agree on all but their last column: the [list](deltaflow_scalar::list) of that.
-    List { input: RoutedInput },
-    /// The first rows of each group.
-    Top { input: RoutedInput, top: Top },
-    /// Each row followed by its place in its group, from 1. A change renumbers the group, so keep groups small.
-    Number { input: RoutedInput, group: Vec<usize>, order: Vec<SortKey>, ranking: Ranking },
-    /// Each row followed by the values of some window functions. A change touches only the rows near it.
-    Window { input: RoutedInput, framing: Framing },
-    /// Each row followed in turn by each number from 1 up to its column `count`.
-    Series { input: NodeId, count: usize },
-    /// The rows that can be reached, each followed by two nulls; and for each step that fails, nulls followed by the last
-    /// two columns of [`Node::Failures`].
-    Recursion { input: RoutedInput, recursion: Recursion },
+    /// A temporal filter: each input row without its last two columns, for as long as `from <= now() < until`.
+    Temporal {
+        /// A node whose last two columns are the timestamps `from` and `until`. Neither is null: `i64::MIN` and
+        /// `i64::MAX` leave an end open.
+        input: NodeId,
+    },
+    /// Each input row followed by `now()`, rounded down. Every row changes whenever the rounded time does.
+    Clock {
+        /// The node whose rows get the time.
+        input: NodeId,
+        /// The time is rounded down to a multiple of this many milliseconds.
+        grain_ms: u64,
+    },
+    /// The input's rows, stored in an index.
+    Arrange {
+        /// The rows to store, and the workers that store them.
+        input: RoutedInput,
+        /// The columns by which rows can be looked up.
+        key: Vec<usize>,
+    },
+    /// Matches the rows that two [arranged](crate::Graph::arranged_by) nodes hold on the same worker. It has no state.
+    Join {
+        /// An arranged node.
+        left: NodeId,
+        /// An arranged node whose key has the same layouts as the left key.
+        right: NodeId,
+        /// Which rows the join outputs.
+        kind: JoinKind,
+    },
+    /// One copy of each input row.
+    Distinct {
+        /// The rows, routed so that equal rows meet.
+        input: RoutedInput,
+    },
+    /// For each group: its key columns, the number of its rows, and the sum of each other column.
+    ///
+    /// Nulls count as zero. A sum of words that overflows fails the view. Byte columns hold numerics, and are summed
+    /// exactly.
+    Sum {
+        /// The rows to sum. Each worker pre-aggregates before it routes, so the route may name only key columns, and a
+        /// hot key does not overload one worker.
+        input: RoutedInput,
+        /// How many leading columns form the grouping key.
+        keys: usize,
+    },
+    /// For each group: its key columns, and the [list](deltaflow_scalar::list) of the values in the last column.
+    List {
+        /// The rows, which are grouped by all columns but the last.
+        input: RoutedInput,
+    },
+    /// The first rows of each group (top-k).
+    Top {
+        /// The rows to choose from.
+        input: RoutedInput,
+        /// The grouping, the order and the limit.
+        top: Top,
+    },
+    /// Each row followed by its rank in its group, from 1. A change renumbers the whole group, so groups must be small.
+    Number {
+        /// The rows, routed so that each group is on one worker.
+        input: RoutedInput,
+        /// The columns that define a group.
+        group: Vec<usize>,
+        /// The order within a group.
+        order: Vec<SortKey>,
+        /// How tied rows are ranked.
+        ranking: Ranking,
+    },
+    /// Each row followed by the values of some window functions. A change recomputes only the rows near it.
+    Window {
+        /// The rows, routed so that each partition is on one worker.
+        input: RoutedInput,
+        /// The window and its functions.
+        framing: Framing,
+    },
+    /// Each row once for each number from 1 up to one of its columns, followed by that number.
+    Series {
+        /// The rows to repeat.
+        input: NodeId,
+        /// The column that holds the last number of the series.
+        count: usize,
+    },
+    /// The result of `WITH RECURSIVE`, with two extra columns for errors.
+    ///
+    /// A row that can be reached has nulls in the extra columns. A step that fails gives a row of nulls that ends in
+    /// the last two columns of [`Node::Failures`].
+    Recursion {
+        /// The seeds and the edges, in the form that [`Recursion`] describes.
+        input: RoutedInput,
+        /// How a row and an edge make the next row.
+        recursion: Recursion,
+    },
 }
 
-/// Follows edges from some seeds for as long as there are any to follow.
+/// Follows edges from some seed rows until no new row can be reached.
 ///
-/// An input row is a seed and then an edge, of which one is all nulls, and last a boolean: whether it is the edge.
+/// An input row has the columns of a seed, the columns of an edge, and a boolean that is true for an edge. The columns
+/// of the other kind are null.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recursion {
-    /// What an edge must begin with to lead from a row. It cannot fail.
+    /// Expressions over a row, which cannot fail. An edge leads from the row if its first columns equal their values.
     pub key: Vec<Expr>,
-    /// Reads a row followed by such an edge, and makes the next row.
+    /// Reads a row followed by a matching edge, and produces the next row.
     pub step: Map,
-    /// Whether a row counts once for each way to reach it, or just once.
+    /// Whether a row counts once for each path to it (`UNION ALL`), rather than once in total (`UNION`).
     pub all: bool,
 }
 
-/// The input of a node that keeps state. Only here do rows change workers.
+/// The input of a stateful node. These inputs are the only points at which rows move between workers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoutedInput {
+    /// The node that produces the rows.
     pub node: NodeId,
+    /// The worker or workers that each row is sent to.
     pub route: Route,
 }
 
+/// The kinds of physical join. The planner builds outer joins from these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JoinKind {
     /// The left row's columns followed by the right row's, for each pair.
     Inner,
     /// The left rows that have a match. The right side has at most one row for each key.
     Semi,
-    /// The left rows that have none. The right side has at most one row for each key.
+    /// The left rows that have no match. The right side has at most one row for each key.
     Anti,
 }
 
 /// Where a view's rows and errors come from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewPlan {
+    /// The view's result.
     pub rows: Selection,
-    /// Each has the last two columns of [`Node::Failures`].
+    /// The view's errors. The rows of each selection have the last two columns of [`Node::Failures`].
     pub errors: Vec<Selection>,
 }
 
-/// The rows of `node` that begin with `instance`, without those columns. The views of a parameterized differ only in `instance`.
+/// The rows of `node` that begin with the values in `instance`, without those leading columns.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Selection {
+    /// The node to select from.
     pub node: NodeId,
+    /// The view's parameter values, which tell the instances of a parameterized plan apart. Empty for other plans.
     pub instance: Vec<Value>,
 }
 
+/// A hash of a node's operator and of its inputs' ids. It is the same in every process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(u128);
 
 impl Node {
+    /// Computes the node's id by serializing and hashing the node.
     pub fn id(&self) -> NodeId {
         let content = postcard::to_stdvec(self).expect("a node is plain data");
-        // Whoever asks for a node's id has just built the node, and goes on to work out the facts about it.
+
+        // The caller has just built the node, and will derive its properties next. The factor of 4 pays for those
+        // steps.
         work::spend(4 * (size_of::<Self>() + content.len()));
         if let Self::Constant { layouts, rows } = self {
             work::spend(rows.len() * (1 + layouts.len()) * size_of::<Value>());
@@ -125,6 +230,7 @@ impl Node {
         NodeId(xxhash_rust::xxh3::xxh3_128(&content))
     }
 
+    /// The nodes that this node reads. A join's left side comes first.
     pub fn inputs(&self) -> Vec<NodeId> {
         match self {
             Self::Table(_) | Self::Constant { .. } => Vec::new(),
@@ -139,7 +245,7 @@ impl Node {
         }
     }
 
-    /// How the node's input reaches it, if it keeps that input's rows or something made of them.
+    /// How rows reach a stateful node. `None` for a node without a [`RoutedInput`].
     pub fn route(&self) -> Option<&Route> {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(&input.route),
@@ -149,6 +255,7 @@ impl Node {
         }
     }
 
+    /// The input of a stateful node, for rewriting. `None` for a node without a [`RoutedInput`].
     pub fn input_mut(&mut self) -> Option<&mut RoutedInput> {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(input),
@@ -158,7 +265,7 @@ impl Node {
         }
     }
 
-    /// The same operator on other inputs.
+    /// A copy of the node in which `replace` has mapped each input's id.
     pub fn with_inputs(&self, mut replace: impl FnMut(NodeId) -> NodeId) -> Self {
         let mut node = self.clone();
         let inputs = match &mut node {
@@ -178,29 +285,32 @@ impl Node {
 }
 
 impl ViewPlan {
+    /// The selection of the view's rows, followed by those of its errors.
     pub fn selections(&self) -> impl Iterator<Item = &Selection> {
         std::iter::once(&self.rows).chain(&self.errors)
     }
 
+    /// The node of each selection. These are the roots of the view's part of the graph.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.selections().map(|selection| selection.node)
     }
 }
 
 impl Selection {
+    /// Selects the rows of `node` that begin with the values of `instance`.
     pub fn of<'a>(node: NodeId, instance: impl IntoIterator<Item = &'a Value>) -> Self {
         Self { node, instance: instance.into_iter().cloned().collect() }
     }
 }
 
 impl NodeId {
-    /// As good as one drawn at random.
+    /// A worker chosen by the id's low bits, which spreads different nodes evenly and is the same in every process.
     pub fn assigned_worker(self) -> AssignedWorker {
         AssignedWorker(self.0 as u16)
     }
 }
 
-/// Enough digits for people to tell nodes apart.
+/// Shows the first eight hexadecimal digits, which are enough for people to tell nodes apart.
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:08x}", self.0 >> 96)

@@ -1,7 +1,8 @@
-//! Which of a join's columns anyone looks at.
+//! Finds the output columns of each join that are actually read.
 //!
-//! A shared join pairs whole rows, since any view may come to read it. But it keeps no state, so it can leave out what
-//! no view reads today, and take it up again when one does. See `journal/unread-columns.md`.
+//! A shared join is planned with all the columns of both sides, since any later view may need them. A join has no
+//! state, so a worker can skip the columns that no view reads now, and start to produce them when one does. See
+//! `journal/unread-columns.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,6 +1,6 @@
 //! The logical plan: what a query means, as relational algebra over numbered columns.
 //!
-//! A relation is immutable, and may be the input of many others. It is named by a digest of its content, so comparing,
+//! A relation is immutable, and may be the input of many others. It is identified by a digest of its content, so comparing,
 //! hashing and serialising one take time in proportion to its distinct parts, however often each is mentioned.
 //!
 //! Grouping, `DISTINCT` and the set operations compare values by representation, and to them null equals null.
@@ -16,10 +16,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Aggregate, Framing, Ranking};
 
-/// The [work] of visiting one part of a relation, which takes a few lookups in hash tables.
+/// The units of [work] charged for visiting one operator of a relation, which takes a few lookups in hash tables.
 const VISIT_UNITS: usize = 40;
 
-/// A multiset of rows. Make one with `Operator::into`, or with the shorthands below.
+/// A logical plan for a multiset of rows. Build one with `Operator::into`, or with methods such as [`Self::filter`].
 #[derive(Clone, Debug)]
 pub struct Relation(Arc<Inner>);
 
@@ -31,117 +31,172 @@ struct Inner {
     height: usize,
 }
 
+/// One step of a logical plan. `R` is how it refers to its inputs: as relations, or as positions when serialized.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operator<R = Relation> {
+    /// The rows of a table, with the columns that it had when the query was bound.
     Table(Arc<Table>),
     /// A materialized view. Plain views are inlined by the binder.
     View {
+        /// The view's id in the catalog.
         id: ViewId,
+        /// The type of each column of the view.
         types: Vec<Type>,
     },
+    /// A fixed set of rows, as in `VALUES`.
     Constant {
+        /// The type of each column.
         types: Vec<Type>,
+        /// The rows, each with one value for each type.
         rows: Vec<Vec<Value>>,
     },
     /// The rows for which `predicate` is true.
     Filter {
+        /// The rows to filter.
         input: R,
+        /// A boolean expression over the input's columns.
         predicate: Expr,
     },
+    /// One output row for each input row.
     Project {
+        /// The rows to project.
         input: R,
+        /// An expression over the input's columns for each output column.
         exprs: Vec<Expr>,
     },
-    /// `on` reads the left row's columns followed by the right row's.
+    /// Matches the rows of two inputs.
     Join {
+        /// The input whose columns come first.
         left: R,
+        /// The input whose columns come second.
         right: R,
+        /// What becomes of rows with and without a match.
         kind: JoinType,
+        /// The join condition, which reads the left row's columns followed by the right row's.
         on: Expr,
     },
     /// For each group, its `keys` followed by its `aggregates`. With no keys there is always exactly one row.
     Aggregate {
+        /// The rows to group.
         input: R,
+        /// The columns of `GROUP BY`.
         keys: Vec<usize>,
+        /// The aggregate calls, over the input's columns.
         aggregates: Vec<Aggregate>,
     },
+    /// One copy of each row.
     Distinct {
+        /// The rows, which may have duplicates.
         input: R,
     },
-    /// The rows whose place in their group is above `offset`, and at most `offset + limit`.
+    /// The rows whose rank in their group is above `offset`, and at most `offset + limit`.
     Top {
+        /// The rows to choose from.
         input: R,
+        /// How rows are grouped and ranked.
         window: Window,
+        /// How many ranks to skip in each group.
         offset: u64,
+        /// How many ranks to keep after the offset, or `None` for all.
         limit: Option<u64>,
     },
-    /// Each row followed by its place in its group, a `bigint` from 1.
+    /// Each row followed by its rank in its group, a `bigint` from 1.
     Number {
+        /// The rows to rank.
         input: R,
+        /// How rows are grouped and ranked.
         window: Window,
     },
-    /// `UNION ALL` of at least one input. Here and in the next two, the inputs have the same layouts.
+    /// The rows of all the inputs, as `UNION ALL` gives them.
     Union {
+        /// At least one input. All have the same column layouts.
         inputs: Vec<R>,
     },
+    /// The SQL operation `EXCEPT`.
     Except {
+        /// The rows to start from.
         left: R,
+        /// The rows to remove, with the same column layouts as `left`.
         right: R,
+        /// Whether duplicates are counted, as in `EXCEPT ALL`.
         all: bool,
     },
+    /// The SQL operation `INTERSECT`.
     Intersect {
+        /// The first input, which gives the result its types.
         left: R,
+        /// The second input, with the same column layouts as `left`.
         right: R,
+        /// Whether duplicates are counted, as in `INTERSECT ALL`.
         all: bool,
     },
     /// Each row followed by the values of some window functions.
     Frames {
+        /// The rows that the functions read.
         input: R,
+        /// The window and its functions.
         framing: Framing,
     },
-    /// Each row followed in turn by each `bigint` from 1 up to its column `count`.
+    /// Each row once for each `bigint` from 1 up to one of its columns, followed by that number.
     Series {
+        /// The rows to repeat.
         input: R,
+        /// The column that holds the last number of the series.
         count: usize,
     },
-    /// The rows of `seed`, and what `next` makes of any row so far followed by each of the `edges` that passes `on`.
+    /// `WITH RECURSIVE`: the seed rows, and every row that can be reached from them by following edges.
     Recursion {
+        /// The non-recursive term.
         seed: R,
+        /// The rows that the recursive term joins with the result so far.
         edges: R,
+        /// Whether an edge leads from a row. It reads the row's columns followed by the edge's.
         on: Expr,
+        /// The columns of the next row, over the same columns as `on`.
         next: Vec<Expr>,
+        /// Whether a row counts once for each path to it (`UNION ALL`), rather than once in total (`UNION`).
         all: bool,
     },
 }
 
+/// The kinds of logical join. The binder writes a right join as a left join with its sides swapped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum JoinType {
+    /// Each pair of rows that match.
     Inner,
+    /// The matching pairs, and each unmatched left row padded with nulls.
     Left,
+    /// The matching pairs, and each unmatched row of either side padded with nulls.
     Full,
     /// The left rows that have a match, with the left columns only.
     Semi,
-    /// The left rows that have none.
+    /// The left rows that have no match, with the left columns only.
     Anti,
 }
 
-/// Gives each row a place among the rows that agree with it on `group`.
+/// How to rank each row among the rows of its group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Window {
+    /// The columns that define a group. With none, all rows are in one group.
     pub group: Vec<usize>,
+    /// The order within a group.
     pub order: Vec<SortKey>,
+    /// How tied rows are ranked.
     pub ranking: Ranking,
 }
 
 impl Relation {
+    /// The operator at the root of the relation.
     pub fn operator(&self) -> &Operator {
         &self.0.operator
     }
 
+    /// The type of each output column.
     pub fn types(&self) -> &[Type] {
         &self.0.types
     }
 
+    /// The number of output columns.
     pub fn width(&self) -> usize {
         self.0.types.len()
     }
@@ -151,52 +206,60 @@ impl Relation {
         self.0.height
     }
 
+    /// An expression that reads one output column.
     pub fn column(&self, index: usize) -> Expr {
         Expr::Column(index, self.0.types[index])
     }
 
+    /// An expression for each output column, in order.
     pub fn columns(&self) -> Vec<Expr> {
         work::spend(self.width() * size_of::<Expr>());
         (0..self.width()).map(|index| self.column(index)).collect()
     }
 
+    /// Keeps the rows for which `predicate` is true.
     pub fn filter(self, predicate: Expr) -> Self {
         Operator::Filter { input: self, predicate }.into()
     }
 
+    /// Replaces the columns with the values of `exprs`.
     pub fn project(self, exprs: Vec<Expr>) -> Self {
         Operator::Project { input: self, exprs }.into()
     }
 
-    /// Just these columns, in this order.
+    /// Keeps only these columns, in this order.
     pub fn select(self, columns: impl IntoIterator<Item = usize>) -> Self {
         let exprs = columns.into_iter().map(|index| self.column(index)).collect();
         self.project(exprs)
     }
 
-    /// Its columns followed by these.
+    /// Appends a column for each of `exprs`.
     pub fn extend(self, exprs: impl IntoIterator<Item = Expr>) -> Self {
         let exprs = self.columns().into_iter().chain(exprs).collect();
         self.project(exprs)
     }
 
+    /// Joins with `right`. The condition `on` reads this relation's columns followed by those of `right`.
     pub fn join(self, right: Self, kind: JoinType, on: Expr) -> Self {
         Operator::Join { left: self, right, kind, on }.into()
     }
 
+    /// Groups by the columns `keys`. The result has the keys followed by the `aggregates`.
     pub fn aggregate(self, keys: Vec<usize>, aggregates: Vec<Aggregate>) -> Self {
         Operator::Aggregate { input: self, keys, aggregates }.into()
     }
 
+    /// Removes duplicate rows.
     pub fn distinct(self) -> Self {
         Operator::Distinct { input: self }.into()
     }
 
+    /// Appends a column for each window function in `framing`.
     pub fn framed(self, framing: Framing) -> Self {
         Operator::Frames { input: self, framing }.into()
     }
 
-    /// The materialized views that it reads.
+    /// The materialized views that the relation reads directly.
     pub fn views(&self) -> impl Iterator<Item = ViewId> {
         self.parts().into_iter().filter_map(|part| match part.operator() {
             Operator::View { id, .. } => Some(*id),
@@ -204,12 +267,13 @@ impl Relation {
         })
     }
 
-    /// Equal for equal relations, and in practice for no others.
+    /// A hash of the whole relation. Equal relations have equal digests, and in practice no others do.
     pub fn digest(&self) -> u128 {
         self.0.digest
     }
 
-    /// Replaces each part, inputs first. `rewriter` is given the part, and its operator over the rewritten inputs.
+    /// Rebuilds the relation from the leaves up. `rewriter` gets each original part together with that part's operator
+    /// over the already rewritten inputs, and returns the part's replacement.
     pub fn rewrite(&self, mut rewriter: impl FnMut(&Self, Operator) -> Self) -> Self {
         let mut rewritten: HashMap<&Self, Self> = HashMap::new();
         for part in self.parts() {
@@ -219,7 +283,7 @@ impl Relation {
         rewritten[self].clone()
     }
 
-    /// This relation and all that it reads, each once, and each after its inputs.
+    /// This relation and every relation below it. Each comes once, after its inputs.
     pub fn parts(&self) -> Vec<&Self> {
         let mut order = Vec::new();
         let mut seen = HashSet::new();
@@ -238,13 +302,15 @@ impl Relation {
 }
 
 impl Window {
-    /// Puts first the row of each group with the least or the greatest value of `column` that is not null.
+    /// A window that ranks first the row of each group with the smallest non-null value of `column`, or with the
+    /// largest if `descending`.
     pub fn extreme(group: Vec<usize>, column: usize, descending: bool) -> Self {
         Self { group, order: vec![SortKey { column, descending, nulls_first: false }], ranking: Ranking::RowNumber }
     }
 }
 
 impl<R> Operator<R> {
+    /// The operator's inputs, from left to right.
     pub fn inputs(&self) -> Vec<&R> {
         match self {
             Self::Table(_) | Self::View { .. } | Self::Constant { .. } => Vec::new(),
@@ -258,7 +324,7 @@ impl<R> Operator<R> {
         }
     }
 
-    /// The same operator over other inputs.
+    /// A copy of the operator in which `f` has replaced each input.
     pub fn map_inputs<S>(&self, mut f: impl FnMut(&R) -> S) -> Operator<S> {
         match self {
             Self::Table(table) => Operator::Table(table.clone()),
@@ -290,7 +356,7 @@ impl<R> Operator<R> {
 }
 
 impl Operator {
-    /// Of the strings in its expressions.
+    /// The total length of the string literals in the operator's expressions.
     pub fn literal_bytes(&self) -> usize {
         self.exprs().into_iter().map(Expr::literal_bytes).sum()
     }
@@ -306,6 +372,7 @@ impl Operator {
         }
     }
 
+    /// The same expressions as [`exprs`](Self::exprs), for rewriting.
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         match self {
             Self::Filter { predicate, .. } | Self::Join { on: predicate, .. } => vec![predicate],
@@ -316,6 +383,7 @@ impl Operator {
         }
     }
 
+    /// Whether [`Self::types`] can be computed without a panic. A deserialized operator may be malformed.
     fn has_types(&self) -> bool {
         match self {
             Self::Aggregate { input, keys, aggregates } => {
@@ -364,7 +432,7 @@ impl From<Operator> for Relation {
     }
 }
 
-/// Dropping a relation drops its inputs in turn. With views written out, those may be stacked thousands deep.
+/// Dropping a relation drops its inputs recursively. Inlined views may be thousands deep, so the stack grows on demand.
 impl Drop for Inner {
     fn drop(&mut self) {
         let operator = std::mem::replace(&mut self.operator, Operator::Union { inputs: Vec::new() });
@@ -386,7 +454,7 @@ impl Hash for Relation {
     }
 }
 
-/// As a list of its parts, each of which names its inputs by their positions in the list.
+/// A relation is serialized as the list of its parts, each of which names its inputs by their positions in the list.
 impl Serialize for Relation {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let parts = self.parts();

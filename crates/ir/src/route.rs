@@ -1,6 +1,6 @@
-//! Says where each row goes: to which worker of a shard, or to which shard of a tier.
+//! Partitions rows among the workers of a shard, or among the shards of a tier.
 //!
-//! Invariant: that depends on the row's values alone, so a retraction follows the row that it undoes.
+//! Invariant: a row's destination depends on its values alone, so a retraction goes where the original row went.
 
 use std::ops::Range;
 
@@ -9,49 +9,66 @@ use serde::{Deserialize, Serialize};
 
 use crate::Tier;
 
+/// A rule that gives each row one or more destinations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Route {
     /// Rows stay on their worker.
     Stay,
-    /// Rows go where a hash of these columns, in this order, says. With no columns, they all go to one worker.
+    /// Rows are partitioned by a hash of these columns, in this order. With no columns, all rows go to one worker.
     Hash(Vec<usize>),
-    /// Within a shard, all rows go to the one worker. Among shards, it is as [`Route::Hash`] of `by`.
-    Assigned { worker: AssignedWorker, by: Vec<usize> },
-    /// Each row goes to one of a few workers that these columns name, by a hash of the whole row. So a hot key's rows
-    /// are shared among them.
+    /// Within a shard, all rows go to one worker. Among shards, rows are partitioned by hash.
+    Assigned {
+        /// The worker of each shard that receives the rows.
+        worker: AssignedWorker,
+        /// The columns whose hash chooses the shard.
+        by: Vec<usize>,
+    },
+    /// A hash of these columns chooses a few neighbouring workers, and a hash of the whole row chooses one of those.
+    /// The rows of a hot key are thus spread over several workers.
     Scatter(Vec<usize>),
-    /// Each of the workers that [`Route::Scatter`] may choose gets a copy, to be the other side of its join.
+    /// Each worker that [`Route::Scatter`] may choose for the same key gets a copy. It routes the other side of a join.
     Cover(Vec<usize>),
-    /// Every worker gets a copy of each row, so the node is only fit to be one side of a join.
+    /// Every worker gets a copy of each row, so the receiving node may only serve as one side of a join.
     All,
-    /// Rows follow `route` twice: to a shard of a tier, and then to a worker there. Only a [`Sharding`](crate::Sharding) makes these.
-    Across { to: Tier, route: Box<Route> },
+    /// A shard exchange: rows are routed to a shard, and then to a worker of that shard. Only sharded plans have these.
+    Across {
+        /// The tier whose shards receive the rows.
+        to: Tier,
+        /// The rule for both steps.
+        route: Box<Route>,
+    },
 }
 
-/// One worker of each shard, however many that has.
+/// One worker in each shard, identified in a way that does not depend on how many workers a shard has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignedWorker(pub(crate) u16);
 
-/// How many places there are to choose from. The two kinds of choice are independent of each other.
+/// The destinations that a route chooses from. The choice of a worker is independent of the choice of a shard.
 #[derive(Clone, Copy)]
 pub enum Among {
+    /// This many workers of one shard.
     Workers(usize),
+    /// This many shards of one tier.
     Shards(usize),
 }
 
+/// The first destination of each row of a chunk.
 enum Places {
+    /// All rows have this destination.
     All(usize),
+    /// One destination for each row.
     Each(Vec<u64>),
 }
 
 impl AssignedWorker {
+    /// The worker's index in a shard with this many `workers`.
     pub fn among(self, workers: usize) -> usize {
         usize::from(self.0) % workers
     }
 }
 
 impl Route {
-    /// By a hash of these columns, but within a shard to the `worker` if there is one.
+    /// Partitions by a hash of the columns `by`. If a `worker` is given, it receives all the rows of its shard.
     pub fn by(by: Vec<usize>, worker: Option<AssignedWorker>) -> Self {
         match worker {
             Some(worker) => Self::Assigned { worker, by },
@@ -59,7 +76,7 @@ impl Route {
         }
     }
 
-    /// The only worker that is sent anything, if the route names one.
+    /// The only worker of each shard that receives rows, if the route names one.
     pub fn assigned_worker(&self) -> Option<AssignedWorker> {
         match self {
             Self::Assigned { worker, .. } => Some(*worker),
@@ -68,29 +85,38 @@ impl Route {
         }
     }
 
-    /// The share of each place that gets any, with the rows in their order.
+    /// Splits `rows` by destination, keeping their order. Destinations that get no rows are left out.
     pub fn divide(&self, rows: &Chunk, among: Among) -> Vec<(usize, Chunk)> {
         let (sorted, shares) = self.partition(rows, among);
         shares.into_iter().map(|(place, share)| (place, sorted.slice(share))).collect()
     }
 
-    /// The same, with the shares laid end to end in one chunk.
+    /// Like [`divide`](Self::divide), but returns one reordered chunk and each destination's range within it.
+    ///
+    /// If rows `a`, `b` and `c` go to destinations 2, 0 and 2, the result is the chunk `b, a, c` with the ranges `[(0,
+    /// 0..1), (2, 1..3)]`. Destinations that get copies of the same rows share a range.
     pub fn partition(&self, rows: &Chunk, among: Among) -> (Chunk, Vec<(usize, Range<usize>)>) {
         let count = among.count();
         let copies = self.copies(among);
+
+        // Sort the rows by their first destination.
         let (sorted, ends) = match self.first_places(rows, among) {
             Places::Each(firsts) => sort_by_place(rows, &firsts, count),
             Places::All(first) => (rows.clone(), std::iter::repeat_n(0, first).chain([rows.len()]).collect()),
         };
+
+        // Turn the end offsets into ranges, and skip the empty ones.
         let starts = [0].into_iter().chain(ends.iter().copied());
         let shares = starts.zip(&ends).map(|(start, &end)| start..end).enumerate().filter(|(_, rows)| !rows.is_empty());
+
+        // Give each range to its first destination and to the following ones that need copies, wrapping around.
         let copy = |(first, rows): (usize, Range<usize>)| {
             (first..first + copies).map(move |place| (place % count, rows.clone()))
         };
         (sorted, shares.flat_map(copy).collect())
     }
 
-    /// What [`divide`](Self::divide) gives to one `place`.
+    /// The rows that [`divide`](Self::divide) would give to the destination `place`.
     pub fn share(&self, rows: &Chunk, among: Among, place: usize) -> Chunk {
         let count = among.count();
         let copies = self.copies(among);
@@ -102,7 +128,8 @@ impl Route {
         }
     }
 
-    /// Of the `rows` that a `place` was given, those that aren't copies of another's.
+    /// Filters the `rows` that were sent to `place`, so that a row that was copied to several destinations is kept by
+    /// one.
     pub fn originals(&self, rows: &Chunk, among: Among, place: usize) -> Chunk {
         match self {
             Self::All => Self::Hash(Vec::new()).share(rows, among, place),
@@ -112,7 +139,7 @@ impl Route {
         }
     }
 
-    /// How many neighbouring places get each row.
+    /// How many consecutive destinations get each row.
     fn copies(&self, among: Among) -> usize {
         match self {
             Self::Stay | Self::Hash(_) | Self::Assigned { .. } | Self::Scatter(_) => 1,
@@ -122,7 +149,7 @@ impl Route {
         }
     }
 
-    /// The first of them for each row.
+    /// The first of each row's consecutive destinations.
     fn first_places(&self, rows: &Chunk, among: Among) -> Places {
         let count = among.count() as u64;
         let hashed = |columns: &[usize]| {
@@ -154,12 +181,13 @@ impl Among {
         count
     }
 
-    /// Among how many neighbours a key's rows are scattered. See `journal/hot-keys-in-joins.md`.
+    /// How many destinations the rows of one key are scattered over. See `journal/hot-keys-in-joins.md`.
     fn scatter_ways(self) -> usize {
         (3 * self.count()).div_ceil(8).clamp(2, 8).min(self.count())
     }
 
-    /// One of `count`. Workers go by a hash's low bits. All the others have their uses too, so shards go by a new mix.
+    /// Maps `hash` to a number below `count`. Workers are chosen by the hash's low 16 bits. Its other bits are used
+    /// elsewhere, so shards are chosen by a remixed hash.
     fn pick(self, hash: u64, count: u64) -> u64 {
         let bits = match self {
             Self::Workers(_) => hash & 0xffff,
@@ -169,11 +197,16 @@ impl Among {
     }
 }
 
-/// The rows by their `places`, and where each place's end.
+/// A stable counting sort of `rows` by their destinations in `places`. Also returns the end offset of each destination.
 fn sort_by_place(rows: &Chunk, places: &[u64], count: usize) -> (Chunk, Vec<usize>) {
+    debug_assert_eq!(places.len(), rows.len(), "each row has one destination");
+
+    // Count the rows of each destination, and replace the counts with start offsets.
     let mut next = vec![0; count];
     places.iter().for_each(|&place| next[place as usize] += 1);
     next.iter_mut().fold(0, |start, size| start + std::mem::replace(size, start));
+
+    // Put each row in its destination's next free position. Each start offset ends up as an end offset.
     let mut order = vec![0; rows.len()];
     for (row, &place) in rows.positions().zip(places) {
         order[next[place as usize]] = row;

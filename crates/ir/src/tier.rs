@@ -3,12 +3,14 @@
 use deltaflow_model::Table;
 use serde::{Deserialize, Serialize};
 
-/// The shards that run a node. A node that reads two tiers is on the later one.
+/// The shards that run a node. A node whose inputs are on different tiers runs on the one that is declared later here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Tier {
-    /// Each shard has all of its rows, since they come from replicated tables and constants alone.
+    /// Every shard has all of the node's rows, because they come from replicated tables and constants alone.
     Every,
+    /// The node's rows are partitioned among the root shards.
     Roots,
+    /// The node's rows are partitioned among the leaf shards.
     Leaves,
 }
 

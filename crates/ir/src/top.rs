@@ -1,50 +1,60 @@
-//! What a [`Node::Top`](crate::Node::Top) keeps.
+//! The parameters of a top-k operator, [`Node::Top`](crate::Node::Top).
 
 use std::time::Duration;
 
 use deltaflow_model::{Chunk, CommitTime, EventTime, SortKey};
 use serde::{Deserialize, Serialize};
 
-/// Keeps the rows whose place in their group is at most `limit`, which is positive.
+/// Keeps the rows whose rank in their group is at most `limit`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Top {
+    /// The columns that define a group. With none, all rows are in one group.
     pub group: Vec<usize>,
+    /// The order within a group.
     pub order: Vec<SortKey>,
+    /// The highest rank that is kept. It is positive.
     pub limit: u64,
+    /// How tied rows are ranked.
     pub ranking: Ranking,
+    /// Which of the rows beyond the limit must be stored.
     pub losers: Losers,
 }
 
-/// How rows that tie under an order are placed.
+/// How rows that tie under an order are ranked. The examples rank three rows, of which the first two tie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Ranking {
     /// 1, 2, 3: ties are broken by the other columns, from left to right.
     RowNumber,
-    /// 1, 1, 3.
+    /// 1, 1, 3: tied rows share a rank, and leave a gap after it.
     Rank,
-    /// 1, 1, 2.
+    /// 1, 1, 2: tied rows share a rank, and leave no gap.
     DenseRank,
 }
 
-/// Which rows that have lost may yet win, and so must be kept. See `journal/top-k.md`.
+/// Which rows beyond the limit (losers) can still enter the result, and so must be stored. See `journal/top-k.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Losers {
-    /// None: rows never leave, or leave worst first, or come from such a `Top` on each worker.
+    /// No loser is stored. Input rows are never retracted, or are retracted in order from the worst, or are the output
+    /// of such a `Top` on each worker.
     Forgotten,
-    /// Rows leave just when they expire. So only one that outlasts those that beat it can ever win.
+    /// Rows are retracted only when they expire, so a loser is stored only if it expires after the rows that beat it.
     Outlasting(Expiry),
+    /// Every loser is stored, since any row may be retracted at any time.
     Kept,
 }
 
-/// No row is left once `now()` reaches its `column` plus `retention`.
+/// When rows expire: a row is gone once `now()` reaches its `column` plus `retention`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Expiry {
+    /// The timestamp column from which a row's age is measured.
     pub column: usize,
+    /// The age at which a row expires.
     pub retention: Duration,
 }
 
 impl Top {
-    /// The same choice, among the winners of several such. Those leave whenever they are beaten.
+    /// The second phase of a two-phase top-k, which chooses among the outputs of several operators like this one. Its
+    /// input rows are also retracted when they are beaten, so it cannot rely on their expiry.
     pub fn among_winners(&self) -> Self {
         let losers = if let Losers::Outlasting(_) = self.losers { Losers::Kept } else { self.losers };
         Self { losers, ..self.clone() }
@@ -57,11 +67,12 @@ impl Expiry {
         EventTime(micros).saturating_add(self.retention).reached_at()
     }
 
+    /// The time at which each of the `rows` expires.
     pub fn of_each(self, rows: &Chunk) -> impl Iterator<Item = CommitTime> {
         rows.column(self.column).words().iter().map(move |&micros| self.of(micros))
     }
 
-    /// Those that are not gone by `now`.
+    /// The `rows` that have not expired by `now`.
     pub fn unexpired(self, rows: &Chunk, now: CommitTime) -> Chunk {
         let times = rows.column(self.column).words();
         rows.filter(|row| self.of(times[row]) > now)

@@ -1,8 +1,8 @@
-//! Makes, once, the choices about a new view's plan that depend on the other views, and records them in the catalog.
+//! Makes the planning decisions that depend on other views, once for each new view, and records them in the catalog.
 //!
-//! Invariant: a view's plan follows from the catalog as it is now, and not from how it came to be. So twins agree to
-//! the last error, though one has seen every view come and go and the other started a moment ago. See
-//! `journal/plans-follow-from-the-catalog.md`.
+//! Invariant: a view's plan follows from the current catalog, and not from the catalog's history. Two replicas
+//! therefore agree on every row and error, even if one has seen every view come and go and the other has just started.
+//! See `journal/plans-follow-from-the-catalog.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,26 +17,31 @@ use crate::lower::{LoweringContext, Sharing, SharingDemand, lower};
 use crate::parameterized::{ParameterizedPlan, choose_parameters, template_of};
 use crate::prepare::prepare;
 
-/// So many different queries are a threshold.
+/// From this many different queries on, new plans use per-query placement. See `journal/a-crowd-of-queries.md`.
 const PLACEMENT_THRESHOLD: usize = 200;
 
+/// A view that has no recorded choice yet, with its prepared query.
 struct NewView {
     id: ViewId,
     relation: Relation,
     template: QueryTemplate,
 }
 
-/// Chooses for the views that `draft` has gained since its last version. It applies the edits that it returns, which
-/// belong at the end of the change. A view that goes without is still right, but shares little.
+/// Makes a [`Choice`] for the views that were added to `draft`, and applies the resulting edits to it.
+///
+/// The caller must append the returned edits to its catalog change. A view without a choice still gives right answers,
+/// but shares little with other views.
 pub fn choose_plans(draft: &mut Catalog) -> Vec<Edit> {
     choose_plans_with_threshold(PLACEMENT_THRESHOLD, draft)
 }
 
-/// The same, with another idea of how many queries are a threshold.
+/// Like [`choose_plans`], but uses per-query placement once there are `threshold` different queries.
 pub fn choose_plans_with_threshold(threshold: usize, draft: &mut Catalog) -> Vec<Edit> {
     let mut waiting: Vec<NewView> = draft.unplanned_views().map(NewView::new).collect();
     let mut planner = Planner::default();
     let mut edits = Vec::new();
+
+    // A view is planned on top of the views that it reads, so each round takes those whose inputs all have choices.
     while !waiting.is_empty() {
         let unplanned: BTreeSet<ViewId> = waiting.iter().map(|view| view.id).collect();
         let is_ready = |view: &mut NewView| view.relation.views().all(|read| !unplanned.contains(&read));
@@ -50,31 +55,33 @@ pub fn choose_plans_with_threshold(threshold: usize, draft: &mut Catalog) -> Vec
     edits
 }
 
-/// For views that don't read each other. All of them say what they could share before any is given its choice.
+/// Makes the choices for `views`, which must not read each other. All of them list their sharing candidates before any
+/// choice is made, so that views that are created together can share with each other.
 fn choose(catalog: &Catalog, planner: &Planner, views: &[NewView], threshold: usize) -> Vec<Choice> {
-    let mut parameterized_plans = parameterized_plans(catalog, views);
+    let mut plans = group_by_shape(catalog, views);
     let older = catalog.choices().map(|choice| choice.query);
     let places_per_query =
-        BTreeSet::from_iter(older.chain(parameterized_plans.iter().map(|(_, choice)| choice.query))).len() >= threshold;
-    let mut demand = demand_of(catalog, &parameterized_plans);
-    // What one of a threshold candidates for depends on which joins the others will have built, so they are all asked twice.
+        BTreeSet::from_iter(older.chain(plans.iter().map(|(_, choice)| choice.query))).len() >= threshold;
+    let mut demand = demand_of(catalog, &plans);
+
+    // Survey the sharing candidates. With per-query placement, a query's candidates depend on which joins the other
+    // queries get built, so the survey runs twice.
     for _ in 0..=u8::from(places_per_query) {
         let survey = LoweringContext { is_survey: true, ..planner.context(Sharing::By(&demand), places_per_query) };
-        parameterized_plans
-            .iter_mut()
-            .for_each(|(parameterized, choice)| choice.candidates = lower(&parameterized.relation, survey).candidates);
-        demand = demand_of(catalog, &parameterized_plans);
+        plans.iter_mut().for_each(|(plan, choice)| choice.candidates = lower(&plan.relation, survey).candidates);
+        demand = demand_of(catalog, &plans);
     }
 
-    let decide = |(parameterized, choice): (ParameterizedPlan, Choice)| {
-        let shared =
-            lower(&parameterized.relation, planner.context(Sharing::By(&demand), places_per_query)).whole_nodes();
+    // Lower each plan again, this time to decide what it shares. The shared nodes that one plan builds are free for those that follow.
+    let decide = |(plan, choice): (ParameterizedPlan, Choice)| {
+        let shared = lower(&plan.relation, planner.context(Sharing::By(&demand), places_per_query)).whole_nodes();
         demand.fulfil(&shared);
         Choice { shared, places_per_query, ..choice }
     };
-    parameterized_plans.into_iter().map(decide).collect()
+    plans.into_iter().map(decide).collect()
 }
 
+/// Adds up the sharing candidates of the recorded and the `new` choices. Equal queries count once.
 fn demand_of(catalog: &Catalog, new: &[(ParameterizedPlan, Choice)]) -> SharingDemand {
     let everyone = catalog.choices().map(Arc::as_ref).chain(new.iter().map(|(_, choice)| choice));
     let queries: BTreeMap<u128, &SharingCandidates> =
@@ -84,35 +91,34 @@ fn demand_of(catalog: &Catalog, new: &[(ParameterizedPlan, Choice)]) -> SharingD
     demand
 }
 
-/// Sorts `views` into parameterized_plans, many of which have just one instance.
-fn parameterized_plans(catalog: &Catalog, views: &[NewView]) -> Vec<(ParameterizedPlan, Choice)> {
+/// Groups `views` into parameterized plans, many of which have a single instance.
+fn group_by_shape(catalog: &Catalog, views: &[NewView]) -> Vec<(ParameterizedPlan, Choice)> {
     let mut by_shape: BTreeMap<u128, Vec<&NewView>> = BTreeMap::new();
     for view in views {
         by_shape.entry(view.template.shape).or_default().push(view);
     }
-    let mut parameterized_plans = Vec::new();
+    let mut plans = Vec::new();
     for (shape, views) in by_shape {
+        // Existing views of the same shape help to decide which literals vary, though their own plans stay as they are.
         let older = catalog.choices().flat_map(|choice| &choice.instances);
         let relatives = older.filter(|(id, other)| other.shape == shape && catalog.view(*id).is_some());
         let everyone = views.iter().map(|view| &view.template).chain(relatives.map(|(_, template)| template));
-        match choose_parameters(&everyone.collect::<Vec<_>>()).and_then(|parameters| parameterized(&views, parameters))
-        {
-            Some(parameterized) => parameterized_plans.push(parameterized),
-            None => parameterized_plans
-                .extend(views.iter().filter_map(|view| parameterized(&[view], Parameters::default()))),
+        match choose_parameters(&everyone.collect::<Vec<_>>()).and_then(|parameters| parameterize(&views, parameters)) {
+            Some(plan) => plans.push(plan),
+            None => plans.extend(views.iter().filter_map(|view| parameterize(&[view], Parameters::default()))),
         }
     }
-    parameterized_plans.sort_by_key(|(_, choice)| choice.instances[0].0);
-    parameterized_plans
+    plans.sort_by_key(|(_, choice)| choice.instances[0].0);
+    plans
 }
 
-fn parameterized(views: &[&NewView], parameters: Parameters) -> Option<(ParameterizedPlan, Choice)> {
-    let parameterized =
-        ParameterizedPlan::new(&views[0].relation, &parameters, views.iter().map(|view| &view.template))?;
+/// One plan for all the `views`, with a choice that shares nothing yet. `None` if the parameters cannot be lifted.
+fn parameterize(views: &[&NewView], parameters: Parameters) -> Option<(ParameterizedPlan, Choice)> {
+    let plan = ParameterizedPlan::new(&views[0].relation, &parameters, views.iter().map(|view| &view.template))?;
     let instances = views.iter().map(|view| (view.id, view.template.clone())).collect();
-    let query = parameterized.relation.digest();
+    let query = plan.relation.digest();
     Some((
-        parameterized,
+        plan,
         Choice {
             instances,
             parameters,

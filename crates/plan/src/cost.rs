@@ -1,4 +1,4 @@
-//! Refuses a query that would cost too much to plan or to start, before any worker or the log has heard of it.
+//! Refuses a query that would cost too much to plan or to start, before it reaches the log or any worker.
 //!
 //! Workers plan without a budget, since both replicas must reach the same plan for whatever is in the log. So the
 //! query is planned once here, on its own, under the caller's [budget of work](deltaflow_scalar::work). Planning it
@@ -17,23 +17,24 @@ use crate::lower::Sharing;
 use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
 
-/// The most branches that `UNION ALL` may have once all shared inputs are written out. A worker passes each branch's
-/// rows on separately, at about 1.2 kB a branch. A query that shares nothing reaches the limit on operators first.
+/// The maximum number of `UNION ALL` branches once all shared inputs are expanded. A worker passes each branch's rows
+/// on separately, at about 1.2 kB a branch. A query that shares nothing reaches the limit on operators first.
 const MAX_UNION_BRANCHES: usize = 10_000;
 /// The tallest expression that a plan may hold. Workers evaluate, copy and serialise expressions recursively on
 /// ordinary threads, whose stacks have 2 MiB. The tests in `testing/crates/sql/hostile.rs` do all of that on 1 MiB.
 const MAX_EXPRESSION_HEIGHT: usize = 600;
-/// The most operators that a relation may stack. The binder allows 200, and a transaction that reads its own changes
-/// puts more under those.
+/// The maximum depth of a relation, in operators. The binder allows 200, and a transaction that reads its own changes
+/// adds more below those.
 const MAX_RELATION_HEIGHT: usize = 300;
 
-/// Checks the query of a materialized view or, if `now` is given, a one-off query at about that time.
+/// Refuses a query that is too costly to plan. `now` is `None` for a materialized view, and the approximate time of
+/// execution for an ad-hoc query.
 pub fn check_cost(catalog: &Catalog, relation: &Relation, now: Option<CommitTime>) -> Result<()> {
     check_heights(relation)?;
     check_union_branches(catalog, relation)?;
     let relation = with_views_as_tables(relation);
 
-    // In a one-off query `now()` is a constant if the cluster has one shard, and moves if it has several.
+    // In an ad-hoc query, `now()` is a constant if the cluster has one shard and advances if it has several. Try both.
     let moving = prepare(&relation, None);
     let fixed = now.map(|_| prepare(&relation, now)).filter(|fixed| *fixed != moving);
     let planner = Planner::default();
@@ -41,7 +42,7 @@ pub fn check_cost(catalog: &Catalog, relation: &Relation, now: Option<CommitTime
         let (graph, _) =
             planner.plan_parameterized(&ParameterizedPlan::alone(prepared), Sharing::Existing(planner.graph()), false);
         check_expression_heights(graph.iter().flat_map(|(_, node)| expressions(node)))?;
-        check_branch_count(most_branches_in_plan(&graph))?;
+        check_branch_count(max_branches_in_plan(&graph))?;
     }
     Ok(())
 }
@@ -68,7 +69,8 @@ fn check_branch_count(branches: usize) -> Result<()> {
     Ok(())
 }
 
-/// The most branches that meet anywhere in `relation` with no operator between them that merges equal rows.
+/// The largest number of branches that meet anywhere in `relation`, with no operator between them that merges equal
+/// rows. `of_views` has that number for each materialized view.
 fn union_branches(relation: &Relation, of_views: &BTreeMap<ViewId, usize>) -> usize {
     let mut branches: HashMap<&Relation, usize> = HashMap::new();
     for part in relation.parts() {
@@ -88,9 +90,9 @@ fn union_branches(relation: &Relation, of_views: &BTreeMap<ViewId, usize>) -> us
     branches[relation]
 }
 
-/// The same count for a plan, which also has the unions that the planner makes of other operators. It cannot replace
-/// the count for relations, since a trial plan lacks the nodes of the materialized views that it reads.
-fn most_branches_in_plan(graph: &Graph) -> usize {
+/// Counts branches as [`union_branches`] does, but in a physical plan, which also has the unions that the planner adds.
+/// Both counts are needed, since a trial plan lacks the nodes of the materialized views that it reads.
+fn max_branches_in_plan(graph: &Graph) -> usize {
     let mut branches: HashMap<NodeId, usize> = HashMap::new();
     for id in graph.reachable(graph.iter().map(|(id, _)| id)) {
         let node = graph.node(id);
@@ -118,7 +120,7 @@ fn with_views_as_tables(relation: &Relation) -> Relation {
     })
 }
 
-/// Refuses a relation that is too tall, or has an expression that is, for code that walks it recursively.
+/// Refuses a relation whose operators or expressions are nested too deeply for the code that walks them recursively.
 pub fn check_heights(relation: &Relation) -> Result<()> {
     if relation.height() > MAX_RELATION_HEIGHT {
         let detail = format!("With its views written out, it stacks more than {MAX_RELATION_HEIGHT} operators.");

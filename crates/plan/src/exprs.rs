@@ -1,4 +1,4 @@
-//! What the planner asks of expressions: their normal form, and a few guesses about them.
+//! Helpers for expressions: their normal form, substitution, and estimates of selectivity.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +12,7 @@ pub(crate) fn conjuncts(predicates: impl IntoIterator<Item = Expr>) -> Vec<Expr>
     terms.into_iter().collect()
 }
 
+/// Sorts the operands of `AND`, `OR` and comparisons, so that equivalent spellings become equal.
 fn normal(mut predicate: Expr) -> Expr {
     predicate.rewrite(&mut |part| match part {
         Expr::And(terms) | Expr::Or(terms) => terms.sort(),
@@ -24,7 +25,8 @@ fn normal(mut predicate: Expr) -> Expr {
     predicate
 }
 
-/// `(a AND b) OR (a AND c)` is `a AND (b OR c)`, and `a` may be the key of a join.
+/// Factors the common terms out of an `OR`. `(a AND b) OR (a AND c)` becomes `a` and `b OR c`, so `a` can be a join
+/// key.
 fn factor(term: Expr) -> Vec<Expr> {
     let Expr::Or(choices) = &term else { return vec![term] };
     let choices: Vec<Vec<Expr>> = choices.iter().map(|choice| choice.clone().conjuncts()).collect();
@@ -38,7 +40,7 @@ fn factor(term: Expr) -> Vec<Expr> {
     common
 }
 
-/// Folds `expr`, knowing which columns may be null.
+/// Folds constants in `expr`, and removes null tests and `coalesce` where `nullable` shows that a value cannot be null.
 pub(crate) fn simplify(mut expr: Expr, nullable: &impl Fn(usize) -> bool) -> Expr {
     expr.rewrite(&mut |part| match part {
         Expr::Call(Function::IsNull, operands, _) if !operands[0].nullable(nullable) => *part = Expr::boolean(false),
@@ -53,7 +55,7 @@ pub(crate) fn inline(expr: &Expr, definitions: &[Expr]) -> Expr {
     expr.clone().substitute(|index, _| definitions[index].clone())
 }
 
-/// `map` as applied to the input of a projection, rather than to its output.
+/// Rewrites `map`, which reads the output of a projection with these `definitions`, to read the projection's input.
 pub(crate) fn inline_map(map: &Map, definitions: &[Expr]) -> Map {
     let inline_all = |exprs: &[Expr]| exprs.iter().map(|expr| inline(expr, definitions).fold()).collect::<Vec<_>>();
     Map { filter: conjuncts(inline_all(&map.filter)), project: inline_all(&map.project) }
@@ -67,7 +69,7 @@ pub(crate) fn as_column(expr: &Expr) -> Option<usize> {
     if let Expr::Column(index, _) = expr { Some(*index) } else { None }
 }
 
-/// Columns to pass along unread, for which a layout says enough.
+/// Column references for values that are only passed along. Any type with the right layout will do for those.
 pub(crate) fn opaque_columns(layouts: &[Layout]) -> Vec<Expr> {
     let ty = |layout: &Layout| if *layout == Layout::Word { Type::Int8 } else { Type::Text };
     layouts.iter().enumerate().map(|(index, layout)| Expr::Column(index, ty(layout))).collect()
@@ -82,7 +84,7 @@ pub(crate) fn as_equality(predicate: &Expr) -> Option<(&Expr, &Expr, bool)> {
     }
 }
 
-/// Equality by representation, under which null matches null.
+/// The expression `left = right` by representation, under which null matches null.
 pub(crate) fn same(left: Expr, right: Expr) -> Expr {
     Expr::Call(Function::Same, vec![left, right], Type::Bool)
 }
@@ -101,7 +103,7 @@ pub(crate) fn is_never_true(term: &Expr) -> bool {
     matches!(term, Expr::Literal(Value::Null | Value::Word(0), _))
 }
 
-/// The position of `item` in `list`, to which it is added if need be.
+/// The position of `item` in `list`. The item is appended if the list lacks it.
 pub(crate) fn intern<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|known| *known == item).unwrap_or_else(|| {
         list.push(item);
@@ -109,8 +111,8 @@ pub(crate) fn intern<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     })
 }
 
-/// A guess at the share of rows that pass all of `filter`. Views are planned before their data arrives, and must be
-/// planned alike everywhere, so there are no statistics to ask.
+/// Estimates the fraction of rows that pass all of `filter`. Views are planned before their data arrives, and must be
+/// planned alike everywhere, so the estimate uses fixed factors and no statistics.
 pub(crate) fn selectivity(filter: &[Expr]) -> f64 {
     filter.iter().map(term_selectivity).product()
 }

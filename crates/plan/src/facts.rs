@@ -1,6 +1,6 @@
-//! What is known of a node's rows, worked out from its operator and its inputs.
+//! Derives the properties of a node's rows from its operator and its inputs: placement, keys, nullability and expiry.
 //!
-//! Facts describe nodes rather than queries, so a view that reads another's nodes knows all that the other knew.
+//! Facts describe nodes rather than queries, so a view that reads another view's nodes gets the same facts about them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,36 +12,44 @@ use deltaflow_scalar::{Expr, Map};
 use crate::clock::offset_from_column;
 use crate::exprs::{as_column, selectivity};
 
+/// What the planner knows about the output of one node.
 #[derive(Clone, Debug)]
 pub(crate) struct Facts {
+    /// How the rows are partitioned.
     pub(crate) placement: Placement,
-    /// The one worker of each shard that has any rows, if there is one. Then `placement` only tells of shards.
+    /// The only worker of each shard that has rows, if there is one. In that case `placement` describes only the
+    /// shards.
     pub(crate) worker: Option<AssignedWorker>,
     /// Sets of columns on which no two rows agree.
     pub(crate) keys: Vec<BTreeSet<usize>>,
+    /// For each column, whether it may be null.
     pub(crate) nullable: Vec<bool>,
+    /// The time by which each row is certain to be retracted, if there is one.
     pub(crate) expiry: Option<Expiry>,
-    /// Whether rows leave only at their `expiry`, and so never if there is none.
+    /// Whether rows are retracted only at their `expiry`. If `expiry` is `None`, this means that they never are.
     pub(crate) only_expires: bool,
-    /// Whether every worker can afford a copy.
+    /// Whether the output is small enough for every worker to hold a copy.
     pub(crate) small: bool,
-    /// A guess at how fast the rows change, only good for comparing with another.
+    /// An estimate of how fast the rows change. It has no unit, and serves only for comparison with another node's.
     pub(crate) rate: f64,
 }
 
+/// How a node's rows are partitioned among workers.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Placement {
-    /// As [`Route::Hash`] of these columns would place them.
+    /// The rows are where [`Route::Hash`] of these columns would send them.
     Hashed(Vec<usize>),
+    /// Each row is on one worker, but the planner does not know which.
     Anywhere,
-    /// Copied to every worker where the other side of a join may need it.
+    /// Each row is copied to every worker where the other side of a join may need it.
     Everywhere,
 }
 
-/// The most rows of a `LIMIT` that count as small.
+/// The largest `LIMIT` whose result counts as small.
 const SMALL_ROWS: u64 = 10_000;
 
 impl Facts {
+    /// Derives the facts of the node `id`. `facts` must return those of its inputs.
     pub(crate) fn of<'a>(id: NodeId, graph: &Graph, facts: impl Fn(NodeId) -> &'a Self) -> Self {
         let width = graph.layouts(id).len();
         let routed = |input: &RoutedInput| facts(input.node).routed(&input.route);
@@ -79,6 +87,7 @@ impl Facts {
         }
     }
 
+    /// Whether no two rows agree on all of `columns`.
     pub(crate) fn is_unique_on(&self, columns: &[usize]) -> bool {
         self.keys.iter().any(|key| key.iter().all(|column| columns.contains(column)))
     }
@@ -93,6 +102,7 @@ impl Facts {
         if self.is_placed_within(group) { Route::Stay } else { Route::by(group.to_vec(), self.worker) }
     }
 
+    /// The facts that hold for any rows with `width` columns.
     fn unknown(width: usize) -> Self {
         Self {
             placement: Placement::Anywhere,
@@ -115,7 +125,7 @@ impl Facts {
             expiry: table.event_time.zip(table.retention).map(|(column, retention)| Expiry { column, retention }),
             only_expires: table.only_grows(),
             small: table.replicated,
-            // Events outnumber the things that they happen to, which outnumber reference data.
+            // Assume that an event stream changes faster than a keyed table, which changes faster than reference data.
             rate: match (table.replicated, table.key.is_empty() || table.append_only) {
                 (true, _) => 1.0,
                 (false, false) => 100.0,
@@ -150,6 +160,7 @@ impl Facts {
         }
     }
 
+    /// The facts after the rows have been sent by `route`.
     fn routed(&self, route: &Route) -> Self {
         let placement = match route {
             Route::Stay => return self.clone(),
@@ -175,7 +186,8 @@ impl Facts {
         }
     }
 
-    /// A column of the right key is equal to one of the left key, which stands for both.
+    /// The facts of an inner join with `right`. A right key column equals its left key column, so facts name the left
+    /// one.
     fn joined(&self, key: &[usize], right: &Self, right_key: &[usize]) -> Self {
         let position = |column| right_key.iter().position(|&part| part == column);
         let moved = right.moved(|column| Some(position(column).map_or(self.nullable.len() + column, |at| key[at])));
@@ -195,7 +207,7 @@ impl Facts {
         }
     }
 
-    /// One row for each value of the first `keys` columns, followed by columns that are never null.
+    /// The facts after grouping by the first `keys` columns. The other columns, up to `width`, are never null.
     fn grouped(&self, keys: usize, width: usize) -> Self {
         let mut facts = self.prefix(keys);
         facts.nullable.resize(width, false);
@@ -203,7 +215,8 @@ impl Facts {
         Self { small: self.small || keys == 0, rate: self.rate / 4.0, ..facts }
     }
 
-    /// A sliding window is one more retention, as long as rows don't expire by some other column too.
+    /// The facts after a temporal filter. A sliding `window` acts as a retention, unless rows already expire by another
+    /// column.
     fn windowed(self, window: Option<Expiry>) -> Self {
         match (window, self.expiry) {
             (Some(window), None) => Self { expiry: Some(window), ..self },
@@ -214,6 +227,7 @@ impl Facts {
         }
     }
 
+    /// The facts after a top-k. With a limit of one row, the group becomes a key.
     fn after_top(mut self, top: &Top) -> Self {
         if top.limit == 1 && top.ranking == Ranking::RowNumber && self.is_placed_within(&top.group) {
             self.keys.push(top.group.iter().copied().collect());
@@ -222,17 +236,18 @@ impl Facts {
         Self { only_expires: false, small: self.small || is_few, ..self }
     }
 
-    /// With more columns, which can change while the rest of the row stays.
+    /// The facts after columns are appended, up to `width`. Those may change at any time, which retracts the row.
     fn extended(mut self, width: usize, nullable: bool) -> Self {
         self.nullable.resize(width, nullable);
         Self { only_expires: false, ..self }
     }
 
+    /// The facts of the first `width` columns.
     fn prefix(&self, width: usize) -> Self {
         Self { nullable: self.nullable[..width].to_vec(), ..self.moved(|column| (column < width).then_some(column)) }
     }
 
-    /// Renumbers the columns that facts name, and forgets what names a column that is gone.
+    /// Renumbers the columns that the facts name, and drops each fact about a column for which `to` returns `None`.
     fn moved(&self, to: impl Fn(usize) -> Option<usize>) -> Self {
         let placement = match &self.placement {
             Placement::Hashed(by) => by
@@ -253,7 +268,8 @@ impl Facts {
     }
 }
 
-/// Recognises the input of a `Temporal` that lets each row in at once, and out a fixed time after one of its columns.
+/// Recognizes the input of a `Temporal` that admits each row at once, and retracts it a fixed time after one of its
+/// columns. Returns that column and time.
 fn sliding_window(dated: &Node) -> Option<Expiry> {
     let Node::Map { map: Map { project, .. }, .. } = dated else { return None };
     let [columns @ .., from, until] = &project[..] else { return None };

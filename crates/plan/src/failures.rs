@@ -1,7 +1,10 @@
-//! Finds where a query's errors come from: every `Map` below it that can fail, and every `Recursion`.
+//! Adds the nodes that report a query's errors: one for every `Map` that can fail, and one for every `Recursion`.
 //!
-//! In a parameterized, a row that fails must break only the instances that would have met it. So we follow the columns that
-//! pick a instance down from the root, for as long as they decide which instance a row could have reached.
+//! In a parameterized plan, a row that fails must break only the instances whose own query would have evaluated it. So
+//! the search traces each parameter column down from the root, for as long as a node's row determines its value.
+//!
+//! For example, the instances of `SELECT 6 / v FROM t WHERE k = ?` share one `Map` that computes `k` and `6 / v`. Its
+//! errors are reported with the failing row's `k`, and each instance selects those with its own value.
 
 use std::collections::BTreeSet;
 
@@ -10,13 +13,14 @@ use deltaflow_scalar::{Expr, Map};
 
 use crate::exprs::{as_column, inline, opaque_columns};
 
-/// A node of errors, whose rows begin with the values of these of the parameterized's parameters.
+/// A node of errors, and the numbers of the parameters whose values its rows begin with.
 pub(crate) type Source = (NodeId, Vec<usize>);
 
-/// Parameters, and how to compute each from a node's row.
+/// The parameters that a node's row determines, each with the expression that computes it from the row.
 type Blame = Vec<(usize, Expr)>;
 
-/// The first `parameters` columns of `root` pick a instance. The search stops at `ends`, which answer for themselves.
+/// Adds to `graph` the error nodes for everything below `root`, whose first `parameters` columns identify an instance.
+/// The search stops at `ends`, which are the roots of other views and have error nodes already.
 pub(crate) fn sources(graph: &mut Graph, root: NodeId, parameters: usize, ends: &BTreeSet<NodeId>) -> BTreeSet<Source> {
     let blame: Blame = opaque_columns(&graph.layouts(root)[..parameters]).into_iter().enumerate().collect();
     let mut stack = vec![(root, blame)];
@@ -40,6 +44,7 @@ pub(crate) fn sources(graph: &mut Graph, root: NodeId, parameters: usize, ends: 
     sources
 }
 
+/// Restates `blame` for each input of the node `id`, without the parameters that the input's rows do not determine.
 fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)> {
     let moved = |to: &dyn Fn(usize) -> Option<usize>| -> Blame {
         let kept = blame.iter().filter(|(_, key)| key.columns().into_iter().all(|column| to(column).is_some()));
@@ -74,13 +79,15 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
     }
 }
 
-/// The errors are arranged, so that a new instance learns of its own without running the `Map` again.
+/// Adds the error node for `map`. It is arranged, so that a new instance finds its errors without running `map` again.
 fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> Source {
     let route = match *graph.node(input) {
         Node::OnWorker { worker, .. } => Route::Assigned { worker, by: Vec::new() },
         _ => Route::Stay,
     };
     let (parameters, keys): (Vec<usize>, Vec<Expr>) = blame.iter().cloned().unzip();
+
+    // `Failures` can only copy columns, so a parameter that is an expression is first computed into an extra column.
     let columns = keys.iter().map(as_column).collect::<Option<_>>().unwrap_or_else(|| {
         let project = [opaque_columns(graph.layouts(input)), keys].concat();
         let added = project.len() - parameters.len()..project.len();
@@ -91,6 +98,7 @@ fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> 
     (arranged(graph, RoutedInput { node, route }), parameters)
 }
 
+/// Adds the error node for a recursion, which reports failed steps in its last two columns.
 fn add_failed_steps(graph: &mut Graph, recursion: NodeId) -> Source {
     let mut columns = opaque_columns(graph.layouts(recursion));
     let project = columns.split_off(columns.len() - 2);

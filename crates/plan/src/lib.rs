@@ -1,13 +1,14 @@
 //! Turns queries into one shared graph of operators.
 //!
 //! ```text
-//! Relation --prepare--> Relation --parameterized--> Relation --lower--> Graph --failures--> ViewPlan
-//!           normal form          literals to            nodes, shared     where errors
-//!                                columns                or narrow         come from
+//! Relation --prepare--> Relation --parameterize--> Relation --lower--> Graph --failures--> ViewPlan
+//!           normal form           literals to               nodes, shared     where errors
+//!                                 columns                   or narrow         come from
 //! ```
 //!
-//! Start reading at [`Planner::follow`]. What depends on other views is settled beforehand by [`choose_plans`], and
-//! kept in the catalog. Nothing here does I/O or reads a clock, so one catalog always comes to the same nodes.
+//! Start reading at [`Planner::follow`]. Decisions that depend on other views are made beforehand by [`choose_plans`],
+//! and recorded in the catalog. Nothing here does I/O or reads a clock, so the same catalog always gives the same
+//! nodes. The plans' data types are in `deltaflow_ir`.
 
 mod choice;
 mod clock;

@@ -1,6 +1,6 @@
-//! Keeps one graph of operators in step with the catalog.
+//! Keeps one graph of operators up to date with the catalog.
 //!
-//! Invariant: a view's plan never changes. What is planned later may share its nodes, but leaves them alone.
+//! Invariant: a view's plan never changes. Later plans may share its nodes, but do not alter them.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ use crate::lower::{Lowered, LoweringContext, Sharing, lower};
 use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
 
-/// The plans of all tables and materialized views. They depend on the catalog last followed, and on no earlier one.
+/// The plans of all tables and materialized views. They depend only on the catalog that was last followed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Planner {
     graph: Graph,
@@ -26,11 +26,15 @@ pub struct Planner {
 /// What the engine must do to follow a change of the catalog: install first, and then drop.
 #[derive(Clone, Debug, Default)]
 pub struct Migration {
-    /// All that `tables` and `views` read.
+    /// Every node that `tables` and `views` need.
     pub graph: Graph,
+    /// The nodes of the tables that are new, or that have gained columns.
     pub tables: Vec<NodeId>,
+    /// The views and ad-hoc queries to start, each with its plan.
     pub views: Vec<(ViewId, ViewPlan)>,
+    /// The tables that no longer exist.
     pub dropped_tables: Vec<TableId>,
+    /// The views that were dropped or suspended, and the ad-hoc queries that have ended.
     pub dropped_views: Vec<ViewId>,
 }
 
@@ -41,6 +45,8 @@ impl Planner {
             catalog.view(view).is_some() && catalog.suspension(view).is_none()
                 || catalog.ad_hoc_queries().contains_key(&view)
         };
+
+        // Add a node for each table that is new or has gained columns.
         let mut tables = Vec::new();
         let mut has_widened = false;
         for table in catalog.tables() {
@@ -50,6 +56,8 @@ impl Planner {
                 has_widened |= self.tables.insert(table.id, tables[tables.len() - 1]).is_some();
             }
         }
+
+        // Plan the new views, and adopt the ready-made plans of new ad-hoc queries.
         let views = catalog.materialized_views().map(|view| view.id);
         let mut views: Vec<ViewId> = views.filter(|&id| is_live(id) && !self.plans.contains_key(&id)).collect();
         self.add_views(catalog, views.iter().copied());
@@ -60,6 +68,7 @@ impl Planner {
             }
         }
 
+        // Forget what is gone, and then the nodes that nothing needs any more.
         let dropped_tables: Vec<_> =
             self.tables.extract_if(.., |&id, _| catalog.table(id).is_none()).map(|(id, _)| id).collect();
         let dropped_views: Vec<_> = self.plans.extract_if(.., |&id, _| !is_live(id)).map(|(id, _)| id).collect();
@@ -69,12 +78,12 @@ impl Planner {
         Migration { dropped_tables, dropped_views, ..self.installation(tables, views) }
     }
 
-    /// What takes an empty engine to where this planner is.
+    /// The migration that installs all of this planner's tables and views in an empty engine.
     pub fn everything(&self) -> Migration {
         self.installation(self.tables.values().copied().collect(), self.views().collect())
     }
 
-    /// What takes an empty engine to having just this view, with the plan that it always has, and the tables under it.
+    /// The migration that installs one view, with its usual plan, and the tables that it reads in an empty engine.
     pub fn alone(catalog: &Catalog, view: ViewId) -> Migration {
         let mut planner = Self::default();
         planner.add_views(catalog, [view].into_iter());
@@ -84,13 +93,13 @@ impl Planner {
         planner.installation(tables, vec![view])
     }
 
-    /// Those that have a plan, ad_hoc_queries among them.
+    /// The ids of the views and ad-hoc queries that have a plan.
     pub fn views(&self) -> impl Iterator<Item = ViewId> {
         self.plans.keys().copied()
     }
 
-    /// Plans a one-off query, with `now()` standing still if it is known when that will run. Fails if something that it
-    /// reads is gone.
+    /// Plans an ad-hoc query. If `now` is given, `now()` is that constant. Fails if the query reads a table or a view
+    /// that has been dropped or suspended.
     pub fn query(&self, relation: &Relation, now: Option<CommitTime>) -> Result<(Graph, ViewPlan)> {
         self.check_sources(relation)?;
         let alone = ParameterizedPlan::alone(prepare(relation, now));
@@ -103,14 +112,15 @@ impl Planner {
         &self.graph
     }
 
+    /// The view's plan, or `None` if the view is unknown or suspended.
     pub fn plan(&self, view: ViewId) -> Option<&ViewPlan> {
         self.plans.get(&view)
     }
 
-    /// Plans those of `views`, and of all that they read, that have no plan yet.
+    /// Plans each of `views`, and each view that they read, unless it has a plan already.
     pub(crate) fn add_views(&mut self, catalog: &Catalog, views: impl Iterator<Item = ViewId>) {
-        let (mut unvisited, mut wanted): (Vec<ViewId>, BTreeMap<ViewId, &Relation>) =
-            (views.collect(), BTreeMap::new());
+        let mut unvisited: Vec<ViewId> = views.collect();
+        let mut wanted: BTreeMap<ViewId, &Relation> = BTreeMap::new();
         while let Some(id) = unvisited.pop() {
             let relation = &catalog.view(id).expect("whatever a view reads exists").relation;
             if !self.plans.contains_key(&id) && wanted.insert(id, relation).is_none() {
@@ -119,7 +129,9 @@ impl Planner {
         }
         let choices: BTreeMap<ViewId, &Choice> =
             catalog.choices().flat_map(|choice| choice.views().map(|id| (id, choice.as_ref()))).collect();
-        // A view's id is above those of the views that it reads.
+
+        // Plan in the order of ids, which puts each view after those that it reads. All the wanted instances of a
+        // parameterized plan are planned together.
         while let Some((&id, relation)) = wanted.first_key_value() {
             let relation = prepare(relation, None);
             let (instances, parameterized, shared, places_per_query) = match choices
@@ -138,11 +150,12 @@ impl Planner {
         }
     }
 
+    /// The context for lowering a query beside this planner's views.
     pub(crate) fn context<'a>(&'a self, sharing: Sharing<'a>, places_per_query: bool) -> LoweringContext<'a> {
         LoweringContext { graph: &self.graph, views: &self.plans, sharing, is_survey: false, places_per_query }
     }
 
-    /// A plan for each instance, and just the nodes that they need.
+    /// Returns a graph with only the nodes that `parameterized` needs, and a plan for each of its instances.
     pub(crate) fn plan_parameterized(
         &self,
         parameterized: &ParameterizedPlan,
@@ -150,12 +163,16 @@ impl Planner {
         places_per_query: bool,
     ) -> (Graph, Vec<ViewPlan>) {
         let Lowered { mut graph, root, .. } = lower(&parameterized.relation, self.context(sharing, places_per_query));
+
+        // A view fails when a view that it reads does, so it takes over the error nodes of those views and adds its
+        // own.
         let read: Vec<&ViewPlan> = parameterized.relation.views().map(|view| &self.plans[&view]).collect();
         let inherited: BTreeSet<&Selection> = read.iter().flat_map(|plan| &plan.errors).collect();
         graph.import(&self.graph, inherited.iter().map(|errors| errors.node));
         let ends = read.iter().map(|plan| plan.rows.node).collect();
         let sources = failures::sources(&mut graph, root, parameterized.instances[0].len(), &ends);
 
+        // The instances have the same nodes, and select from them by their own parameter values.
         let plan = |instance: &Vec<_>| {
             let own = sources.iter().map(|(node, blamed)| Selection::of(*node, blamed.iter().map(|&at| &instance[at])));
             let errors: BTreeSet<Selection> = own.chain(inherited.iter().copied().cloned()).collect();
@@ -166,6 +183,7 @@ impl Planner {
         (graph, plans)
     }
 
+    /// The migration that installs these tables and views, and drops nothing.
     fn installation(&self, tables: Vec<NodeId>, views: Vec<ViewId>) -> Migration {
         let views: Vec<(ViewId, ViewPlan)> = views.into_iter().map(|id| (id, self.plans[&id].clone())).collect();
         let mut graph = Graph::default();
@@ -173,6 +191,7 @@ impl Planner {
         Migration { graph, tables, views, ..Migration::default() }
     }
 
+    /// Fails if `relation` reads a table or a view that this planner does not have.
     fn check_sources(&self, relation: &Relation) -> Result<()> {
         for part in relation.parts() {
             match part.operator() {

@@ -1,7 +1,7 @@
 //! Rewrites a bound query into the form that the rest of the planner expects.
 //!
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
-//! it, and a [`Operator::Number`] whose places are only wanted up to some bound reads a [`Operator::Top`].
+//! it, and a [`Operator::Number`] whose ranks are only wanted up to some bound reads a [`Operator::Top`].
 
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{CommitTime, Value};
@@ -10,7 +10,7 @@ use deltaflow_scalar::{Comparison, Expr, Function};
 use crate::clock::{instant, solve_for_now};
 use crate::exprs::{as_column, conjuncts};
 
-/// With a time, `now()` stands still at it.
+/// Puts `relation` in normal form. If `now` is given, it replaces every `now()`.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
     relation.rewrite(|_, mut operator| {
         for expr in operator.exprs_mut() {
@@ -43,7 +43,7 @@ fn stop_clock(mut expr: Expr, now: Option<CommitTime>) -> Expr {
     expr
 }
 
-/// A column, and the greatest value of it that passes `term`.
+/// If `term` bounds a column from above by a literal, returns the column and the greatest value that passes.
 pub(crate) fn upper_bound(term: &Expr) -> Option<(usize, u64)> {
     let Expr::Call(function, operands, _) = term else { return None };
     let word = |expr: &Expr| if let Expr::Literal(Value::Word(word), _) = expr { Some(*word) } else { None };
@@ -56,14 +56,16 @@ pub(crate) fn upper_bound(term: &Expr) -> Option<(usize, u64)> {
     Some((as_column(&operands[0])?, u64::try_from(max).unwrap_or(0)))
 }
 
-/// Applies the bounds among `terms`, which know the relation's first column as `first`.
+/// Applies [`cap`] for each upper bound among `terms`, in which the relation's columns are numbered from `first`.
 fn cap_all(relation: Relation, first: usize, terms: &[Expr]) -> Relation {
     let own = first..first + relation.width();
     let bounds = terms.iter().filter_map(upper_bound).filter(|(column, _)| own.contains(column));
     bounds.fold(relation, |relation, (column, max)| cap(&relation, column - first, max).unwrap_or(relation))
 }
 
-/// If `column` is a place given by a `Number`, cuts that operator's input to the first `most` places.
+/// If `column` is a rank that a `Number` computes, limits that operator's input to the first `max` ranks.
+///
+/// This turns `WHERE rank <= 3` into a top-3 below the `Number`, which then ranks three rows of each group and not all.
 fn cap(relation: &Relation, column: usize, max: u64) -> Option<Relation> {
     Some(match relation.operator() {
         Operator::Number { input, window } if column == input.width() => {

@@ -1,4 +1,4 @@
-//! Finds the nodes whose state can be sorted out again, when a shard's number of workers changes.
+//! Finds the nodes whose state can be repartitioned when a shard's number of workers changes.
 
 use std::collections::BTreeMap;
 
@@ -6,10 +6,10 @@ use deltaflow_ir::{Graph, Node, NodeId, Route};
 
 use crate::facts::{Facts, Placement};
 
-/// For each such node, the route that takes its input's rows to troute_of workers.
+/// For each node whose state can be repartitioned, the route that takes its input's rows to their new workers.
 ///
-/// That leaves out what has lost the columns that placed it, and each worker's own candidates for a `Top` together
-/// with the node that holds them, since other workers would have had other candidates.
+/// Two kinds of node are left out, and must be recomputed. One no longer has the columns by which its rows were placed.
+/// The other is either phase of a two-phase top-k, since different workers would have chosen different candidates.
 pub fn rescaling_routes(graph: &Graph) -> BTreeMap<NodeId, Route> {
     let mut facts = BTreeMap::new();
     for id in graph.reachable(graph.iter().map(|(id, _)| id)) {

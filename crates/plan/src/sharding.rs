@@ -1,6 +1,9 @@
-//! Chooses a tier for each node, and marks the routes by which rows change shards.
+//! Rewrites a graph for a sharded cluster: chooses a tier for each node, and marks the routes that are shard exchanges.
 //!
-//! Invariant: a node's new form follows from that node and its inputs, so views share after the cut as they did before.
+//! For a grouped count over a partitioned table, the table and its `Map` stay on the leaves. The `Sum` moves to the
+//! root shards, and its route becomes a [`Route::Across`].
+//!
+//! Invariant: a node's new form follows from that node and its inputs alone, so views share the same work as before.
 
 use std::collections::BTreeMap;
 
@@ -8,25 +11,27 @@ use deltaflow_ir::{Graph, Node, NodeId, Route, RoutedInput, Sharding, Tier, View
 
 use crate::facts::{Facts, Placement};
 
+/// The state of one pass over a graph, which visits inputs first.
 struct Rewriting<'a> {
-    /// The tier that merges.
+    /// The tier that merges partial results: the root shards, or the leaves if there are none.
     merging: Tier,
     old: &'a Graph,
+    /// The facts of the old nodes.
     facts: BTreeMap<NodeId, Facts>,
     new: Graph,
-    /// Where each old node runs if no reader says otherwise.
+    /// The new form of each old node, on its default tier. A join or a union may add a copy on another tier.
     rewritten: BTreeMap<NodeId, NodeId>,
 }
 
-/// The graph that shards of this cut run in place of `graph`. The `plans` are made to refer to it, and tables keep
-/// their ids.
+/// The graph that the shards of `sharding` run in place of `graph`. The `plans` are updated to refer to the new graph.
+/// Table nodes keep their ids.
 pub fn shard_graph<'a>(sharding: Sharding, graph: Graph, plans: impl IntoIterator<Item = &'a mut ViewPlan>) -> Graph {
     if sharding.shards() == 1 {
         return graph;
     }
     let merging = if sharding.root_shards > 0 { Tier::Roots } else { Tier::Leaves };
-    let (facts, new, rewritten) = Default::default();
-    let mut rewriting = Rewriting { merging, old: &graph, facts, new, rewritten };
+    let mut rewriting =
+        Rewriting { merging, old: &graph, facts: BTreeMap::new(), new: Graph::default(), rewritten: BTreeMap::new() };
     graph.reachable(graph.iter().map(|(id, _)| id)).into_iter().for_each(|id| rewriting.visit(id));
     for selection in plans.into_iter().flat_map(|plan| std::iter::once(&mut plan.rows).chain(&mut plan.errors)) {
         selection.node = rewriting.rewritten[&selection.node];
@@ -49,22 +54,23 @@ impl Rewriting<'_> {
         self.rewritten.insert(id, new);
     }
 
-    /// With no statistics, this goes by what each operator is usually for. A wrong guess costs speed alone.
+    /// Moves a node to the merging tier if its output is probably much smaller than its input. There are no statistics,
+    /// so the guess goes by the kind of operator. A wrong guess only costs speed.
     fn suited_tier(&self, node: &Node) -> Tier {
         let from = node.inputs().first().map_or(Tier::Every, |&input| self.tier(input));
         let is_table = |id| matches!(self.old.node(id), Node::Table(_));
         let shrinks = match node {
             Node::Sum { .. } | Node::Distinct { .. } => true,
-            // "The latest row of each thing" is as large as a table.
+            // A grouped top-k directly over a table, such as each parcel's latest scan, is about as large as the table.
             Node::Top { input, top } if !top.group.is_empty() => {
-                !self.old.node(input.node).inputs().into_iter().any(is_table) || !self.is_second_round(node)
+                !self.old.node(input.node).inputs().into_iter().any(is_table) || !self.is_second_phase(node)
             }
             _ => matches!(node.route(), Some(Route::Hash(by) | Route::Assigned { by, .. }) if by.is_empty()),
         };
         if shrinks { from.min(self.merging) } else { from }
     }
 
-    /// Rows that have a place already stay there if they can.
+    /// The tier for a join or a union. An input that is already partitioned on some tier keeps that tier if possible.
     fn meeting_place(&self, node: &Node) -> Tier {
         let claim = |side: NodeId| match self.free_input(side) {
             None => (self.tier(side) != Tier::Every, self.tier(side)),
@@ -74,7 +80,7 @@ impl Rewriting<'_> {
         node.inputs().into_iter().map(claim).max().expect("it has inputs").1
     }
 
-    /// The node's rows on `tier`, placed there as its facts say.
+    /// A new node with the rows of the old node `id` on `tier`, partitioned as the old node's facts promise.
     fn brought_to(&mut self, tier: Tier, id: NodeId) -> NodeId {
         if self.free_input(id).is_some() {
             return self.routed_to(tier, id);
@@ -90,18 +96,21 @@ impl Rewriting<'_> {
         self.new.add(Node::Arrange { input: RoutedInput { node: self.rewritten[&id], route }, key })
     }
 
-    /// The node, with its route leading to `tier` if it has one.
+    /// The new form of the old node `id`. If that node routes its input, the route now leads to `tier`.
     fn routed_to(&mut self, tier: Tier, id: NodeId) -> NodeId {
         let old = self.old.node(id);
         let mut node = old.with_inputs(|input| self.rewritten[&input]);
-        // Each shard cuts its own rows too, so that what it sends doesn't depend on how they lie among its workers.
-        let in_each_shard = self.is_second_round(old).then(|| self.new.add(node.clone()));
+
+        // Each shard first computes its own top-k, so what it sends does not depend on how its workers divide the rows.
+        let in_each_shard = self.is_second_phase(old).then(|| self.new.add(node.clone()));
         if let Node::Top { top, .. } = &mut node
             && in_each_shard.is_some()
             && tier != Tier::Every
         {
             *top = top.among_winners();
         }
+
+        // Turn the route into a shard exchange, unless every shard has all the rows that it needs.
         if let Some(input) = node.input_mut().filter(|input| input.route != Route::Stay) {
             let is_here_already = self.new.tier(input.node) == Tier::Every && input.route == Route::All;
             if tier != Tier::Every && !is_here_already {
@@ -112,14 +121,14 @@ impl Rewriting<'_> {
         self.new.add(node)
     }
 
-    /// Whether it chooses among the rows that each worker has chosen, or has one worker choose for a whole shard.
-    fn is_second_round(&self, node: &Node) -> bool {
+    /// Whether `node` is a top-k over each worker's candidates, or a top-k that one worker computes for a whole shard.
+    fn is_second_phase(&self, node: &Node) -> bool {
         let Node::Top { input, .. } = node else { return false };
         let is_chosen = matches!(self.old.node(input.node), Node::Top { input, .. } if input.route == Route::Stay);
         input.route.assigned_worker().is_some() || input.route != Route::Stay && is_chosen
     }
 
-    /// The input of a node that only copies rows to where they are to be joined, and so will do on any tier.
+    /// The input of an `Arrange` that moves its rows anyway, and so can run on any tier. `None` for other nodes.
     fn free_input(&self, id: NodeId) -> Option<&RoutedInput> {
         match self.old.node(id) {
             Node::Arrange { input, .. } if input.route != Route::Stay => Some(input),
@@ -127,6 +136,7 @@ impl Rewriting<'_> {
         }
     }
 
+    /// The default tier of an old node.
     fn tier(&self, old: NodeId) -> Tier {
         self.new.tier(self.rewritten[&old])
     }

@@ -1,7 +1,7 @@
-//! How often an expression of `now()` can change, where we can't tell from the row when it will.
+//! Finds how often an expression of `now()` can change, for expressions whose turning points are unknown.
 //!
-//! `extract(hour FROM now())` is the same whether it is given the time or the start of the hour. That hour is its
-//! *grain*: its rows need to be looked at again only as each new one begins.
+//! `extract(hour FROM now())` has the same value for any time as for the start of that time's hour. One hour is the
+//! expression's *grain*: rows need to be evaluated again only when a new hour begins.
 
 use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Function, TimeFunction, Unit, text};
@@ -9,20 +9,21 @@ use deltaflow_scalar::{Expr, Function, TimeFunction, Unit, text};
 use super::micros::{DAY, months_and_micros};
 use super::solve::turning_points;
 
+/// One millisecond, the resolution of `now()`. All the lengths here are in microseconds.
 const TICK: i64 = 1000;
 const SECOND: i64 = 1000 * TICK;
 const MINUTE: i64 = 60 * SECOND;
 const QUARTER_HOUR: i64 = 15 * MINUTE;
 const HOUR: i64 = 60 * MINUTE;
 
-/// Has `exprs` read `clock` wherever their use of `now()` has no turning points. Returns the grain, in milliseconds,
-/// to which that must give the time.
+/// Replaces `now()` with `clock` in each part of `exprs` that has no known turning points. Returns the grain, in
+/// milliseconds, to which `clock` must give the time.
 pub(crate) fn read_clock<'a>(exprs: impl Iterator<Item = &'a mut Expr>, clock: &Expr) -> u64 {
     let micros = exprs.map(|expr| replace(expr, clock)).fold(0, gcd);
     (if micros % TICK == 0 { micros / TICK } else { 1 }).unsigned_abs()
 }
 
-/// Returns the grain in microseconds, or zero if it had nothing to replace.
+/// Does the replacement in one expression. Returns the grain in microseconds, or zero if nothing was replaced.
 fn replace(expr: &mut Expr, clock: &Expr) -> i64 {
     if turning_points(expr).is_some() {
         return 0;
@@ -34,7 +35,7 @@ fn replace(expr: &mut Expr, clock: &Expr) -> i64 {
     grain
 }
 
-/// If `expr` is `now()`, or a call that drops its lesser digits.
+/// The grain in microseconds, if `expr` is `now()` or a call that discards the finer part of `now()`.
 fn grain_of(expr: &Expr) -> Option<i64> {
     let Expr::Call(function, operands, ty) = expr else { return (*expr == Expr::Now).then_some(TICK) };
     let (instant, grain) = match (function, &operands[..]) {
@@ -62,11 +63,11 @@ fn grain_of(expr: &Expr) -> Option<i64> {
     Some(gcd(grain, offset(instant)?)).filter(|&grain| grain > 0)
 }
 
-/// If `instant` is `now()` plus some constants: a length of which they are all multiples.
+/// If `instant` is `now()` plus some constants, returns a length that divides all those constants.
 fn offset(instant: &Expr) -> Option<i64> {
     match instant {
         Expr::Now => Some(0),
-        // These days, every zone is some quarter hours from UTC, and changes that only on the quarter hour.
+        // Every current time zone is a whole number of quarter hours from UTC, and changes only on a quarter hour.
         Expr::Call(Function::Time(TimeFunction::InZone), operands, _)
             if operands[0] == Expr::Now && !operands[1].mentions_now() =>
         {
@@ -80,7 +81,7 @@ fn offset(instant: &Expr) -> Option<i64> {
     }
 }
 
-/// Of a literal interval. Months move a time by whole days.
+/// A length in microseconds that divides any shift by a literal `interval`. Months move a time by whole days.
 fn fixed_length(interval: &Expr) -> Option<i64> {
     let months = interval.as_interval()?.months;
     let micros = months_and_micros(interval.clone()).1.as_word()?;

@@ -1,7 +1,11 @@
-//! Finds when an expression of `now()` reaches a value, by undoing it a call at a time.
+//! Finds when an expression of `now()` reaches a value, by inverting the expression one call at a time.
 //!
-//! The value is kept in a form that suits the type of what is left: a timestamp for a timestamp or a date, a count of
-//! microseconds for an interval, and a numeric for a number.
+//! To solve `date_trunc('day', now()) - interval '1 hour' >= x`, first undo the subtraction, which gives
+//! `date_trunc('day', now()) >= x + '1 hour'`. Then undo the truncation: `now() >=` the first midnight at or after
+//! that.
+//!
+//! The value's representation follows the type of the remaining expression: a timestamp for a timestamp or a date, a
+//! count of microseconds for an interval, and a numeric for a number.
 
 use deltaflow_model::{Type, Value};
 use deltaflow_scalar::{Coercion, Comparison, Expr, Function, MathFunction, TimeFunction, Unit};
@@ -9,13 +13,14 @@ use deltaflow_scalar::{Coercion, Comparison, Expr, Function, MathFunction, TimeF
 use super::micros::{DAY, as_span, as_timestamp, instant, months_and_micros, negate, shift, shift_by, times};
 use crate::exprs::{call, case};
 
-/// The instants at which `moving >= value` can turn.
+/// The instants at which `moving >= value` can change its result.
 pub(super) struct TurningPoints {
     pub(super) points: Vec<Expr>,
-    /// If there is just one: whether the comparison holds from then on, or else until then.
+    /// For a single point: true if the comparison holds from that point on, and false if it holds until then.
     is_rising: bool,
 }
 
+/// The kinds of value that can be inverted, each with its own representation.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Domain {
     Instant,
@@ -24,7 +29,7 @@ enum Domain {
 }
 
 impl TurningPoints {
-    /// Those of `moving >= fixed`, and those of `moving > fixed`.
+    /// The turning points of `moving >= fixed`, and those of `moving > fixed`.
     pub(super) fn of_both(moving: &Expr, fixed: &Expr) -> Option<[Self; 2]> {
         let domain = Domain::of(moving).filter(|&domain| Domain::of(fixed) == Some(domain))?;
         let value = match domain {
@@ -35,12 +40,14 @@ impl TurningPoints {
         Some([Self::of(moving, value.clone())?, Self::of(moving, domain.next(value))?])
     }
 
-    /// The comparison as a bound on `now()`, if it turns just once.
+    /// The comparison as a bound on `now()`, if it has exactly one turning point.
     pub(super) fn into_condition(self) -> Option<Expr> {
         let [at] = self.points.try_into().ok()?;
         Some(Expr::Now.compare(if self.is_rising { Comparison::Ge } else { Comparison::Lt }, at))
     }
 
+    /// The turning points of `moving >= value`. Undoes the outermost call, of which only one operand may mention
+    /// `now()`.
     fn of(moving: &Expr, value: Expr) -> Option<Self> {
         let Expr::Call(function, operands, ty) = moving else {
             return (*moving == Expr::Now).then(|| Self { points: vec![value.fold()], is_rising: true });
@@ -64,6 +71,7 @@ impl TurningPoints {
         }
     }
 
+    /// Undoes a call that takes an instant and returns one.
     fn of_instant(function: Function, operands: &[Expr], ty: Type, value: Expr) -> Option<Self> {
         let values = match (function, operands) {
             (Function::Cast, _) if ty == Type::Date => vec![round_up(value, Unit::Day)?],
@@ -77,6 +85,7 @@ impl TurningPoints {
         all.into_iter().reduce(|this, that| Self { points: [this.points, that.points].concat(), ..this })
     }
 
+    /// The turning points of `end - start >= micros`, where one of the two instants mentions `now()`.
     fn of_difference(end: &Expr, start: &Expr, micros: Expr) -> Option<Self> {
         if end.mentions_now() {
             return Self::of(end, shift_by(as_timestamp(start.clone()), micros));
@@ -84,6 +93,7 @@ impl TurningPoints {
         Self::until_past(start, shift_by(as_timestamp(end.clone()), negate(micros)))
     }
 
+    /// Undoes a call that takes numbers and returns one.
     fn of_number(function: Function, operands: &[Expr], ty: Type, value: Expr) -> Option<Self> {
         let is_numeric = matches!(ty, Type::Numeric(_));
         let less = |left: Expr, right: &Expr| call("-", [left, as_numeric(right.clone())]);
@@ -109,7 +119,7 @@ impl TurningPoints {
         }
     }
 
-    /// Those of `moving <= value`.
+    /// The turning points of `moving <= value`.
     fn until_past(moving: &Expr, value: Expr) -> Option<Self> {
         let past = Self::of(moving, Domain::of(moving)?.next(value))?;
         Some(Self { is_rising: !past.is_rising, ..past })
@@ -117,7 +127,7 @@ impl TurningPoints {
 }
 
 impl Domain {
-    /// Floats have none, since their rounding cannot be undone.
+    /// The domain of an expression's type. Floats have none, since their rounding cannot be undone.
     fn of(expr: &Expr) -> Option<Self> {
         match expr.ty() {
             Type::Date | Type::Timestamp | Type::TimestampTz => Some(Self::Instant),
@@ -152,6 +162,8 @@ fn undo_step(value: Expr, step: Expr) -> Vec<Expr> {
     }
     let month = Expr::parse("1 month", Type::Interval).expect("it is an interval");
     let plain = call("-", [value.clone(), call("*", [month, months])]).fold();
+
+    // Near a month's end, each of the next four midnights, and the same time on each of those days, may be a point.
     let is_month_end = truncate(shift(value.clone(), 4 * DAY), Unit::Month).compare(Comparison::Gt, value);
     let midnight = truncate(plain.clone(), Unit::Day);
     let near = (1..=4).flat_map(|days| [&midnight, &plain].map(|start| shift(start.clone(), days * DAY)));
@@ -169,7 +181,7 @@ fn truncate(value: Expr, unit: Unit) -> Expr {
     Expr::Call(Function::Time(TimeFunction::DateTrunc(unit)), vec![value], Type::TimestampTz)
 }
 
-/// Halves round away from zero.
+/// The least numeric that rounds to `integer`, given that halves round away from zero.
 fn least_that_rounds_to(integer: Expr) -> Expr {
     let half_below = call("-", [integer.clone(), number("0.5")]);
     case(call(">", [integer, number("0")]), half_below.clone(), Domain::Number.next(half_below))
@@ -180,6 +192,7 @@ fn whole(value: Expr) -> Expr {
     call("ceil", [value]).cast(Type::Int8, Coercion::Explicit).expect("it is a number").fold()
 }
 
+/// Whether a cast between these types of number never rounds.
 fn keeps_decimals(from: Type, to: Type) -> bool {
     let scale = |ty| if let Type::Numeric(fixed) = ty { fixed.map_or(u16::MAX, |(_, scale)| scale) } else { 0 };
     scale(from) <= scale(to)

@@ -5,8 +5,10 @@ use deltaflow_scalar::{Coercion, Expr, Function, TimeFunction};
 
 use crate::exprs::call;
 
+/// The length of a day in microseconds.
 pub(super) const DAY: i64 = 86_400_000_000;
 
+/// A timestamp literal for this many microseconds since the Unix epoch.
 pub(crate) fn instant(micros: i64) -> Expr {
     Expr::Literal(micros.into(), Type::TimestampTz)
 }
@@ -19,8 +21,8 @@ pub(crate) fn offset_from_column(instant: &Expr) -> Option<(usize, i64)> {
     }
 }
 
-/// An instant as a timestamp, with whatever constant was added to it as a shift. So `t + '1 hour' > now()` comes to
-/// the same bound as `t > now() - '1 hour'`.
+/// Converts an instant to a timestamp, and a constant interval that is added to it to a shift in microseconds. `t + '1
+/// hour' > now()` then gives the same bound as `t > now() - '1 hour'`, and the two can share nodes.
 pub(super) fn as_timestamp(value: Expr) -> Expr {
     if let Expr::Call(function @ (Function::Add | Function::Subtract), operands, _) = &value
         && let [start, step @ Expr::Literal(Value::Bytes(_), Type::Interval)] = &operands[..]
@@ -34,17 +36,19 @@ pub(super) fn as_timestamp(value: Expr) -> Expr {
     }
 }
 
-/// Intervals compare as if a month had 30 days.
+/// An interval's length in microseconds. As in PostgreSQL's comparisons, a month counts as 30 days.
 pub(super) fn as_span(interval: Expr) -> Expr {
     let (months, rest) = months_and_micros(interval);
     call("+", [times(months, 30 * DAY), rest]).fold()
 }
 
+/// Splits an interval into its months and the rest, in microseconds.
 pub(super) fn months_and_micros(interval: Expr) -> (Expr, Expr) {
     let [months, days, micros] = interval.split_interval();
     (months.fold(), call("+", [times(days, DAY), micros]).fold())
 }
 
+/// Adds `micros` to an instant, merging it with any constant shift that the instant already has.
 pub(super) fn shift(value: Expr, micros: i64) -> Expr {
     let (start, earlier) = split_offset(&value);
     match earlier.saturating_add(micros) {
@@ -68,6 +72,7 @@ pub(super) fn negate(value: Expr) -> Expr {
     call("-", [value]).fold()
 }
 
+/// Splits an instant into a base and a constant shift in microseconds, which may be zero.
 fn split_offset(value: &Expr) -> (&Expr, i64) {
     match value {
         Expr::Call(Function::Time(TimeFunction::Shift), operands, _) if let Some(micros) = operands[1].as_word() => {

@@ -1,7 +1,8 @@
-//! Solves comparisons for `now()`: at which instants can `date_trunc('day', now()) - interval '1 hour' > #2` turn?
+//! Analyses expressions of `now()`, to find when their values change. See `journal/planning-now.md`.
 //!
-//! `moving > fixed` is `moving >=` the next value after `fixed`, so one query is enough: when does `moving` reach a
-//! value? `crossings.rs` answers it, and `grain.rs` is for where it can't. See `journal/planning-now.md`.
+//! A *turning point* is an instant at which a comparison with `now()` can change its result. `solve.rs` restates
+//! comparisons in terms of their turning points, which `invert.rs` computes. If they cannot be computed, `grain.rs`
+//! finds how often the expression must be evaluated again.
 
 mod grain;
 mod invert;

@@ -1,16 +1,22 @@
-//! x
+//! Solves comparisons for `now()`. For example, `now() - interval '1 hour' >= at` becomes `now() >= at + '1 hour'`.
+//!
+//! Call the side with `now()` `moving` and the other side `fixed`. `moving > fixed` is the same as `moving >=` the next
+//! value after `fixed`. Every comparison therefore reduces to finding when `moving` reaches a given value.
 
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use super::invert::TurningPoints;
 
-/// One end of a row's life: `now() >= from`, or `now() < until`.
+/// One end of the time during which a row passes a filter.
 pub(crate) enum Bound {
+    /// `now() >=` this instant.
     From(Expr),
+    /// `now() <` this instant.
     Until(Expr),
 }
 
 impl Bound {
+    /// Recognizes a `term` that has already been solved for `now()`.
     pub(crate) fn of(term: &Expr) -> Option<Self> {
         match oriented(term)? {
             (Expr::Now, Comparison::Ge, from) => Some(Self::From(from.clone())),
@@ -19,13 +25,14 @@ impl Bound {
         }
     }
 
+    /// The instant at which the bound takes effect.
     pub(crate) fn at(&self) -> &Expr {
         let (Self::From(at) | Self::Until(at)) = self;
         at
     }
 }
 
-/// Restates as [`Bound`]s each comparison that can be.
+/// Restates each comparison in `expr` in terms of [`Bound`]s, where that is possible.
 pub(crate) fn solve_for_now(mut expr: Expr) -> Expr {
     expr.rewrite(&mut |part| {
         if let Some(solved) = solve(part) {
@@ -35,7 +42,7 @@ pub(crate) fn solve_for_now(mut expr: Expr) -> Expr {
     expr
 }
 
-/// Instants between which `expr` is constant, or `None` if it is not known to be.
+/// The instants between which `expr` is constant, as expressions over the row. `None` if they cannot be determined.
 pub(crate) fn turning_points(expr: &Expr) -> Option<Vec<Expr>> {
     if *expr == Expr::Now {
         return None;
@@ -51,6 +58,7 @@ pub(crate) fn turning_points(expr: &Expr) -> Option<Vec<Expr>> {
     })
 }
 
+/// Restates one comparison in terms of bounds on `now()`, if its moving side reaches each value only once.
 fn solve(term: &Expr) -> Option<Expr> {
     let (moving, comparison, fixed) = oriented(term)?;
     let [reached, passed] = TurningPoints::of_both(moving, fixed)?.map(TurningPoints::into_condition);
@@ -67,7 +75,7 @@ fn solve(term: &Expr) -> Option<Expr> {
     Some(solved.fold())
 }
 
-/// The instants at which any comparison between the two can turn.
+/// The instants at which any comparison between `left` and `right` can change its result.
 fn meeting_points(left: &Expr, right: &Expr) -> Option<Vec<Expr>> {
     let (moving, fixed) = if left.mentions_now() { (left, right) } else { (right, left) };
     if fixed.mentions_now() {
@@ -81,7 +89,7 @@ fn meeting_points(left: &Expr, right: &Expr) -> Option<Vec<Expr>> {
     }
 }
 
-/// A comparison with `now()` on one side only, with that side first.
+/// If `term` is a comparison with `now()` on one side only, returns its parts with that side first.
 fn oriented(term: &Expr) -> Option<(&Expr, Comparison, &Expr)> {
     let Expr::Call(Function::Compare(comparison), sides, _) = term else { return None };
     match (sides[0].mentions_now(), sides[1].mentions_now()) {
@@ -91,6 +99,7 @@ fn oriented(term: &Expr) -> Option<(&Expr, Comparison, &Expr)> {
     }
 }
 
+/// Concatenates the lists, or returns `None` if any of them is `None`.
 fn gather(lists: impl Iterator<Item = Option<Vec<Expr>>>) -> Option<Vec<Expr>> {
     Some(lists.collect::<Option<Vec<_>>>()?.concat())
 }

@@ -1,4 +1,4 @@
-//! x
+//! Operations on streams: applying filters and projections, and turning the deferred ones into nodes.
 
 use deltaflow_ir::{Node, NodeId};
 use deltaflow_scalar::{Expr, Map};
@@ -9,11 +9,12 @@ use crate::exprs::{as_column, conjuncts, inline, is_never_true, simplify};
 use crate::facts::Facts;
 
 impl Lowering<'_> {
+    /// The facts of the stream's node, before the stream's own filter and projection.
     pub(super) fn facts(&self, stream: &Stream) -> &Facts {
         &self.facts[&stream.node]
     }
 
-    /// Whether no two rows agree on `exprs`.
+    /// Whether no two rows of `stream` agree on all of `exprs`.
     pub(super) fn is_unique_on(&self, stream: &Stream, exprs: &[Expr]) -> bool {
         self.facts(stream).is_unique_on(&stream.node_columns(exprs))
     }
@@ -23,11 +24,12 @@ impl Lowering<'_> {
         inline(expr, &stream.map.project).nullable(&nullable)
     }
 
+    /// Whether `stream` is known never to have rows.
     pub(super) fn is_empty(&self, stream: &Stream) -> bool {
         matches!(self.graph.node(stream.node), Node::Constant { rows, .. } if rows.is_empty())
     }
 
-    /// Applies any request, whether or not it mentions `now()`.
+    /// Applies `request` to `stream`. The request is deferred unless it mentions `now()`.
     pub(super) fn apply(&mut self, stream: Stream, request: Map) -> Stream {
         if request.filter.iter().chain(&request.project).any(Expr::mentions_now) {
             self.apply_over_time(stream, request)
@@ -45,7 +47,7 @@ impl Lowering<'_> {
         self.apply(stream, Map { filter: Vec::new(), project })
     }
 
-    /// The node whose columns are exactly those of the stream.
+    /// Returns a node whose rows are exactly those of `stream`, adding a `Map` if one is needed.
     pub(super) fn materialize(&mut self, stream: &Stream) -> NodeId {
         let all = (0..self.graph.layouts(stream.node).len()).map(Some);
         if stream.map.filter.is_empty() && stream.map.project.iter().map(as_column).eq(all) {
@@ -54,12 +56,13 @@ impl Lowering<'_> {
         self.add(Node::Map { input: stream.node, map: stream.map.clone() })
     }
 
-    /// The same stream with nothing put off, on a node that has each of its columns once, in their order.
+    /// An equivalent stream that only copies columns, from a node that holds each distinct column once, in order.
     pub(super) fn settle(&mut self, stream: &Stream) -> Stream {
         let (stored, map) = stream.each_column_once();
         Stream { node: self.materialize(&stored), map }
     }
 
+    /// The `UNION ALL` of at least one stream. Empty branches are dropped.
     pub(super) fn union(&mut self, mut branches: Vec<Stream>) -> Stream {
         let types = branches[0].types();
         branches.retain(|branch| !self.is_empty(branch));
@@ -73,6 +76,7 @@ impl Lowering<'_> {
         }
     }
 
+    /// Composes `next` with the stream's deferred map.
     fn fuse(&mut self, stream: Stream, next: &Map) -> Stream {
         let nullable = |column| self.facts(&stream).is_nullable_after(&stream.map.filter, column);
         let fused = |expr: &Expr| simplify(inline(expr, &stream.map.project), &nullable);

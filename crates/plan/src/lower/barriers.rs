@@ -1,7 +1,7 @@
-//! Finds the parts of a relation that no request may pass.
+//! Finds the barriers of a relation: the parts into which no request is pushed.
 //!
-//! Passing requests down copies things: a part is lowered once for each of its readers, and a projected expression
-//! is inlined once for each mention. Nested a few dozen deep, either would never finish. A barrier is lowered once,
+//! Pushing requests down makes copies. A part is lowered once for each of its readers, and a projected expression is
+//! inlined once for each mention. Nested a few dozen deep, either takes exponential time. A barrier is lowered once,
 //! with all its rows and columns, so planning takes time in proportion to the query's text.
 
 use std::collections::{HashMap, HashSet};
@@ -11,18 +11,19 @@ use deltaflow_scalar::Expr;
 
 use crate::clock::turning_points;
 
-/// The most operators that are lowered again for each reader.
+/// A part with several readers becomes a barrier if it has more operators than this.
 const MAX_OPERATORS: usize = 64;
-/// The most terms that inlining may put into one expression.
+/// A part becomes a barrier if inlining would give one of its columns more terms than this.
 const MAX_TERMS: usize = 500;
 
-/// What a part amounts to with everything down to the barriers inlined.
+/// The size of a part, with everything down to the nearest barriers inlined.
 struct Bulk {
     operators: usize,
-    /// By column.
+    /// The number of terms in each column's expression.
     terms: Vec<usize>,
 }
 
+/// Returns the barriers among the parts of `root`.
 pub(super) fn find(root: &Relation) -> HashSet<Relation> {
     let parts = root.parts();
     let mut readers: HashMap<&Relation, usize> = HashMap::new();
@@ -43,7 +44,7 @@ pub(super) fn find(root: &Relation) -> HashSet<Relation> {
     barriers
 }
 
-/// The parts that the root reads in more than one way.
+/// The parts that `root` reads along more than one path.
 pub(super) fn repeated(root: &Relation) -> HashSet<Relation> {
     let mut seen = HashSet::new();
     let mut repeated = HashSet::new();
@@ -57,8 +58,9 @@ pub(super) fn repeated(root: &Relation) -> HashSet<Relation> {
     repeated
 }
 
-/// Inlined, it might put `now()` on both sides of a comparison, which could then not be solved for it. One that
-/// can't be solved as it stands has nothing to lose, and `now() - at` may yet meet the comparison that it is for.
+/// Whether `part` is a projection that uses `now()` in a solvable way. Inlining it might put `now()` on both sides of a
+/// comparison, which could then not be solved. An unsolvable projection such as `now() - at` is still inlined, since
+/// the comparison that reads it may make it solvable.
 fn projects_now(part: &Relation) -> bool {
     let Operator::Project { exprs, .. } = part.operator() else { return false };
     exprs.iter().any(Expr::mentions_now) && exprs.iter().all(|expr| turning_points(expr).is_some())
@@ -72,7 +74,8 @@ impl Bulk {
             Operator::Filter { .. } | Operator::Join { .. } => {
                 inputs.iter().flat_map(|input| input.terms.iter().copied()).take(part.width()).collect()
             }
-            // The rest may pass a filter on any column down to any other.
+
+            // The other operators may turn a filter on any output column into a filter on any input column.
             _ => vec![inputs.iter().flat_map(|input| &input.terms).copied().max().unwrap_or(1); part.width()],
         };
         Self { operators: 1 + inputs.iter().map(|input| input.operators).sum::<usize>(), terms }

@@ -1,4 +1,4 @@
-//! x
+//! The inputs and the working state of one lowering pass.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
@@ -10,35 +10,44 @@ use super::demand::Sharing;
 use super::stream::Stream;
 use crate::facts::Facts;
 
-/// What a query is planned beside.
+/// What lowering needs to know about the other views.
 #[derive(Clone, Copy)]
 pub(crate) struct LoweringContext<'a> {
+    /// The nodes of the existing views.
     pub(crate) graph: &'a Graph,
+    /// The plans of the existing views.
     pub(crate) views: &'a BTreeMap<ViewId, ViewPlan>,
+    /// Which whole nodes to use.
     pub(crate) sharing: Sharing<'a>,
-    /// Whether to take every node whole regardless, to learn what the query candidates for.
+    /// Whether to use every whole node regardless of `sharing`, to find the query's sharing candidates.
     pub(crate) is_survey: bool,
-    /// Whether the query is one of hundreds: see `threshold.rs`.
+    /// Whether each grouping runs on one assigned worker. See `placement.rs`.
     pub(crate) places_per_query: bool,
 }
 
+/// The state of lowering one query.
 pub(super) struct Lowering<'a> {
     pub(super) context: LoweringContext<'a>,
+    /// Every node that has been considered so far.
     pub(super) graph: Graph,
     pub(super) facts: HashMap<NodeId, Facts>,
+    /// The parts of the query that no request is pushed into. See `barriers.rs`.
     pub(super) barriers: HashSet<Relation>,
+    /// The parts of the query that are read along more than one path.
     pub(super) repeated: HashSet<Relation>,
     pub(super) lowered_barriers: HashMap<Relation, Stream>,
-    /// For a node, and a filter on it.
+    /// The worker that groups the rows of a node that pass a filter, by that node and filter.
     pub(super) assigned_workers: HashMap<(NodeId, Vec<Expr>), AssignedWorker>,
     pub(super) candidates: SharingCandidates,
 }
 
 impl Lowering<'_> {
+    /// A stream of fixed rows.
     pub(super) fn constant(&mut self, types: &[Type], rows: Vec<Vec<Value>>) -> Stream {
         Stream::of(self.add(Node::Constant { layouts: types.iter().map(|ty| ty.layout()).collect(), rows }), types)
     }
 
+    /// Adds a node to the graph, and derives its facts.
     pub(super) fn add(&mut self, node: Node) -> NodeId {
         let id = self.graph.add(node);
         if !self.facts.contains_key(&id) {

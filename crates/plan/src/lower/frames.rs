@@ -1,4 +1,4 @@
-//! Window functions and series: the operators that add columns to the rows of their one input.
+//! Lowers window functions and series, the operators that append columns to the rows of their one input.
 
 use deltaflow_ir::{Framing, Node, Relation, RoutedInput};
 use deltaflow_model::Type;
@@ -11,6 +11,7 @@ use crate::exprs::intern;
 
 impl Lowering<'_> {
     pub(super) fn lower_frames(&mut self, input: &Relation, framing: &Framing, mut request: Map) -> Stream {
+        // Keep only the calls whose results are read.
         let mut columns = columns_read(&request);
         let wanted = columns.split_off(&input.width());
         if wanted.is_empty() {
@@ -19,15 +20,19 @@ impl Lowering<'_> {
         let calls = wanted.iter().map(|column| framing.calls[column - input.width()]).collect();
         let framing = Framing { calls, ..framing.clone() };
         columns.extend(framing.columns());
+
         // Ties are broken by the columns that are kept, and all readers must see them broken alike.
         if self.repeated.contains(input) {
             columns.extend(0..input.width());
         }
+
+        // A filter on the partition's columns removes whole partitions, so it can be pushed down.
         let filter = take_filters(&mut request, |column| framing.group.contains(&column));
         let mut needed = Needed::new(columns);
         let rows = self.lower(input, needed.request(input, filter));
         let mut rows = self.settle(&rows);
 
+        // Restate the window over the columns of the input's node.
         let added = framing.calls.iter().zip(self.graph.layouts(rows.node).len()..);
         let added: Vec<Expr> = added.map(|(call, at)| Expr::Column(at, call.fold.ty(input.types()))).collect();
         let mut framing = framing.remap(|column| rows.settled_column(needed.position(column)));

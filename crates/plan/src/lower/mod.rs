@@ -1,9 +1,12 @@
-//! Turns a relation into nodes, in one pass from the top.
+//! Turns a logical plan into physical nodes, in one recursive pass from the root.
 //!
-//! Each operator is handed a *request*: the filter and the projection that its reader would apply to it. It asks its
-//! own inputs for as little as will do, which is how filters sink and unread columns vanish. It answers with a
-//! [`Stream`], a node with a filter and a projection still to apply, so whoever keeps state can choose between a
-//! narrow copy of its own and a whole one that others share (`sharing.rs`).
+//! Each operator receives a *request*: the filter and the projection that its reader would apply to it. It requests as
+//! little as possible from its own inputs, which pushes filters down and prunes unread columns. It returns a
+//! [`Stream`], which is a node with a filter and a projection still to be applied. A stateful reader can thus choose
+//! between a *narrow* copy with only the rows and columns that it needs, and a *whole* copy that other queries can
+//! share (`sharing.rs`).
+//!
+//! Each module adds the methods for its operators to [`Lowering`], and they recurse through [`Lowering::lower`].
 //!
 //! Invariant: an expression that can fail is never moved below an operator that might have removed the failing row,
 //! unless it is the key of a join.
@@ -38,10 +41,13 @@ use self::request::everything;
 use self::stream::Stream;
 use crate::exprs::{conjuncts, inline_map, is_never_true, opaque_columns};
 
+/// The result of lowering one query.
 pub(crate) struct Lowered {
-    /// Has `root` and what it reads, among nodes that were only considered.
+    /// Contains `root` and the nodes below it, and also nodes that were considered and rejected.
     pub(crate) graph: Graph,
+    /// The node whose rows are the query's result.
     pub(crate) root: NodeId,
+    /// The whole nodes that the query could share.
     pub(crate) candidates: SharingCandidates,
 }
 
@@ -63,7 +69,7 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
 }
 
 impl Lowering<'_> {
-    /// The rows of `relation` with `request` applied.
+    /// Lowers `relation`, and returns its rows with `request` applied.
     fn lower(&mut self, relation: &Relation, request: Map) -> Stream {
         if request.filter.iter().any(is_never_true) {
             return self.constant(&request.project.iter().map(Expr::ty).collect::<Vec<_>>(), Vec::new());
@@ -71,6 +77,8 @@ impl Lowering<'_> {
         if !self.barriers.contains(relation) {
             return self.lower_operator(relation, request);
         }
+
+        // A barrier is lowered once, with all its rows and columns. Each reader applies its request on top.
         if !self.lowered_barriers.contains_key(relation) {
             let stream = self.lower_operator(relation, everything(relation));
             let stream = self.settle(&stream);
@@ -121,13 +129,15 @@ impl Lowering<'_> {
         }
     }
 
-    /// A materialized view is read from the nodes that it has, and not planned again.
+    /// Reads a materialized view from its existing nodes, without planning the view again.
     fn view(&mut self, id: ViewId, types: &[Type]) -> Stream {
         let LoweringContext { graph, views, .. } = self.context;
         let rows = &views[&id].rows;
         for node in graph.reachable([rows.node]) {
             self.add(graph.node(node).clone());
         }
+
+        // The view's rows are those that begin with its parameter values.
         let instance = opaque_columns(graph.layouts(rows.node)).into_iter().zip(&rows.instance);
         let is_ours =
             |(key, value): (Expr, &Value)| Expr::Literal(value.clone(), key.ty()).compare(Comparison::Eq, key);
@@ -137,7 +147,7 @@ impl Lowering<'_> {
 }
 
 impl Lowered {
-    /// The nodes that might have been narrow, and are whole.
+    /// The sharing candidates that the plan actually uses.
     pub(crate) fn whole_nodes(&self) -> BTreeSet<NodeId> {
         self.graph.reachable([self.root]).into_iter().filter(|node| self.candidates.contains_key(node)).collect()
     }

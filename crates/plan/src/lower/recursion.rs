@@ -1,4 +1,4 @@
-//! `WITH RECURSIVE`, as one node on one worker. See `journal/recursion.md`.
+//! Lowers `WITH RECURSIVE` to one node, which runs on one worker. See `journal/recursion.md`.
 
 use deltaflow_ir::{Node, Recursion, Relation, Route, RoutedInput};
 use deltaflow_model::Type;
@@ -11,9 +11,11 @@ use super::stream::Stream;
 use crate::exprs::conjuncts;
 
 impl Lowering<'_> {
-    /// `step` reads a row followed by an edge.
+    /// Lowers a recursion whose `step` reads a row followed by an edge.
     pub(super) fn recursion(&mut self, seed: &Relation, edges: &Relation, mut step: Map, all: bool) -> Stream {
         let width = seed.width();
+
+        // Split the condition into a filter on the edges, the keys that find a row's edges, and the rest.
         let mut terms = conjuncts(step.filter);
         let mut filter = take_right_terms(&mut terms, width);
         step.filter = terms.extract_if(.., |term| term.can_fail()).collect();
@@ -21,12 +23,14 @@ impl Lowering<'_> {
         step.filter.extend(terms);
         filter.extend(keys.iter().filter(|key| !key.nulls_match).map(|key| !key.right.clone().test_null()));
 
+        // An edge is stored as its key followed by the columns that the step reads.
         let read: Vec<usize> = columns_read(&step).split_off(&width).into_iter().collect();
         let (key, mut project): (Vec<Expr>, Vec<Expr>) = keys.into_iter().map(|key| (key.left, key.right)).unzip();
         project.extend(read.iter().map(|column| edges.column(column - width)));
         let moved = |column| read.binary_search(&column).map_or(column, |at| width + key.len() + at);
         step.filter.iter_mut().chain(&mut step.project).for_each(|expr| *expr = expr.clone().remap(moved));
 
+        // The node has one input, so seeds and edges are padded to the same columns, tagged, and united.
         let seeds = self.lower(seed, everything(seed));
         let edges = self.lower(edges, Map { filter: conjuncts(filter), project });
         let nulls = |side: &Stream| side.types().into_iter().map(Expr::null).collect::<Vec<_>>();
@@ -38,6 +42,8 @@ impl Lowering<'_> {
         let input = RoutedInput { node: self.materialize(&both), route: Route::Hash(Vec::new()) };
         let mut rows =
             Stream::of(self.add(Node::Recursion { input, recursion: Recursion { key, step, all } }), seed.types());
+
+        // Leave out the rows that report failed steps.
         rows.map.filter.push(Expr::Column(width, Type::Int8).test_null());
         rows
     }

@@ -1,4 +1,4 @@
-//! x
+//! Helpers for requests: the filter and the projection that a reader asks of its input, as a [`Map`].
 
 use std::collections::BTreeSet;
 
@@ -7,11 +7,14 @@ use deltaflow_scalar::{Expr, Map};
 
 use crate::exprs::{columns_of, conjuncts};
 
+/// The request for all the rows and columns of `relation`.
 pub(super) fn everything(relation: &Relation) -> Map {
     Map { filter: Vec::new(), project: relation.columns() }
 }
 
-/// The columns that a reader needs of a relation, which it gets side by side, in their order.
+/// The columns that a reader needs from a relation. The reader gets them renumbered by their positions in this list.
+///
+/// With `Needed(vec![2, 5])`, the relation's column 5 is column 1 of the lowered stream.
 #[derive(Clone, Debug)]
 pub(super) struct Needed(pub(super) Vec<usize>);
 
@@ -20,14 +23,17 @@ impl Needed {
         Self(columns.into_iter().collect())
     }
 
+    /// The request for the needed columns of the rows that pass `filter`.
     pub(super) fn request(&self, relation: &Relation, filter: Vec<Expr>) -> Map {
         Map { filter: conjuncts(filter), project: self.0.iter().map(|&column| relation.column(column)).collect() }
     }
 
+    /// The new number of one of the relation's columns.
     pub(super) fn position(&self, column: usize) -> usize {
         self.0.iter().position(|&needed| needed == column).expect("every column that is read was asked for")
     }
 
+    /// Rewrites an expression over the relation's columns to use the new numbers.
     pub(super) fn relocate(&self, expr: &Expr) -> Expr {
         expr.clone().remap(|column| self.position(column))
     }
@@ -38,7 +44,8 @@ impl Needed {
     }
 }
 
-/// Takes from `request` the terms that cannot fail and read only columns that pass `may_read`.
+/// Removes and returns the filter terms that can be pushed down: those that cannot fail, and read only columns that
+/// pass `may_read`.
 pub(super) fn take_filters(request: &mut Map, may_read: impl Fn(usize) -> bool) -> Vec<Expr> {
     request.filter.extract_if(.., |term| !term.can_fail() && term.columns().into_iter().all(&may_read)).collect()
 }

@@ -1,4 +1,4 @@
-//! `DISTINCT`, `EXCEPT` and `INTERSECT`.
+//! Lowers `DISTINCT`, `EXCEPT` and `INTERSECT`.
 
 use deltaflow_ir::{Node, Relation};
 use deltaflow_model::Type;
@@ -9,6 +9,7 @@ use super::request::take_filters;
 use super::stream::Stream;
 use crate::exprs::{call, case};
 
+/// The set operation that decides how many copies of a row to keep.
 #[derive(Clone, Copy)]
 pub(super) enum Keep {
     Except,
@@ -38,6 +39,7 @@ impl Lowering<'_> {
         self.apply(rows, request)
     }
 
+    /// Removes duplicates. It adds no node if the rows are known to be unique.
     pub(super) fn distinct(&mut self, rows: Stream) -> Stream {
         if self.is_unique_on(&rows, &rows.columns()) {
             return rows;
@@ -47,10 +49,15 @@ impl Lowering<'_> {
         Stream { node: self.add(Node::Distinct { input }), map }
     }
 
-    /// Counts the copies of each row on either side, in one `Sum`, and keeps as many as the two counts call for.
+    /// Computes a set operation by counting each row's copies on both sides in one `Sum`.
+    ///
+    /// A row with 3 copies on the left and 1 on the right gets the sums `(3, 1)`. `EXCEPT ALL` keeps 2 copies of it,
+    /// `INTERSECT ALL` and `INTERSECT` keep 1, and `EXCEPT` keeps none.
     pub(super) fn compare_copies(&mut self, keep: Keep, left: Stream, right: Stream, all: bool) -> Stream {
         let types = left.types();
         let columns = left.columns();
+
+        // Tag left rows with (1, 0) and right rows with (0, 1), and sum the tags for each distinct row.
         let tagged = [(left, [1, 0]), (right, [0, 1])].map(|(side, tags)| {
             side.with_project(side.map.project.iter().cloned().chain(tags.map(Expr::bigint)).collect())
         });
@@ -58,6 +65,7 @@ impl Lowering<'_> {
         let input = self.gather(&tagged, &Vec::from_iter(0..types.len()));
         let counted = self.add(Node::Sum { input, keys: types.len() });
 
+        // The sums follow the keys and the `Sum` node's own row count.
         let [on_left, on_right] = [1, 2].map(|at| Expr::Column(types.len() + at, Type::Int8));
         let left_has_more = on_left.clone().compare(Comparison::Gt, on_right.clone());
         let (filter, copies) = match keep {

@@ -1,6 +1,7 @@
-//! A node, with a filter and a projection that are put off until something needs the rows.
+//! A node together with a deferred filter and projection, which become a node only when something needs the rows.
 //!
-//! Invariant: what is put off never mentions `now()`, and is in normal form, so equal streams become equal nodes.
+//! Invariant: the deferred expressions never mention `now()` and are in normal form, so equal streams become equal
+//! nodes.
 
 use deltaflow_ir::NodeId;
 use deltaflow_model::Type;
@@ -9,6 +10,7 @@ use deltaflow_scalar::{Expr, Map};
 use super::request::take_filters;
 use crate::exprs::{as_column, intern};
 
+/// The rows of `node` with `map` applied. The stream's columns are the expressions of `map.project`.
 #[derive(Clone, Debug)]
 pub(super) struct Stream {
     pub(super) node: NodeId,
@@ -16,7 +18,7 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    /// The first columns of `node`, which have these types.
+    /// A stream of the first columns of `node`, which have these `types`.
     pub(super) fn of(node: NodeId, types: &[Type]) -> Self {
         let project = types.iter().enumerate().map(|(index, &ty)| Expr::Column(index, ty)).collect();
         Self { node, map: Map { filter: Vec::new(), project } }
@@ -42,17 +44,17 @@ impl Stream {
         self.with_project(columns.into_iter().map(|column| self.map.project[column].clone()).collect())
     }
 
-    /// The same rows, with other expressions over the node's columns.
+    /// A stream with the same node and filter, and a new projection over the node's columns.
     pub(super) fn with_project(&self, project: Vec<Expr>) -> Self {
         Self { node: self.node, map: Map { filter: self.map.filter.clone(), project } }
     }
 
-    /// The same columns, from a node whose columns are those of this one.
+    /// A stream with the same filter and projection over another node, which must have this node's columns.
     pub(super) fn on(&self, node: NodeId) -> Self {
         Self { node, map: self.map.clone() }
     }
 
-    /// A stream with each of these columns once, in their order, and what makes this one of it.
+    /// Returns a stream without duplicate columns, and the map that restores this stream's columns from it.
     pub(super) fn each_column_once(&self) -> (Self, Map) {
         let mut stored = Vec::new();
         let store = |expr: &Expr| Expr::Column(intern(&mut stored, expr.clone()), expr.ty());
@@ -60,7 +62,7 @@ impl Stream {
         (self.with_project(stored), Map { filter: Vec::new(), project })
     }
 
-    /// A stream that cannot fail, and what makes this one of it.
+    /// Returns a stream whose expressions cannot fail, and the map that computes this stream from it.
     pub(super) fn split_before_failures(&self) -> (Self, Map) {
         let mut later = self.map.clone();
         let filter = take_filters(&mut later, |_| true);
@@ -71,16 +73,17 @@ impl Stream {
         (Self { node: self.node, map: Map { filter, project } }, later)
     }
 
-    /// The column of the node that `expr`, which reads the stream, simply is.
+    /// The node's column that `expr` refers to, if `expr` is a column of the stream that is copied from the node.
     pub(super) fn node_column(&self, expr: &Expr) -> Option<usize> {
         as_column(&self.map.project[as_column(expr)?])
     }
 
-    /// The node's column for one of a stream that has been [settled](Lowering::settle).
+    /// The node's column for a `column` of a settled stream, which only copies columns.
     pub(super) fn settled_column(&self, column: usize) -> usize {
         as_column(&self.map.project[column]).expect("the stream is settled")
     }
 
+    /// Applies [`Self::node_column`] to each of `exprs`, and skips those that are not plain columns.
     pub(super) fn node_columns(&self, exprs: &[Expr]) -> Vec<usize> {
         exprs.iter().filter_map(|expr| self.node_column(expr)).collect()
     }

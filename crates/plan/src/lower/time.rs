@@ -1,9 +1,9 @@
-//! Plans `now()` away, by working out for each row when it comes and when it goes. See `journal/planning-now.md`.
+//! Removes `now()` from expressions, by computing when each row enters and leaves. See `journal/planning-now.md`.
 //!
-//! A filter that bounds `now()` from one side becomes an end of the row's life. Anything else that compares it, under
-//! `OR`, `NOT` or `CASE`, is constant between a few turning points. The row is then copied once for each stretch
-//! between them, and the stretch's start stands in for `now()`. Where the turning points can't be worked out, a clock
-//! is put beside each row, and the row is computed again whenever that moves.
+//! There are three cases, in order of rising cost. A filter that bounds `now()` from one side becomes one end
+//! of a temporal filter. A comparison under `OR`, `NOT` or `CASE` is constant between a few turning points, so the row
+//! is copied once for each stretch of time between them. If the turning points are unknown, a clock column is appended
+//! to each row, and the row is computed again whenever the clock advances.
 
 use deltaflow_ir::Node;
 use deltaflow_model::Type;
@@ -16,10 +16,13 @@ use crate::clock::{Bound, instant, offset_from_column, read_clock, turning_point
 use crate::exprs::{call, case, inline, intern, opaque_columns};
 
 impl Lowering<'_> {
+    /// Applies a `request` that mentions `now()`.
     pub(super) fn apply_over_time(&mut self, rows: Stream, mut request: Map) -> Stream {
+        // Take the plain bounds on `now()` out of the filter.
         let mut bounds = Vec::new();
         request.filter.retain(|term| Bound::of(term).map(|bound| bounds.push(bound)).is_none());
-        // A filter that can fail comes last, so that its error goes when the row does.
+
+        // Apply the terms that are safe now. A term that can fail comes last, so that its error expires with the row.
         let sure = request.filter.extract_if(.., |term| !term.can_fail() && !term.mentions_now()).collect();
         let rows = self.filter(rows, sure);
         bounds.retain(|bound| !self.outlasts_retention(&rows, bound));
@@ -31,17 +34,18 @@ impl Lowering<'_> {
                 None => self.apply_by_clock(rows, &request),
             },
             (false, _) => {
+                // Append each row's lifetime, filter by it, and apply the rest of the request afterwards.
                 let (kept, request) = split_off_sure_columns(&rows, request);
                 let project = kept.into_iter().chain(lifetime(&bounds)).collect();
                 let filter = bounds.iter().map(|bound| !bound.at().clone().test_null()).collect();
                 let dated = self.apply(rows, Map { filter, project });
-                let living = self.park(&dated);
+                let living = self.temporal_filter(&dated);
                 self.apply(living, request)
             }
         }
     }
 
-    /// Whether the table lets go of every row before this bound would.
+    /// Whether every row expires from its table before `bound` would remove it, which makes the bound redundant.
     fn outlasts_retention(&self, rows: &Stream, bound: &Bound) -> bool {
         let (Bound::Until(until), Some(expiry)) = (bound, self.facts(rows).expiry) else { return false };
         offset_from_column(&inline(until, &rows.map.project)).is_some_and(|(column, micros)| {
@@ -49,11 +53,13 @@ impl Lowering<'_> {
         })
     }
 
-    /// Holds back each row of `dated` but for the time between its last two columns.
-    pub(super) fn park(&mut self, dated: &Stream) -> Stream {
+    /// Passes each row of `dated` only during its lifetime, which its last two columns give, and removes those columns.
+    pub(super) fn temporal_filter(&mut self, dated: &Stream) -> Stream {
         let (columns, lifetime) = dated.map.project.split_at(dated.width() - 2);
         let rows = dated.with_project(columns.to_vec());
         let nullable = |column: usize| self.facts(dated).nullable[column];
+
+        // Prefer a temporal filter over the whole node, if enough queries share it.
         if !dated.map.can_fail() && !lifetime.iter().any(|end| end.nullable(&nullable)) {
             let project = [&opaque_columns(self.graph.layouts(dated.node)), lifetime].concat();
             let input = self.materialize(&Stream { node: dated.node, map: Map { filter: Vec::new(), project } });
@@ -66,7 +72,8 @@ impl Lowering<'_> {
         Stream::of(self.add(Node::Temporal { input }), &rows.types())
     }
 
-    /// The same stream. If it is of a sliding window, that now holds the column by which rows leave it, for ranking's sake.
+    /// An equivalent stream. If it reads a sliding window, the window's node now keeps the timestamp by which rows
+    /// leave, so that a top-k above can tell when each row expires.
     pub(super) fn with_window_time(&mut self, rows: &Stream) -> Stream {
         let &Node::Temporal { input } = self.graph.node(rows.node) else { return rows.clone() };
         let Node::Map { input, mut map } = self.graph.node(input).clone() else { return rows.clone() };
@@ -82,6 +89,7 @@ impl Lowering<'_> {
         }
     }
 
+    /// Applies `request` by appending a clock column, which stands for `now()`.
     fn apply_by_clock(&mut self, rows: Stream, request: &Map) -> Stream {
         let needed = Needed::new(columns_read(request));
         let rows = self.settle(&rows.select(needed.0.iter().copied()));
@@ -93,17 +101,24 @@ impl Lowering<'_> {
         self.apply(timed, request)
     }
 
+    /// Applies a `request` whose result is constant between the turning `points`.
+    ///
+    /// For `CASE WHEN now() >= due THEN 'late' END`, the points are the epoch and `due`. Each row is copied for the
+    /// stretches `[epoch, due)` and `[due, forever)`, and each copy is evaluated with its stretch's start as `now()`.
     fn apply_by_stretches(&mut self, rows: Stream, request: &Map, points: Vec<Expr>) -> Stream {
         let mut points: Vec<Expr> = points.into_iter().map(within_time).collect();
         points.push(instant(0));
         points.sort();
         points.dedup();
 
+        // Append the turning points to each row.
         let needed = Needed::new(columns_read(request));
         let project = needed.0.iter().map(|&column| rows.column(column)).chain(points).collect();
         let rows = self.project(rows, project);
         let rows = self.settle(&rows);
         let points = &rows.columns()[needed.0.len()..];
+
+        // Make one branch for each point. A point that equals an earlier one starts no stretch of its own.
         let stretches = (0..points.len()).map(|at| {
             let project = rows.columns()[..needed.0.len()].iter().cloned().chain(stretch(points, at)).collect();
             let is_first = |earlier: &Expr| earlier.clone().compare(Comparison::Ne, points[at].clone());
@@ -112,6 +127,7 @@ impl Lowering<'_> {
         let stretches = stretches.collect();
         let stretches = self.union(stretches);
 
+        // Evaluate each copy at the start of its stretch, and keep it only during that stretch.
         let mut request = needed.relocate_map(request);
         let [from, until] = [0, 1].map(|end| stretches.column(needed.0.len() + end));
         request.filter.iter_mut().chain(&mut request.project).for_each(|expr| expr.replace_now(&from));
@@ -120,23 +136,23 @@ impl Lowering<'_> {
     }
 }
 
-/// The columns to park, and the request that is left for them. What can be computed safely is computed before
-/// parking, since it is mostly smaller than what it is computed from.
+/// Returns the columns to store in a temporal filter, and the request to apply afterwards. A projection that cannot
+/// fail is computed beforehand, since its results are usually smaller than its inputs.
 fn split_off_sure_columns(rows: &Stream, request: Map) -> (Vec<Expr>, Map) {
     if request.filter.is_empty() && request.project.iter().all(|expr| !expr.can_fail() && !expr.mentions_now()) {
-        let mut parked = Vec::new();
-        let park = |expr: Expr| {
+        let mut stored = Vec::new();
+        let store = |expr: Expr| {
             let ty = expr.ty();
-            if expr.columns().is_empty() { expr } else { Expr::Column(intern(&mut parked, expr), ty) }
+            if expr.columns().is_empty() { expr } else { Expr::Column(intern(&mut stored, expr), ty) }
         };
-        let project = request.project.into_iter().map(park).collect();
-        return (parked, Map { filter: Vec::new(), project });
+        let project = request.project.into_iter().map(store).collect();
+        return (stored, Map { filter: Vec::new(), project });
     }
     let needed = Needed::new(columns_read(&request));
     (needed.0.iter().map(|&column| rows.column(column)).collect(), needed.relocate_map(&request))
 }
 
-/// The latest start and the earliest end.
+/// The latest start and the earliest end among `bounds`.
 fn lifetime(bounds: &[Bound]) -> [Expr; 2] {
     let ends = |is_start: bool| {
         bounds.iter().filter(move |bound| matches!(bound, Bound::From(_)) == is_start).map(|bound| bound.at().clone())
@@ -144,7 +160,7 @@ fn lifetime(bounds: &[Bound]) -> [Expr; 2] {
     [extreme("greatest", ends(true), i64::MIN), extreme("least", ends(false), i64::MAX)]
 }
 
-/// From the point at `at` until the next one, whichever that is.
+/// The start and the end of the stretch that begins at `points[at]`. It ends at the earliest point that is later.
 fn stretch(points: &[Expr], at: usize) -> [Expr; 2] {
     let from = &points[at];
     let if_later =
@@ -152,7 +168,7 @@ fn stretch(points: &[Expr], at: usize) -> [Expr; 2] {
     [from.clone(), extreme("least", points.iter().filter(|point| *point != from).map(if_later), i64::MAX)]
 }
 
-/// `now()` is never before the epoch, and a comparison with null never turns.
+/// Moves a point that is null or before the epoch to the epoch. A comparison never changes at such a point.
 fn within_time(point: Expr) -> Expr {
     call("greatest", [point, instant(0)])
 }

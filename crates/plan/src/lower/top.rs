@@ -1,7 +1,7 @@
-//! The first rows of each group, and their places.
+//! Lowers top-k and ranking.
 //!
-//! Ties are broken by the other columns, so which columns reach a `Top` is part of the answer. That choice therefore
-//! depends on the query alone, and never on what happens to be shared.
+//! Ties are broken by the remaining columns, so the set of columns that reach a `Top` affects the answer. That set
+//! therefore depends on the query alone, and never on what happens to be shared.
 
 use deltaflow_ir::{
     Expiry, Framed, Framing, Losers, Node, Operator, Ranking, Relation, Route, RoutedInput, Top, Window,
@@ -18,6 +18,7 @@ use crate::facts::Facts;
 use crate::prepare::upper_bound;
 
 impl Lowering<'_> {
+    /// Lowers `OFFSET` and `LIMIT`. The physical `Top` has only a limit, so an offset needs further nodes.
     pub(super) fn lower_top(
         &mut self,
         input: &Relation,
@@ -30,11 +31,13 @@ impl Lowering<'_> {
         let kept = match limit {
             None if offset == 0 => rows,
             None => {
+                // With an offset alone, subtract the first rows from all the rows.
                 let skipped = self.top(&rows, &window, offset);
                 self.compare_copies(Keep::Except, rows, skipped, true)
             }
             Some(limit) if offset == 0 => self.top(&rows, &window, limit),
             Some(limit) => {
+                // With both, keep the first `offset + limit` rows, rank them, and filter by rank.
                 let first = self.top(&rows, &window, offset.saturating_add(limit));
                 let numbered = self.number(&first, &window);
                 let skipped = Expr::bigint(offset.try_into().unwrap_or(i64::MAX));
@@ -45,6 +48,7 @@ impl Lowering<'_> {
         self.apply(kept, request)
     }
 
+    /// Lowers a ranking. It uses a `Number` node above a matching top-k, and a window function otherwise.
     pub(super) fn lower_number(&mut self, input: &Relation, window: &Window, mut request: Map) -> Stream {
         match input.operator() {
             Operator::Top { window: kept, offset: 0, limit: Some(limit), .. } if kept == window => {
@@ -73,13 +77,16 @@ impl Lowering<'_> {
         let mut columns = columns_read(&request);
         columns.extend(window.group.iter().copied().chain(window.order.iter().map(|key| key.column)));
         let mut filter = Vec::new();
-        // "The latest row of each thing" is as good as a table, and is kept whole for all who read it.
+
+        // A grouped top-k of a table, such as each parcel's latest scan, keeps all columns so that queries can share
+        // it.
         if is_table(input) && !window.group.is_empty() {
             columns.extend(0..input.width());
         } else {
             filter = take_filters(&mut request, |column| window.group.contains(&column));
         }
-        // All who read one ranking must see its ties broken alike, whichever columns each of them wants.
+
+        // All readers of one ranking must see its ties broken alike, whichever columns each of them wants.
         if window.ranking == Ranking::RowNumber && self.repeated.contains(input) {
             columns.extend(0..input.width());
         }
@@ -90,7 +97,11 @@ impl Lowering<'_> {
         (rows, moved(window, |column| needed.position(column)), needed.relocate_map(&request))
     }
 
-    /// Unless the rows are few, placed by group or sent worker, each worker first cuts its own, so that few rows are ever sent.
+    /// Keeps the first `limit` rows of each group.
+    ///
+    /// If many rows would have to move between workers, it plans two phases. Each worker first chooses among its own
+    /// rows, and only those candidates are exchanged. A top 10 on 8 workers thus exchanges at most 80 rows of each
+    /// group.
     pub(super) fn top(&mut self, rows: &Stream, window: &Window, limit: u64) -> Stream {
         if limit == 0 || self.is_empty(rows) {
             return self.constant(&rows.types(), Vec::new());
@@ -98,12 +109,16 @@ impl Lowering<'_> {
         if self.is_unique_on(rows, &window.group.iter().map(|&column| rows.column(column)).collect::<Vec<_>>()) {
             return rows.clone();
         }
+
+        // Keep the column by which rows expire, since it may allow the node to forget losers.
         let width = rows.width();
         let rows = self.with_window_time(rows);
         let (rows, window) = self.with_expiry(&rows, window);
         let (rows, mut input, Window { group, order, ranking }) = self.gather_ranked(&rows, &window);
         let losers = losers(self.facts(&rows), &order, ranking);
         let mut top = Top { group, order, limit, ranking, losers };
+
+        // Add the first phase, which runs where the rows are.
         if matches!(input.route, Route::Hash(_)) && !self.facts(&rows).small {
             input.node = self.add(Node::Top { input: RoutedInput { route: Route::Stay, ..input }, top: top.clone() });
             top = top.among_winners();
@@ -111,7 +126,8 @@ impl Lowering<'_> {
         rows.on(self.add(Node::Top { input, top })).select(0..width)
     }
 
-    /// If the rows leave only by expiring, but don't say when: the same with that as a last column, and a last term.
+    /// If rows are retracted only by expiry but lack the expiry column, appends that column and makes it the last
+    /// tie-break.
     fn with_expiry(&self, rows: &Stream, window: &Window) -> (Stream, Window) {
         let facts = self.facts(rows);
         let mut rows = rows.clone();
@@ -127,13 +143,15 @@ impl Lowering<'_> {
         (rows, window)
     }
 
+    /// Appends each row's rank in its group.
     fn number(&mut self, rows: &Stream, window: &Window) -> Stream {
         let (mut rows, input, Window { group, order, ranking }) = self.gather_ranked(rows, window);
         rows.map.project.push(Expr::Column(self.graph.layouts(rows.node).len(), Type::Int8));
         rows.on(self.add(Node::Number { input, group, order, ranking }))
     }
 
-    /// The settled rows, the way to bring each group together, and the window in terms of their node's columns.
+    /// Returns the settled rows, the input that brings each group to one worker, and the window over the node's
+    /// columns.
     fn gather_ranked(&mut self, rows: &Stream, window: &Window) -> (Stream, RoutedInput, Window) {
         let (stored, map) = rows.each_column_once();
         let window = moved(window, |column| as_column(&map.project[column]).expect("each is one of those stored"));
@@ -142,11 +160,12 @@ impl Lowering<'_> {
     }
 }
 
+/// Decides which rows beyond the limit a `Top` must store, from how its input's rows are retracted.
 fn losers(facts: &Facts, order: &[SortKey], ranking: Ranking) -> Losers {
     match (facts.expiry, order.first()) {
         _ if !facts.only_expires => Losers::Kept,
         (None, _) => Losers::Forgotten,
-        // With the newest first, no row outlasts one that beats it. With the oldest first, all do.
+        // With the newest first, no loser expires after a row that beats it. With the oldest first, every loser does.
         (Some(expiry), Some(key)) if key.column == expiry.column && key.descending => Losers::Forgotten,
         (Some(expiry), Some(key)) if key.column == expiry.column => Losers::Kept,
         (Some(expiry), _) if ranking == Ranking::RowNumber => Losers::Outlasting(expiry),
@@ -164,6 +183,7 @@ fn moved(window: &Window, to: impl Fn(usize) -> usize) -> Window {
     Window { order: order.filter(|key| !group.contains(&key.column)).collect(), group, ranking: window.ranking }
 }
 
+/// Whether `relation` is a table, or only selects columns from one.
 fn is_table(relation: &Relation) -> bool {
     match relation.operator() {
         Operator::Project { input, exprs } => exprs.iter().all(|expr| as_column(expr).is_some()) && is_table(input),
@@ -171,7 +191,7 @@ fn is_table(relation: &Relation) -> bool {
     }
 }
 
-/// Whether `term` is true of every place in `column` from 1 to `limit`.
+/// Whether `term` is true for every rank from 1 to `limit` in `column`, and so is implied by a top-k with that limit.
 fn holds_up_to(term: &Expr, column: usize, limit: u64) -> bool {
     let is_equality = matches!(term, Expr::Call(Function::Compare(Comparison::Eq), ..));
     let is_bound = matches!(term, Expr::Call(Function::Compare(Comparison::Le | Comparison::Lt), ..));

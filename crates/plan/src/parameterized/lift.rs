@@ -1,7 +1,10 @@
-//! Turns a query with literals into one that has a column for each, and so answers for all their values at once.
+//! Replaces a query's literals with parameter columns, so that the query answers for all their values at once.
+//!
+//! The rewrite goes from the leaves up. A filter on `hub = 7` becomes a filter on `hub IS NOT NULL` that appends `hub`
+//! as a parameter column. Each operator above carries that column along, and adds it to its grouping or join key.
 //!
 //! Invariant: for any instance, the rows of a lifted part whose parameters have that instance's values are exactly the
-//! rows that the part has in that instance's own query.
+//! rows that the part has in the instance's own query.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
@@ -12,21 +15,26 @@ use deltaflow_scalar::{Comparison, Expr};
 use super::site::{Site, as_site};
 use crate::exprs::{as_equality, same};
 
-/// The part's own columns, followed by one for each of `parameters`.
+/// The rewritten form of one part of the query.
 #[derive(Clone)]
 struct Lifted {
+    /// The part's own columns, followed by one column for each of `parameters`.
     relation: Relation,
+    /// The numbers of the parameters that the part depends on, in ascending order.
     parameters: Vec<usize>,
-    /// Whether a row of the original may have become one for each of many values, most of which no instance has.
+    /// Whether one row of the original may have become a row for each of many values, most of which no instance has.
     is_multiplied: bool,
 }
 
 struct Lifter<'a> {
+    /// The parameter that replaces the literal at each site.
     sites: &'a HashMap<Site, usize>,
+    /// The parameter values of each instance.
     instances: &'a [Vec<Value>],
 }
 
-/// The parameters come first in the result. `None` if some operator would need its input once for each instance.
+/// Rewrites `root` so that its first columns are the parameters. Returns `None` if some operator would need a copy of
+/// its input for each instance.
 pub(super) fn lift(root: &Relation, sites: &HashMap<Site, usize>, instances: &[Vec<Value>]) -> Option<Relation> {
     let lifter = Lifter { sites, instances };
     let mut lifted: HashMap<&Relation, Lifted> = HashMap::new();
@@ -35,10 +43,12 @@ pub(super) fn lift(root: &Relation, sites: &HashMap<Site, usize>, instances: &[V
         lifted.insert(part, lifter.lift(part, operator)?);
     }
     let whole = &lifted[root];
+    debug_assert_eq!(whole.width(), root.width(), "lifting adds only parameter columns");
     Some(whole.relation.clone().select(whole.parameter_columns().chain(0..root.width())))
 }
 
 impl Lifter<'_> {
+    /// Rewrites one `part`, given its `operator` over the inputs that are already rewritten.
     fn lift(&self, part: &Relation, operator: Operator<Lifted>) -> Option<Lifted> {
         let inputs = operator.inputs();
         if let Operator::Filter { input, predicate } = &operator {
@@ -77,13 +87,15 @@ impl Lifter<'_> {
             }
             &Operator::Series { count, .. } => first.ending_in_parameters(Operator::Series { input, count }),
             Operator::Recursion { .. } => return None,
-            // The rest take rows as wholes, so it is enough that all their inputs have the same parameters.
+            // The remaining operators compare whole rows, so it is enough that all their inputs have the same
+            // parameters.
             _ if inputs.iter().any(|input| input.parameters != first.parameters) => return None,
             _ => operator.map_inputs(|input| input.relation.clone()).into(),
         };
         Some(Lifted { relation, is_multiplied: true, ..first })
     }
 
+    /// The first site of a parameter defines its column. A later site becomes a comparison with that column.
     fn filter(&self, part: &Relation, input: &Lifted, predicate: &Expr) -> Lifted {
         let mut columns = input.definitions(0);
         let mut terms = predicate.clone().conjuncts();
@@ -102,17 +114,22 @@ impl Lifter<'_> {
         Lifted::assemble(input.relation.clone().filter(Expr::and(terms)), own, columns, input.is_multiplied)
     }
 
+    /// Joins two lifted inputs, and matches them on the parameters that both have as well.
     fn join(&self, left: &Lifted, right: &Lifted, kind: JoinType, on: &Expr) -> Option<Lifted> {
         let covers = |this: &Lifted, that: &Lifted| that.parameters.iter().all(|p| this.parameters.contains(p));
         if kind != JoinType::Inner && !covers(left, right) || kind == JoinType::Full && !covers(right, left) {
             return None;
         }
-        // Matching by more than keys reads the left side apart from its parameters, so its errors would be everyone's.
+
+        // A condition beyond equalities is evaluated without the left side's parameters, so an error on the left side
+        // would be blamed on every instance.
         let is_keyed = on.clone().conjuncts().iter().all(|term| as_equality(term).is_some());
         if kind != JoinType::Inner && !is_keyed && !covers(right, left) && can_fail(&left.relation) {
             return None;
         }
-        // Each row of the other side would otherwise be paired with every value, and not just with the instances'.
+
+        // Without this restriction, each row of the other side would pair with every value, and not just the
+        // instances'.
         let [left, right] = [(left, right), (right, left)].map(|(this, that)| {
             if this.is_multiplied && !covers(that, this) && kind == JoinType::Inner {
                 self.only_instances(this)
@@ -120,6 +137,8 @@ impl Lifter<'_> {
                 this.clone()
             }
         });
+
+        // Extend the condition with an equality for each parameter that both sides have.
         let split = left.relation.width();
         let moved = |column| if column < left.width() { column } else { column + left.parameters.len() };
         let mut columns = left.definitions(0);
@@ -139,7 +158,8 @@ impl Lifter<'_> {
         Some(Lifted::assemble(joined, own, columns, left.is_multiplied || right.is_multiplied))
     }
 
-    /// An aggregate with no keys has a row even for a instance that no input row mentions.
+    /// Lifts an aggregate without keys. It needs a row even for an instance without input rows, so the instances'
+    /// values are left-joined with the totals.
     fn total(&self, input: &Lifted, aggregates: &[Aggregate]) -> Lifted {
         let count = input.parameters.len();
         let totals = input.relation.clone().aggregate(input.parameter_columns().collect(), aggregates.to_vec());
@@ -154,6 +174,7 @@ impl Lifter<'_> {
         Lifted { relation, parameters: input.parameters.clone(), is_multiplied: false }
     }
 
+    /// Keeps only the rows whose parameter values belong to some instance.
     fn only_instances(&self, input: &Lifted) -> Lifted {
         let relation = &input.relation;
         let instances = self.instances(input);
@@ -174,19 +195,20 @@ impl Lifter<'_> {
 }
 
 impl Lifted {
+    /// Projects `input` to the part's `own` columns followed by the definitions of its `parameters`.
     fn assemble(input: Relation, own: Vec<Expr>, parameters: BTreeMap<usize, Expr>, is_multiplied: bool) -> Self {
         let (parameters, extra): (Vec<usize>, Vec<Expr>) = parameters.into_iter().unzip();
         Self { relation: input.project([own, extra].concat()), parameters, is_multiplied }
     }
 
-    /// `extension` adds columns to this relation, and they belong before the parameters.
+    /// Applies `extension`, which appends columns to this relation, and moves the parameters back to the end.
     fn ending_in_parameters(&self, extension: Operator) -> Relation {
         let extended = Relation::from(extension);
         let added = self.relation.width()..extended.width();
         extended.select((0..self.width()).chain(added).chain(self.parameter_columns()))
     }
 
-    /// Of the original part.
+    /// The number of columns of the original part.
     fn width(&self) -> usize {
         self.relation.width() - self.parameters.len()
     }
@@ -195,7 +217,7 @@ impl Lifted {
         self.width()..self.relation.width()
     }
 
-    /// The column for each parameter, as read by an operator to which this part's first column is `first`.
+    /// The column of each parameter, for an operator that numbers this part's columns from `first`.
     fn definitions(&self, first: usize) -> BTreeMap<usize, Expr> {
         let columns = self.parameter_columns().map(|column| self.relation.column(column).remap(|at| first + at));
         self.parameters.iter().copied().zip(columns).collect()

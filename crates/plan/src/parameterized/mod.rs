@@ -1,7 +1,7 @@
-//! Plans views that differ only in what they compare with `=` as one query. See `journal/families.md`.
+//! Plans views that differ only in the literals that they compare with `=` as one query. See `journal/families.md`.
 //!
-//! `WHERE hub = 7 GROUP BY kind` is the rows of `GROUP BY hub, kind` that have 7 for their hub. A thousand such views
-//! cost one aggregation, and the next one costs nothing, as it comes to the very same nodes.
+//! The result of `WHERE hub = 7 GROUP BY kind` is the rows of `GROUP BY hub, kind` whose hub is 7. A thousand such
+//! views are instances of one parameterized plan and cost one aggregation. A further instance uses the same nodes.
 
 mod lift;
 mod site;
@@ -17,17 +17,18 @@ use itertools::Itertools;
 use self::site::{Site, as_site, sites};
 use crate::exprs::intern;
 
-/// A parameterized works out the answer for every value, wanted or not, which doesn't pay for fewer instances than this.
+/// A parameterized plan computes the answer for every value, wanted or not, which does not pay for fewer instances.
 const MIN_INSTANCES: usize = 3;
 
-/// One query that answers for several.
+/// One query that computes the results of several views, which are called its instances.
 pub(crate) struct ParameterizedPlan {
-    /// Its first columns say whose row it is.
+    /// The query. Its first columns are the parameters, which say to which instance a row belongs.
     pub(crate) relation: Relation,
-    /// The values of those columns for each instance.
+    /// The parameter values of each instance.
     pub(crate) instances: Vec<Vec<Value>>,
 }
 
+/// Splits a prepared query into its shape and the literals that other instances may have different values for.
 pub(crate) fn template_of(relation: &Relation) -> QueryTemplate {
     let mut literals = Vec::new();
     let shape = relation.rewrite(|_, mut operator| {
@@ -36,7 +37,9 @@ pub(crate) fn template_of(relation: &Relation) -> QueryTemplate {
             for term in &mut terms {
                 if let Some((key, value)) = as_site(term) {
                     literals.push(value.clone());
-                    // Any literal left in this position would have been taken too, so a number is a safe blank.
+
+                    // The placeholder is the literal's number. It cannot be confused with a real literal, as all are
+                    // replaced.
                     *term = key.clone().compare(Comparison::Eq, Expr::bigint(literals.len() as i64));
                 }
             }
@@ -47,8 +50,10 @@ pub(crate) fn template_of(relation: &Relation) -> QueryTemplate {
     QueryTemplate { shape: shape.digest(), literals }
 }
 
-/// For all the views of one shape, if there are enough of them. A literal that never varies stays a filter, and
-/// those that always vary together are one parameter.
+/// Chooses the parameters for the templates of all views of one shape. Returns `None` if too few of them differ.
+///
+/// A literal that never varies stays in its filter, and literals that are always equal become one parameter. The
+/// literals `[1, 'a', 1]`, `[2, 'a', 2]` and `[3, 'a', 3]` give `[Some(0), None, Some(0)]`.
 pub(crate) fn choose_parameters(everyone: &[&QueryTemplate]) -> Option<Parameters> {
     if everyone.iter().map(|template| &template.literals).unique().count() < MIN_INSTANCES {
         return None;
@@ -62,6 +67,7 @@ pub(crate) fn choose_parameters(everyone: &[&QueryTemplate]) -> Option<Parameter
 }
 
 impl ParameterizedPlan {
+    /// A plan with one instance and no parameters.
     pub(crate) fn alone(relation: Relation) -> Self {
         Self { relation, instances: vec![Vec::new()] }
     }
@@ -74,7 +80,7 @@ impl ParameterizedPlan {
         is_understood.then(|| Self::new(relation, &choice.parameters, templates))?
     }
 
-    /// `relation` is any instance's. `None` if the parameters cannot be lifted out of it.
+    /// Builds the plan from the query of any one instance. Returns `None` if the parameters cannot be lifted out of it.
     pub(crate) fn new<'a>(
         relation: &Relation,
         parameters: &Parameters,

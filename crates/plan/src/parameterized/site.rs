@@ -1,13 +1,13 @@
-//! x
+//! Finds the sites in a query at which a literal can become a parameter.
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::Value;
 use deltaflow_scalar::{Comparison, Expr, Function};
 
-/// A term of a filter that compares with a literal: the filter, and the term's position among its conjuncts.
+/// A filter's term of the form `key = literal`, given as the filter and the term's position among its conjuncts.
 pub(super) type Site = (Relation, usize);
 
-/// In the order of [`QueryTemplate::literals`].
+/// All the sites of `relation`, in the order of [`QueryTemplate::literals`](deltaflow_ir::QueryTemplate::literals).
 pub(super) fn sites(relation: &Relation) -> impl Iterator<Item = Site> {
     relation.parts().into_iter().flat_map(|part| {
         let terms = match part.operator() {

@@ -6,6 +6,7 @@ use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::{Migration, Planner, choose_plans, choose_plans_with_threshold, explain};
 use deltaflow_sql::{Statement, parse};
 
+/// The planning half of a database, without any engine.
 #[derive(Default)]
 pub(crate) struct Database {
     pub(crate) catalog: Catalog,
@@ -15,6 +16,7 @@ pub(crate) struct Database {
 }
 
 impl Database {
+    /// A database in which `definitions` have been applied.
     pub(crate) fn with(definitions: &str) -> Self {
         let mut database = Self::default();
         database.define(definitions).unwrap();
@@ -48,6 +50,7 @@ impl Database {
         }
     }
 
+    /// The number of nodes in the planner's graph.
     pub(crate) fn nodes(&self) -> usize {
         self.planner.graph().iter().count()
     }

@@ -10,7 +10,7 @@ use crate::database::Database;
 
 const TABLE: &str = "CREATE TABLE t (a int PRIMARY KEY, b int);";
 
-/// Defines `depth` plain views, each over the last, which it knows as `$`, and materializes the top one.
+/// Defines `depth` plain views and materializes the last one. In each `query`, `$` stands for the previous view.
 fn stack(depth: usize, query: impl Fn(usize) -> String) -> Database {
     let layer = |at: usize| format!("CREATE VIEW v{} AS {};", at + 1, query(at).replace('$', &format!("v{at}")));
     let layers = (0..depth).map(layer).join("");
@@ -87,7 +87,8 @@ fn a_planner_that_starts_late_comes_to_the_same_plans_whatever_was_dropped() {
                 )
             }
         };
-        // Some scripts name a view that isn't there, or one that is, and are refused.
+
+        // Some scripts read a missing view or create an existing one. Those are refused, which is fine here.
         database.define(&(0..2).map(statement).join("")).ok();
         let catalog = postcard::from_bytes(&postcard::to_stdvec(&database.catalog).unwrap()).unwrap();
         assert_eq!(Planner::default().follow(&catalog).views, database.planner.everything().views);

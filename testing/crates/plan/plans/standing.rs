@@ -1,7 +1,7 @@
-//! A standing query always equals the same query asked once.
+//! Checks that a standing query always equals the same query run ad hoc.
 //!
-//! Asked once, a query has no parameterized and its `now()` is a literal, so this checks the two rewrites that change a plan
-//! most against a plan that has neither. The clock runs over the ends of short and long months.
+//! An ad-hoc query is not parameterized, and its `now()` is a literal. So this compares the two rewrites that change a
+//! plan most with a plan that has neither. The clock runs over the ends of short and long months.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, channel};
@@ -20,7 +20,7 @@ const TABLES: &str = "
     CREATE TABLE u (id int PRIMARY KEY, k int, v int, at timestamptz);
     CREATE TABLE log (id int, k int, v int, at timestamptz) WITH (append_only = true);";
 
-/// 2027-01-25.
+/// Midnight on 2027-01-25, a week before the end of a long month.
 const START: CommitTime = CommitTime(1_800_835_200_000);
 const HOUR_MS: u64 = 3_600_000;
 
@@ -130,7 +130,8 @@ fn check(ticks: usize, queries: Vec<String>) {
     }
 }
 
-/// Times fall on the instants of ticks, near now or a month from it, so that every comparison is sometimes a tie.
+/// Three random rows. Their timestamps fall on or next to possible tick times, near `now` or a month from it, so that
+/// every comparison is sometimes a tie.
 fn random_rows(random: &mut StdRng, now: CommitTime) -> Vec<Vec<Value>> {
     let row = |_| {
         let days = [-31, -28, 0, 0, 28, 31][random.random_range(0..6)];
@@ -214,7 +215,7 @@ impl Run {
     }
 }
 
-/// `None` while the view is broken.
+/// A view's sorted rows with their counts, or `None` while the view has errors.
 fn answer(content: &Changes) -> Option<Vec<(Vec<Value>, i64)>> {
     let rows = content.rows.consolidate();
     let row = |at| (rows.row(at).map(|value| value.to_value()).collect(), rows.diffs()[at]);

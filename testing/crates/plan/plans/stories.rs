@@ -1,4 +1,4 @@
-//! Recorded plans. A story is paragraphs of SQL, each followed by `---` and what it printed. `BLESS=1` records anew.
+//! Recorded plans. A story is paragraphs of SQL, each followed by `---` and what it printed. `BLESS=1` rewrites the files.
 
 use std::fs;
 use std::path::Path;

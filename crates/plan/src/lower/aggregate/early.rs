@@ -1,7 +1,7 @@
-//! Aggregates below a join, where that saves storing a stream under another key.
+//! Early aggregation: groups below a join, where that avoids storing a stream under another key.
 //!
-//! To count events by the region of their hub, a join would have to store every event by its hub. Counting by hub
-//! first leaves it one row a hub to store. Sums of sums and extremes of extremes then give the same answer.
+//! To count events by the region of their hub, a join would have to store every event by its hub. Counting by hub first
+//! leaves the join one row for each hub. Sums of sums and extremes of extremes then give the same answer.
 
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::Type;
@@ -15,7 +15,8 @@ use crate::lower::request::Needed;
 use crate::lower::stream::Stream;
 
 impl Lowering<'_> {
-    /// Lowers `wanted`, which ends with the argument of each measure. Its rows may each stand for many.
+    /// Lowers `input` for the request `wanted`, whose last columns are the arguments of `measures`. The result may be
+    /// partly aggregated already, so that one of its rows stands for many.
     pub(super) fn lower_for_grouping(&mut self, input: &Relation, wanted: Map, measures: &[Measure]) -> Stream {
         let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.kind == MeasureKind::List;
         if self.barriers.contains(input) || measures.iter().any(needs_every_row) {
@@ -41,6 +42,7 @@ impl Lowering<'_> {
         }
     }
 
+    /// Joins the inputs of a block, and aggregates before the first step for which that pays.
     fn join_for_grouping(&mut self, joins: &Relation, wanted: &Map, measures: &[Measure]) -> Stream {
         let mut block = self.block(joins, wanted);
         if let Some(last) = self.best_joined_last(&block, measures.len()) {
@@ -61,31 +63,35 @@ impl Lowering<'_> {
         self.finish(block)
     }
 
-    /// In `events JOIN things JOIN kinds`, a change to one kind would meet every event of every thing of that kind.
-    /// If the groups tell kinds apart anyway, it costs nothing to group first, and then the change meets only groups.
+    /// The position of a small part that should be joined after grouping, if there is one.
+    ///
+    /// In `events JOIN entities JOIN kinds`, a change to one kind would be joined with every event of every entity of
+    /// that kind. If the grouping key includes the kind anyway, grouping first is free, and the change then meets only
+    /// groups.
     fn best_joined_last(&self, block: &JoinBlock, measures: usize) -> Option<usize> {
         let JoinStep { left, right, keys } = self.next_step(block)?;
-        let things = &block.parts[left];
+        let entities = &block.parts[left];
         let kinds = &block.parts[right];
         let Map { filter, project } = &block.pending;
         let (groups, arguments) = project.split_at(project.len() - measures);
         let reads_kinds = |expr: &&Expr| expr.columns().into_iter().any(|column| kinds.has(column));
         let is_grouped_by = |key: &Key| {
             let is = |part: &JoinPart, side: &Expr, group| part.has_all(group) && part.columns.relocate(group) == *side;
-            groups.iter().any(|group| is(things, &key.left, group) || is(kinds, &key.right, group))
+            groups.iter().any(|group| is(entities, &key.left, group) || is(kinds, &key.right, group))
         };
-        let has_many_to_a_thing = |events: &JoinPart| {
-            let key: Vec<Expr> = events.keys_to(things, filter).into_iter().map(|key| key.left).collect();
+        let has_many_per_entity = |events: &JoinPart| {
+            let key: Vec<Expr> = events.keys_to(entities, filter).into_iter().map(|key| key.left).collect();
             !key.is_empty() && !self.facts(&events.rows).small && !self.is_unique_on(&events.rows, &key)
         };
         let can_group_first = filter.iter().chain(project).all(|expr| !expr.can_fail() && !expr.mentions_now())
-            && !groups.iter().any(is_a_measurement)
+            && !groups.iter().any(has_high_cardinality)
             && arguments.iter().chain(filter).filter(reads_kinds).count() == keys.len();
         let pays = self.facts(&kinds.rows).small && !keys.is_empty() && keys.iter().all(is_grouped_by);
-        (can_group_first && pays && block.parts.iter().any(has_many_to_a_thing)).then_some(right)
+        (can_group_first && pays && block.parts.iter().any(has_many_per_entity)).then_some(right)
     }
 
-    /// Groups the step's left side by all that is still to be read of it, if that is allowed and seems to pay.
+    /// Groups the step's left side by everything that is still to be read from it, if that is valid and seems to pay.
+    /// Returns whether it did.
     fn reduce_early(&mut self, block: &mut JoinBlock, step: &JoinStep, measures: &[Measure]) -> bool {
         let part = &block.parts[step.left];
         let mut pending = block.pending.clone();
@@ -94,19 +100,25 @@ impl Lowering<'_> {
         if !pays || !arguments.iter().all(|argument| can_compute(part, argument)) {
             return false;
         }
+
+        // The grouping keys are the expressions over this part that the rest of the query reads.
         let mut keys = Vec::new();
         for expr in pending.filter.iter_mut().chain(&mut pending.project) {
             extract_keys(expr, part, &mut keys, block.width);
         }
         let local = |exprs: &[Expr]| exprs.iter().map(|expr| part.columns.relocate(expr)).collect::<Vec<_>>();
-        if keys.is_empty() || keys.iter().any(is_a_measurement) || self.is_unique_on(&part.rows, &local(&keys)) {
+        if keys.is_empty() || keys.iter().any(has_high_cardinality) || self.is_unique_on(&part.rows, &local(&keys)) {
             return false;
         }
-        // A small side has few keys, and so leaves few groups. With any other, grouping may cost as much as the join.
+
+        // A small right side has few join keys, and so leaves few groups. With a large one, grouping may cost as much
+        // as the join, so prefer a shared copy of the left side if there is one.
         let right = &block.parts[step.right].rows;
         if !self.facts(right).small && self.shares_left_side(&part.rows, right, &step.keys) {
             return false;
         }
+
+        // Replace the part with its groups, whose columns get new numbers in the block.
         let rows = self.project(part.rows.clone(), [local(&keys), local(&arguments)].concat());
         let rows = self.reduce(&rows, measures);
         let columns = Needed((block.width..block.width + rows.width()).collect());
@@ -118,13 +130,13 @@ impl Lowering<'_> {
     }
 }
 
-/// The join may yet remove a row, so nothing that could fail on it is computed.
+/// Whether `expr` can be computed from `part` before the join. It must not fail, since the join may yet remove the row.
 fn can_compute(part: &JoinPart, expr: &Expr) -> bool {
     part.has_all(expr) && !expr.can_fail() && !expr.mentions_now()
 }
 
-/// Few rows agree on such a column, so grouping by it would leave nearly as many as there were.
-fn is_a_measurement(key: &Expr) -> bool {
+/// Whether `key` is a column of a type on which few rows agree, so that grouping by it would save little.
+fn has_high_cardinality(key: &Expr) -> bool {
     matches!(key, Expr::Column(_, Type::Timestamp | Type::TimestampTz | Type::Float4 | Type::Float8 | Type::Numeric(_)))
 }
 

@@ -1,7 +1,10 @@
-//! Reduces every aggregate function to sums, extremes and lists, and an expression that finishes it.
+//! Decomposes aggregate functions into *measures* (sums, extremes and lists) and an expression over their values.
 //!
-//! Invariant: each measure is exact, so a result depends on the rows that are there, and not on their order or on
-//! rows that have come and gone.
+//! For example, `avg(x)` needs two measures, the sum of `x` and the count of non-null `x`, and divides one by the
+//! other.
+//!
+//! Invariant: each measure is exact, so a result depends on the current rows, and not on their order or on rows that
+//! have come and gone.
 
 use deltaflow_ir::{Aggregate, AggregateFunction, Fold};
 use deltaflow_model::{Type, float_to_word};
@@ -9,18 +12,20 @@ use deltaflow_scalar::{Coercion, Comparison, Expr};
 
 use crate::exprs::{call, case, inline, intern};
 
-/// Something that nodes can keep for each group.
+/// A value that a node can maintain for each group.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Measure {
     pub(super) kind: MeasureKind,
+    /// The expression whose values are combined.
     pub(super) of: Expr,
-    /// Counts each value of this once, and not each row. Then `of` reads it as its only column.
+    /// If set, each distinct value of this expression counts once, and `of` reads that value as its only column.
     pub(super) distinct: Option<Expr>,
 }
 
+/// How a measure combines its values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum MeasureKind {
-    /// Of integers or of numerics, with null as zero.
+    /// The sum of integers or numerics, with null as zero.
     Sum,
     Least,
     Greatest,
@@ -36,7 +41,10 @@ pub(super) fn decompose(calls: &[Aggregate], keys: usize) -> (Vec<Measure>, Vec<
     (measures, results)
 }
 
-/// Its value over a frame. `fold` is asked for each thing that must be kept of an expression, and says where it is.
+/// An expression for `aggregate` as a window function.
+///
+/// `fold` is called for each measure that the aggregate needs, with a constructor for the [`Fold`] and the expression
+/// to fold. It returns an expression that reads the fold's result.
 pub fn aggregate_over_frame(aggregate: &Aggregate, mut fold: impl FnMut(fn(usize) -> Fold, Expr) -> Expr) -> Expr {
     let (measures, results) = decompose(std::slice::from_ref(aggregate), 0);
     let keep = |Measure { kind, of, .. }| match kind {
@@ -58,6 +66,7 @@ impl Measure {
     }
 }
 
+/// Collects the measures of one aggregate call.
 struct MeasureBuilder<'a> {
     measures: &'a mut Vec<Measure>,
     keys: usize,
@@ -65,6 +74,7 @@ struct MeasureBuilder<'a> {
 }
 
 impl MeasureBuilder<'_> {
+    /// Adds the measures that `call` needs, and returns the expression that computes its result from them.
     fn call(mut self, call: &Aggregate) -> Expr {
         use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, List, Max, Min, Sum};
         let mut value = call.filtered_argument();
@@ -97,7 +107,7 @@ impl MeasureBuilder<'_> {
         case(self.any(is_present), result, nothing)
     }
 
-    /// The sum of `value`, as a `ty`.
+    /// The sum of `value`, as a value of type `ty`.
     fn total(&mut self, value: Expr, ty: Type) -> Expr {
         match value.ty() {
             Type::Int8 => self.wide_sum(value),
@@ -114,7 +124,8 @@ impl MeasureBuilder<'_> {
         }
     }
 
-    /// A sum has the greatest scale among the `original` values, which those made canonical for `DISTINCT` have lost.
+    /// Sums numerics. The sum has the greatest scale among the `original` values. `DISTINCT` strips `value` of its
+    /// scale, so the scale is measured separately.
     fn numeric_sum(&mut self, value: Expr, original: Expr) -> Expr {
         let scale = match original.ty() {
             Type::Numeric(Some((_, scale))) => Expr::Literal(i64::from(scale).into(), Type::Int4),
@@ -126,12 +137,14 @@ impl MeasureBuilder<'_> {
         self.measure(MeasureKind::Sum, value).with_scale(scale)
     }
 
+    /// Sums 64-bit integers as separate high and low halves, so that the sums have room to grow.
     fn wide_sum(&mut self, value: Expr) -> Expr {
         let [high, low] = value.split_limbs();
         Expr::join_limbs(self.measure(MeasureKind::Sum, high), self.measure(MeasureKind::Sum, low))
     }
 
-    /// Finite values are summed as numerics. NaN counts as both infinities, since that is what they add up to.
+    /// Sums floats exactly, by summing the finite ones as numerics and counting the infinities. NaN counts as both
+    /// infinities, since their sum is NaN.
     fn float_sum(&mut self, value: Expr, ty: Type) -> Expr {
         let float = |float: f64| Expr::Literal(float_to_word(float).into(), ty);
         let equals = |special| value.clone().compare(Comparison::Eq, float(special));
@@ -155,6 +168,7 @@ impl MeasureBuilder<'_> {
         Expr::Coalesce(vec![count, Expr::bigint(0)])
     }
 
+    /// Adds a measure unless an equal one exists, and returns the column that will hold its value.
     fn measure(&mut self, kind: MeasureKind, of: Expr) -> Expr {
         let measure = Measure { kind, of, distinct: self.distinct.clone() };
         let ty = measure.ty();

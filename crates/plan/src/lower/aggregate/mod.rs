@@ -1,5 +1,5 @@
-//! `GROUP BY`: one `Sum` for all the sums, one more for each `DISTINCT` argument, and a `Top` for each extreme,
-//! joined on the keys. Every one of them has a row for every group.
+//! Lowers `GROUP BY`. The plan has one `Sum` for all the plain sums, one more for each `DISTINCT` argument, and a `Top`
+//! for each minimum or maximum. Each of these has a row for every group, and they are joined on the keys.
 
 mod early;
 mod measures;
@@ -17,7 +17,7 @@ use crate::lower::join::Key;
 use crate::lower::request::{Needed, columns_read, take_filters};
 use crate::lower::stream::Stream;
 
-/// Some of the measures, by position, and a stream of the keys followed by their values.
+/// The positions of some measures, and a stream of the keys followed by the values of those measures.
 type Piece = (Vec<usize>, Stream);
 
 impl Lowering<'_> {
@@ -29,8 +29,10 @@ impl Lowering<'_> {
         mut request: Map,
     ) -> Stream {
         let key_exprs: Vec<Expr> = keys.iter().map(|&key| input.column(key)).collect();
-        // With no keys there is a row even for no input, so not even `false` may sink.
-        // Nor does a wait for some time to come: groups are fewer to hold back than their rows.
+
+        // Push filters on the keys below the grouping, with two exceptions. Without keys there is a row even for no
+        // input, so nothing may be pushed. A filter that waits for a future time stays above, since there are fewer
+        // groups to hold back than rows.
         let waits = request.filter.iter().any(|term| matches!(Bound::of(term), Some(Bound::From(_))));
         let on_keys = if keys.is_empty() || waits {
             Vec::new()
@@ -39,6 +41,7 @@ impl Lowering<'_> {
         };
         let filter = conjuncts(on_keys.iter().map(|term| inline(term, &key_exprs)));
 
+        // Decompose the calls that are read into measures.
         let needed = Needed::new(columns_read(&request).into_iter().chain(0..keys.len()).collect());
         let calls: Vec<Aggregate> =
             needed.0[keys.len()..].iter().map(|column| calls[column - keys.len()].clone()).collect();
@@ -46,6 +49,7 @@ impl Lowering<'_> {
         let arguments = measures.iter().map(|measure| measure.distinct.as_ref().unwrap_or(&measure.of).clone());
         let wanted = Map { filter, project: key_exprs.into_iter().chain(arguments).collect() };
 
+        // Compute the measures for each group, and then the calls' results from the measures.
         let rows = self.lower_for_grouping(input, wanted, &measures);
         let mut groups = self.reduce(&rows, &measures);
         if keys.is_empty() {
@@ -55,56 +59,64 @@ impl Lowering<'_> {
         self.apply(groups, inline_map(&needed.relocate_map(&request), &columns))
     }
 
-    /// `rows` has the keys, and then the argument of each measure. So has the result, with each measure's value.
+    /// Groups `rows`, which have the keys followed by an argument for each measure. The result has the keys followed by
+    /// the value of each measure.
     fn reduce(&mut self, rows: &Stream, measures: &[Measure]) -> Stream {
+        debug_assert!(rows.width() >= measures.len(), "each measure has an argument");
         let width = rows.width() - measures.len();
         let has_extremes =
             measures.iter().any(|measure| matches!(measure.kind, MeasureKind::Least | MeasureKind::Greatest));
         let rows = &if has_extremes { self.with_window_time(rows) } else { rows.clone() };
-        // The same grouping is the same node, whatever the order of its keys.
+
+        // Sort the keys, so that the same grouping is the same node in whatever order the query lists them.
         let mut keys = rows.map.project[..width].to_vec();
         keys.sort();
         keys.dedup();
         let arguments = &rows.map.project[width..];
         let keyed = |extra: Vec<Expr>| rows.with_project([keys.clone(), extra].concat());
 
+        // Plan one piece for each set of measures that a single node can keep.
         let mut pieces: Vec<Piece> = Vec::new();
-        for instances in partition(measures, arguments) {
-            let first = &measures[instances[0]];
-            let argument = arguments[instances[0]].clone();
+        for positions in partition(measures, arguments) {
+            let first = &measures[positions[0]];
+            let argument = arguments[positions[0]].clone();
             let values = match (first.kind, &first.distinct) {
                 (MeasureKind::Sum, None) => {
-                    self.sum(&keyed(instances.iter().map(|&at| arguments[at].clone()).collect()), keys.len())
+                    self.sum(&keyed(positions.iter().map(|&at| arguments[at].clone()).collect()), keys.len())
                 }
                 (_, Some(_)) => {
                     let shared: Vec<_> =
-                        instances.iter().map(|&at| Measure { distinct: None, ..measures[at].clone() }).collect();
+                        positions.iter().map(|&at| Measure { distinct: None, ..measures[at].clone() }).collect();
                     self.reduce_distinct(keyed(vec![argument]), &shared)
                 }
                 (MeasureKind::List, None) => {
                     let input = self.gather(&keyed(vec![argument.clone()]), &Vec::from_iter(0..keys.len()));
                     let lists = self.add(Node::List { input });
                     Stream::of(lists, &keyed(vec![argument]).types())
-                        .select((0..keys.len()).chain(instances.iter().map(|_| keys.len())))
+                        .select((0..keys.len()).chain(positions.iter().map(|_| keys.len())))
                 }
                 (kind, None) => {
                     let window = Window::extreme((0..keys.len()).collect(), keys.len(), kind == MeasureKind::Greatest);
                     let best = self.top(&keyed(vec![argument]), &window, 1);
-                    best.select((0..keys.len()).chain(instances.iter().map(|_| keys.len())))
+                    best.select((0..keys.len()).chain(positions.iter().map(|_| keys.len())))
                 }
             };
-            pieces.push((instances, values));
+            pieces.push((positions, values));
         }
+
+        // Join the pieces on the keys. Without any measures, the groups are the distinct keys.
         let (order, joined) = match pieces.into_iter().reduce(|a, b| self.join_pieces(a, b, keys.len())) {
             Some(all) => all,
             None => (Vec::new(), self.distinct(keyed(Vec::new()))),
         };
+
+        // Restore the caller's order of keys and measures.
         let key_columns = rows.map.project[..width].iter().map(|key| keys.partition_point(|other| other < key));
         let order = Needed(order);
         joined.select(key_columns.chain((0..measures.len()).map(|at| keys.len() + order.position(at))))
     }
 
-    /// The last column of `rows` is the value that is counted once, and that `measures` read.
+    /// Computes `measures` over the distinct values of the last column of `rows`. The other columns are the keys.
     fn reduce_distinct(&mut self, rows: Stream, measures: &[Measure]) -> Stream {
         let values = self.distinct(rows);
         let mut project = values.columns();
@@ -121,7 +133,8 @@ impl Lowering<'_> {
         ([left_order, right_order].concat(), joined.select((0..split).chain(split + keys..joined.width())))
     }
 
-    /// The first `keys` columns, followed by the sum of each other one.
+    /// Groups by the first `keys` columns, and sums each other column. A sum of the constant 1 uses the node's row
+    /// count.
     fn sum(&mut self, rows: &Stream, keys: usize) -> Stream {
         let mut stored = Vec::new();
         let mut summed = rows.map.project[keys..].to_vec();
@@ -141,7 +154,7 @@ impl Lowering<'_> {
         Stream { node: self.add(Node::Sum { input, keys: count }), map: Map { filter: Vec::new(), project } }
     }
 
-    /// The one row of `row`, or else a row of nulls, which sorts after any other.
+    /// The single row of `row`, or a row of nulls if it is empty. Nulls sort last, so a top 1 prefers the real row.
     fn or_nulls(&mut self, row: Stream) -> Stream {
         let nulls = self.constant(&row.types(), vec![vec![Value::Null; row.width()]]);
         let both = self.union(vec![row, nulls]);
@@ -149,10 +162,11 @@ impl Lowering<'_> {
     }
 }
 
-/// Gathers the measures that one node can keep: all plain sums, or all those of one `DISTINCT` argument.
+/// Groups the positions of the measures that one node can keep: all plain sums, or all those of one `DISTINCT`
+/// argument.
 fn partition(measures: &[Measure], arguments: &[Expr]) -> Vec<Vec<usize>> {
     let mut keepers = Vec::new();
-    let mut instances = Vec::new();
+    let mut positions = Vec::new();
     for (at, measure) in measures.iter().enumerate() {
         let keeper = match (measure.kind, &measure.distinct) {
             (_, Some(_)) => (None, Some(&arguments[at])),
@@ -160,8 +174,8 @@ fn partition(measures: &[Measure], arguments: &[Expr]) -> Vec<Vec<usize>> {
             (kind, None) => (Some(kind), Some(&arguments[at])),
         };
         let keeper = intern(&mut keepers, keeper);
-        instances.resize(keepers.len(), Vec::new());
-        instances[keeper].push(at);
+        positions.resize(keepers.len(), Vec::new());
+        positions[keeper].push(at);
     }
-    instances
+    positions
 }

@@ -1,6 +1,7 @@
-//! A run of inner joins, filters and projections, taken as one, so that how it was written does not matter.
+//! Flattens a tree of inner joins, filters and projections into one block, so that the written order does not matter.
 //!
-//! The block numbers the columns of all its inputs in one row. Its parts are joined two at a time until one is left.
+//! A block numbers the columns of all its inputs consecutively. Each input starts as one part, and parts are joined two
+//! at a time until one is left. `order.rs` chooses which two.
 
 use std::collections::BTreeSet;
 
@@ -13,14 +14,17 @@ use crate::lower::context::Lowering;
 use crate::lower::request::{Needed, columns_read, take_filters};
 use crate::lower::stream::Stream;
 
+/// A multi-way join that is being lowered.
 pub(in crate::lower) struct JoinBlock {
+    /// The inputs and the intermediate results that remain to be joined.
     pub(in crate::lower) parts: Vec<JoinPart>,
-    /// The filters that have yet to be applied, and what the block yields.
+    /// The filters that have yet to be applied, and the block's output columns, both over the block's column numbers.
     pub(in crate::lower) pending: Map,
     /// How many columns have been numbered.
     pub(in crate::lower) width: usize,
 }
 
+/// One input of a block, or the join of several.
 #[derive(Clone)]
 pub(in crate::lower) struct JoinPart {
     pub(in crate::lower) rows: Stream,
@@ -28,16 +32,18 @@ pub(in crate::lower) struct JoinPart {
     pub(in crate::lower) columns: Needed,
 }
 
-/// Two parts, by position, and the keys between them. The left one changes faster, or looks up the right one.
+/// The next join to plan: the positions of two parts, and the keys between them. The left part changes faster, or looks
+/// up rows of the right one.
 pub(in crate::lower) struct JoinStep {
     pub(in crate::lower) left: usize,
     pub(in crate::lower) right: usize,
     pub(in crate::lower) keys: Vec<Key>,
 }
 
+/// A block whose inputs have not been lowered yet.
 #[derive(Default)]
 struct Flattened {
-    /// Each with the number of its first column.
+    /// Each input, with the block's number for its first column.
     inputs: Vec<(Relation, usize)>,
     filter: Vec<Expr>,
     width: usize,
@@ -76,20 +82,25 @@ impl Lowering<'_> {
         JoinBlock { parts, pending, width: flat.width }
     }
 
-    /// Lowers an input whose columns are numbered from `first`, with those that `pending` reads.
+    /// Lowers an input whose columns are numbered from `first`, and keeps only the columns that `pending` reads.
     pub(super) fn part(&mut self, input: &Relation, first: usize, filter: Vec<Expr>, pending: &Map) -> JoinPart {
         let columns = Needed::new(columns_read(pending).range(first..first + input.width()).copied().collect());
         let request = Needed(columns.0.iter().map(|column| column - first).collect()).request(input, filter);
         JoinPart { rows: self.lower(input, request), columns }
     }
 
+    /// Replaces the two parts of `step` with their join.
     pub(in crate::lower) fn take_step(&mut self, block: &mut JoinBlock, step: JoinStep) {
+        assert_ne!(step.left, step.right, "a step joins two different parts");
         let left = block.parts[step.left].clone();
         let right = block.parts[step.right].clone();
+
+        // The join enforces the equalities between the two parts, so they are no longer pending.
         block.pending.filter.retain(|term| Key::find(term, |c| left.has(c), |c| right.has(c)).is_none());
         let columns = Needed([left.columns.0, right.columns.0].concat());
         let rows = self.join(left.rows, right.rows, step.keys, JoinKind::Inner);
 
+        // Apply the filters whose columns are now all present, and drop the columns that nothing else reads.
         let filter = take_filters(&mut block.pending, |column| columns.0.contains(&column));
         let kept: BTreeSet<usize> =
             columns_read(&block.pending).into_iter().filter(|c| columns.0.contains(c)).collect();
@@ -100,12 +111,15 @@ impl Lowering<'_> {
         block.parts.remove(step.right);
     }
 
+    /// Applies the remaining filters and the projection to the block's last part.
     pub(in crate::lower) fn finish(&mut self, mut block: JoinBlock) -> Stream {
+        debug_assert_eq!(block.parts.len(), 1, "all parts have been joined");
         let JoinPart { rows, columns } = block.parts.remove(0);
         self.apply(rows, columns.relocate_map(&block.pending))
     }
 
-    /// Returns the relation's columns, as expressions over the block's.
+    /// Adds the inputs and filters of `relation` to `flat`. Returns the relation's columns as expressions over the
+    /// block's.
     fn flatten(&self, relation: &Relation, flat: &mut Flattened) -> Vec<Expr> {
         let mut descend = |input: &Relation| {
             if self.starts_block(input) { self.flatten(input, flat) } else { flat.add_input(input) }
@@ -124,7 +138,8 @@ impl Lowering<'_> {
     }
 }
 
-/// From `a = b` and `a = 7` it follows that `b = 7`, which can be applied before the join.
+/// Adds the equalities with constants that `filter` implies. From `a = b` and `a = 7` it follows that `b = 7`, which
+/// can be applied before the join.
 fn with_implied(filter: Vec<Expr>) -> Vec<Expr> {
     let mut links = Vec::new();
     let mut constants = BTreeSet::new();
@@ -160,7 +175,7 @@ impl JoinStep {
 }
 
 impl JoinPart {
-    /// The keys among `terms`, each side reading its own part's stream.
+    /// The keys among `terms` between this part and `right`. Each side of a key reads its own part's stream.
     pub(in crate::lower) fn keys_to(&self, right: &Self, terms: &[Expr]) -> Vec<Key> {
         let found = terms.iter().filter_map(|term| Key::find(term, |c| self.has(c), |c| right.has(c)));
         found
@@ -168,6 +183,7 @@ impl JoinPart {
             .collect()
     }
 
+    /// Whether the part supplies the block's `column`.
     pub(in crate::lower) fn has(&self, column: usize) -> bool {
         // Choosing the order of joins asks this for every pair of parts and every term, at every step.
         work::spend(8 + self.columns.0.len() / 4);

@@ -1,4 +1,4 @@
-//! x
+//! Splits a join's condition into equality keys and filters on either side.
 
 use deltaflow_scalar::{Comparison, Expr};
 
@@ -26,7 +26,7 @@ impl Key {
         Some(Self { left: left.clone(), right: right.clone(), nulls_match })
     }
 
-    /// Takes the keys out of a condition on `split` left columns followed by the right ones.
+    /// Removes and returns the keys among `terms`, which read `split` left columns followed by the right ones.
     pub(in crate::lower) fn take_all(terms: &mut Vec<Expr>, split: usize) -> Vec<Self> {
         let mut keys = Vec::new();
         terms.retain(|term| {
@@ -37,23 +37,24 @@ impl Key {
         keys
     }
 
-    /// As a condition on `split` left columns followed by the right ones.
+    /// The key as a condition on `split` left columns followed by the right ones.
     pub(super) fn into_term(self, split: usize) -> Expr {
         let right = self.right.remap(|column| split + column);
         if self.nulls_match { same(self.left, right) } else { self.left.compare(Comparison::Eq, right) }
     }
 
-    /// The first `count` columns of either side are the same.
+    /// Keys that match the first `count` columns of `side` with the same columns of the other side. Null matches null.
     pub(in crate::lower) fn leading(side: &Stream, count: usize) -> Vec<Self> {
         (0..count).map(|at| Self { left: side.column(at), right: side.column(at), nulls_match: true }).collect()
     }
 }
 
+/// Removes and returns the terms that cannot fail and read only the left side, whose columns are those below `split`.
 pub(super) fn take_left_terms(terms: &mut Vec<Expr>, split: usize) -> Vec<Expr> {
     terms.extract_if(.., |term| !term.can_fail() && term.columns().iter().all(|&column| column < split)).collect()
 }
 
-/// They are renumbered to read the right side alone.
+/// Removes and returns the terms that cannot fail and read only the right side, renumbered for that side's columns.
 pub(in crate::lower) fn take_right_terms(terms: &mut Vec<Expr>, split: usize) -> Vec<Expr> {
     let taken = terms.extract_if(.., |term| !term.can_fail() && term.columns().iter().all(|&column| column >= split));
     taken.map(|term| term.remap(|column| column - split)).collect()

@@ -1,4 +1,4 @@
-//! Joins of every kind, built from the one physical join in `pair.rs`.
+//! Lowers joins of every kind to the one physical join that `pair.rs` plans.
 
 mod block;
 mod key;

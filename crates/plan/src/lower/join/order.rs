@@ -1,9 +1,9 @@
 //! Chooses which two parts of a block to join next.
 //!
-//! Most joins look up one row by its key, and together they form a snowflake around a stream of events. We build it
-//! from the tips inwards: `events JOIN (things JOIN kinds)`. The fast stream then meets everything in one probe, and
-//! is never stored under another key. The choice looks at nodes and not at filters, so queries over the same tables
-//! come to the same joins, and can share them.
+//! Most joins look up one row by its key, and together they form a snowflake schema around a stream of events. The plan
+//! joins the outermost dimensions first: `scans JOIN (manifests JOIN routes)`. The fast stream then needs a single
+//! probe, and is never stored under another key. The choice looks at nodes and not at filters, so queries over the same
+//! tables get the same joins, and can share them.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -14,31 +14,36 @@ use super::block::{JoinBlock, JoinPart, JoinStep};
 use crate::exprs::selectivity;
 use crate::lower::context::Lowering;
 
-/// Best first.
+/// The kinds of join step, from the most to the least preferred.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd)]
 enum StepKind {
-    /// A lookup of a part that has none of its own left to make.
-    Tip,
+    /// A lookup into a part that has no lookup of its own left to make.
+    LeafLookup,
+    /// Each left row matches at most one right row.
     Lookup,
+    /// There is a key, but neither side is unique on it.
     ManyToMany,
     /// There is a condition, but no key.
     Keyless,
+    /// No condition connects the two parts.
     Product,
 }
 
-/// The step with the least is taken.
+/// The preference for a step, compared field by field. The step with the lowest rank is taken.
 #[derive(PartialEq, PartialOrd)]
 struct Rank {
     kind: StepKind,
     must_move: bool,
     rate: f64,
-    /// For a choice that does not depend on the order in which the tables were named.
+    /// A tie-break that does not depend on the order in which the query names its tables.
     nodes: [NodeId; 2],
     left_key: Vec<usize>,
 }
 
 impl Lowering<'_> {
+    /// The best step to take next, or `None` if only one part is left.
     pub(in crate::lower) fn next_step(&self, block: &JoinBlock) -> Option<JoinStep> {
+        // Consider each pair of parts that a condition connects. If there is none, multiply the two slowest parts.
         let mut steps: Vec<(JoinStep, StepKind)> =
             connections(block).into_iter().map(|pair| self.step(block, pair)).collect();
         if steps.is_empty() {
@@ -47,22 +52,24 @@ impl Lowering<'_> {
                 .sort_by(|&a, &b| self.filtered_rate(&block.parts[a]).total_cmp(&self.filtered_rate(&block.parts[b])));
             steps.push((self.step(block, (*slowest.get(1)?, slowest[0])).0, StepKind::Product));
         }
+
+        // A lookup is preferred if its right side makes no lookup itself.
         let looking: BTreeSet<usize> =
             steps.iter().filter(|(_, kind)| *kind == StepKind::Lookup).map(|(step, _)| step.left).collect();
         let ranked = steps.into_iter().map(|(step, kind)| {
-            let is_tip = kind == StepKind::Lookup && !looking.contains(&step.right);
-            (self.rank(block, &step, if is_tip { StepKind::Tip } else { kind }), step)
+            let is_outermost = kind == StepKind::Lookup && !looking.contains(&step.right);
+            (self.rank(block, &step, if is_outermost { StepKind::LeafLookup } else { kind }), step)
         });
         ranked.reduce(|best, next| if next.0 < best.0 { next } else { best }).map(|(_, step)| step)
     }
 
-    /// Whether the left side of the step must be stored under a key that says nothing of where its rows are.
+    /// Whether the step's left rows must move to other workers, because they are not partitioned by the join key.
     pub(in crate::lower) fn must_move(&self, block: &JoinBlock, step: &JoinStep) -> bool {
         let rows = &block.parts[step.left].rows;
         !self.facts(rows).is_placed_within(&rows.node_columns(&step.left_key()))
     }
 
-    /// Decides which of the two goes on the left.
+    /// The step that joins parts `a` and `b`. The left side is the one that looks up the other, or else the faster one.
     fn step(&self, block: &JoinBlock, (a, b): (usize, usize)) -> (JoinStep, StepKind) {
         let [forth, back] = [(a, b), (b, a)].map(|(left, right)| {
             let step =
@@ -85,7 +92,7 @@ impl Lowering<'_> {
         let left = &block.parts[step.left];
         let right = &block.parts[step.right];
         let rate = match kind {
-            StepKind::Tip | StepKind::Lookup => self.facts(&left.rows).rate + self.facts(&right.rows).rate,
+            StepKind::LeafLookup | StepKind::Lookup => self.facts(&left.rows).rate + self.facts(&right.rows).rate,
             _ => self.filtered_rate(left) * self.filtered_rate(right),
         };
         let nodes = [left.rows.node, right.rows.node];
@@ -98,7 +105,7 @@ impl Lowering<'_> {
     }
 }
 
-/// The pairs of parts that some filter reads together. One that reads three or more ties each to the next.
+/// The pairs of parts that some filter reads together. A filter that reads three or more connects each to the next.
 fn connections(block: &JoinBlock) -> BTreeSet<(usize, usize)> {
     let owners: HashMap<usize, usize> =
         block.parts.iter().enumerate().flat_map(|(at, part)| part.columns.0.iter().map(move |&c| (c, at))).collect();

@@ -1,4 +1,4 @@
-//! Joins two streams on their keys: decides where the rows meet, and which copy of each side is stored.
+//! Joins two streams on their keys: decides on which workers the rows meet, and which copy of each side is stored.
 
 use std::collections::BTreeSet;
 
@@ -11,30 +11,33 @@ use crate::facts::Placement;
 use crate::lower::context::Lowering;
 use crate::lower::stream::Stream;
 
-/// A filter that passes fewer rows than this saves more in probes than a copy of those rows costs.
+/// A filter that passes a smaller fraction of rows than this saves more in probes than a narrow copy costs.
 const SELECTIVE: f64 = 0.5;
 
-/// The rate of a table of things, if most of its rows pass the filter.
-const BUSY: f64 = 50.0;
+/// The estimated rate from which a join side is guarded against hot keys. It is half the rate that `facts.rs` assumes
+/// for a keyed table, so such a table counts as busy if at least half of its rows pass the filter.
+const BUSY_RATE: f64 = 50.0;
 
+/// One input of a join.
 struct Side {
     rows: Stream,
-    /// Over the columns of the stream's node.
+    /// The join key, over the columns of the stream's node.
     key: Vec<Expr>,
-    /// Whether its filter may wait until after the join.
+    /// Whether the stream's filter may be applied after the join.
     can_defer: bool,
 }
 
-/// A side whose node is arranged as it is, with all its rows and columns.
+/// The option of arranging a side's node with all its rows and columns, so that other queries can share it.
 struct Whole {
     arranged: NodeId,
-    /// What a narrow copy would cost beside it.
+    /// The cost of a narrow copy, as a fraction of the whole arrangement's cost.
     fraction: f64,
+    /// Whether to use the whole arrangement even if the join itself is not shared.
     is_preferred: bool,
 }
 
 impl Lowering<'_> {
-    /// For a semi or an anti join, `right` is unique on its keys.
+    /// Joins two streams on `keys`. For a semi or an anti join, `right` must be unique on its keys.
     pub(in crate::lower) fn join(&mut self, left: Stream, right: Stream, mut keys: Vec<Key>, kind: JoinKind) -> Stream {
         if self.is_empty(&left) || self.is_empty(&right) {
             return match kind {
@@ -46,9 +49,13 @@ impl Lowering<'_> {
         if let Some(pairs) = self.join_before_window(&left, &right, &keys, kind) {
             return pairs;
         }
+
+        // Normalize the keys, so that equivalent joins become the same node.
         let surplus = if kind == JoinKind::Inner { self.take_surplus(&left, &right, &mut keys) } else { Vec::new() };
         self.order_keys(&left, &right, &mut keys);
         let (right, has_nulls_removed) = self.without_null_keys(&left, right, &keys);
+
+        // Arrange both sides by the key, and join the arrangements.
         let side = |rows: Stream, key: fn(&Key) -> &Expr, can_defer| Side {
             key: keys.iter().map(|pair| inline(key(pair), &rows.map.project)).collect(),
             rows,
@@ -61,6 +68,8 @@ impl Lowering<'_> {
         if kind != JoinKind::Inner {
             return left.on(node);
         }
+
+        // Carry both sides' deferred maps over to the join's output.
         let pairs = Stream { node, map: self.side_by_side(&left, &right) };
         self.filter(pairs, surplus)
     }
@@ -75,7 +84,8 @@ impl Lowering<'_> {
         }
     }
 
-    /// Nodes match null with null and `=` does not, but it is enough that one side has none.
+    /// Filters out the right rows with a null key, if the left key may be null too. A join node matches null with null,
+    /// which SQL's `=` does not. Also returns whether a filter was added.
     fn without_null_keys(&mut self, left: &Stream, right: Stream, keys: &[Key]) -> (Stream, bool) {
         let could_meet =
             |key: &&Key| !key.nulls_match && self.is_nullable(left, &key.left) && self.is_nullable(&right, &key.right);
@@ -84,10 +94,11 @@ impl Lowering<'_> {
         (self.filter(right, guards), has_guards)
     }
 
-    /// If some of the keys are enough to find one row on the right, returns the others as a filter on the pairs. The
-    /// join is then the same as in every other query that makes this lookup.
+    /// If some of the keys are enough to find one row on the right, removes the others and returns them as a filter on
+    /// the joined rows. The join is then the same as in every other query that makes this lookup.
     ///
-    /// Not so for a row that sums up many left rows, as in `price = max(price)`: its every change would meet them all.
+    /// This is not done if the right row aggregates many left rows, as in `price = max(price)`. Every change to that
+    /// row would then be joined with all of them.
     fn take_surplus(&self, left: &Stream, right: &Stream, keys: &mut Vec<Key>) -> Vec<Expr> {
         let is_within =
             |key: &Key, unique: &BTreeSet<usize>| right.node_column(&key.right).is_some_and(|c| unique.contains(&c));
@@ -105,7 +116,7 @@ impl Lowering<'_> {
         keys.extract_if(.., |key| !is_within(key, unique)).map(|key| key.into_term(left.width())).collect()
     }
 
-    /// Puts the keys in the order that one side is arranged by already, if either is.
+    /// Sorts the keys, or puts them in the order by which one side is already arranged.
     fn order_keys(&self, left: &Stream, right: &Stream, keys: &mut Vec<Key>) {
         keys.sort();
         keys.dedup();
@@ -119,7 +130,7 @@ impl Lowering<'_> {
         }
     }
 
-    /// Each side again, on a node that is arranged by its key.
+    /// Returns each side as a stream over a node that is arranged by the join key, either whole or narrow.
     fn arrange_both(&mut self, sides: [Side; 2], kind: JoinKind) -> [Stream; 2] {
         let routes = self.routes(&sides, kind);
         let wholes = [0, 1].map(|at| self.whole(&sides[at], &routes[at], at == 1));
@@ -136,8 +147,9 @@ impl Lowering<'_> {
         })
     }
 
-    /// Moves as few rows as it can. The routes name positions in the key.
+    /// Chooses a route for each side that moves as few rows as possible. The routes name positions in the key.
     fn routes(&self, [left, right]: &[Side; 2], kind: JoinKind) -> [Route; 2] {
+        // `placed` gives the positions in the key by which a side is already partitioned, if there are any.
         let placed = |side: &Side| -> Option<Vec<usize>> {
             let Placement::Hashed(by) = &self.facts(&side.rows).placement else { return None };
             by.iter().map(|&column| side.key.iter().position(|part| as_column(part) == Some(column))).collect()
@@ -147,14 +159,16 @@ impl Lowering<'_> {
         if left_worker == right_worker && placed(left).is_some() && placed(left) == placed(right) {
             return [Route::Stay, Route::Stay];
         }
-        // A side that one worker has all of must not draw the other there.
+
+        // The placement of a side on one assigned worker is ignored, since the other side must not all move there.
         match (placed(left).filter(|_| left_worker.is_none()), placed(right).filter(|_| right_worker.is_none())) {
             _ if self.facts(&right.rows).small => [Route::Stay, Route::All],
             _ if self.facts(&left.rows).small && kind == JoinKind::Inner => [Route::All, Route::Stay],
             _ if whole_key.is_empty() => [Route::Stay, Route::All],
             (Some(by), _) if !by.is_empty() => [Route::Stay, Route::Hash(by)],
             _ if self.may_have_hot_keys(left) => [Route::Scatter(whole_key.clone()), Route::Cover(whole_key)],
-            // JoinPart of the key would spread the faster side worse than all of it, to save moving the slower one.
+            // Follow the right side's placement only if it uses the whole key or is a table's own. Part of a key might
+            // spread the faster left side unevenly.
             (_, Some(by)) if by.len() == whole_key.len() || self.is_table_by_key(right) => {
                 [Route::Hash(by), Route::Stay]
             }
@@ -162,10 +176,10 @@ impl Lowering<'_> {
         }
     }
 
-    /// Guarding against them costs a few copies of the other side, so it is only for a busy side. See
-    /// `journal/hot-keys-in-joins.md`.
+    /// Whether to spread each key of a side over several workers. That costs a few copies of the other side, so it is
+    /// done only for a busy side that is not unique on the key. See `journal/hot-keys-in-joins.md`.
     fn may_have_hot_keys(&self, Side { rows, key, .. }: &Side) -> bool {
-        let is_busy = self.facts(rows).rate * selectivity(&rows.map.filter) >= BUSY;
+        let is_busy = self.facts(rows).rate * selectivity(&rows.map.filter) >= BUSY_RATE;
         is_busy && !self.facts(rows).is_unique_on(&key.iter().filter_map(as_column).collect::<Vec<_>>())
     }
 
@@ -174,6 +188,8 @@ impl Lowering<'_> {
         matches!(self.graph.node(side.rows.node), Node::Table(table) if table.key.iter().copied().map(Some).eq(key))
     }
 
+    /// The whole arrangement for `side`. `None` if its key is not made of plain columns, or its filter cannot be
+    /// deferred.
     fn whole(&mut self, side: &Side, route: &Route, is_right: bool) -> Option<Whole> {
         let key: Vec<usize> = side.key.iter().map(as_column).collect::<Option<_>>().filter(|_| side.can_defer)?;
         let rows = &side.rows;
@@ -182,7 +198,8 @@ impl Lowering<'_> {
         let is_table_in_place = matches!(self.graph.node(rows.node), Node::Table(_)) && facts.is_placed_within(&key);
         let arranged = self.arrange(rows.node, key, route);
         let passing = selectivity(&rows.map.filter);
-        // The columns of such a side come free, or are sure to be wanted by someone.
+
+        // If the node is already arranged, or is a table that stays in place, dropping columns saves nothing.
         let fraction = match arranged == rows.node || is_table_in_place {
             true if is_lookup => 1.0,
             true => passing,
@@ -192,7 +209,8 @@ impl Lowering<'_> {
         Some(Whole { arranged, fraction, is_preferred: is_there && (is_lookup || passing >= SELECTIVE) })
     }
 
-    /// What can fail waits for the join, as it would with a whole side, so that sharing never changes a view's errors.
+    /// Arranges a narrow copy of `side`. Expressions that can fail are evaluated after the join, as they are with a
+    /// whole arrangement, so that sharing never changes a view's errors.
     fn narrow(&mut self, side: &Side, route: &Route) -> Stream {
         let (stored, later) = if side.can_defer && side.rows.map.can_fail() && !side.key.iter().any(Expr::can_fail) {
             side.rows.split_before_failures()
@@ -204,6 +222,7 @@ impl Lowering<'_> {
         Stream { node: self.arrange(rows.node, key, route), map: inline_map(&later, &rows.map.project) }
     }
 
+    /// Returns a node with the rows of `node` arranged by `key`. The `route` names positions in the key.
     fn arrange(&mut self, node: NodeId, key: Vec<usize>, route: &Route) -> NodeId {
         let columns = |positions: &[usize]| positions.iter().map(|&at| key[at]).collect();
         let route = match route {
@@ -216,7 +235,8 @@ impl Lowering<'_> {
         self.add(Node::Arrange { input: RoutedInput { node, route }, key })
     }
 
-    /// What both sides have put off, over the columns of their join. The left key stands for the right one too.
+    /// The deferred maps of both sides, restated over the columns of their join. The left key stands for the right one
+    /// too.
     fn side_by_side(&self, left: &Stream, right: &Stream) -> Map {
         let [left_key, right_key] = [left, right].map(|side| self.graph.arranged_by(side.node).unwrap_or_default());
         let split = self.graph.layouts(left.node).len();

@@ -1,7 +1,8 @@
-//! Semi, anti and outer joins: those that ask whether a row has a match at all.
+//! Lowers semi, anti and outer joins, which all depend on whether a row has any match.
 //!
-//! An outer join is the inner join, together with the unmatched rows padded with nulls. The request is applied to
-//! each of those apart, so `LEFT JOIN ... WHERE right.id IS NULL` comes down to an anti join with no rule of its own.
+//! An outer join is the inner join together with the unmatched rows, padded with nulls. The request is applied to each
+//! of those branches separately, so `LEFT JOIN ... WHERE right.id IS NULL` reduces to an anti join without a special
+//! rule.
 
 use std::ops::Range;
 
@@ -15,10 +16,11 @@ use crate::lower::context::Lowering;
 use crate::lower::request::Needed;
 use crate::lower::stream::Stream;
 
-/// A join whose two sides are lowered. They are the parts of `block`, whose first filters are the join's condition.
+/// A semi, anti or outer join whose two sides have been lowered. They are the two parts of `block`.
 pub(in crate::lower) struct PartialJoin {
     pub(in crate::lower) block: JoinBlock,
     kind: JoinType,
+    /// How many of the block's first pending filters form the join's condition. The rest apply after the join.
     condition_terms: usize,
 }
 
@@ -60,6 +62,7 @@ impl Lowering<'_> {
         PartialJoin { block: JoinBlock { parts, pending, width: split + right.width() }, kind, condition_terms }
     }
 
+    /// Plans the join of the two lowered sides, and applies the pending request to each branch.
     pub(in crate::lower) fn finish_partial(
         &mut self,
         PartialJoin { block, kind, condition_terms }: PartialJoin,
@@ -77,13 +80,14 @@ impl Lowering<'_> {
         self.union(branches)
     }
 
-    /// `NOT IN` comes with tests for nulls, which mostly cannot be there.
+    /// Removes null tests on columns that cannot be null. The binder adds such tests for `NOT IN`.
     fn simplify_condition(&self, left: &Stream, right: &Stream, terms: impl Iterator<Item = Expr>) -> Vec<Expr> {
         let columns = [left, right].into_iter().flat_map(|side| std::iter::repeat(side).zip(side.columns()));
         let nullable: Vec<bool> = columns.map(|(side, column)| self.is_nullable(side, &column)).collect();
         conjuncts(terms.map(|term| simplify(term, &|column| nullable[column])))
     }
 
+    /// The inner join, followed by the unmatched rows of each side that the join preserves, padded with nulls.
     fn outer_branches(&mut self, left: &Stream, right: &Stream, terms: &[Expr], kind: JoinType) -> Vec<Stream> {
         let nulls = |side: &Stream| side.types().into_iter().map(Expr::null).collect::<Vec<_>>();
         let mut branches = vec![self.join_on(left.clone(), right.clone(), terms)];
@@ -108,8 +112,9 @@ impl Lowering<'_> {
         self.filter(pairs, terms)
     }
 
-    /// The left rows that have a match, for a semi join, or that have none.
+    /// The left rows that have a match under `terms` for a semi join, or those that have none for an anti join.
     fn matching(&mut self, left: Stream, right: Stream, mut terms: Vec<Expr>, kind: JoinKind) -> Stream {
+        // A row has no match under `a OR b` if it has none under `a` and none under `b`.
         if let ([Expr::Or(choices)], JoinKind::Anti) = (&terms[..], kind) {
             let unmatched = |left, choice: &Expr| self.matching(left, right.clone(), conjuncts([choice.clone()]), kind);
             return choices.iter().fold(left, unmatched);
@@ -117,10 +122,14 @@ impl Lowering<'_> {
         let right = self.filter(right, take_right_terms(&mut terms, left.width()));
         let mut residue = terms.clone();
         let mut keys = Key::take_all(&mut residue, left.width());
+
+        // A condition beyond equalities is first reduced to equalities with the values that have a match.
         if !residue.is_empty() {
             let (matched, terms) = self.matched_values(&left, right, &terms);
             return self.matching(left, matched, terms, kind);
         }
+
+        // The physical join needs at most one right row for each key.
         let right = self.project(right, keys.iter().map(|key| key.right.clone()).collect());
         let right = self.distinct(right);
         for (at, key) in keys.iter_mut().enumerate() {
@@ -129,8 +138,10 @@ impl Lowering<'_> {
         self.join(left, right, keys, kind)
     }
 
-    /// Whether a row matches depends only on the columns that `terms` read. Returns the values of those that do, and
-    /// the plain equalities that find a left row's values among them.
+    /// Whether a left row matches depends only on the columns that `terms` read. Returns the values of those columns
+    /// that have a match, and the equalities that look up a left row among them.
+    ///
+    /// For `l.a < r.b`, the distinct values of `l.a` are joined with the right side, and the equality is on `l.a`.
     fn matched_values(&mut self, left: &Stream, right: Stream, terms: &[Expr]) -> (Stream, Vec<Expr>) {
         let needed = Needed::new(columns_of(terms));
         let (of_left, of_right) = needed.0.split_at(needed.0.partition_point(|&column| column < left.width()));
@@ -142,7 +153,8 @@ impl Lowering<'_> {
     }
 }
 
-/// An outer join need not pad the rows that `filter` would then remove.
+/// Simplifies an outer join whose padded rows `filter` would remove, such as a left join to an inner join. Returns
+/// `None` if there is nothing to simplify.
 pub(in crate::lower) fn tighten(join: &Relation, filter: &[Expr]) -> Option<Relation> {
     let Operator::Join { left, right, kind, on } = join.operator() else { return None };
     let split = left.width();
@@ -159,7 +171,8 @@ pub(in crate::lower) fn tighten(join: &Relation, filter: &[Expr]) -> Option<Rela
     }
 }
 
-/// An equality between columns sinks even if it can fail, since it may be the key of a join below.
+/// Whether `term` can be pushed into the left side. An equality between columns is pushed even if it can fail, since it
+/// may be the key of a join below.
 fn can_sink(term: &Expr, split: usize) -> bool {
     let may_be_key = as_equality(term).is_some_and(|(a, b, _)| !a.columns().is_empty() && !b.columns().is_empty());
     (may_be_key || !term.can_fail()) && term.columns().iter().all(|&column| column < split)

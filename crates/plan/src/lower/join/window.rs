@@ -1,7 +1,8 @@
-//! Moves a sliding window above a join that is there anyway.
+//! Moves a sliding window above a join that other queries have built anyway.
 //!
-//! A window below a join keeps the join's state small. But a threshold of queries has many lengths of window, and each
-//! would be stored and joined again, beside a join of all the rows that others need. See `journal/a-crowd-of-queries.md`.
+//! A window below a join keeps the join's state small. But hundreds of queries have many different window lengths, and
+//! each length would be stored and joined separately, beside the join of all rows that other queries need. See
+//! `journal/a-crowd-of-queries.md`.
 
 use deltaflow_ir::{JoinKind, Node};
 use deltaflow_scalar::{Expr, Map};
@@ -12,7 +13,8 @@ use crate::lower::context::Lowering;
 use crate::lower::stream::Stream;
 
 impl Lowering<'_> {
-    /// The same as [`join`](Self::join), if `left` is a window and others have the join without it built.
+    /// Plans [`join`](Self::join) with the window applied afterwards. Returns `None` unless `left` is a sliding window,
+    /// and the join without the window is already built.
     pub(super) fn join_before_window(
         &mut self,
         left: &Stream,
@@ -21,7 +23,8 @@ impl Lowering<'_> {
         kind: JoinKind,
     ) -> Option<Stream> {
         let dated = self.without_window(left).filter(|_| self.context.places_per_query)?;
-        // Were this attempt counted as a candidate, windows alone could have the join built.
+
+        // This trial must not add sharing candidates, or windowed queries alone could get the unwindowed join built.
         let candidates = self.candidates.clone();
         let mut pairs = self.surveying(|this| this.join(dated, right.clone(), keys.to_vec(), kind));
         self.candidates = candidates;
@@ -29,11 +32,13 @@ impl Lowering<'_> {
             return None;
         }
         self.shares(pairs.node, 0.0);
+
+        // Move the two lifetime columns from the end of the left side to the end of the row.
         pairs.map.project[left.width()..].rotate_left(2);
-        Some(self.park(&pairs))
+        Some(self.temporal_filter(&pairs))
     }
 
-    /// The stream's rows whenever they came, each followed by its lifetime, if that begins at once.
+    /// If `rows` reads a sliding window, the same stream without the window, and with each row's lifetime appended.
     fn without_window(&self, rows: &Stream) -> Option<Stream> {
         let &Node::Temporal { input } = self.graph.node(rows.node) else { return None };
         let Node::Map { input, map: dating } = self.graph.node(input) else { return None };
