@@ -131,7 +131,7 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     single("subscribers", "Open subscriptions.", counters.subscribers.load(Relaxed));
     single("subscribers_dropped_total", "Subscribers that fell behind.", counters.subscribers_dropped.load(Relaxed));
     single("subscription_bytes_total", "Bytes sent to subscribers.", counters.subscription_bytes.load(Relaxed));
-    single("commit_time_milliseconds", "The latest time heard from the log.", gateway.writer.latest().time.0);
+    single("commit_time_milliseconds", "The latest time read from the log.", gateway.writer.latest().time.0);
     let ahead = SystemClock.now().map_or(0.0, |now| now.since(gateway.writer.latest().time).as_secs_f64());
     page.family("clock_ahead_seconds", "How far this machine's clock is ahead of that time.", [(String::new(), ahead)]);
 }

@@ -148,7 +148,7 @@ impl ParsedRecord {
     /// Parses a record, or returns `None` if no sink wrote it.
     pub(super) fn of(key: Option<&[u8]>, value: Option<&[u8]>) -> Option<Self> {
         #[derive(Deserialize)]
-        struct Members<'a> {
+        struct SinkRecordJson<'a> {
             reset: Option<CommitTime>,
             time: Option<CommitTime>,
             diff: Option<Diff>,
@@ -160,15 +160,15 @@ impl ParsedRecord {
             partitions: Option<usize>,
             checksum: Option<&'a str>,
         }
-        let members: Members<'_> = serde_json::from_slice(value?).ok()?;
+        let members: SinkRecordJson<'_> = serde_json::from_slice(value?).ok()?;
         let member = match members {
-            Members { reset: Some(time), .. } => return Some(Self::Reset(time)),
-            Members { complete: Some(complete), sealed, partitions, checksum: Some(digits), .. } => {
+            SinkRecordJson { reset: Some(time), .. } => return Some(Self::Reset(time)),
+            SinkRecordJson { complete: Some(complete), sealed, partitions, checksum: Some(digits), .. } => {
                 let checksum = u64::from_str_radix(digits, 16).ok()?;
                 return Some(Self::Mark(KafkaMark { complete, sealed, partitions: partitions?, checksum }));
             }
-            Members { row: Some(row), .. } => format!("\"row\":{row}"),
-            Members { error, .. } => format!("\"error\":{}", error?),
+            SinkRecordJson { row: Some(row), .. } => format!("\"row\":{row}"),
+            SinkRecordJson { error, .. } => format!("\"error\":{}", error?),
         };
         let subject = RecordSubject { key: key.map(Vec::from), member: member.into() };
         Some(Self::Change(members.time?, (subject, members.diff?)))
