@@ -1,5 +1,8 @@
 //! The `deltaflow` command.
 
+#[cfg(test)]
+mod command_reference;
+
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};

@@ -14,16 +14,33 @@ use tokio::process::Command;
 
 use crate::client::Engine;
 
-const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+/// The root of the repository.
+pub(crate) const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 #[tokio::test]
 async fn the_readme_is_true() {
-    follow("README.md").await;
+    follow("README.md", &read("README.md")).await;
 }
 
 #[tokio::test]
 async fn the_tutorial_is_true() {
-    follow("docs/guides/tutorial.md").await;
+    follow("the tutorial", &read("docs/guides/tutorial.md")).await;
+}
+
+/// Each `sql` block of the recipes is given to psql, and each `text` block is what psql must print.
+#[tokio::test]
+async fn the_recipes_are_true() {
+    let recipes = read("docs/guides/recipes.md");
+    let mut session = String::from("```console\n");
+    for block in recipes.split("```").skip(1).step_by(2) {
+        if let Some(statements) = block.strip_prefix("sql\n") {
+            session += "$ psql -Xq postgres://deltaflow@127.0.0.1:7432 <<'SQL'\n";
+            session.extend(statements.lines().chain(["SQL"]).map(|line| format!("> {line}\n")));
+        } else if let Some(output) = block.strip_prefix("text\n") {
+            session += output;
+        }
+    }
+    follow("the page of recipes", &session).await;
 }
 
 #[tokio::test]
@@ -46,18 +63,20 @@ async fn the_alerts_are_valid_and_explained_and_read_metrics_that_exist() {
     }
 }
 
-fn read(path: &str) -> String {
+/// Reads a file by its path from the root of the repository.
+pub(crate) fn read(path: &str) -> String {
     std::fs::read_to_string(Path::new(ROOT).join(path)).unwrap()
 }
 
-async fn follow(document: &str) {
+/// Runs the `console` blocks of `markdown` against a new server. `document` names the page if the test fails.
+async fn follow(document: &str, markdown: &str) {
     let scratch = TempDir::new().unwrap();
     let data = scratch.path().join("data");
     let options = ServeOptions::local(data, 2);
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
     server.ready().await.unwrap();
 
-    let text = read(document)
+    let text = markdown
         .replace("/tmp/", &format!("{}/", scratch.path().display()))
         .replace("target/release/deltaflow", env!("CARGO_BIN_EXE_deltaflow"))
         .replace("127.0.0.1:7070", &server.http.to_string())
@@ -74,7 +93,8 @@ async fn follow(document: &str) {
     assert!(agree, "{document} shows:\n{}\n\nbut the shell printed:\n{output}", shown.join("\n"));
 }
 
-fn fits(line: &str, pattern: &str) -> bool {
+/// Whether `line` matches `pattern`, in which `...` stands for any text.
+pub(crate) fn fits(line: &str, pattern: &str) -> bool {
     match pattern.split_once("...") {
         None => line == pattern,
         Some((start, rest)) => line.strip_prefix(start).is_some_and(|line| {

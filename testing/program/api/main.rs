@@ -3,6 +3,7 @@
 mod client;
 mod commands;
 mod documents;
+mod function_reference;
 mod ingest;
 mod intruders;
 mod limits;
