@@ -9,7 +9,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} doesn't answer" }
       - alert: LogStalled
         expr: max(delta(deltaflow_commit_time_milliseconds[1m])) < 30000
-        for: 30s # or it would fire at the second scrape, when there has been no minute to look back on
+        for: 30s # Without this delay, the alert would fire at the second scrape, before there is a minute of samples.
         labels: { severity: critical }
         annotations: { summary: "The log has stood still for half of the last minute" }
       - alert: AnswersLate
@@ -41,7 +41,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "Input has been turned away with 429 for five minutes" }
       - alert: ClockAhead
-        # While the log stands still every clock gets ahead of it, and LogStalled says so.
+        # While the log is stalled, every clock gets ahead of commit time. LogStalled reports that case.
         expr: max by (instance) (deltaflow_clock_ahead_seconds > 10 and delta(deltaflow_commit_time_milliseconds[1m]) > 50000)
         for: 1m
         labels: { severity: warning }
@@ -67,6 +67,6 @@ groups:
         annotations: { summary: "{{ $labels.node }} would replay over ten minutes if it restarted" }
       - alert: CheckpointMissing
         expr: max by (node) (deltaflow_checkpoint_age_seconds) == +Inf
-        for: 5m # a replaced worker with 9 GB of state took two minutes to save its first
+        for: 5m # A replaced worker with 9 GB of state took two minutes to save its first checkpoint.
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} has no checkpoint to restart from" }

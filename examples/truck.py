@@ -30,7 +30,7 @@ def upload(batch: Path, producer: str, gateways: list[str]) -> None:
         print(f"{batch.name}: {'applied' if answer.get('duplicate') is False else 'already applied'}")
         batch.unlink()
     else:
-        # Some or all of it will never be taken. Keep it for a person to look at, out of the way of what follows.
+        # Some or all of the rows will never be accepted. Set the file aside for a person, so that later files can go.
         print(f"{batch.name}: {answer['error']['message']}")
         batch.with_suffix(".answer").write_text(json.dumps(answer))
         batch.rename(batch.with_suffix(".refused"))
@@ -48,8 +48,8 @@ def insist(batch: Path, producer: str, gateways: list[str]) -> tuple[int, dict]:
             if status not in (429, 503):
                 return status, answer
         except (OSError, HTTPException, ValueError):
-            pass  # It may or may not have been applied, and only sending it again will tell.
-        # At random, so that trucks that lost a gateway together don't all come back together.
+            pass  # The batch may or may not have been applied, and only resending it will tell.
+        # The delay is random, so that trucks that lost a gateway together do not all retry at once.
         time.sleep(random.uniform(0, min(0.1 * 2 ** min(attempt, 10), LONGEST_PAUSE_S)))
 
 

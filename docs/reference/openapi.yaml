@@ -13,9 +13,9 @@ security:
   - {}
 tags:
   - { name: data, description: "Statements, batches, views and subscriptions." }
-  - { name: inspect, description: What the console is made of. Its fields may still change. }
-  - { name: backup, description: What `deltaflow backup` calls. }
-  - { name: server, description: "Health, metrics, and what the gateway serves of itself." }
+  - { name: inspect, description: The endpoints that the console uses. Their fields may still change. }
+  - { name: backup, description: The endpoints that `deltaflow backup` calls. }
+  - { name: server, description: "Health checks, metrics, the console and this description." }
 
 paths:
   /v1/sql:
@@ -65,18 +65,18 @@ paths:
         description: Up to 100,000 rows and 64 MiB. Columns are matched by name, and one that is left out is null.
         content:
           application/x-ndjson:
-            schema: { type: string, description: An object a line. }
+            schema: { type: string, description: Each line is a JSON object. }
           text/csv:
-            schema: { type: string, description: With a header. }
+            schema: { type: string, description: The first line is a header. }
           application/vnd.apache.arrow.stream: {}
       responses:
         "200":
-          description: It is durable.
+          description: The batch is durable.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Acknowledgement" }
         "207":
-          description: It is durable, but for the rows that were refused.
+          description: The batch is durable, except for the rows that were refused.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Acknowledgement" }
@@ -122,13 +122,13 @@ paths:
     get:
       tags: [data]
       operationId: subscribe
-      summary: Follows views, without end
+      summary: Subscribes to the changes of views
       description: It opens with each view's whole content. On a disconnect, drop what came after the last `complete`, and resume.
       parameters:
         - name: views
           in: query
           required: true
-          description: Names, divided by commas, or `*`.
+          description: Names, separated by commas, or `*`.
           schema: { type: string }
         - name: after
           in: query
@@ -161,7 +161,7 @@ paths:
       summary: The log's time, and where the gateways are
       responses:
         "200":
-          description: As of a moment after the request.
+          description: The head of the log, as of a moment after the request.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Head" }
@@ -175,7 +175,7 @@ paths:
       summary: Each table and view
       responses:
         "200":
-          description: Those that the role may see.
+          description: The tables and views that the role may see.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Catalog" }
@@ -189,7 +189,7 @@ paths:
       summary: Every operator, and those that each materialized view reads
       responses:
         "200":
-          description: It changes only with the catalog's version.
+          description: The answer changes only with the catalog's version.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Plans" }
@@ -204,7 +204,7 @@ paths:
       summary: Each view's progress, each operator's cost, and each shard's workers
       responses:
         "200":
-          description: It asks every worker, so don't poll it fast.
+          description: This call asks every worker, so do not poll it often.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Status" }
@@ -219,7 +219,7 @@ paths:
       summary: Whether each other node has caught up
       responses:
         "200":
-          description: Empty for a single server.
+          description: The list is empty for a single server.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Nodes" }
@@ -234,7 +234,7 @@ paths:
       summary: What this gateway has lately been sent, and has refused
       responses:
         "200":
-          description: Since it started.
+          description: The counts run from when the gateway started.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Input" }
@@ -269,25 +269,25 @@ paths:
     get:
       tags: [backup]
       operationId: getBlob
-      summary: Gives one of those blobs, and has the rest kept for another half a minute
+      summary: Returns one blob of a backup, and keeps the rest for another half a minute
       parameters:
         - { name: name, in: query, required: true, schema: { type: string } }
-        - { name: tick, in: query, required: true, description: The list's., schema: { type: integer, format: int64 } }
+        - { name: tick, in: query, required: true, description: The tick that the list of blobs gave., schema: { type: integer, format: int64 } }
       responses:
-        "200": { description: Its name ends with their checksum., content: { application/octet-stream: {} } }
+        "200": { description: The blob's bytes. Its name ends with their checksum., content: { application/octet-stream: {} } }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
-        "410": { $ref: "#/components/responses/Gone", description: It is no longer kept. Ask for a new list. }
+        "410": { $ref: "#/components/responses/Gone", description: The blob is no longer kept. Ask for a new list. }
         default: { $ref: "#/components/responses/Trouble" }
 
   /metrics:
     get:
       tags: [server]
       operationId: getMetrics
-      summary: Figures for Prometheus
+      summary: Metrics for Prometheus
       responses:
-        "200": { description: Each has a line of help., content: { text/plain: {} } }
+        "200": { description: Each metric has a line of help., content: { text/plain: {} } }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
 
@@ -298,16 +298,16 @@ paths:
       summary: Whether the process lives
       security: []
       responses:
-        "200": { description: It does., content: { text/plain: {} } }
+        "200": { description: The process is alive., content: { text/plain: {} } }
 
   /readyz:
     get:
       tags: [server]
       operationId: isReady
-      summary: Whether it can take input and answer now
+      summary: Whether the gateway can take input and answer now
       security: []
       responses:
-        "200": { description: It can., content: { text/plain: {} } }
+        "200": { description: The gateway is ready., content: { text/plain: {} } }
         default: { $ref: "#/components/responses/Trouble" }
 
   /openapi.yaml:
@@ -316,7 +316,7 @@ paths:
       operationId: getDescription
       summary: This description
       responses:
-        "200": { description: As it was when the gateway was built., content: { application/yaml: {} } }
+        "200": { description: The description that the gateway was built with., content: { application/yaml: {} } }
         "401": { $ref: "#/components/responses/Unauthorized" }
 
   /:
@@ -359,7 +359,7 @@ components:
       description: There is no such table or view.
       content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
     Conflict:
-      description: Nothing was applied, since another transaction came between, or a view is suspended.
+      description: Nothing was applied, since another transaction conflicted, or a view is suspended.
       content: { application/json: { schema: { $ref: "#/components/schemas/Failure" } } }
     Gone:
       description: The time is too long ago. Start again from the view's present content.
@@ -400,20 +400,20 @@ components:
         accepted: { type: integer }
         expired: { type: integer, description: "How many of the accepted rows were already older than the table's retention, if any were." }
         refused: { type: array, items: { $ref: "#/components/schemas/Refusal" } }
-        duplicate: { type: boolean, description: It had been applied already. }
+        duplicate: { type: boolean, description: Whether the batch had been applied already. }
         error: { $ref: "#/components/schemas/Error", description: Sums up the refusals. }
     Refusal:
       type: object
       required: [row, code, message]
       properties:
-        row: { type: integer, description: Counted from 0. }
+        row: { type: integer, description: The row's index from 0. }
         code: { type: string, examples: [too_late, too_early, bad_row] }
         message: { type: string }
     Error:
       type: object
       required: [code, message]
       properties:
-        code: { type: string, description: Programs may rely on it., examples: [undefined_column] }
+        code: { type: string, description: A stable code that programs may rely on., examples: [undefined_column] }
         message: { type: string }
         detail: { type: string, description: Why it happened. }
         hint: { type: string, description: What to do about it. }
@@ -425,7 +425,7 @@ components:
         error: { $ref: "#/components/schemas/Error" }
 
     Line:
-      description: A failure is the last.
+      description: An error is always the last line.
       oneOf:
         - $ref: "#/components/schemas/Changes"
         - $ref: "#/components/schemas/Complete"
@@ -442,7 +442,7 @@ components:
           items: { type: array, prefixItems: [{ type: integer }, $ref: "#/components/schemas/Row"], minItems: 2, maxItems: 2 }
         errors:
           type: array
-          description: Likewise, of the messages of rows that break the view.
+          description: Copies added or removed, and the error message of a row that breaks the view.
           items: { type: array, prefixItems: [{ type: integer }, { type: string }], minItems: 2, maxItems: 2 }
     Complete:
       type: object
@@ -510,7 +510,7 @@ components:
               name: { type: string }
               complete: { type: [integer, "null"], format: int64 }
               changes_per_s: { type: integer }
-              absorbed_rows: { type: [integer, "null"], description: While it catches up. }
+              absorbed_rows: { type: [integer, "null"], description: The progress of a backfill in rows. }
               trouble: { type: [string, "null"] }
         connectors:
           type: array
@@ -519,7 +519,7 @@ components:
             properties:
               name: { type: string }
               kind: { type: string, enum: [source, sink] }
-              is_stalled: { type: boolean, description: It is neither running nor paused. }
+              is_stalled: { type: boolean, description: Whether the connector is neither running nor paused. }
         operators:
           type: object
           description: By id.

@@ -1,0 +1,323 @@
+# Every measured run, with its commit
+
+[Performance](../docs/operations/performance.md) gives the latest figure for each load. This entry keeps the full record behind that page: the earlier
+and worse runs, the invalid ones, and the commit of each. It uses [the words of its time](words.md).
+
+## One machine
+
+The job is Marrow's: 400,000 scans a second, with their manifests, under 600 views. **Freshness** runs from when a row was due to be
+sent until a subscriber has every view complete past it, so it includes the durable write, and any queueing. The goal is a p99 of
+250 ms, and never a second.
+
+Each row below is measured by `bench/workloads/goal NAME`, after `cargo build --release`. That script has the exact commands. Most use the
+referee, which judges from outside and compares the views with DuckDB's answers. It is in `bench/referee`.
+The rest use `deltaflow bench`, which checks a sample of the views. No run that was checked gave a wrong answer. The machine is a virtual one with 32 AMD EPYC cores and 128 GB, running nothing else
+but the load. Its host has other tenants, who now and then took two to four of the cores.
+
+Without the referee, these give the main job from a generator of our own:
+
+```sh
+deltaflow bench --rate 400000 --warmup 20                                   # add --nodes 12 for the cluster
+deltaflow bench --rate 400000 --warmup 100 --lateness 60 --retention 75     # with rows expiring
+```
+
+### The main job
+
+Each must pass three times out of three. These are all the runs made on 06d9116, in order, with the referee's full checks.
+
+| goal | p50, ms | p99 | worst | cores | limit on cores | peak memory, GB | |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `one-process` | 75, 76, 78 | 108, 110, 113 | 139, 129, 130 | 4.5, 4.7, 4.9 | 12 | 3.3 | met |
+| `steady`: rows expire as fast as they come | 89, 84, 85 | 129, 120, 122 | 160, 164, 169 | 7.6, 6.9, 7.1 | 16 | 3.9 | met |
+| `cluster`: twelve nodes, all counted | 83, 87, 84 | 124, 128, 126 | 178, 184, 198 | 11.0, 11.7, 11.0 | 24 | 7.9 | met |
+
+No backlog took over 179 ms. The further goals, of 8 cores in steady state and 16 for the cluster, are met. The host took almost nothing from these runs.
+
+On 38dea95 the p99s were 153 to 215, 230 to 254, and 165 to 175 ms, so `steady` missed once in three. Large merges were then done within ticks.
+[The journal](where-a-row-waits.md) tells how that was found, and where a row's time goes now.
+
+Before that, 8623c5f missed all three, with a p99 of 305, 1,028 and 733 ms on 10.1, 11.7 and 17.0 cores: its workers were
+saturated. [Keys in order](keys-in-order.md) and [one channel for all exchanges](progress-tracking.md) made the difference.
+
+### A node fails at peak
+
+Twelve nodes, each in its own network namespace. For two minutes one node after another is killed, paused or cut off, five seconds
+after the last has recovered. No row may be a second late. The goal asks for three runs of each. **They are of two commits.** The first two of each were on 12b3242, with the
+referee's full checks, and one of the ten was invalid.
+
+| goal | faults | p50, ms | p99 | worst | cores | |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lose-worker` | 12, 12 | 89, 89 | 141, 163 | 224, 295 | 12.1, 12.1 | both passed |
+| `lose-store` | 14, 15 | 86, 86 | 142, 139 | 232, 188 | 11.5, 11.3 | both passed |
+| `lose-sequencer` | 16, 14 | 87, 2,461 | 137, 7,365 | 352, **8,173** | 11.8, 14.9 | one passed, **one invalid** |
+| `lose-etcd` | 14, 14 | 89, 98 | 179, 217 | 488, 575 | 12.1, 13.9 | both passed |
+| `lose-gateway` | 14, 14 | 95, 88 | 627, 615 | 742, 747 | 13.0, 11.4 | both passed |
+
+During the invalid run and its checks the host withheld 1,069 CPU-seconds, and the referee itself sent rows up to 7.4 s late. Its answers were right. So
+it shows nothing about freshness either way. The third of each, and one more in its place, were on 505fae6, on another machine of 32 cores:
+
+| goal | faults | p50, ms | p99 | worst | cores | |
+| --- | --- | --- | --- | --- | --- | --- |
+| `lose-worker` | 12 | 77 | 114 | 180 | 11.1 | passed |
+| `lose-store` | 15 | 80 | 125 | 177 | 11.7 | passed |
+| `lose-sequencer` | 16, 16 | 80, 75 | 138, 125 | 252, 350 | 11.7, 10.9 | passed, passed |
+| `lose-etcd` | 14 | 77 | 128 | 437 | 11.3 | passed |
+| `lose-gateway` | 14 | 78 | 602 | 690 | 11.1 | passed |
+
+A gateway that is paused or cut off costs most, since the client waits 400 to 500 ms before it tries the other. Worse runs: 2e0a1c9 had 903 ms in `lose-gateway`, 8623c5f failed
+`lose-worker` with 1,595 ms, and on 77243d7, at half the rate, a run against the sequencers reached 2,059 ms while the host took several cores, which was invalid too.
+
+### Harder loads
+
+One run each. No live row may be a second late. The [workloads](../bench/workloads/README.md) for skew and for unlike views were written
+without sight of the planner. The runs on 77243d7 measured 30 to 45 s. All of the referee's had `--max-checks 2`, which compares fewer moments with DuckDB and doesn't alter the load.
+
+| goal | what else is asked | p50, ms | p99 | worst | cores | result | commit | |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `backlogs` | fifty trucks' 4 million scans applied in 30 s | 83 | 158 | 227 | 5.8 | 1.7 s | 79182f6 | met |
+| `backlogs --nodes 12` | the same, measured for 45 s | 94 | 200 | 294 | 13.8 | 4.2 s | 13ed5d4 | met |
+| `hot-group` | the busiest worker within 1.25 of the mean | 76 | 117 | 167 | 5.0 | 1.04 | 77243d7 | met |
+| `hot-join` | the same | 71 | 105 | 129 | 4.1 | 1.06 | 77243d7 | met |
+| `moving-key` | the same | 84 | 163 | 240 | 6.5 | 1.05 | 2e0a1c9 | met |
+| `text-keys` | the same | 83 | 127 | 167 | 8.2 | 1.08 | 79182f6 | met |
+| `hot-row` | unrelated views don't stall | 55 | 494 | 759 | 1.7 | they took at most 164 ms | 77243d7 | met |
+| `many-clients` | 39,000 producers, 2,000 dashboards | 119 | 237 | 447 | 17.9 | dashboards took at most 493 ms | 79182f6 | met |
+| the same on [seven machines](a-crowd-of-clients.md) | | 115 | 214 | 475 | 13.0 | | before 2e0a1c9 | met |
+| `6000-views` | 1.5 times the CPU of `600-views` | 139 | 238 | 283 | 10.1 | 1.16 times | 77243d7 | met |
+| `unlike-views` | 100,000 rows a second | 95 | 280 | 419 | 9.6 | keeps up | 79182f6 | met |
+| `idle` | a new member of a family answers in 1 s | | | | | 55 ms | 79182f6 | met |
+| `idle` | then under a quarter of a core, with 12 workers | | | | **0.250** | and 0.222 a minute later | 79182f6 | **on the limit** at first, then met |
+
+- In `hot-row` the busiest worker did 1.36 times the mean, with all of them idle for 85% of the time or more.
+- The first idle figure is for the 20 s after the load ends, while windows are still emptying. A run of a build between 3245856 and 12b3242 had 0.227 and 0.212.
+- Worse runs, on 2e0a1c9: `text-keys` 1,545 ms, `many-clients` 1,576 ms while the host took a ninth of the machine, `unlike-views` 2,581 ms, idle 0.46 cores.
+- And on 77243d7: `moving-key` 1,693 ms, `text-keys` 5,160 ms, `unlike-views` 30 s behind, idle 0.9 cores.
+
+The loads for skew were run once more on 505fae6, on another machine of 32 cores, with `--max-checks 2`. All answers were right.
+
+| goal | p50, ms | p99 | worst | cores | busiest worker over the mean |
+| --- | --- | --- | --- | --- | --- |
+| `hot-group` | 59 | 91 | 115 | 3.3 | 1.02 |
+| `hot-join` | 49 | 79 | 115 | 1.9 | 1.19, and 1.46 in its worst 5 s |
+| `moving-key` | 62 | 94 | 131 | 5.4 | 1.05 |
+| `hot-row` | 47 | 797 | **1,132**; the unrelated views took at most 225 | 1.4 | **1.55** |
+
+### State larger than memory
+
+```sh
+deltaflow serve --data DIR --http 0.0.0.0:7070 --insecure --memory 7.5GiB --workers 7
+deltaflow bench --http HOST:7070 --rate 400000 --hold 520000000 --steady --start-at $(($(date +%s) + 900)) --seconds 150
+```
+
+The goal is 500 million scans held, with expiry running and state at least twice the budget: live rows within 1 s, a backlog for the oldest tenth within 5 s, and the budget kept.
+These runs had the engine on one 8-core VM, whose host took away a tenth or more of its time, and the load on another. The system's cache of the engine's files was dropped every 2 s.
+Checking the answers takes six minutes and 25 GB. Every run that finished is shown.
+
+| commit | million held | state, GB | budget, MiB | peak | live p50, ms | p99 | worst | backlogs, ms | answers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| d33087c | 478 | 17 to 18 | 8,192 | **8,450** | 344 | 1,732 | **2,153** | 1,474 | right |
+| 8c65e53 | 519 | 17 to 21 | 7,680 | **7,836** | 248 | 823 | **1,043** | 976 | right |
+| 06d9116 | 519 | 17 to 21 | 7,680 | 7,471 | 334 | 1,169 | **2,138** | 1,018 | right |
+
+**Backlogs and bytes are met, and in the last run the budget. Freshness is missed.** These cores had little to spare, and we have no run on more. A held scan took 34 to 40 bytes, against a goal of 48, and the engine 5.9 cores.
+
+- The last run had `+ 770` for its start, and was built just before that commit was rebased. We did not find the cause of its worst moment.
+- In the first run loading ended late, and a profiler ran during one of the two worst moments. A run of 0d3f490 was stopped while loading, since it would have ended later still.
+- After the second, reading the views to check them took the process to 8,240 MiB.
+- After the first, the engine was killed and started again. It read its 16 GB in 30 s, wrote nothing, and peaked at 8,105 MiB, within its budget. We didn't time the rest of its catching up.
+
+[Sizing](../docs/operations/sizing.md) plots the cost of a scan against the scans held. [The journal](spilling.md) has the smaller runs, which missed by more.
+
+### Against the baseline
+
+`deltaflow bench --rate RATE --seconds 30 --warmup 5`, with [the baseline](baseline.md) and a later program taking turns on a
+machine that also made the load. Each has its default number of workers. Every run is shown. On 32 cores:
+
+| scans a second | commit | p50, ms | p99 | worst | cores | peak memory, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 400,000 | 375a4bc | 251, 254 | 616, 614 | 668, 689 | 7.6, 7.9 | 2.2 |
+| | 79182f6 | 75, 79 | 111, 114 | 178, 120 | 4.4, 4.9 | 2.3 |
+
+And earlier, on 8:
+
+| scans a second | commit | p50, ms | p99 | worst | cores | peak memory, GB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000 | 375a4bc | 128, 112, 136 | 306, 233, 329 | 359, 264, 388 | 4.1, 4.2, 4.3 | 1.3 |
+| | 6acf102 | 70, 70, 72 | 112, 116, 281 | 153, 168, 367 | 2.0, 2.1, 2.1 | 1.3 |
+| 400,000 | 375a4bc | 1,406, 1,247, 1,464 | 2,716, 2,361, 2,893 | 2,966, 2,499, 3,187 | 4.6, 4.5, 4.6, falling behind | 2.3 |
+| | 6acf102 | 91, 96, 91 | 246, 239, 231 | 350, 324, 298 | 3.3, 3.3, 3.3 | 2.0 |
+
+[Flink and Feldera's engine](../docs/internals/comparison.md) are run beside it on the same data, queries and cores. [Larger clusters](../docs/operations/scale.md) have a page of their own.
+
+## The outside review
+
+A reviewer measured ca97f49 with the referee and seed 4242, on virtual machines of 32 cores. In steady state the three runs had a p99 of 132, **327** and 220 ms, on
+7.8, 9.7 and 9.7 cores. The second had a p50 of 123 ms and a worst of 457 ms, and its host withheld 401 CPU-seconds. The cause of the third was not found.
+
+## Large clusters
+
+All of this is Marrow's 600 views, one run each, with the answers checked and right. The machines were virtual, with four AMD EPYC
+cores, of which their network and their neighbours took a varying part. Except in the first row below, the other roles had four
+machines of eight cores. The build was `0d3f490` unless another is named. `deltaflow bench` ran with `--lateness 50 --retention 60`,
+so that after a minute scans expire as fast as they come.
+
+### Failures and changes
+
+| what | freshness, ms: p50, p99, worst |
+| --- | --- |
+| 1,000 nodes on 25 machines, 100,000 scans a second for 120 s. A worker in a replica was killed, paused or wiped every 10 s, and once a whole machine of 40 nodes, a store among them, froze and came back empty. The referee passed it, on 5,415 comparisons. | 297, 812, 1,486 |
+| the same, with `388c090` | 338, 932, 1,175 |
+| 700,000 a second for 100 s, while 16 worker machines became 32 and then 16 again. In two other runs each change took 15 to 21 s. | 165, 536, 739 |
+
+The first two have less slack than before replicas read shares and had seven workers, when the figures were 313, 640 and 848. We did not
+find out why. In the first, the worst of a view that we watched came as the lost machine started again.
+
+On one machine of 32 cores, the referee passed `--nodes 1000 --rate 10000 --seconds 180 --faults kill,pause,wipe --patience 8`,
+with the cluster taking 13 cores. That was `505fae6`.
+
+| what was struck | faults | freshness, ms: p50, p99, worst |
+| --- | --- | --- |
+| any node (the draw gave only workers) | 22 | 476, 768, 856 |
+| gateways, etcd, stores and sequencers | 20 | 480, 3,545, 4,747 |
+
+All that was over 1.1 s came from paused gateways, which with that patience the referee waits 4 s to leave.
+
+### More nodes
+
+`--nodes N` and the default layout, over 32 worker machines, of which 12 nodes use two and 100 use twenty.
+
+![Freshness, throughput and the busiest coordinating process, by the number of nodes](../docs/pictures/scale.png)
+
+| nodes | shards | tick, ms | p50 and p99 at 100,000 a second | the busiest process that is no worker | highest rate tried that held, and its p99 |
+| --- | --- | --- | --- | --- | --- |
+| 12 | 1 | 50 | 88, 131 | a gateway, 0.26 cores | 400,000: 422 |
+| 100 | 10 | 50 | 97, 144 | a gateway, 0.23 | 2,000,000: 703 |
+| 300 | 32 | 50 | 95, 134 | a gateway, 0.28 | 2,000,000: 663 |
+| 1,000 | 50 | 100 | 210, 356 | a store, 0.23 | 500,000: 483 |
+
+The last three rows are of `1d4587c`, over 25 s. The last column is older still (`e953b7c`, 20 s with nothing expiring), and those rates
+are not maxima. At 1,000,000 a second, which that build could not hold at all, 1,000 nodes now keep up for 90 s with rows expiring, but
+**their p99 is 1,011 ms**. More nodes on the same machines add no throughput.
+
+### More machines
+
+One worker of four threads on each, and a shard for every two. Thirty-two had four stores and four gateways. A rate holds if its p99 is
+within 1 s, over 100 s, or 180 s for the figure of 4,000,000 in bold.
+
+| worker machines | hints | tick, ms | scans a second, and p99 in ms |
+| --- | --- | --- | --- |
+| 4 | yes | 150 | 650,000: 1,087 · 700,000: 1,250 · 750,000: 1,248 · 800,000: 1,571 |
+| 4 | yes | 200 | 550,000: 832 · 600,000: 594 · 650,000: 599 · **700,000: 948** |
+| 32 | yes | 150 | **4,000,000: 902** |
+| 4 | no | 150 | **400,000: 752** · 450,000: 1,059 · 500,000: 3,935 · 550,000: 2,988 |
+| 4 | no | 200 | 425,000: 1,070 · 450,000: 1,078 · 475,000: 1,416 · 500,000: 1,065 |
+| 32 | no | 200 | **1,800,000: 890** |
+
+```sh
+deltaflow cluster up big --name NAME --insecure --machines FOUR --worker-machines THIRTY-TWO --nodes 45 --gateways 4 --stores 4 \
+    --shards 16 --processes-per-replica 1 --threads 4 --memory 12GiB --tick-ms 150          # on each of them
+deltaflow bench --http GATEWAYS --rate 4000000 --seconds 180 --lateness 50 --retention 60 \
+    --lane 0/4 --start-at TIME                                                           # and lanes 1 to 3, on one more
+```
+
+So eight times the machines give 5.7 times the rate, or **71% efficiency**, and without hints 4.5 times, or **56%**. We wanted 70% and 50%.
+**Both margins are within the noise of these machines.** The runs on four were made eight at a time, each on other workers' machines,
+and 750,000 was not tried with the longer tick. Slightly earlier builds held 450,000 on four without hints, which would make it 50%,
+and on 32 they missed at 4,000,000 (1,070 ms) and at 1,800,000 without hints (1,245). [The journal](a-share-for-each-cell.md) has every run.
+
+At 4,000,000 a second the log was folded to within 2.6 s of its head throughout, and each store's disk levelled off at 7.5 GB.
+
+### What a node takes
+
+At 1,000 nodes, by `bench/scripts/footprint.py`. Each figure is the most in any one process. Idle is with the 600 views, after 1,500 ticks,
+by when timely's buffers have filled.
+
+| | peers | threads, idle | private MB, idle | at 10,000 scans a second, under faults |
+| --- | --- | --- | --- | --- |
+| the 100 workers that lead a replica | 125 | 16, and at times 17 | 59 | 17 threads, 56 MB |
+| the other 890, of which 290 are spares | 19 | 15 or 16 | 18 | 15 threads, 22 MB |
+| a store, a sequencer, a gateway | 108, 106, 25 | 5 | 39, 22, 61 | |
+
+## The cost of a scan
+
+![CPU and bytes for each scan, against the scans held](../docs/pictures/cost-of-a-scan.svg)
+
+```sh
+cargo bench --bench operators -- --workers 8 --warmup 1220 --seconds 61 --memory 8GiB --plot docs/pictures/cost-of-a-scan.svg
+```
+
+That is the dataflow alone, in one run of 21 minutes on an 8-core VM at commit `30a0706`. Nothing had yet reached its retention.
+
+| million scans held | 18 | 34 | 51 | 99 | 196 | 503 |
+| --- | --- | --- | --- | --- | --- | --- |
+| state, bytes a scan | 60 | 49 | 45 | 41 | 38 | 37 |
+| of that, in memory | 60 | 49 | 45 | 41 | 28 | 9 |
+| CPU, µs a new scan | 7.5 | 8.3 | 8.5 | 8.7 | 9.6 | 11.2 |
+
+The first figures are high because the traffic opens with two million parcels that have one scan each, and a parcel costs four
+times what a scan does. When scans expire as fast as they come, CPU time is about 1.6 times as much. In [a later run of `serve`](../docs/operations/performance.md),
+520 million scans took 34 bytes each before expiry began and up to 40 after, and the whole process took 15 µs for each new one.
+
+The runs with small budgets were of `7ae0828` (50 million scans in 1 GiB) and `d33087c` (text keys in 1.5 GiB).
+
+## Kafka
+
+`bench/scripts/kafka.py` sends scans as JSON through a topic, a source, a view of counts, a sink and another topic. These are all its runs at cc1b33e, on
+one machine of 8 cores that also held the broker and the senders, with `deltaflow serve --workers 2`. Freshness is from when a scan is due to be sent until a consumer
+reads a committed change that counts it.
+
+| options | scans a second | freshness in ms: p50, p99, most | the engine's cores |
+| --- | --- | --- | --- |
+| none, three times | 400,000 | 144, 228, 260; 167, 347, 466; 140, 293, 385 | 1.1 |
+| `--copy --rate 100000`: a second sink delivers every scan | 100,000 | 123, 155, 169 | 0.9 |
+| `--copy --seconds 15` | 400,000 | 142, 227, 318 | 2.4 |
+| `--backlog`: catching up on 12 million | 731,000 | | 1.7 |
+
+So by way of Kafka a p99 of 250 ms is missed as often as not. One gateway runs a connector, and decodes or encodes on one thread. For more than that can do,
+declare several sources, of different topics, into one table.
+
+## TLS and tokens
+
+TLS takes 3% more CPU in one process and 4% more in a cluster, and a few milliseconds. This is `deltaflow bench --rate 400000 --warmup 5
+--seconds 20`, with `--tls` and without, two runs of each in turn on a quiet machine of 32 cores, at about 9476f7e:
+
+| | cores | with TLS | µs a scan | with TLS | p99, ms | with TLS |
+| --- | --- | --- | --- | --- | --- | --- |
+| one process | 4.44, 4.27 | 4.53, 4.41 | 10.9 | 11.2 | 111, 109 | 114, 113 |
+| `--nodes 14 -- --processes-per-replica 2` | 10.81, 11.05 | 11.29, 11.52 | 27.3 | 28.5 | 123, 132 | 129, 136 |
+
+The cost follows messages more than bytes, so its share is larger where they are small. At 100,000 scans a second, in three pairs of runs side by
+side on a busy machine (95827b9), that cluster took 6, 7 and 12% more, and one process with `--producers 10000` took 3, 5 and 5% more.
+
+`CREATE TOKEN` takes 0.7 ms for each, and 39,000 add 4.9 MB to the catalog (`serve`, d369fd7). The journal has the reasons for [tokens](tokens-and-roles.md) and for [TLS](tls.md).
+
+## Flink and Feldera's engine
+
+The same data, queries and machine for all three: 16 million scans, which is 40 s of Marrow's traffic, taken in as fast as each
+can, on a virtual machine with 8 AMD EPYC cores and 32 GB. They ran one at a time. Every run is listed, and the programs are in
+[bench/peers](../bench/peers). The **core** queries are five: parcels at each hub, the fifty most delayed routes,
+throughput by route and hour, activity by hub and minute, and each customer's parcels by status. The **600** ask the same things of one
+region, hub or customer each. They are fewer kinds of query than [the main job](../docs/operations/performance.md) has, and no row expires.
+
+![Scans a second](../docs/pictures/peers.png)
+
+Thousands of scans a second, run by run, with DeltaFlow at 6acf102. We aimed for twice dbsp, and for ten times Flink on the 600.
+
+| scans a step | DeltaFlow's dataflow | dbsp 0.349 | ratio of medians | p99 of a step, ms: DeltaFlow | dbsp |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | 1,516, 1,116, 1,592 | 266, 331, 302 | **5.0** | 28, 48, 28 | 144, 118, 117 |
+| 80,000 | 2,232, 2,404 | 540, 556 | **4.2** | 72, 70 | 261, 252 |
+| 200,000 | 2,902, 2,698 | 833, 704 | **3.6** | 144, 156 | 335, 460 |
+
+| queries | DeltaFlow | Flink 2.3 | ratio of medians |
+| --- | --- | --- | --- |
+| core | 1,359, 1,347 | 181, 208, 182 | **7.4** |
+| 600 | 970, 953 | 88, 87, 89 | **10.9** |
+
+DeltaFlow and dbsp took turns until a time limit cut their third round short, and Flink's rounds ran before them. One earlier round, with
+DeltaFlow at f80029c, had 1,597, 2,235 and 3,091 against dbsp's 382, 551 and 681. The server then did 1,494 on the core queries and 815 on the 600,
+which is only 9.2 times Flink: that aim is met narrowly.
+
+## SQL
+
+The rates of [TPC-H and Nexmark](../docs/internals/tpch-and-nexmark.md) are of `c78cb73`, the run of sqllogictest is of `d7f304d`, and the speed of `VERIFY` is of `ca0dded`.
