@@ -1,4 +1,4 @@
-// Figures as people read them. Times are shown in UTC, as the engine keeps them.
+// Formats numbers and times for display. Times are shown in UTC, as the engine stores them.
 
 const grouped = new Intl.NumberFormat("en");
 const short = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });

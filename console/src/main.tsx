@@ -1,4 +1,4 @@
-// The frame around the pages: signing in, the catalog that they all need, and getting from one to another.
+// The frame around the pages. It handles signing in, loads the catalog and routes between pages.
 
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
@@ -72,7 +72,7 @@ function SignIn({ wasWrong, onToken }: { wasWrong: boolean; onToken(token: strin
   );
 }
 
-/** The page and the name that the address points to. Outside a field, a digit goes to that page. */
+/** Returns the page and the object that the URL names. Outside an input field, a digit key switches to that page. */
 function usePlace<Title extends string>(titles: Title[]): [Title, string] {
   const [hash, setHash] = useState(location.hash);
   useEffect(() => {

@@ -1,28 +1,28 @@
-// Talks to whichever gateway answers. The page came from one of them, but doesn't depend on it.
+// The HTTP client. It fails over between gateways, so the page outlives the gateway that served it.
 
 import type { Answer, Head, Problem } from "./types";
 
-/** A clock that seems to be out by less than this may only have been asked slowly. */
+/** An apparent clock error below this may be only the latency of the request that measured it. */
 const CLOCK_NOISE_MS = 250;
-const PATIENCE_MS = 15_000;
+const TIMEOUT_MS = 15_000;
 
 export class Failure extends Error {
   constructor(
     readonly problem: Problem,
-    /** Zero if there was no answer. */
+    /** The HTTP status, or zero if there was no response. */
     readonly status = 0,
   ) {
     super(problem.message);
   }
 
-  /** Whether another try, or another gateway, might do better. */
-  get isPassing() {
+  /** Whether a retry, perhaps at another gateway, might succeed. */
+  get isRetryable() {
     return [0, 429, 503].includes(this.status);
   }
 }
 
 class Client {
-  /** In a cluster, each gateway's address. */
+  /** The address of each gateway. The list is empty for a single server. */
   addresses: string[] = [];
   origin = location.origin;
   private clockErrorMs = 0;
@@ -39,12 +39,12 @@ class Client {
     return this.addresses.length ? this.addresses.map((address) => `${location.protocol}//${address}`) : [this.origin];
   }
 
-  /** The gateway's place in the cluster's list, or -1. */
+  /** The index of the current gateway in the cluster's list, or -1. */
   get place() {
     return this.origins.indexOf(this.origin.replace("//localhost:", "//127.0.0.1:"));
   }
 
-  /** The time by the engine's clock, since a wall screen's may be far out. */
+  /** Returns the time by the engine's clock, since the clock of a wall display may be far off. */
   now() {
     return Date.now() - this.clockErrorMs;
   }
@@ -60,11 +60,11 @@ class Client {
     return head;
   }
 
-  async get<T>(path: string, signal = AbortSignal.timeout(PATIENCE_MS), origin = this.origin): Promise<T> {
+  async get<T>(path: string, signal = AbortSignal.timeout(TIMEOUT_MS), origin = this.origin): Promise<T> {
     return (await this.request(path, { signal }, origin)).json();
   }
 
-  /** It is not resent, since a script may not be safe to run twice. */
+  /** Runs a script. It is never retried, since a script may not be safe to run twice. */
   async sql(script: string, signal?: AbortSignal): Promise<Answer> {
     return (await this.request("/v1/sql?bigint=string", { method: "POST", body: script, signal })).json();
   }
@@ -77,12 +77,12 @@ class Client {
       throw new Failure((await response.json()).error, response.status);
     } catch (error) {
       const failure = asFailure(error);
-      if (failure.isPassing && (error as Error).name !== "AbortError") this.leave(origin);
+      if (failure.isRetryable && (error as Error).name !== "AbortError") this.leave(origin);
       throw failure;
     }
   }
 
-  /** Turns to the next gateway, unless that has been done already. */
+  /** Fails over from `origin` to the next gateway, unless another request has done so already. */
   leave(origin: string) {
     if (origin === this.origin) this.origin = this.origins[(this.place + 1) % this.origins.length];
   }

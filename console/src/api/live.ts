@@ -1,11 +1,11 @@
-// Keeps a copy of some views, and redraws whoever shows them.
+// Keeps a local copy of some views, and redraws the components that show them.
 
 import { useEffect, useState } from "preact/hooks";
 import { asFailure, type Failure } from "./client";
 import { type Changes, follow } from "./subscription";
 import type { Row } from "./types";
 
-/** No eye reads a number that changes more often. */
+/** The shortest interval between redraws. People cannot read a number that changes more often. */
 const REDRAW_MS = 200;
 
 export class Copy {
@@ -16,7 +16,7 @@ export class Copy {
     return [...this.held.values()].flatMap(({ row, copies }) => Array<Row>(Math.min(copies, 1000)).fill(row));
   }
 
-  /** While there are any, the view has no answer. */
+  /** The errors that rows cause in the view. While there are any, the view has no answer. */
   errors() {
     return [...this.broken].filter(([, count]) => count > 0).map(([message]) => message);
   }
@@ -35,14 +35,14 @@ export class Copy {
 }
 
 export type Live = {
-  /** Undefined until the views have opened. */
+  /** The complete time of the copies, or undefined until the subscription has opened. */
   views?: Record<string, Copy>;
   complete: number;
   sealed: number | null;
   failure?: Failure;
 };
 
-/** `notice` hears of each change after the opening content, and of the time at which it was complete. */
+/** Keeps views up to date. `notice` is called with each change after the opening content, and its complete time. */
 export function useLive(names: string[], notice?: (changes: Changes, complete: number) => void): Live {
   const [, redraw] = useState(0);
   const [live] = useState<Live>({ complete: 0, sealed: null });

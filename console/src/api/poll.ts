@@ -1,39 +1,41 @@
-// Asks the same question again and again.
+// Polls an endpoint, and keeps an earlier response so that pages can compute rates.
 
 import { useEffect, useState } from "preact/hooks";
 import { asFailure, client, type Failure } from "./client";
 import type { Input } from "./types";
 
-/** In a large cluster some answers take a while. The console then asks less often, so as never to be the load. */
-const MOST_BUSY = 0.1;
-const LONGEST_REST_MS = 20_000;
-/** There are no rates until the second answer, so that is asked for soon. */
+/** In a large cluster some responses are slow. The console then polls less often, so that it adds little load. */
+const MAX_BUSY = 0.1;
+const MAX_REST_MS = 20_000;
+/** Rates need two responses, so the second request follows the first after this short delay. */
 const FIRST_REST_MS = 1000;
 const RETRY_MS = 500;
 
 export type Polled<T> = {
   latest?: T;
-  /** An answer from a few seconds before, and how many, for working out rates. */
+  /** A response from a few seconds before the latest, and its age in seconds, for computing rates. */
   earlier?: { value: T; seconds: number };
-  /** Of the last try. */
+  /** The error of the latest request, if it failed. */
   failure?: Failure;
 };
 
-/** With `everyMs` of `Infinity`, it asks until it has one answer, and then only when `key` changes. */
+/** Polls until the component unmounts. If `everyMs` is `Infinity`, it fetches once for each value of `key`. */
 export function usePoll<T>(ask: () => Promise<T>, everyMs: number, key?: unknown): Polled<T> {
   const [polled, setPolled] = useState<Polled<T>>({});
   useEffect(() => {
-    let [timer, isStopped] = [0, false];
+    let timer = 0;
+    let isStopped = false;
     const recent: { value: T; at: number }[] = [];
     async function poll() {
       const asked = performance.now();
       try {
-        const [latest, at] = [await ask(), performance.now()];
+        const latest = await ask();
+        const at = performance.now();
         if (isStopped) return;
         const earlier = recent[0] && { value: recent[0].value, seconds: (at - recent[0].at) / 1000 };
         if (recent.push({ value: latest, at }) > 5) recent.shift();
         setPolled({ latest, earlier });
-        const restMs = earlier ? Math.max(everyMs, Math.min((at - asked) / MOST_BUSY, LONGEST_REST_MS)) : FIRST_REST_MS;
+        const restMs = earlier ? Math.max(everyMs, Math.min((at - asked) / MAX_BUSY, MAX_REST_MS)) : FIRST_REST_MS;
         if (everyMs < Infinity) timer = setTimeout(poll, restMs);
       } catch (error) {
         if (isStopped) return;
@@ -47,7 +49,7 @@ export function usePoll<T>(ask: () => Promise<T>, everyMs: number, key?: unknown
   return polled;
 }
 
-/** Each gateway knows only of its own input, so this asks them all. */
+/** Polls the input statistics of every gateway, since each knows only its own. */
 export function useInputs(): Polled<Input[]> {
   const ask = (origin: string) => client.get<Input>("/v1/input", AbortSignal.timeout(1500), origin).catch(() => []);
   return usePoll(async () => (await Promise.all(client.origins.map(ask))).flat(), 2000);

@@ -11,15 +11,15 @@ import { Empty, Waiting } from "../parts/states";
 
 export const BOARD_VIEWS = ["board_routes", "board_hubs", "board_hours", "board_news"];
 const HOUR_MS = 3_600_000;
-/** Scans that are merely on their way still count for an hour that ended this recently. */
+/** For this long after an hour ends, its new scans are ordinary ones in transit, and are not marked as late. */
 const SETTLES_MS = 15_000;
 const FLASH_MS = 10_000;
-const MOST_HUBS = 12;
+const MAX_HUBS = 12;
 
 type Route = [id: number, origin: string, destination: string, region: string, late: string, oldestPromise: string];
 type Tally = [label: string, count: string];
 type News = [topic: string, words: string, route: number | null, takesRequests: boolean];
-/** By hour: the scans that it has gained since it ended, and when it last did. */
+/** For each hour, the number of scans that it has gained since it ended, and the time of the latest gain. */
 type Corrections = Map<string, { scans: number; time: number }>;
 
 export function Board() {
@@ -60,7 +60,7 @@ export function Board() {
   );
 }
 
-/** An hour that has ended can only gain scans by their coming late. It loses them as they expire, which is no news. */
+/** Records the late scans that an hour gains after it has ended. Scans that it loses through expiry are ignored. */
 function note(corrections: Corrections, { view, changes }: Changes, time: number) {
   if (view !== "board_hours") return;
   for (const [hour, ofHour] of Map.groupBy(changes, ([, [hour]]) => hour as string)) {
@@ -74,7 +74,7 @@ function note(corrections: Corrections, { view, changes }: Changes, time: number
 function Story({ news: [topic, words, , takesRequests] }: { news: News }) {
   const button = (label: string, action: string, node?: string) => {
     const ask = () => client.sql(`INSERT INTO demo_requests VALUES ('${action}', ${node ? `'${node}'` : "NULL"})`);
-    // Asking for our own gateway's death may well go unanswered.
+    // The request may get no response, since it may kill the gateway that handles it.
     return (
       <button class={node ? "" : "primary"} disabled={!takesRequests} onClick={() => ask().catch(() => {})}>
         {label}
@@ -138,7 +138,8 @@ function Hours(props: { hours: Tally[]; corrections: Corrections; complete: numb
   const starts = Array.from({ length: 8 }, (_, ago) => (Math.floor(props.complete / HOUR_MS) - ago) * HOUR_MS);
   const most = Math.max(...scansIn.values());
   const row = (start: number) => {
-    const [scans, correction] = [scansIn.get(start) ?? 0, corrections.get(start)];
+    const scans = scansIn.get(start) ?? 0;
+    const correction = corrections.get(start);
     const isFinal = props.sealed !== null && start + HOUR_MS <= props.sealed;
     return (
       <tr key={start} class={correction && props.complete - correction.time < FLASH_MS ? "marked" : ""}>
@@ -175,7 +176,7 @@ function Hubs({ hubs }: { hubs: Tally[] }) {
     <Panel title="Parcels per hub" aside={<span class="quiet">{total}</span>}>
       <table>
         <tbody>
-          {ranked.slice(0, MOST_HUBS).map(({ name, parcels }) => (
+          {ranked.slice(0, MAX_HUBS).map(({ name, parcels }) => (
             <tr key={name}>
               <td>{name}</td>
               <td class="gauge">

@@ -1,4 +1,4 @@
-// Whether all is well, and if not, why not. Each shard is one line, so a thousand nodes fit on a screen.
+// The Cluster page, which shows health and any problems. Each shard is one line, so a thousand nodes fit on a screen.
 
 import { client } from "../api/client";
 import { type Polled, useInputs, usePoll } from "../api/poll";
@@ -7,9 +7,9 @@ import { bytes, count, percent, plural, roughly, span, sum } from "../format";
 import { Panel, STALE_MS, Tile } from "../parts/figures";
 import { Empty, Waiting } from "../parts/states";
 
-const MOST_NAMED = 5;
-/** With more shards than this, each gets a line and not a card. */
-const MOST_CARDS = 3;
+const MAX_NAMED = 5;
+/** With more shards than this, each shard is shown as a line instead of a card. */
+const MAX_CARDS = 3;
 
 /** A worker, and how busy each of its threads is. */
 type Loaded = WorkerNode & { loads: number[] };
@@ -21,25 +21,26 @@ export function Cluster() {
   if (!status.latest || !status.earlier) return <Waiting what="Asking the nodes" failure={status.failure} />;
 
   const shards = withLoads(status);
-  const [nodes, loads] = [shards.flat(), shards.flat().flatMap((node) => node.loads)];
+  const nodes = shards.flat();
+  const loads = shards.flat().flatMap((node) => node.loads);
   const up = nodes.filter((node) => node.is_up).length + others.filter((node) => !node.trouble).length;
-  const worries = status.failure ? [status.failure.message] : worriesOf(shards, others, status.latest);
+  const problems = status.failure ? [status.failure.message] : problemsOf(shards, others, status.latest);
   return (
     <main class="cluster">
-      <div class={`verdict ${worries.length ? "bad" : "good"}`} role="status">
+      <div class={`verdict ${problems.length ? "bad" : "good"}`} role="status">
         <span class="dot" />
-        <strong>{worries.length ? "Needs attention" : "All is well"}</strong>
-        <span>{worries.join(" ")}</span>
+        <strong>{problems.length ? "Needs attention" : "All is well"}</strong>
+        <span>{problems.join(" ")}</span>
       </div>
       <div class="tiles">
-        <Tile label="Nodes in order">{`${count(up)} of ${count(nodes.length + others.length)}`}</Tile>
+        <Tile label="Healthy nodes">{`${count(up)} of ${count(nodes.length + others.length)}`}</Tile>
         <Tile label="Rows arriving a second">{roughly(arrivalRate(inputs))}</Tile>
         <Tile label="Cores at work">{sum(loads).toFixed(1)}</Tile>
         <Tile label="Busiest thread">{percent(Math.max(0, ...loads))}</Tile>
         <Tile label="Views' state">{bytes(sum(nodes.map(bytesOf)))}</Tile>
       </div>
       <Panel title="Replicas" aside={<span class="quiet">Each block is a thread, filled by how busy it is.</span>}>
-        <div class={`shards ${shards.length > MOST_CARDS ? "dense" : ""}`}>
+        <div class={`shards ${shards.length > MAX_CARDS ? "dense" : ""}`}>
           {shards.map((shard, number) => (
             <Shard nodes={shard} name={shards.length > 1 ? `${number}` : ""} />
           ))}
@@ -134,22 +135,22 @@ function Refused({ inputs }: { inputs?: Input[] }) {
   );
 }
 
-function worriesOf(shards: Loaded[][], others: OtherNode[], { views, connectors, time }: Status) {
+function problemsOf(shards: Loaded[][], others: OtherNode[], { views, connectors, time }: Status) {
   const some = (names: string[], predicate: string) => {
-    const more = names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : "";
-    return names.length ? [`${predicate}: ${names.slice(0, MOST_NAMED).join(", ")}${more}.`] : [];
+    const more = names.length > MAX_NAMED ? ` and ${count(names.length - MAX_NAMED)} more` : "";
+    return names.length ? [`${predicate}: ${names.slice(0, MAX_NAMED).join(", ")}${more}.`] : [];
   };
   const names = <T extends { name: string }>(all: T[], is: (each: T) => unknown) =>
     all.filter(is).map(({ name }) => name);
-  const isLevel = (node: Loaded) => node.replica === node.name && (node.lag_ms ?? Infinity) <= STALE_MS;
-  const alone = shards.filter((shard) => shard.length > 1 && shard.filter(isLevel).length < 2).length;
+  const isUpToDate = (node: Loaded) => node.replica === node.name && (node.lag_ms ?? Infinity) <= STALE_MS;
+  const alone = shards.filter((shard) => shard.length > 1 && shard.filter(isUpToDate).length < 2).length;
   return [
     ...some(
       names(shards.flat(), (node) => !node.is_up),
       "Down",
     ),
     ...others.filter(({ trouble }) => trouble).map(({ name, trouble }) => `${name}: ${trouble}.`),
-    ...(alone ? [`${plural(alone, "shard")} without a twin that could take over.`] : []),
+    ...(alone ? [`${plural(alone, "shard")} without a second replica that could take over.`] : []),
     ...some(
       names(views, (view) => view.trouble),
       "Stopped",
@@ -178,7 +179,7 @@ function withLoads({ latest, earlier }: Polled<Status>): Loaded[][] {
   return latest!.shards.map((shard) => shard.map(loaded));
 }
 
-/** A gateway that has come or gone in between would look like a flood or an ebb. */
+/** Returns rows per second, or zero if the number of gateways changed between the two polls, which would distort it. */
 function arrivalRate({ latest, earlier }: Polled<Input[]>) {
   const rows = (inputs: Input[]) => sum(inputs.flatMap((input) => input.tables.map((table) => table.rows)));
   return latest && earlier?.value.length === latest.length

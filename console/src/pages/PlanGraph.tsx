@@ -8,10 +8,11 @@ import { bytes, count, plural } from "../format";
 import { Panel } from "../parts/figures";
 import { costOf, type Sharing } from "./costs";
 
-const [WIDTH, HEIGHT] = [210, 46];
+const WIDTH = 210;
+const HEIGHT = 46;
 const UNITS_PER_REM = 13;
-const MOST_NAMED = 12;
-/** These keep nothing and cost little, so they would only be clutter. */
+const MAX_NAMED = 12;
+/** The operators that the graph leaves out, because they keep no state and cost little. */
 const SLIGHT = /^(Map|Union|Failures|Repeat)\b/;
 
 export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sharing; status: Polled<Status> }) {
@@ -20,7 +21,9 @@ export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sh
   const others = (id: string) => sharing.users.get(id)!.filter((user) => user !== view);
 
   const box = (id: string) => {
-    const [{ x, y }, cost, shared] = [graph.node(id), costOf(id, status), others(id).length];
+    const { x, y } = graph.node(id);
+    const cost = costOf(id, status);
+    const shared = others(id).length;
     const label = sharing.plans.operators[id].label;
     const facts = [
       cost.bytes > 0 && bytes(cost.bytes),
@@ -59,10 +62,10 @@ export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sh
         <p class="sharers">
           <strong>{sharing.plans.operators[chosen!].label}</strong>
           {named.length ? " is also read by " : " serves this view alone."}
-          {named.slice(0, MOST_NAMED).map((name) => (
+          {named.slice(0, MAX_NAMED).map((name) => (
             <a href={`#views/${encodeURIComponent(name)}`}>{name}</a>
           ))}
-          {named.length > MOST_NAMED && `and ${count(named.length - MOST_NAMED)} more.`}
+          {named.length > MAX_NAMED && `and ${count(named.length - MAX_NAMED)} more.`}
         </p>
       )}
       <svg
@@ -84,7 +87,7 @@ export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sh
   );
 }
 
-/** Tables at the top, and the view at the bottom. */
+/** Lays out the graph, with the tables at the top and the view at the bottom. */
 function lay(view: string, { plans, needs }: Sharing) {
   const graph = new Graph().setGraph({ nodesep: 16, ranksep: 26, marginx: 4, marginy: 4 });
   const isDrawn = (id: string) => !SLIGHT.test(plans.operators[id].label);

@@ -1,4 +1,4 @@
-// Runs statements, and watches views.
+// The SQL page, which runs statements and watches views.
 
 import { useRef, useState } from "preact/hooks";
 import { asFailure, client } from "../api/client";
@@ -9,7 +9,7 @@ import { Panel } from "../parts/figures";
 import { Result, Watch } from "../parts/Result";
 import { Empty, Loading, Trouble } from "../parts/states";
 
-const MOST_LISTED = 100;
+const MAX_LISTED = 100;
 const FIRST_STEPS = `CREATE TABLE scans (hub int, parcel bigint);
 CREATE MATERIALIZED VIEW busiest AS
   SELECT hub, count(*) AS scans FROM scans GROUP BY hub ORDER BY scans DESC;
@@ -25,7 +25,8 @@ export function Sql({ catalog, chosen }: { catalog: Catalog; chosen?: string }) 
 
   async function run() {
     if (running) return;
-    const [cancel, began] = [new AbortController(), performance.now()];
+    const cancel = new AbortController();
+    const began = performance.now();
     setRunning(cancel);
     try {
       const answer = await client.sql(text.current, cancel.signal);
@@ -89,7 +90,7 @@ function Schema({ items, chosen }: { items: Item[]; chosen?: string }) {
     <Panel title="Catalog" aside={search}>
       {!found.length && <Empty>{items.length ? "Nothing matches." : "There are no tables yet."}</Empty>}
       <nav class="schema">
-        {others.slice(0, MOST_LISTED).map(({ name, kind, columns }) => (
+        {others.slice(0, MAX_LISTED).map(({ name, kind, columns }) => (
           <details key={name}>
             <summary>
               {name} <span class="quiet">{kind}</span>
@@ -102,12 +103,12 @@ function Schema({ items, chosen }: { items: Item[]; chosen?: string }) {
           </details>
         ))}
         {watchable.length > 0 && <h3>Watch a materialized view</h3>}
-        {watchable.slice(0, MOST_LISTED).map(({ name }) => (
+        {watchable.slice(0, MAX_LISTED).map(({ name }) => (
           <a href={`#sql/${encodeURIComponent(name)}`} aria-current={name === chosen}>
             {name}
           </a>
         ))}
-        {watchable.length > MOST_LISTED && <Empty>and {count(watchable.length - MOST_LISTED)} more</Empty>}
+        {watchable.length > MAX_LISTED && <Empty>and {count(watchable.length - MAX_LISTED)} more</Empty>}
       </nav>
     </Panel>
   );

@@ -1,4 +1,4 @@
-// Which views cost the most, how fresh each is, and which keys are hot.
+// The Views page, which shows the cost and lag of each view, and the hot keys.
 
 import { useMemo, useState } from "preact/hooks";
 import { client } from "../api/client";
@@ -11,9 +11,10 @@ import { Empty, Trouble, Waiting } from "../parts/states";
 import { type Cost, Sharing } from "./costs";
 import { PlanGraph } from "./PlanGraph";
 
-const MOST_LISTED = 100;
-/** A key is hot if it has this share of the rows, and several times what it would have if all were alike. */
-const [HOT_SHARE, HOT_TIMES] = [0.05, 4];
+const MAX_LISTED = 100;
+/** A key is hot if it has this share of the rows, and this many times the share of an average key. */
+const HOT_SHARE = 0.05;
+const HOT_TIMES = 4;
 
 type Line = ViewStatus & Cost & { lagMs: number };
 const ORDERS: Record<string, (line: Line) => number> = {
@@ -33,7 +34,8 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
   const { time, views } = status.latest;
   const lagOf = ({ complete }: ViewStatus) => (complete === null ? Infinity : Math.max(time - complete, 0));
   const lines = views.map((view) => ({ ...view, ...sharing.share(view.name, status), lagMs: lagOf(view) }));
-  const [line, item] = [lines.find(({ name }) => name === chosen), catalog.items.find(({ name }) => name === chosen)];
+  const line = lines.find(({ name }) => name === chosen);
+  const item = catalog.items.find(({ name }) => name === chosen);
   if (line && item) return <Detail line={line} item={item} sharing={sharing} status={status} />;
 
   const behind = lines.filter(({ lagMs }) => lagMs > STALE_MS).length;
@@ -97,7 +99,7 @@ function Ranking({ lines }: { lines: Line[] }) {
             </tr>
           </thead>
           <tbody>
-            {found.slice(0, MOST_LISTED).map((line) => (
+            {found.slice(0, MAX_LISTED).map((line) => (
               <tr key={line.name}>
                 <td>
                   <a href={`#views/${encodeURIComponent(line.name)}`}>{line.name}</a>
@@ -114,14 +116,14 @@ function Ranking({ lines }: { lines: Line[] }) {
           </tbody>
         </table>
       )}
-      {found.length > MOST_LISTED && <Empty>and {count(found.length - MOST_LISTED)} more</Empty>}
+      {found.length > MAX_LISTED && <Empty>and {count(found.length - MAX_LISTED)} more</Empty>}
     </Panel>
   );
 }
 
 function HotKeys() {
   const tables = useInputs().latest?.flatMap((input) => input.tables);
-  // Every gateway's sample is of the same traffic, so that of the busiest will do.
+  // Every gateway samples the same stream, so the sample of the busiest gateway is enough.
   const busiest = new Map(tables?.toSorted((a, b) => a.rows - b.rows).map((table) => [table.name, table]));
   const keys = [...busiest.values()].flatMap(({ name, commonest }) =>
     commonest.map((key) => ({ table: name, ...key })),
@@ -177,5 +179,5 @@ function Detail({ line, item, sharing, status }: { line: Line; item: Item; shari
 
 function standing({ trouble, complete, absorbed_rows, lagMs }: Line) {
   if (trouble) return "stopped";
-  return complete === null ? `catching up: ${roughly(absorbed_rows ?? 0)} rows` : span(lagMs);
+  return complete === null ? `backfilling: ${roughly(absorbed_rows ?? 0)} rows` : span(lagMs);
 }

@@ -7,14 +7,14 @@ import { sum } from "../format";
 export type Cost = { cores: number; bytes: number };
 
 export class Sharing {
-  /** Each view's operators. */
+  /** The ids of the operators that each view reads. */
   readonly needs = new Map<string, string[]>();
-  /** Each operator's views. */
+  /** The names of the views that read each operator. */
   readonly users = new Map<string, string[]>();
 
   constructor(readonly plans: Plans) {
     for (const [view, roots] of Object.entries(plans.views)) {
-      // A set's iterator also visits what is added on the way.
+      // A set's iterator also visits the elements that are added during the loop, so this finds all inputs.
       const reached = new Set(roots);
       for (const id of reached) plans.operators[id].inputs.forEach((input) => reached.add(input));
       this.needs.set(view, [...reached]);
@@ -36,7 +36,8 @@ export class Sharing {
 }
 
 export function costOf(operator: string, { latest, earlier }: Polled<Status>): Cost {
-  const [now, then] = [latest?.operators[operator], earlier?.value.operators[operator]];
+  const now = latest?.operators[operator];
+  const then = earlier?.value.operators[operator];
   const cores = now && then ? Math.max(now.busy_s - then.busy_s, 0) / earlier!.seconds : 0;
   return { cores, bytes: (now?.bytes ?? 0) + (now?.spilled_bytes ?? 0) };
 }

@@ -1,4 +1,4 @@
-// A SQL editor that completes the catalog's names, and underlines what the engine objected to.
+// A SQL editor that completes the catalog's names, and underlines the location of an error.
 
 import { PostgreSQL, sql } from "@codemirror/lang-sql";
 import { HighlightStyle, syntaxHighlighting } from "@codemirror/language";
@@ -49,7 +49,8 @@ export function Editor(props: Props) {
   }, [props.catalog]);
 
   useEffect(() => {
-    const [view, problem] = [editor.current!, props.problem];
+    const view = editor.current!;
+    const problem = props.problem;
     const marks = problem
       ? [{ ...locate(problem.message, view), severity: "error" as const, message: problem.message }]
       : [];
@@ -59,7 +60,7 @@ export function Editor(props: Props) {
   return <div class="editor" ref={holder} />;
 }
 
-/** A syntax error gives its place, and most others quote the name that is at fault. */
+/** Locates an error in the text. A syntax error gives its position, and most others quote the name at fault. */
 function locate(message: string, { state }: EditorView) {
   const [, line, column] = message.match(/line:? (\d+), column:? (\d+)/i)?.map(Number) ?? [];
   if (line && line <= state.doc.lines) {

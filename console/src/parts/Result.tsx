@@ -1,4 +1,4 @@
-// An answer, or a view as it changes, with a switch between a table and a chart.
+// Shows a query's result or a live view, with a switch between a table and a chart.
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";

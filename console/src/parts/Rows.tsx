@@ -1,4 +1,4 @@
-// Any rows, as a table or as a chart.
+// Shows any rows as a table or as a chart.
 
 import { useEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
@@ -7,8 +7,8 @@ import type { Column, Row, SortKey } from "../api/types";
 import { count, isNumeric, isTemporal, roughly } from "../format";
 import { Empty } from "./states";
 
-const MOST_ROWS = 500;
-const MOST_BARS = 60;
+const MAX_ROWS = 500;
+const MAX_BARS = 60;
 const COLOURS = ["#3b7cf5", "#e8853a", "#1fa37a", "#b565d8"];
 
 type Props = { columns: Column[]; rows: Row[] };
@@ -29,7 +29,7 @@ export function RowTable({ columns, rows }: Props) {
           </tr>
         </thead>
         <tbody>
-          {rows.slice(0, MOST_ROWS).map((row) => (
+          {rows.slice(0, MAX_ROWS).map((row) => (
             <tr>
               {columns.map((_, at) => (
                 <td class={row[at] === null ? `${classes[at]} quiet` : classes[at]}>{text(row[at])}</td>
@@ -38,12 +38,12 @@ export function RowTable({ columns, rows }: Props) {
           ))}
         </tbody>
       </table>
-      {rows.length > MOST_ROWS && <Empty>and {count(rows.length - MOST_ROWS)} more rows</Empty>}
+      {rows.length > MAX_ROWS && <Empty>and {count(rows.length - MAX_ROWS)} more rows</Empty>}
     </>
   );
 }
 
-/** Lines against the first column if that is a time, and otherwise a bar for each row. */
+/** Draws a line chart if the first column is a time, and otherwise a bar for each row. */
 export function RowChart({ columns, rows }: Props) {
   const holder = useRef<HTMLDivElement>(null);
   const plot = useRef<uPlot>(null);
@@ -69,7 +69,7 @@ export function RowChart({ columns, rows }: Props) {
 
   useEffect(() => {
     const dated = () => sorted(rows, columns, []).filter(([time]) => time !== null);
-    const shown = overTime ? dated() : rows.slice(0, MOST_BARS);
+    const shown = overTime ? dated() : rows.slice(0, MAX_BARS);
     labels.current = shown.map(([label]) => text(label));
     const across = shown.map(([time], at) => (overTime ? Date.parse(time as string) / 1000 : at));
     plot.current?.setData([
@@ -81,7 +81,7 @@ export function RowChart({ columns, rows }: Props) {
   return plotted.length ? <div class="chart" ref={holder} /> : <Empty>There is no column of numbers to draw.</Empty>;
 }
 
-/** By `order`, and then by each column, as the engine would list them. */
+/** Sorts rows by `order` and then by each column, as the engine would list them. */
 export function sorted(rows: Row[], columns: Column[], order: SortKey[]) {
   const keys = [...order, ...columns.map((_, column) => ({ column, descending: false, nulls_first: false }))];
   const readers = columns.map(({ type }) => (isNumeric(type) ? Number : isTemporal(type) ? Date.parse : String));
@@ -133,7 +133,7 @@ function options(
   };
 }
 
-/** The chart is measured in pixels, and must grow with the screen as all else does. */
+/** Returns the pixels in one rem. Charts are sized in pixels, and must scale with the screen like the rest of the page. */
 function rem() {
   return parseFloat(getComputedStyle(document.documentElement).fontSize);
 }

@@ -1,10 +1,10 @@
-// Small ways to show a figure.
+// Small components that each show one number.
 
 import type { ComponentChildren } from "preact";
 import { client } from "../api/client";
 import { clock, span } from "../format";
 
-/** Dispatchers act on these answers, and need them to be under a second old. */
+/** The age beyond which an answer is shown as stale. Dispatchers need answers that are under a second old. */
 export const STALE_MS = 1000;
 
 export const isStale = (complete: number) => client.now() - complete > STALE_MS;

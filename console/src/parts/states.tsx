@@ -1,4 +1,4 @@
-// What is shown in place of an answer.
+// The components that stand in for a result while it is loading, empty or failed.
 
 import type { ComponentChildren } from "preact";
 import type { Problem } from "../api/types";
@@ -25,7 +25,7 @@ export function Trouble({ problem }: { problem: Omit<Problem, "code"> }) {
   );
 }
 
-/** Until there is a first answer, says why there is none. */
+/** Says why there is no result yet, until the first response arrives. */
 export function Waiting({ what, failure }: { what: string; failure?: { problem: Problem } }) {
   return failure ? <Trouble problem={failure.problem} /> : <Loading what={what} />;
 }
