@@ -24,7 +24,7 @@ sensible term, though, and then gateways would take the source from each other w
 
 **One commit at a time.** A record that just misses a commit waits for the next, about a tick more than a batch over HTTP does. Overlapping commits would
 need each to name its parent's content and not only its number, or one instance's could follow another's. We did not build that: one at a time carries
-731,000 records a second ([the figures](../docs/guides/kafka.md#how-fast)). Look again if freshness through Kafka must match that through HTTP.
+731,000 records a second ([the figures](measurements.md#kafka)). Look again if freshness through Kafka must match that through HTTP.
 
 ## Where a sink's position lives
 

@@ -56,7 +56,7 @@ The hosts took away 6 to 24% of the time, so a factor of two is noise. Where loa
 | without that last (`8c65e53`) | 139 | 358 | 837 | 1,137 | 4,492 |
 | state may be squeezed further (`06d9116`) | 140 | 296 | 1,611 | 2,051 | 4,385 |
 
-[Performance](../docs/operations/performance.md#state-larger-than-memory) has the runs at 500 million.
+[Another entry](measurements.md#state-larger-than-memory) has the runs at 500 million.
 
 ## Keeping the budget
 

@@ -20,7 +20,7 @@ Timely wants a blocking stream that it can clone, to read on one thread and writ
 | TLS in the kernel | a module that not every machine has |
 | **a lock around the cipher alone, never held at the socket** | a hundred lines, in `crates/wire/src/duplex.rs` |
 
-Only the last was built. [What it all costs](../docs/operations/security.md#what-it-costs) is 3% on one process and 4% on a cluster.
+Only the last was built. [What it all costs](measurements.md#tls-and-tokens) is 3% on one process and 4% on a cluster.
 
 ## Web pages and etcd
 

@@ -18,7 +18,7 @@ const MACHINE_DEFAULTS: [(&str, &str); 2] = [("serve", "workers"), ("demo", "rat
 
 #[test]
 fn the_page_is_current() {
-    let mut program = crate::Command::command();
+    let mut program = crate::CommandLine::command();
     program.build();
     let mut page = INTRODUCTION.to_owned();
     describe_subcommands(&program, &mut page);
