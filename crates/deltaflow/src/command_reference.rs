@@ -13,8 +13,8 @@ This page lists every command and flag of the `deltaflow` program, as `deltaflow
 It is generated from the program: after changing a flag, run `cargo xtask bless command_reference`.
 ";
 
-/// The arguments whose defaults follow from the number of cores, each with its command. The page must be the same on every machine.
-const MACHINE_DEFAULTS: [(&str, &str); 2] = [("serve", "workers"), ("demo", "rate")];
+/// The arguments whose defaults depend on the machine, each with its command. The page must be the same everywhere.
+const MACHINE_DEFAULTS: [(&str, &str); 3] = [("serve", "workers"), ("demo", "rate"), ("bench", "scratch")];
 
 #[test]
 fn the_page_is_current() {
