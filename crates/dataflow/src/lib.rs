@@ -1,7 +1,7 @@
 //! Runs plans on worker threads, with their state in differential traces.
 //!
 //! ```text
-//!             Command                                                          Report
+//!             Command                                                       EngineReport
 //! Engine::send ──▶ worker 0 ══▶ every worker: tables ─▶ operators ══▶ worker 0 ──▶ collector ──▶
 //! ```
 //!
@@ -21,7 +21,7 @@ mod shard_exchange;
 mod wiring;
 mod worker;
 
-pub use arrangement::{Contents, Lease, MemoryBudget, Page, PageBlock, Run};
+pub use arrangement::{BlockContents, Lease, MemoryBudget, Page, PageBlock, Run};
 pub use engine::{Engine, Shape};
 pub use inbox::Inbox;
 pub use protocol::{
@@ -30,6 +30,6 @@ pub use protocol::{
 };
 pub use shard_exchange::ExchangeMessage;
 
-/// About how many rows an operator handles before the worker may turn to another: enough to spread the fixed cost of
-/// a chunk thin, and few enough to stay in cache. It is a [weight](deltaflow_model::weight), so for wide rows it is 2 MiB.
+/// About how many rows an operator handles before the worker may turn to another: enough to amortize the fixed cost of
+/// a chunk, and few enough to stay in cache. It is a [weight](deltaflow_model::weight), so for wide rows it is 2 MiB.
 const PIECE_WEIGHT: usize = 8192;

@@ -157,7 +157,8 @@ pub struct WorkerState {
 
 /// The states of some workers of a replica of another size, which one new worker must redistribute.
 ///
-/// Each former worker's state goes to exactly one new worker. It does not matter which, since its rows are routed again.
+/// Each former worker's state goes to exactly one new worker. It does not matter which, since its rows are routed
+/// again.
 #[derive(Clone)]
 pub struct RescalingState {
     /// The number of workers that the former replica had.

@@ -1,7 +1,7 @@
 //! Arithmetic on multiplicities, and on sums that are weighted by them.
 //!
-//! A join multiplies multiplicities, so four tables with 60,000 rows under one key pass 64 bits. Each function here gives
-//! the exact result, or [fails](crate::containment::fail) the view that is being computed.
+//! A join multiplies multiplicities, so four tables with 60,000 rows under one key pass 64 bits. Each function here
+//! gives the exact result, or [fails](crate::containment::fail) the view that is being computed.
 //!
 //! Invariant: no result is `Diff::MIN`, so any diff can be negated without a check.
 

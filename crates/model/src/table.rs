@@ -54,7 +54,8 @@ pub enum Op {
 }
 
 impl Table {
-    /// The usual `max_row_bytes`. Every view may keep copies of a row, and rows of 60 MiB took 700 MB each under 600 views.
+    /// The usual `max_row_bytes`. Every view may keep copies of a row, and rows of 60 MiB took 700 MB each under 600
+    /// views.
     pub const DEFAULT_MAX_ROW_BYTES: usize = 1 << 20;
     /// The highest `max_row_bytes` that a table may have, which is also the most that one SQL message can carry.
     pub const HIGHEST_MAX_ROW_BYTES: usize = 16 << 20;

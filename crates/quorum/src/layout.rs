@@ -2,7 +2,8 @@
 //!
 //! Invariant: every tick of a cluster's log states the layout that is in force, and no node is given a tick that states
 //! another layout than its own. A sequencer must read a tick before it can append the next, so the first tick fixes the
-//! layout. A backup holds no ticks, so a restored cluster has a layout of its own. See `journal/the-layout-is-in-the-log.md`.
+//! layout. A backup holds no ticks, so a restored cluster has a layout of its own. See
+//! `journal/the-layout-is-in-the-log.md`.
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -25,7 +26,8 @@ pub struct ClusterLayout {
     pub stores: Vec<String>,
     /// The bucket that takes the place of the stores.
     pub bucket: Option<String>,
-    /// The addresses of the nodes that are witnesses: the first three stores, or with a bucket the first three sequencers.
+    /// The addresses of the nodes that are witnesses: the first three stores, or with a bucket the first three
+    /// sequencers.
     pub witnesses: Vec<String>,
     /// The addresses of the cluster's own etcd nodes, if it has any.
     pub etcd: Vec<String>,
@@ -40,7 +42,8 @@ pub struct TicksWithLayout<T> {
 }
 
 impl ClusterLayout {
-    /// The id with which the nodes of this cluster greet each other, so that nodes whose layouts differ never cooperate.
+    /// The id with which the nodes of this cluster greet each other, so that nodes whose layouts differ never
+    /// cooperate.
     pub fn cluster_id(&self, name: &str) -> ClusterId {
         ClusterId::named(name).qualified(&FORMAT.encode(self))
     }

@@ -11,7 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::{Arc, Weak};
 
-use deltaflow_dataflow::{Contents, Lease, Page, PageBlock, Run, STATE_VERSION, TraceId, WorkerState};
+use deltaflow_dataflow::{BlockContents, Lease, Page, PageBlock, Run, STATE_VERSION, TraceId, WorkerState};
 use deltaflow_model::{ViewId, ranges_within};
 use itertools::Itertools;
 
@@ -58,7 +58,7 @@ struct Saving<'a> {
     open_files: HashMap<FileClass, DataFile>,
     /// The pages written so far, with their leases. Pages may refer to these files only once the part is committed, or
     /// they would keep the files of a failed save from being deleted.
-    page_blocks: Vec<(Contents, Arc<Lease>)>,
+    page_blocks: Vec<(BlockContents, Arc<Lease>)>,
 }
 
 /// Which of a save's data files a piece goes to. The pieces of one class tend to become garbage at the same time.

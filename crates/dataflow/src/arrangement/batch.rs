@@ -49,7 +49,8 @@ pub(super) struct RunList {
 
 impl RunBatch {
     pub(super) fn new(run: Arc<Run>, format: &Arc<RunFormat>) -> Self {
-        let (size, format) = (run.size(), Arc::clone(format));
+        let size = run.size();
+        let format = Arc::clone(format);
         RunList { runs: vec![run], size, merging: Vec::new(), format, since: CommitTime::default(), failure: None }
             .into()
     }
@@ -104,7 +105,8 @@ impl RunList {
     }
 
     fn finish(&mut self, at: usize) {
-        let ((inputs, merge), before) = (self.merging.remove(at), self.runs.len());
+        let (inputs, merge) = self.merging.remove(at);
+        let before = self.runs.len();
         match merge.finish() {
             Ok(merged) => drop(self.runs.splice(inputs, merged)),
             Err(reason) => self.failure = Some(reason),
@@ -125,7 +127,8 @@ impl Merger<RunBatch> for JoinedBatches {
 
     /// Does all the work at once. It leaves the fuel untouched, which tells the spine that the work is done.
     fn work(&mut self, older: &RunBatch, newer: &RunBatch, _: &mut isize) {
-        let (older, newer) = (older.run_list(), newer.run_list());
+        let older = older.run_list();
+        let newer = newer.run_list();
         let after_older = |(runs, merge): &(Range<usize>, Arc<Merge>)| {
             (older.runs.len() + runs.start..older.runs.len() + runs.end, Arc::clone(merge))
         };

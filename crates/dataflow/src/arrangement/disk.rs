@@ -72,7 +72,8 @@ impl SpillDisk {
     }
 
     pub(super) fn write(&self, mut rows: Vec<u8>) -> Option<Spilled> {
-        let (bytes, checksum) = (rows.len(), xxh3_64(&rows));
+        let bytes = rows.len();
+        let checksum = xxh3_64(&rows);
         // To write part of a block, the system would first read it.
         rows.resize(bytes.next_multiple_of(BLOCK_BYTES as usize), 0);
         let (file, offset) = self.reserve(rows.len() as u64)?;

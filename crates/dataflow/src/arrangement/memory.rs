@@ -56,10 +56,12 @@ impl MemoryBudget {
         })
     }
 
+    /// A budget with no limit, under which nothing is ever spilled.
     pub fn unbounded() -> Arc<Self> {
         Self::new(usize::MAX, PathBuf::new())
     }
 
+    /// The limit on the memory of the whole process, not only of its arrangements.
     pub fn budget_bytes(&self) -> usize {
         self.budget_bytes
     }
@@ -129,7 +131,8 @@ impl MemoryBudget {
     }
 
     fn review_share(&self) {
-        let (budget, used) = (self.budget_bytes, self.used_bytes());
+        let budget = self.budget_bytes;
+        let used = self.used_bytes();
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
         let sample = MemorySample { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
         self.share_bytes.store(sample.next_share(self.share_bytes.load(Relaxed)), Relaxed);
@@ -150,7 +153,8 @@ impl MemoryBudget {
     /// Evicts until no more than `target_bytes` are used, and says whether it stopped short because it had freed
     /// `max_bytes`.
     fn evict_down_to(&self, target_bytes: usize, max_bytes: usize) -> bool {
-        let (mut freed, mut failures) = (0, 0);
+        let mut freed = 0;
+        let mut failures = 0;
         while self.used_bytes() > target_bytes && freed < max_bytes && failures < 3 {
             let Some(page) = self.take_coldest() else { break };
             self.has_run_short.store(true, Relaxed);

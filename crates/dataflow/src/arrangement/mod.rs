@@ -40,7 +40,7 @@ use self::memory::Charge;
 pub use self::memory::MemoryBudget;
 pub(crate) use self::merge_thread::merge_thread_busy;
 pub use self::page::Page;
-pub use self::page_block::{Contents, PageBlock};
+pub use self::page_block::{BlockContents, PageBlock};
 pub use self::run::Run;
 pub(crate) use self::snapshot::{Found, Snapshot};
 pub(crate) use self::trace::ArrangementReader;
@@ -90,12 +90,20 @@ impl Size {
 impl Arrangement {
     /// Creates an arrangement that holds `runs`, oldest first, as of `time`.
     pub(crate) fn new(format: RunFormat, memory: &Arc<MemoryBudget>, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
-        let (format, cache_charge) = (Arc::new(format), Charge::new(memory));
-        let (mut trace, cache) = (Trace::new(&format), Cache::new(&format, runs.is_empty()));
+        let format = Arc::new(format);
+        let cache_charge = Charge::new(memory);
+        let mut trace = Trace::new(&format);
+        let cache = Cache::new(&format, runs.is_empty());
         runs.into_iter().for_each(|run| trace.append(time, run));
-        let (deferred, deferred_size, released_before) = Default::default();
-        let writer =
-            WriterState { trace, cache, deferred, deferred_size, changed_at: time, cache_charge, released_before };
+        let writer = WriterState {
+            trace,
+            cache,
+            deferred: Vec::new(),
+            deferred_size: Size::default(),
+            changed_at: time,
+            cache_charge,
+            released_before: CommitTime::default(),
+        };
         Self { format, memory: Arc::clone(memory), writer: Rc::new(RefCell::new(writer)) }
     }
 
@@ -216,7 +224,8 @@ impl Arrangement {
 
     fn write_back(&self) {
         let mut writer = self.writer.borrow_mut();
-        let (time, deferred) = (writer.changed_at, std::mem::take(&mut writer.deferred));
+        let time = writer.changed_at;
+        let deferred = std::mem::take(&mut writer.deferred);
         writer.deferred_size = Size::default();
         let cached = (writer.cache.unwritten_rows() > 0).then(|| writer.cache.take_unwritten(&self.format));
         drop(writer);

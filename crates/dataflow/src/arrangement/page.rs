@@ -18,7 +18,8 @@ use super::rank::KeyRank;
 
 /// The most rows that a page holds.
 pub(super) const PAGE_ROWS: usize = 2048;
-/// Wide rows are divided into pages of between this size and twice it, so that reading one row back from disk stays cheap.
+/// Wide rows are divided into pages of between this size and twice it, so that reading one row back from disk stays
+/// cheap.
 const PAGE_BYTES: usize = PAGE_ROWS * NARROW_ROW_BYTES;
 /// A page's last row is never spilled. With this many rows to a page, that is at most a sixteenth of the state.
 const MIN_ROWS: usize = 16;

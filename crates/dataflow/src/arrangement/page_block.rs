@@ -16,14 +16,14 @@ pub struct PageBlock {
     /// The pages, in sort order.
     pub pages: Vec<Arc<Page>>,
     /// Where each page's rows lie in the serialized block.
-    pub contents: Contents,
+    pub contents: BlockContents,
     /// For each page, its index and then its rows. This is empty in a block that was deserialized.
     bytes: Vec<u8>,
 }
 
 /// Where each page's rows are in a block's encoding. It doesn't keep the pages alive.
 #[derive(Clone, Default)]
-pub struct Contents(Vec<PageExtent>);
+pub struct BlockContents(Vec<PageExtent>);
 
 #[derive(Clone)]
 struct PageExtent {
@@ -48,7 +48,7 @@ impl PageBlock {
             bytes.extend(rows);
         }
         entries.iter_mut().for_each(|entry| entry.from_end = bytes.len() - entry.from_end);
-        Self { pages, contents: Contents(entries), bytes }
+        Self { pages, contents: BlockContents(entries), bytes }
     }
 
     fn decode(mut rest: &[u8]) -> Option<Self> {
@@ -62,11 +62,11 @@ impl PageBlock {
             entries.push(PageExtent::new(&page, after.len(), rows));
             pages.push(page);
         }
-        Some(Self { pages, contents: Contents(entries), bytes: Vec::new() })
+        Some(Self { pages, contents: BlockContents(entries), bytes: Vec::new() })
     }
 }
 
-impl Contents {
+impl BlockContents {
     /// Makes the pages read their rows through `lease` from now on, whenever the rows are not in memory.
     pub fn refer_to(&self, lease: &Arc<Lease>) {
         for &PageExtent { ref page, from_end, bytes, checksum } in &self.0 {

@@ -47,7 +47,8 @@ impl Trace {
     pub(super) fn new(format: &Arc<RunFormat>) -> Self {
         // The operator's identity only labels log events, which are turned off.
         let operator = OperatorInfo::new(0, 0, Rc::from([]));
-        let (mut spine, exerted) = (Spine::new(operator.clone(), None, None), Arc::new(AtomicBool::new(false)));
+        let mut spine = Spine::new(operator.clone(), None, None);
+        let exerted = Arc::new(AtomicBool::new(false));
         let note = Arc::clone(&exerted);
         spine.set_exert_logic(Arc::new(move |levels| {
             let effort = effort(levels);

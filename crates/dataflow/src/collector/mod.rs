@@ -82,11 +82,22 @@ pub(crate) fn run(
 ) {
     /// Events come in bursts, and one report serves for a whole burst.
     const BURST: usize = 64;
-    let (ticks, applied, sinks, views, dirty, exports, failed) = Default::default();
-    let (router, max_bytes) =
-        (Router::new(shared.place, workers, orders), (shared.memory.budget_bytes() / 16).max(256 << 20));
-    let mut collector = Collector { workers, ticks, applied, sinks, views, dirty, router, exports, max_bytes, failed };
-    let (report, mut timeout) = (&*shared.report, None);
+    let router = Router::new(shared.place, workers, orders);
+    let max_bytes = (shared.memory.budget_bytes() / 16).max(256 << 20);
+    let mut collector = Collector {
+        workers,
+        ticks: BTreeSet::new(),
+        applied: None,
+        sinks: HashMap::default(),
+        views: HashMap::default(),
+        dirty: BTreeSet::new(),
+        router,
+        exports: HashMap::default(),
+        max_bytes,
+        failed: Vec::new(),
+    };
+    let report = &*shared.report;
+    let mut timeout = None;
     loop {
         let first = match events.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
             Err(RecvTimeoutError::Disconnected) => return,

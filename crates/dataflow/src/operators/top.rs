@@ -62,7 +62,7 @@ impl PhysicalOperator for TopOperator {
         let old = self.winners.latest().lookup(&changes);
 
         let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
-        let selection = Selection::new(self, &rows);
+        let selection = WinnerSelection::new(self, &rows);
         let mut settled = Picks::with_capacity(rows.len());
         let mut underfull = Vec::new();
         for (group, winners) in (0..).zip(old.by_group(changes.len())) {
@@ -119,7 +119,7 @@ impl TopOperator {
 }
 
 /// Selects the winners among the rows of one chunk, one group at a time.
-struct Selection<'a> {
+struct WinnerSelection<'a> {
     top: &'a TopOperator,
     rows: &'a Chunk,
     /// The total order of the rows within a group.
@@ -137,7 +137,7 @@ struct UnderfullGroup {
     changed: Range<usize>,
 }
 
-impl<'a> Selection<'a> {
+impl<'a> WinnerSelection<'a> {
     fn new(top: &'a TopOperator, rows: &'a Chunk) -> Self {
         let format = top.winners.format();
         let within_group = |terms: usize| RowOrder::new(rows, rows, &format.order[format.key_terms().len()..terms]);
@@ -170,14 +170,12 @@ impl<'a> Selection<'a> {
     /// ```
     fn settle(
         &self,
-        winners: Range<usize>,
-        changes: Range<usize>,
+        mut winners: Range<usize>,
+        mut changes: Range<usize>,
         horizon: Option<usize>,
         output: &mut Picks,
     ) -> PlaceCounter {
         debug_assert!(horizon.is_none_or(|horizon| horizon + 1 == winners.end), "the horizon is the last winner");
-        let mut winners = winners;
-        let mut changes = changes;
         let diffs = self.rows.diffs();
         let mut places = PlaceCounter::new(self.top.ranking);
         let mut previous = 0;
@@ -190,10 +188,8 @@ impl<'a> Selection<'a> {
                 (true, _) => Ordering::Greater,
                 (_, true) => Ordering::Less,
             };
-            let won = next.is_le().then(|| winners.next());
-            let changed = next.is_ge().then(|| changes.next());
-            let won = won.flatten();
-            let changed = changed.flatten();
+            let won = next.is_le().then(|| winners.next()).flatten();
+            let changed = next.is_ge().then(|| changes.next()).flatten();
             let row = won.or(changed).expect("one of the two has a row left");
             if won.is_none() && horizon.is_some_and(|horizon| self.deciding.compare(row, horizon).is_gt()) {
                 break;
@@ -240,7 +236,7 @@ impl<'a> Selection<'a> {
                 let times = found.rows.column(expiry.column).words();
                 found = found.filter(|row| expiry.of(times[row]) > now);
             }
-            let selection = Selection::new(self.top, &found.rows);
+            let selection = WinnerSelection::new(self.top, &found.rows);
             let mut winners = Picks::with_capacity(small.len());
             for rows in found.by_group(small.len()) {
                 selection.settle(0..0, rows, None, &mut winners);
@@ -276,7 +272,7 @@ impl<'a> Selection<'a> {
             known = format.sort(&Chunk::concat(&[known].into_iter().chain(more).collect::<Vec<_>>())).rows;
 
             let mut winners = Picks::with_capacity(known.len());
-            let places = Selection::new(self.top, &known).settle(0..0, 0..known.len(), None, &mut winners);
+            let places = WinnerSelection::new(self.top, &known).settle(0..0, 0..known.len(), None, &mut winners);
             // Where ties share a place, only a row that lost proves that no more ties follow.
             let no_more_ties = self.top.ranking == Ranking::RowNumber || winners.len() < known.len();
             if exhausted || places.next_untied() > self.top.limit && no_more_ties {

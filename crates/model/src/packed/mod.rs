@@ -94,7 +94,8 @@ impl Packed {
         self.rows.bytes() + self.columns.iter().map(PackedColumn::heap_bytes).sum::<usize>()
     }
 
-    /// About how many bytes the rows take once unpacked. A long string counts once, since the rows that have it share it.
+    /// About how many bytes the rows take once unpacked. A long string counts once, since the rows that have it share
+    /// it.
     pub fn unpacked_bytes(&self) -> usize {
         let fixed = self.len * fixed_row_bytes(self.columns.iter().map(PackedColumn::layout));
         fixed + self.columns.iter().map(PackedColumn::long_string_bytes).sum::<usize>()

@@ -149,7 +149,9 @@ impl BlobStore for Stores {
                 Some(Ok(outcome)) = writes.next() => match outcome {
                     Ok(store) => {
                         synced.push(store);
-                        confirmations.extend((synced.len() >= QUORUM).then(|| self.confirm_copies(name, synced.clone())));
+                        if synced.len() >= QUORUM {
+                            confirmations.push(self.confirm_copies(name, synced.clone()));
+                        }
                     }
                     Err(error) => failures.push(error),
                 },
