@@ -77,7 +77,7 @@ impl Batch {
         Self { name, table: Table::Photos, is_delete, rows }
     }
 
-    /// Other content under the same name.
+    /// Returns a batch with the same name and different rows.
     pub(crate) fn impostor(&self) -> Self {
         let mut other = self.clone();
         other.rows.push(self.rows[0].clone());
@@ -107,7 +107,7 @@ impl Batch {
         }
     }
 
-    /// How many rows its one row stands for, if it is bulk.
+    /// Returns how many rows in the engine this batch's single row stands for, if it is a bulk batch.
     pub(crate) fn copies(&self) -> Option<usize> {
         match self.table {
             Table::Flood => Some(FLOOD_ROWS),

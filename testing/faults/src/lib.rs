@@ -33,7 +33,7 @@ pub use crate::record::{Promise, Violation};
 pub use crate::system::Shape;
 use crate::system::{System, TOKEN, disk};
 
-/// How long anything may take before it counts as never. Speed is the benchmark's business.
+/// How long any step may take before it counts as a failure. It is generous, because this suite does not measure speed.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One run of the suite.

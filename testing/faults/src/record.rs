@@ -127,7 +127,7 @@ pub(crate) enum Protocol {
 #[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Manner {
-    /// Nothing.
+    /// The transaction does nothing else.
     Insert,
     /// These two have the engine add to a balance.
     Update,

@@ -35,7 +35,7 @@ pub const TARGETS: [(&str, Target); 16] = [
     ("cluster-formats", |bytes| one_of(deltaflow_cluster::fuzz::DECODERS, bytes)),
 ];
 
-/// The first byte chooses.
+/// Runs one of `targets`, which the input's first byte selects.
 fn one_of(targets: &[Target], bytes: &[u8]) {
     if let Some((&choice, rest)) = bytes.split_first() {
         targets[usize::from(choice) % targets.len()](rest);

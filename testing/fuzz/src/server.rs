@@ -17,7 +17,7 @@ use crate::sql::SCHEMA;
 
 const STARTUP: &[u8] = b"\0\0\0\x18\0\x03\0\0user\0deltaflow\0\0";
 const TIMEOUT: Duration = Duration::from_millis(500);
-/// A subscription never ends by itself.
+/// How much of a response is read. The limit is needed because a subscription never ends by itself.
 const MAX_ANSWER_BYTES: u64 = 1 << 10;
 
 struct Running {

@@ -42,7 +42,8 @@ pub(crate) fn binary(bytes: &[u8]) {
     }
 }
 
-/// More than a nicety: the tables' files hold some types as text.
+/// Checks that a value survives being written and read again. Table files rely on this, since they hold some types as
+/// text.
 fn check_round_trips(value: &Value, ty: Type) {
     let printed = text::to_string(value.as_ref(), ty);
     let read = text::parse(&printed, ty, &mut Vec::new()).map(|value| value.to_value());

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(180);
 const PROGRAM: &str = env!("CARGO_BIN_EXE_deltaflow");
 
-/// A dozen processes are enough for ten cores.
+/// Limits how many clusters run at once, because a cluster of a dozen processes keeps ten cores busy.
 static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 10).clamp(1, 3)))
 });

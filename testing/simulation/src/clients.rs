@@ -90,7 +90,8 @@ impl Clients {
         answer.map(drop)
     }
 
-    /// Nothing pins this base, so the log may move on while a slow network carries it. There is no other excuse.
+    /// Loads the log's base. Nothing pins that base, so the load may fail if the log is trimmed meanwhile, but for no
+    /// other reason.
     pub(crate) async fn load_base(&self) {
         let log = self.cluster.log_of(&self.cluster.those(Role::Replica)[0]).await;
         let slow_until = self.cluster.machines.iter().filter_map(|it| it.ailments.lock().slow_network.end()).max();
@@ -183,7 +184,8 @@ impl Clients {
         }
     }
 
-    /// Writes to one table: blindly, or if nobody else has since it looked, with a turn or without.
+    /// Writes to one table, either unconditionally or on condition that nobody has written since its read, with or
+    /// without a table lease.
     async fn teller(self) {
         while Instant::now() < self.until {
             sleep(millis(1..self.pause_ms)).await;

@@ -33,7 +33,7 @@ pub(crate) struct Cluster {
     pub(crate) history: Arc<History>,
     pub(crate) processes_per_replica: usize,
     network: Arc<Network>,
-    /// By machine.
+    /// The running nodes, by the name of their machine.
     nodes: Mutex<BTreeMap<String, (Arc<Process>, Node)>>,
 }
 
@@ -84,7 +84,7 @@ impl Cluster {
         any(&self.those(role))
     }
 
-    /// Does nothing if it is running.
+    /// Starts a machine's node, unless it is running.
     pub(crate) fn start(self: &Arc<Self>, machine: &Arc<Machine>) {
         if machine.is_up() {
             return;
@@ -124,7 +124,7 @@ impl Cluster {
         self.call(replica, log).await.unwrap()
     }
 
-    /// Those that are running.
+    /// Returns the workers that are running.
     pub(crate) fn workers(&self) -> Vec<Arc<Worker>> {
         let worker = |(process, node): &(Arc<Process>, Node)| match node {
             Node::Worker(worker) if !process.ended.is_cancelled() => Some(worker.clone()),

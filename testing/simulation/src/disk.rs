@@ -25,7 +25,7 @@ use crate::machine::{Process, millis, one_in};
 /// before it, and no deletion.
 const LONGEST_LISTING: usize = 32;
 
-/// Every file's content, and with none, every folder.
+/// The content of every file. A folder has `None`.
 pub(crate) type Image = BTreeMap<PathBuf, Option<Vec<u8>>>;
 
 pub(crate) struct Disk {
@@ -35,7 +35,7 @@ pub(crate) struct Disk {
     fate: Mutex<Option<Image>>,
 }
 
-/// By inode.
+/// What has been synced, by inode.
 #[derive(Default)]
 struct Synced {
     files: HashMap<u64, Vec<u8>>,
@@ -146,7 +146,7 @@ fn children(folder: &Path) -> Vec<Child> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(child).collect()
 }
 
-/// A store's folder, at the pace of its machine's disk.
+/// A store's folder, whose operations take as long as its machine's simulated disk does.
 pub(crate) struct Paced {
     pub(crate) folder: Folder,
     pub(crate) process: Arc<Process>,

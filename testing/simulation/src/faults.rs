@@ -32,7 +32,7 @@ pub(crate) enum Fault {
     Rot,
     /// No store can read its blobs.
     FailingReads,
-    /// It hears nothing from one other machine.
+    /// The machine receives nothing from one other machine.
     CutOneWay,
     Partition,
     SlowNetwork,
@@ -108,7 +108,7 @@ impl Striker {
         (state.faults, state.bad_disks)
     }
 
-    /// Picks a machine that `fault` can befall.
+    /// Picks a machine to which `fault` applies.
     pub(crate) fn victim(&self, fault: Fault) -> Arc<Machine> {
         let stores = self.cluster.those(Role::Store);
         let workers = self.cluster.those(Role::Worker);
@@ -122,7 +122,7 @@ impl Striker {
         }
     }
 
-    /// It heals by itself after `span`.
+    /// Injects `fault` into one machine. The fault ends by itself after `span`.
     pub(crate) fn strike(self: &Arc<Self>, fault: Fault, victim: &Arc<Machine>, span: Duration) {
         tracing::info!("FAULT: {fault:?} on {} for {span:?}", victim.name);
         self.state.lock().faults += 1;
@@ -152,7 +152,7 @@ impl Striker {
         }
     }
 
-    /// Lays no more traps, and waits until every machine has been started.
+    /// Stops injecting faults, and waits until every machine has been started.
     pub(crate) async fn relent(&self) {
         self.state.lock().fuse = None;
         self.cluster.history.0.lock().ambushes = 0.0;

@@ -45,7 +45,7 @@ pub(crate) struct Machine {
 pub(crate) struct Ailments {
     /// Nothing gets in or out, or reaches the disk. Timers still run, which a real pause would stop.
     pub(crate) stalled: Until,
-    /// By machine: what that one sends does not arrive.
+    /// The machines whose messages do not arrive here, and until when.
     pub(crate) deaf_to: BTreeMap<String, Until>,
     pub(crate) slow_network: Until,
     /// Connections are reset, and bits flipped in flight.
@@ -64,7 +64,7 @@ pub(crate) struct Until(pub(crate) Option<Instant>);
 pub(crate) struct Process {
     pub(crate) machine: Arc<Machine>,
     pub(crate) ended: CancellationToken,
-    /// If so, its peers are not told that it has gone.
+    /// Whether the process ended by a loss of power, in which case its peers are not told.
     pub(crate) lost_power: AtomicBool,
 }
 

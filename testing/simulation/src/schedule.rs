@@ -18,7 +18,7 @@ use crate::faults::{Fault, Striker};
 use crate::machine::{Role, any, millis, one_in};
 use crate::system::elapsed;
 
-/// Longer than any ailment, and any client's wait to resend.
+/// How long recovery may take. It is longer than any fault lasts, and than any client waits before it resends.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(400);
 /// For a batch to be acknowledged, while one node is out.
 const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
@@ -29,7 +29,7 @@ pub(crate) struct Summary {
     pub(crate) bad_disks: u64,
     pub(crate) ticks: u64,
     pub(crate) seconds: u64,
-    /// Differs if any random choice did.
+    /// A hash of the run, which differs if any random choice differed.
     fingerprint: u64,
 }
 

@@ -30,7 +30,7 @@ pub(crate) struct Worker {
 pub(crate) struct Replica {
     pub(crate) members: Vec<usize>,
     pub(crate) caught_up: bool,
-    /// Tells it from an earlier replica of the same members.
+    /// Distinguishes this replica from an earlier one with the same members.
     incarnation: u64,
 }
 
@@ -88,7 +88,7 @@ impl Worker {
         }
     }
 
-    /// Ends when the replica does.
+    /// Forms a replica of `members`, and returns when that replica ends.
     async fn gather(&self, members: &[usize]) -> Option<()> {
         let invite = async |&member: &usize| {
             let mut updates = self.peers[member].stream(&Request::Join).await.ok()?;

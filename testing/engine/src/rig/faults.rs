@@ -39,7 +39,7 @@ impl Rig {
         self.journal[entries..].iter().for_each(|entry| self.replicas[replica].follow(entry));
     }
 
-    /// It holds every view, even one that is still catching up.
+    /// Begins a checkpoint of every view, including those that are still backfilling.
     pub(super) fn begin_checkpoint(&mut self, replica: usize) {
         self.finish_checkpoint(replica);
         let opened = self.running.iter().copied();
@@ -51,7 +51,8 @@ impl Rig {
             Some(Checkpoint { position, entries, opened, states: Default::default(), abandoned: 0 });
     }
 
-    /// What comes after a checkpoint is reported again. What came before is not, so it must have been heard.
+    /// Waits for a replica's checkpoint to finish. A restarted replica repeats only the reports after its checkpoint,
+    /// so this also waits for all earlier reports.
     fn finish_checkpoint(&mut self, index: usize) {
         self.wait_until(|rig| {
             let replica = &rig.replicas[index];

@@ -31,10 +31,10 @@ const TIMEOUT: Duration = Duration::from_secs(300);
 pub struct Rig {
     replicas: Vec<Replica>,
     network: ShardNetwork,
-    /// Each with the replica that it is from.
+    /// The engines' reports, each with the index of the replica that sent it.
     reports: mpsc::Receiver<(usize, EngineReport)>,
     reporter: mpsc::Sender<(usize, EngineReport)>,
-    /// Stands in for the log.
+    /// The entries so far, which take the place of the log.
     journal: Vec<Entry>,
     position: Position,
     /// The views that the engines are to report on.
@@ -72,12 +72,13 @@ enum Entry {
 }
 
 impl Rig {
-    /// One shard, with no replica.
+    /// Starts one shard that has a single replica.
     pub fn start(size: Size, time: CommitTime) -> Self {
         Self::layered(&[vec![size]], 0, Dice::new(0), time)
     }
 
-    /// `shards` has the size of each replica of each shard, of which the last few are `root_shards`. The `dice` shuffle the exchange messages.
+    /// Starts several shards. `shards` gives the size of each replica of each shard, and its last `root_shards` entries
+    /// are the root shards. The `dice` shuffle the exchange messages.
     pub fn layered(shards: &[Vec<Size>], root_shards: usize, dice: Dice, time: CommitTime) -> Self {
         let sharding = Sharding { leaves: shards.len() - root_shards, root_shards: root_shards };
         let (reporter, reports) = mpsc::channel();

@@ -7,9 +7,9 @@ use crate::dice::Dice;
 
 pub(super) struct ShardNetwork {
     dice: Dice,
-    /// All that some replica could still send again.
+    /// Every message that some replica could still send again.
     kept: Vec<EncodedMessage>,
-    /// Each with the replica that it is on its way to.
+    /// The messages in flight, each with the index of the replica that it is addressed to.
     travelling: Vec<(usize, EncodedMessage)>,
 }
 

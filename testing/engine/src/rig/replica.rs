@@ -16,9 +16,9 @@ use super::{Entry, Position};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Size {
     pub processes: usize,
-    /// In each process.
+    /// The number of worker threads in each process.
     pub threads: usize,
-    /// For all the processes together. The rest of their state goes to disk.
+    /// The memory budget of all the processes together. State beyond it spills to disk.
     pub memory_bytes: usize,
 }
 
@@ -41,7 +41,7 @@ pub(super) struct Checkpoint {
     /// The views whose content is known as of then.
     pub(super) opened: Vec<ViewId>,
     pub(super) states: BTreeMap<usize, WorkerState>,
-    /// How many workers gave it up.
+    /// How many workers abandoned the checkpoint.
     pub(super) abandoned: usize,
 }
 
@@ -56,7 +56,7 @@ impl Size {
 }
 
 impl Replica {
-    /// Its reports go to `reports` under its `name`.
+    /// Starts a replica, which sends its reports to `reports`, labelled with `name`.
     pub(super) fn start(
         place: Place,
         size: Size,

@@ -18,7 +18,7 @@ pub(super) struct Answers {
     pub claims: Vec<Claim>,
 }
 
-/// What a client was led to believe of one view throughout some times.
+/// What a client's answers say about one view's content during a span of times.
 pub(super) struct Claim {
     pub line: Line,
     pub view: usize,
@@ -28,13 +28,13 @@ pub(super) struct Claim {
 
 pub(super) enum Belief {
     Holds(Content),
-    /// It differs by this from what it held at that time.
+    /// The view differs by this much from its content at that time.
     HasChanged {
         since: Millis,
         by: Content,
     },
     IsBroken,
-    /// It held this at one of those times, at least.
+    /// The view had this content at one or more of the span's times.
     HeldOnce(Content),
 }
 
@@ -73,7 +73,8 @@ impl Answers {
         }
     }
 
-    /// `times` are all those that were told, up to when every batch's fate is `certain`.
+    /// Compares the claims with SQLite's answers at `times`, which are all the times that clients were told. It stops
+    /// at `certain`, up to which every batch's outcome is known.
     pub(super) fn compare(
         &self,
         applied: &[Applied],
@@ -120,8 +121,8 @@ impl Answers {
     }
 }
 
-/// A read or a subscription may fail for now, and for a time over a minute ago. Nothing else is an excuse, since the
-/// clients ask only for modest views that exist.
+/// Checks a failed read or subscription. It may fail temporarily, or because it asked for a time over a minute ago. Any
+/// other failure is a violation, since the clients ask only for small views that exist.
 pub(super) fn check_failure(exchange: &Exchange, past: Option<Millis>, here: &mut Place) {
     match (exchange.status, past.map(|time| here.clock - time)) {
         _ if exchange.is_in_doubt() => here.count("failed reads"),

@@ -7,7 +7,7 @@ use crate::record::{Event, Exchange, Line, Promise};
 
 #[derive(Default)]
 pub(super) struct Catalog {
-    /// The views that must exist, and the line since which.
+    /// The views that must exist, each with the line of the record from which it must.
     present: HashMap<String, Line>,
     absent: HashMap<String, Line>,
     /// A request to create these went unanswered. It may still be on its way, and arrive after their drop.
@@ -57,7 +57,7 @@ impl Catalog {
     }
 }
 
-/// The 7 in `ranks__7a`.
+/// Returns the number of the pair that a copied view belongs to, such as the 7 in `ranks__7a`.
 fn pair_of(view: &str) -> Option<&str> {
     Some(view.split_once("__")?.1.trim_end_matches(['a', 'b']))
 }

@@ -10,7 +10,7 @@ use crate::record::{Event, Line, Millis, Promise, Reading};
 pub(super) struct Forward {
     /// Any time that a client was told: a stamp, or the time of an answer.
     pub told: HighWater,
-    /// Only those that close their time to new batches.
+    /// The greatest time that a client was told is complete, and so closed to new batches.
     pub complete: HighWater,
     times: BTreeSet<Millis>,
 }

@@ -68,7 +68,7 @@ pub(super) fn rows_at(applied: &[Applied], view: &str, time: Millis) -> Result<V
 struct Oracle<'a> {
     sqlite: Connection,
     pending: &'a [Applied<'a>],
-    /// The answers whose tables haven't changed since they were worked out.
+    /// The cached answers of views whose tables have not changed since the answers were computed.
     known: ByView<Option<Content>>,
 }
 

@@ -77,7 +77,7 @@ impl Writes {
         }
     }
 
-    /// In the order in which they took effect.
+    /// Returns the applied batches, in the order in which they took effect.
     pub(super) fn applied(&self) -> Vec<Applied<'_>> {
         let applied = self.batches.values().filter_map(|sent| match &sent.fate {
             Fate::Applied { receipt, line, .. } => Some(Applied { batch: &sent.batch, receipt, line: *line }),

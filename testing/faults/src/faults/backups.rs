@@ -35,7 +35,8 @@ pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
     Ok(nemesis.load.read_restored(&address, time, began_after)?)
 }
 
-/// Mostly returns as it writes its first file, and else while it is still waiting for a snapshot.
+/// Waits until a backup is under way: usually until it writes its first file, and otherwise while it still waits for a
+/// snapshot.
 fn amid_backup(nemesis: &mut Nemesis, place: &Path) -> Result<Stray> {
     let files = disk::files(place).len();
     let mut backup = nemesis.system.back_up(place)?;

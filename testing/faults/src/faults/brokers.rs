@@ -5,7 +5,7 @@ use rustix::process::Signal;
 
 use super::Nemesis;
 
-/// Half the time a gateway, which may be amid a transaction with it, crashes too.
+/// Kills the broker. Half the time a gateway crashes too, possibly during a transaction with that broker.
 pub(super) fn kill(nemesis: &mut Nemesis) -> Result<()> {
     let gateway = nemesis.pick(&["gateway"]);
     let victims = if nemesis.rng.bool() { vec![gateway] } else { Vec::new() };
@@ -24,7 +24,8 @@ pub(super) fn pause(nemesis: &mut Nemesis) -> Result<()> {
     signal(nemesis, Signal::CONT)
 }
 
-/// Each gateway in turn sleeps until another has taken its connectors, and wakes believing that it still runs them.
+/// Pauses each gateway in turn until another has taken over its connectors. The gateway resumes as if it still ran
+/// them.
 pub(super) fn pause_connectors(nemesis: &mut Nemesis) -> Result<()> {
     let gateways = if nemesis.is_cluster() { nemesis.system.with_role("gateway") } else { vec![0] };
     nemesis.announce(&gateways);

@@ -16,7 +16,7 @@ pub(super) fn overload(nemesis: &mut Nemesis) -> Result<()> {
     Ok(nemesis.load.overload()?)
 }
 
-/// Late rows wait their turn to be admitted, and a node crashes while they do.
+/// Uploads a backlog, and crashes a node while the late rows are queued for admission.
 pub(super) fn upload_backlog(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(ANY_ROLE);
     let is_taken = nemesis.load.send_waves(Table::Backlog, 10);
@@ -74,7 +74,7 @@ pub(super) fn explode(nemesis: &mut Nemesis) -> Result<()> {
     execute(nemesis, &format!("DROP TABLE IF EXISTS {table} CASCADE")).map(drop)
 }
 
-/// Asks for it once, hangs up, and asks again, as an impatient client would.
+/// Sends the exploding query as an ad-hoc query, disconnects, and sends it again, as an impatient client would.
 pub(super) fn explode_once(nemesis: &mut Nemesis) -> Result<()> {
     let Bomb { table, insert, query } = Bomb::plant(nemesis)?;
     execute(nemesis, &insert)?;
@@ -95,7 +95,7 @@ struct Bomb {
 }
 
 impl Bomb {
-    /// Makes only the table.
+    /// Creates and fills the table, but does not run the query.
     fn plant(nemesis: &mut Nemesis) -> Result<Self> {
         nemesis.announce(&[]);
         let table = format!("fuse_{}", clock());

@@ -10,7 +10,7 @@ use super::{
 pub(crate) struct Fault {
     pub name: &'static str,
     pub(super) needs: Needs,
-    /// How many of it are in a deck. The slow ones are few.
+    /// How many times the fault appears in each shuffled list of faults. Slow faults appear rarely.
     pub(super) weight: usize,
     pub(super) inject: fn(&mut Nemesis) -> Result<()>,
 }
@@ -25,7 +25,7 @@ pub(super) enum Needs {
     Kafka,
     /// An engine with TLS and a token.
     Tokens,
-    /// A cluster, and five minutes.
+    /// A cluster, and a run of at least five minutes.
     LongRun,
 }
 

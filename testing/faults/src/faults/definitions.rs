@@ -14,7 +14,7 @@ use crate::load::{Client, Stream};
 use crate::record::{Promise, Protocol, Violation, clock};
 use crate::{TIMEOUT, stalled};
 
-/// No producer is told, so every view must go on as if nothing had happened.
+/// Alters a table without telling its producers. Every view must be unaffected.
 pub(super) fn alter_table(nemesis: &mut Nemesis) -> Result<()> {
     let tables = ["members", "stock", "sales", "takings", "flood", "inbox", "accounts", "records"];
     let table = tables[nemesis.rng.usize(..tables.len())];
@@ -53,7 +53,7 @@ pub(super) fn replace_view(nemesis: &mut Nemesis) -> Result<()> {
     execute(nemesis, &format!("DROP TABLE IF EXISTS {view}_of CASCADE")).map(drop)
 }
 
-/// One node crashes, or all do, before or during or just after the work.
+/// Runs the work while one node or all nodes crash, either before, during or just after it.
 fn amid_crash(nemesis: &mut Nemesis, work: impl AsyncFnOnce(Client) -> Result<()> + Send) -> Result<()> {
     let victims = if nemesis.rng.u8(..3) == 0 { nemesis.everyone() } else { vec![nemesis.pick(ANY_ROLE)] };
     nemesis.announce(&victims);

@@ -16,7 +16,7 @@ use crate::system::disk::{self, Damage};
 use crate::system::shim::{Switch, Syncs};
 use crate::{TIMEOUT, stalled, wait_until};
 
-/// The roles whose disks hold something, stores twice over since theirs hold the data.
+/// The roles that keep state on disk. Stores are listed twice, so that they are picked more often.
 pub(super) const KEEPERS: &[&str] = &["store", "store", "etcd", "worker"];
 
 pub(super) fn empty(nemesis: &mut Nemesis) -> Result<()> {
@@ -24,7 +24,7 @@ pub(super) fn empty(nemesis: &mut Nemesis) -> Result<()> {
     wipe(nemesis, node)
 }
 
-/// Takes each at its word that it has caught up.
+/// Empties the disks of nodes one after another, moving on as soon as each reports that it has caught up.
 pub(super) fn empty_each_in_turn(nemesis: &mut Nemesis) -> Result<()> {
     let nodes = nemesis.system.with_role(KEEPERS[nemesis.rng.usize(..KEEPERS.len())]);
     nemesis.announce(&nodes);
@@ -79,7 +79,8 @@ pub(super) fn kill_all_and_lose_one(nemesis: &mut Nemesis) -> Result<()> {
     backup.map_or_else(|| disk::empty(data), |backup| disk::copy(&backup, data))
 }
 
-/// Every disk of etcd is lost, and an operator founds it anew. Half the time only the witnesses' disks remember.
+/// Erases every disk of etcd, and creates etcd anew as an operator would. Half the time only the witnesses' disks still
+/// hold the ticks.
 pub(super) fn refound_etcd(nemesis: &mut Nemesis) -> Result<()> {
     let members = nemesis.system.with_role("etcd");
     nemesis.announce(&members);
@@ -109,7 +110,7 @@ pub(super) fn truncate(nemesis: &mut Nemesis) -> Result<()> {
     damage(nemesis, Damage::Truncate)
 }
 
-/// Spoils the tables' files on one store after another, taking each at its word that it has caught up.
+/// Corrupts the tables' files on one store after another, moving on as soon as each reports that it has caught up.
 pub(super) fn damage_each_in_turn(nemesis: &mut Nemesis) -> Result<()> {
     let stores = nemesis.system.with_role("store");
     nemesis.announce(&stores);
@@ -121,7 +122,7 @@ pub(super) fn damage_each_in_turn(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// Spoils the tables' files under a running store, and has the replicas rebuilt so that they read them.
+/// Corrupts the tables' files under a running store, and has the replicas rebuilt so that they read those files.
 pub(super) fn rot(nemesis: &mut Nemesis) -> Result<()> {
     let store = nemesis.victim(&["store"]);
     nemesis.node(store).pause();
@@ -173,8 +174,8 @@ pub(super) fn slow(nemesis: &mut Nemesis) -> Result<()> {
     with_switch(nemesis, node, Switch::SyncDelayMs, millis)
 }
 
-/// With too few disks that sync, nothing may be acknowledged. Each kind of sync stalls alone, lest waiting for one
-/// hide that another is skipped.
+/// Stalls syncs on so many disks that nothing may be acknowledged. Each kind of sync is stalled separately, since
+/// waiting for one kind could hide that another is skipped.
 pub(super) fn stall_syncs(nemesis: &mut Nemesis) -> Result<()> {
     const STALL: i64 = 2_000;
     let nodes =
@@ -214,7 +215,7 @@ pub(super) fn fail_writes(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// A lone server loses only its checkpoints, which are said to save nothing but time.
+/// Empties a node's folder. A single server loses only its checkpoints, which it must be able to recompute.
 pub(super) fn wipe(nemesis: &mut Nemesis, node: usize) -> Result<()> {
     nemesis.kill(&[node]);
     let data = &nemesis.node(node).data;

@@ -12,7 +12,7 @@ pub(super) fn lose_power(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.endure()
 }
 
-/// Half the time a cluster loses a disk with it, so that one synced copy is not enough.
+/// Cuts the power of every node. Half the time a cluster also loses a disk, so that one synced copy is not enough.
 pub(super) fn black_out(nemesis: &mut Nemesis) -> Result<()> {
     let nodes = nemesis.everyone();
     nemesis.announce(&nodes);
@@ -25,7 +25,8 @@ pub(super) fn black_out(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// What a killed node wrote is still there when it restarts, and looks as safe as what it had synced.
+/// Cuts the power after a crash and restart. Unsynced writes survive the crash, and the node could mistake them for
+/// durable ones.
 pub(super) fn black_out_after_crash(nemesis: &mut Nemesis) -> Result<()> {
     let nodes = nemesis.everyone();
     nemesis.announce(&nodes);
@@ -38,7 +39,7 @@ pub(super) fn black_out_after_crash(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.cut_power(&nodes)
 }
 
-/// A node that says that it has caught up must have synced what it copied, since another disk may go next.
+/// Cuts the power after a repair. A node that reports that it has caught up must have synced what it copied.
 pub(super) fn black_out_after_repair(nemesis: &mut Nemesis) -> Result<()> {
     let mut nodes = nemesis.system.with_role(["store", "store", "etcd"][nemesis.rng.usize(..3)]);
     nemesis.rng.shuffle(&mut nodes);
@@ -50,7 +51,7 @@ pub(super) fn black_out_after_repair(nemesis: &mut Nemesis) -> Result<()> {
     wipe(nemesis, nodes[1])
 }
 
-/// Makes the engine one that acknowledges before it syncs, which a power cut must expose.
+/// Makes the engine acknowledge batches without syncing them, which a power cut must expose.
 pub(super) fn lie(nemesis: &mut Nemesis) -> Result<()> {
     let nodes = [nemesis.system.with_role("store"), nemesis.workers()].concat();
     nemesis.announce(&nodes);
@@ -72,7 +73,7 @@ pub(super) fn hang(nemesis: &mut Nemesis) -> Result<()> {
     })
 }
 
-/// The disk dies and the node lives on, unless it chooses not to.
+/// Fails a node's disk while the node runs. The node may keep running or exit.
 pub(super) fn unplug(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(KEEPERS);
     nemesis.excuse(&[node]);
@@ -95,7 +96,7 @@ pub(super) fn fill(nemesis: &mut Nemesis) -> Result<()> {
     })
 }
 
-/// Slows every sync for a moment before the blow, so that it falls between a write and its sync.
+/// Slows every sync just before a fault, so that the fault falls between a write and its sync.
 fn with_unsynced_writes(nemesis: &mut Nemesis, blow: impl FnOnce(&mut Nemesis) -> Result<()>) -> Result<()> {
     let nodes = [nemesis.system.with_role("store"), nemesis.workers()].concat();
     for &node in &nodes {

@@ -38,7 +38,7 @@ pub(super) fn crash_behind(nemesis: &mut Nemesis) -> Result<()> {
     execute(nemesis, &format!("DROP TABLE IF EXISTS {0}_rows, {0}_partners CASCADE", laggard.view)).map(drop)
 }
 
-/// A view that counts pairs, each of which is dear to judge, and what its one subscriber knows.
+/// A view that counts pairs of rows under an expensive condition, and the state of its one subscriber.
 struct Laggard {
     view: String,
     rows: i64,
@@ -80,7 +80,7 @@ impl Laggard {
         took
     }
 
-    /// Tells whether, within the limit, it caught up or was suspended.
+    /// Follows the view, and returns whether it caught up or was suspended within the limit.
     fn follow(&mut self, load: &Load, limit: Duration) -> Result<bool> {
         let ended = load.within(limit, async |mut client| self.catch_up(&mut client).await);
         ended.map_or(Ok(false), |ended| ended.map(|()| true))

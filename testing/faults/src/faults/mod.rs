@@ -33,7 +33,7 @@ use crate::load::Load;
 use crate::record::{Event, Promise, Recorder, Violation};
 use crate::system::{Node, Shape, System, disk};
 
-/// Does the harm.
+/// Injects the faults, and keeps track of which nodes it has harmed.
 pub(crate) struct Nemesis<'a> {
     system: &'a mut System,
     load: &'a Load,
@@ -61,7 +61,7 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// Deals faults from shuffled decks, so that every kind comes up, until the time is over.
+    /// Injects faults in shuffled order, so that every kind occurs, until the time is over.
     pub(crate) fn run(&mut self, only: &[String], duration: Duration) -> Result<()> {
         let copies = |fault: &Fault| {
             if only.is_empty() { fault.weight } else { only.iter().filter(|name| *name == fault.name).count() }
@@ -114,7 +114,7 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// Does as a service manager would, and waits until every node says that it has caught up.
+    /// Restarts the dead nodes as a service manager would, and waits until every node reports that it has caught up.
     fn restart_the_dead(&mut self) -> Result<()> {
         for attempt in 0..4 {
             self.account_for_deaths();
@@ -209,7 +209,7 @@ impl<'a> Nemesis<'a> {
         nodes.iter().try_for_each(|&node| self.system.drives[node].restore_power())
     }
 
-    /// A kill or, where there are drives, as likely a power cut.
+    /// Crashes the nodes by killing them or, if they have their own drives, equally often by cutting their power.
     fn crash(&mut self, nodes: &[usize]) -> Result<()> {
         if self.has_drives() && self.rng.bool() {
             self.cut_power(nodes)?;
@@ -220,7 +220,7 @@ impl<'a> Nemesis<'a> {
         Ok(())
     }
 
-    /// Takes the blame for the deaths of these nodes, unless they are dead already.
+    /// Records that these nodes are allowed to exit, unless they are dead already.
     fn excuse(&mut self, nodes: &[usize]) {
         let living = nodes.iter().filter(|&&node| self.system.nodes[node].is_alive());
         self.may_be_dead.extend(living);
@@ -244,7 +244,7 @@ const ANY_ROLE: &[&str] = &["gateway", "etcd", "store", "sequencer", "worker"];
 /// The roles that `shim.c` reaches.
 const OUR_ROLES: &[&str] = &["gateway", "store", "sequencer", "worker"];
 
-/// Does two things at once.
+/// Runs two closures concurrently.
 fn meanwhile<A: Send, B>(aside: impl FnOnce() -> A + Send, here: impl FnOnce() -> B) -> (A, B) {
     thread::scope(|scope| {
         let aside = scope.spawn(aside);

@@ -26,7 +26,8 @@ pub(super) fn cut_one_way(nemesis: &mut Nemesis) -> Result<()> {
     mend(nemesis)
 }
 
-/// One node of each role, which could pass for a cluster. The rest have all that they need.
+/// Partitions off one node of each role, which could mistake themselves for a cluster. The other nodes still have a
+/// quorum.
 pub(super) fn cut_minority(nemesis: &mut Nemesis) -> Result<()> {
     let minority = nemesis.one_of_each_role();
     nemesis.announce(&minority);
@@ -35,7 +36,7 @@ pub(super) fn cut_minority(nemesis: &mut Nemesis) -> Result<()> {
     mend(nemesis)
 }
 
-/// Two sides drawn by lot, or a scatter of broken links on which no two nodes agree.
+/// Partitions the nodes into two random sides, or breaks random links so that no two nodes see the same network.
 pub(super) fn cut_at_random(nemesis: &mut Nemesis) -> Result<()> {
     let mut nodes = nemesis.everyone();
     nemesis.rng.shuffle(&mut nodes);
@@ -96,7 +97,7 @@ pub(super) fn flap(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// TCP turns loss into delays, which differ by connection and so reorder messages.
+/// Drops packets. TCP turns the loss into delays, which differ by connection and so reorder messages.
 pub(super) fn lose_packets(nemesis: &mut Nemesis) -> Result<()> {
     let (nodes, percent) =
         if nemesis.rng.bool() { (vec![nemesis.pick(ANY_ROLE)], 30) } else { (nemesis.everyone(), 5) };

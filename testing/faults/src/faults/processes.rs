@@ -33,7 +33,7 @@ pub(super) fn pause(nemesis: &mut Nemesis) -> Result<()> {
     pause_for(nemesis, 0)
 }
 
-/// Longer than a segment may wait to be admitted.
+/// Pauses a node for longer than a segment may wait to be admitted.
 pub(super) fn pause_for_long(nemesis: &mut Nemesis) -> Result<()> {
     pause_for(nemesis, 5_000)
 }
@@ -47,7 +47,7 @@ fn pause_for(nemesis: &mut Nemesis, min_millis: u64) -> Result<()> {
     Ok(())
 }
 
-/// Pauses about as long as the others wait before they take over, again and again.
+/// Pauses a node repeatedly, each time for about as long as the others wait before they take over.
 pub(super) fn stutter(nemesis: &mut Nemesis) -> Result<()> {
     let role = nemesis.pick(ANY_ROLE);
     let nodes = nemesis.system.with_role(&nemesis.node(role).role);
@@ -99,7 +99,7 @@ pub(super) fn crash_while_defining(nemesis: &mut Nemesis) -> Result<()> {
     crash(nemesis, &[victim])
 }
 
-/// Both replicas, two or three stores, every sequencer, and so on.
+/// Kills several nodes of one role: both replicas, two or three stores, every sequencer, and so on.
 pub(super) fn kill_role(nemesis: &mut Nemesis) -> Result<()> {
     let role = ANY_ROLE[nemesis.rng.usize(..ANY_ROLE.len())];
     let mut nodes = nemesis.system.with_role(role);
@@ -124,7 +124,7 @@ pub(super) fn lose_machine(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// Outlasts the lateness, so that batches in doubt are too late by the time that they are resent.
+/// Keeps the engine down for longer than the lateness, so that batches in doubt are too late when they are resent.
 pub(super) fn long_outage(nemesis: &mut Nemesis) -> Result<()> {
     kill_all(nemesis)?;
     nemesis.sleep(16_000..20_000);
@@ -165,7 +165,7 @@ pub(super) fn storm(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
-/// A lone server has no other clock to go by, so its own is only set back.
+/// Gives a node a wrong clock. A single server has no other clock to compare with, so its clock is only set back.
 pub(super) fn wrong_clock(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(OUR_ROLES);
     let hours = nemesis.rng.i64(1..10) * if nemesis.is_cluster() && nemesis.rng.bool() { 1 } else { -1 };

@@ -15,10 +15,11 @@ pub(crate) struct Client {
     pub(super) shared: Arc<Shared>,
     pub(super) rng: Rng,
     pub(super) gateway: usize,
-    /// How long it waits for an answer at first.
+    /// The client's initial timeout.
     pub(super) min_wait: Duration,
     http: reqwest::Client,
-    /// In a row. Each makes the client wait longer, so that an engine that is only slow gets to answer.
+    /// The number of consecutive timeouts. The timeout grows with it, so that an engine that is merely slow gets to
+    /// answer.
     timeouts: u32,
 }
 
@@ -100,7 +101,8 @@ impl Client {
         self.if_in_time(answer).await.inspect(|_| self.timeouts = 0)
     }
 
-    /// The same for a step towards an answer, which doesn't yet show that the engine is prompt again.
+    /// Applies the client's timeout to one step of a request. Success does not reset the timeout, since the request may
+    /// still be slow.
     pub(super) async fn if_in_time<T>(&mut self, step: impl Future<Output = T>) -> Option<T> {
         timeout(self.time_limit(), step).await.inspect_err(|_| self.timeouts += 1).ok()
     }

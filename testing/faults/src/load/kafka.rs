@@ -104,8 +104,9 @@ pub(super) async fn drain(client: Client, broker: String, (view, columns): (&str
     }
 }
 
-/// Ends only if, a minute after the load has stopped, a transaction from before then is still open. A broker that is killed
-/// amid a commit can forget to close it, and then nobody can. It is a breach either way, but a fence of our own tells whose.
+/// Resolves only if a transaction is still open a minute after the load has stopped. A broker that is killed during a
+/// commit can leave a transaction open. That is a violation in any case, and fencing the producer shows whether the
+/// broker or the engine caused it.
 async fn await_hang(client: &Client, broker: &str, topic: &str) -> Violation {
     const LIMIT: Duration = Duration::from_secs(10);
     let ends = |isolation| {
@@ -163,7 +164,7 @@ impl Sum {
         // A `reset` is ignored. Nothing ever leaves these topics, so only the first is called for.
     }
 
-    /// A row with fewer than no copies is shown as null.
+    /// Returns the summed rows. A row with a negative multiplicity is shown as null.
     fn rows(&mut self) -> Vec<Value> {
         let later = self.changes.split_off(&(self.complete() + 1, String::new()));
         let mut copies: BTreeMap<_, i64> = BTreeMap::new();

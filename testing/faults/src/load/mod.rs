@@ -39,7 +39,7 @@ use crate::schema::Table;
 use crate::{TIMEOUT, stalled, wait_until};
 
 const PRODUCERS: usize = 6;
-/// How far back the clients ask. It passes the promised minute, to see the history end honestly.
+/// How far back the clients read. It exceeds the promised minute, to check that reads beyond the history fail properly.
 const MEMORY: Millis = 70_000;
 
 pub(crate) struct Load {
@@ -156,7 +156,7 @@ impl Load {
         move || sendings.iter().all(JoinHandle::is_finished)
     }
 
-    /// The other clients would just avoid a gateway that never recovers.
+    /// Waits until every gateway answers. The other clients would merely avoid a gateway that never recovers.
     pub(crate) fn await_every_gateway(&self, when: &str) -> Result<(), Violation> {
         let read = async |mut client| reader::read_from_each_gateway(&mut client, "tills", Reading::Latest).await;
         self.within_timeout(&format!("every gateway to answer {when}"), read)

@@ -16,7 +16,7 @@ use crate::schema::{FLOOD_ROWS, Table};
 /// The rows of a wave differ only in a counter of 15 bits at most.
 const BULK_ROW_BYTES: u64 = 2;
 
-/// Sends small batches, and does all that a nervous or confused producer might.
+/// Sends small batches, with the resends and the misused names that a real producer might send.
 pub(super) async fn produce(mut client: Client) {
     let producer = format!("till-{}", client.shared.fresh_number());
     let mut applied: Vec<Batch> = Vec::new();

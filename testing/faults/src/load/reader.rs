@@ -32,7 +32,8 @@ pub(super) async fn read_by_postgres(mut client: Client) {
     }
 }
 
-/// Such views must stand as they did at the backup's time, which is recorded in place of the answer's own.
+/// Reads views from a restored engine. They must be as they were at the backup's time, which is recorded as the
+/// answer's time.
 pub(super) async fn read_restored(mut client: Client, address: &str, time: Millis, began_after: Line) {
     for view in STANDING.iter().filter(|view| !view.changes_with_time()) {
         let mut exchange = loop {

@@ -60,7 +60,7 @@ async fn transfer_until_failure(client: &mut Client, session: &Session, manners:
     }
 }
 
-/// Those that read hold up other rows when they collide, so they come less often.
+/// Pauses between transactions. Those that read block other writes when they conflict, so they are sent less often.
 async fn rest(manner: Manner, rng: &mut Rng) {
     nap(if manner == Manner::Insert { 50 } else { rng.u64(..400) }).await;
 }

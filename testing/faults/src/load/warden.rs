@@ -5,7 +5,7 @@ use reqwest::Method;
 use super::{Client, nap};
 use crate::record::Event;
 
-/// What the tokens are for. They have no right to any other view.
+/// The one view that the issued tokens may read.
 const GRANTED: &str = "tills";
 
 pub(super) async fn issue_and_revoke(mut client: Client) {

@@ -33,7 +33,7 @@ pub(crate) struct Broker {
 }
 
 impl Broker {
-    /// It takes that port, and the next.
+    /// Sets up a broker that listens on the given port and the next one.
     pub(super) fn install(jars: &Path, folder: PathBuf, host: &str, port: u16) -> Result<Self> {
         let address = format!("{host}:{port}");
         let controller = format!("127.0.0.1:{}", port + 1);
@@ -48,7 +48,7 @@ impl Broker {
         Ok(broker)
     }
 
-    /// Kills it first, if it is running.
+    /// Starts the broker, first killing it if it is running.
     pub(crate) fn restart(&mut self) -> Result<()> {
         self.process = None;
         let log = File::options().create(true).append(true).open(self.folder.with_extension("log"))?;

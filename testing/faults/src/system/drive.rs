@@ -14,7 +14,7 @@ use rustix::ioctl::{Setter, ioctl, opcode};
 use super::{disk, run};
 
 const CAPACITY_BYTES: u64 = 8 << 30;
-/// These turn off ext4's kindnesses to a program that forgets to sync, and keep the image small.
+/// These options turn off the ext4 features that hide a missing sync, and keep the image small.
 const MOUNT_OPTIONS: &str = "loop,noauto_da_alloc,commit=600,nobarrier,discard,noinit_itable";
 
 pub(crate) struct Drive {
