@@ -26,7 +26,7 @@ mod sharding;
 
 pub use choice::{choose_plans, choose_plans_with_threshold};
 pub use cost::{check_cost, check_heights, check_union_branches};
-pub use explain::{describe, explain};
+pub use explain::{NodeLabels, explain};
 pub use lower::aggregate_over_frame;
 pub use planner::{Migration, Planner};
 pub use rescale::rescaling_routes;

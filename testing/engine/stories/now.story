@@ -58,8 +58,8 @@ CREATE MATERIALIZED VIEW waits AS SELECT date_trunc('hour', now()) - promised AS
 EXPLAIN this_hour
 ---
 Rows
-  Map (#0) where extract(hour FROM #1) = extract(hour FROM #2)
-    Clock, revisiting every row every 3600 s
+  Map (parcel) where extract(hour FROM promised) = extract(hour FROM now)
+    Clock into (now), updating every row every 3600 s
       Table parcels
 
 restart

@@ -9,13 +9,13 @@ ok
 EXPLAIN by_region
 ---
 Rows
-  Map (#0, #2)
-    Sum by (#0), sent by (#0)
-      Map (#3, #1)
+  Map (region, sum_count)
+    Sum by (region) into (count, sum_count), partitioned by (region)
+      Map (region, count)
         Join
-          Sum by (#0), sent by (#0)
-            Map (#1)
-              Top 1 per (#0) in order (#3 desc), forgetting losers
+          Sum by (hub) into (count), partitioned by (hub)
+            Map (hub)
+              Top 1 per (parcel) ordered by (scanned desc), storing only the top rows
                 Table scans
           Table hubs
 
@@ -23,9 +23,9 @@ Rows
 EXPLAIN SELECT kind, count(*) FROM latest GROUP BY kind
 ---
 Rows
-  Sum by (#0), sent by (#0)
-    Map (#2)
-      Top 1 per (#0) in order (#3 desc), forgetting losers  -- shared with by_region
+  Sum by (kind) into (count), partitioned by (kind)
+    Map (kind)
+      Top 1 per (parcel) ordered by (scanned desc), storing only the top rows  -- shared with by_region
         Table scans
 
 # Three or more views that differ only in a literal share one parameterized plan, which runs as one dataflow.
@@ -38,9 +38,9 @@ ok
 EXPLAIN MATERIALIZED VIEW hub_8
 ---
 Rows that begin with (8)
-  Sum by (#0, #1), sent by (#0, #1)  -- shared with hub_6, hub_7
-    Map (#1, #2)
-      Top 1 per (#0) in order (#3 desc), forgetting losers  -- shared with by_region, hub_6, hub_7
+  Sum by (hub, kind) into (count), partitioned by (hub, kind)  -- shared with hub_6, hub_7
+    Map (hub, kind)
+      Top 1 per (parcel) ordered by (scanned desc), storing only the top rows  -- shared with by_region, hub_6, hub_7
         Table scans
 
 INSERT INTO scans VALUES (1, 7, 'arrived', '08:00'), (2, 9, 'arrived', '08:00')
@@ -70,25 +70,25 @@ INSERT INTO scans VALUES (1, 9, 'arrived', '08:45')
 EXPLAIN SELECT hub FROM hubs WHERE hub NOT IN (SELECT hub FROM scans)
 ---
 Rows
-  Map (#0)
+  Map (hub)
     Anti join
       Table hubs
-      Arrange by (#0)
-        Distinct, sent by (#0)
-          Map (#1)
+      Arrange by (hub)
+        Distinct, partitioned by (hub)
+          Map (hub)
             Table scans
 
 EXPLAIN SELECT hub, (SELECT count(*) FROM scans WHERE hub = h.hub) FROM hubs h
 ---
 Rows
-  Union
-    Map (#0, #3)
+  Union into (hubs.hub, count)
+    Map (hubs.hub, count)
       Join
         Table hubs
-        [1] Sum by (#0), sent by (#0)
-          Map (#1)
+        [1] Sum by (hub) into (count), partitioned by (hub)
+          Map (hub)
             Table scans
-    Map (#0, 0)
+    Map (hub, 0 AS constant)
       Anti join
         Table hubs
         [1]
@@ -96,15 +96,15 @@ Rows
 EXPLAIN SELECT parcel, (SELECT region FROM hubs WHERE hub = s.hub) FROM scans s
 ---
 Rows
-  Union
-    Map (#1, #3)
+  Union into (parcel, region)
+    Map (parcel, region)
       Join
-        [1] Arrange by (#0)
-          Map (#1, #0)
+        [1] Arrange by (hub)
+          Map (hub, parcel)
             Table scans
-        [2] Arrange by (#0), sent to all workers
+        [2] Arrange by (hub), broadcast
           Table hubs
-    Map (#1, NULL)
+    Map (parcel, NULL AS constant)
       Anti join
         [1]
         [2]

@@ -9,12 +9,12 @@ INSERT INTO hubs VALUES ('Auckland', 'Pacific/Auckland'), ('Honolulu', 'Pacific/
 EXPLAIN today
 ---
 Rows
-  Map (#0, in_zone(#2, #1)::date)
-    [1] Clock, revisiting every row every 900 s
+  Map (name, in_zone(now, zone)::date AS in_zone_now)
+    [1] Clock into (now), updating every row every 900 s
       Table hubs
 Errors
   Arrange by ()
-    Failures of (#0, in_zone(#2, #1)::date)
+    Failures of (name, in_zone(now, zone)::date)
       [1]
 
 at 10:00

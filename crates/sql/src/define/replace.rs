@@ -30,8 +30,8 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     }
 
     // The creator of a shadow view knows it by its id, and would never drop one with a new id, so it is dropped here.
-    let understudies = Vec::from_iter(dependents.extract_if(.., |other| other.is_shadow()));
-    let mut edits = Vec::from_iter(understudies.iter().rev().map(|other| Edit::Drop(other.name.clone())));
+    let shadow_views = Vec::from_iter(dependents.extract_if(.., |other| other.is_shadow()));
+    let mut edits = Vec::from_iter(shadow_views.iter().rev().map(|other| Edit::Drop(other.name.clone())));
     let name = view.name.clone();
     let mut draft = catalog.clone();
     edits.iter().try_for_each(|edit| draft.edit(edit))?;

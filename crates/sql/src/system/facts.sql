@@ -1,4 +1,5 @@
--- What there is, in few columns. rows.rs fills these, in this order of columns. A name that is `spelled` has its quotes.
+-- The base tables of the system catalog. rows.rs fills them, with the columns in this order.
+-- A `spelled` column holds a name with any quotes that it needs.
 
 CREATE TABLE pg_df_namespaces (oid oid, name text);
 

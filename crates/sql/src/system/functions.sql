@@ -1,5 +1,5 @@
 -- The functions that tools call on the catalog. A call is replaced by the body, with the arguments in it.
--- Each `max` is of one row, and says so to the planner, which then need not check.
+-- Each `max` aggregates at most one row. It tells the planner that the subquery needs no check for several rows.
 
 CREATE FUNCTION quote_ident(text) RETURN CASE
   WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND NOT EXISTS (SELECT 1 FROM pg_get_keywords() WHERE word = $1) THEN $1
@@ -46,13 +46,13 @@ CREATE FUNCTION pg_size_pretty(int8) RETURN CASE
   WHEN abs($1) < 10240::int8 << 20 THEN round($1 / 1048576.0) || ' MB'
   ELSE round($1 / 1073741824.0) || ' GB' END;
 
--- Sizes are known to the workers and not to the catalog: /metrics has them.
+-- The catalog does not know sizes. The workers report them in /metrics.
 
 CREATE FUNCTION pg_table_size(oid) RETURN NULL::int8;
 CREATE FUNCTION pg_relation_size(oid) RETURN NULL::int8;
 CREATE FUNCTION pg_total_relation_size(oid) RETURN NULL::int8;
 
--- These tell of things that we don't have.
+-- These functions describe features that DeltaFlow lacks.
 
 CREATE FUNCTION obj_description(oid) RETURN NULL::text;
 CREATE FUNCTION obj_description(oid, text) RETURN NULL::text;

@@ -1,4 +1,4 @@
--- The standard's catalog. Unlike PostgreSQL's it lists materialized views, as views, since they are what there is to read.
+-- The SQL standard's catalog. Unlike PostgreSQL's, it lists materialized views as views, so that tools offer them.
 
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, name AS schema_name, 'deltaflow' AS schema_owner FROM pg_df_namespaces;
@@ -47,7 +47,7 @@ CREATE VIEW information_schema.constraint_column_usage AS
 SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema, constraint_name
 FROM information_schema.key_column_usage;
 
--- We have none of these.
+-- These tables describe features that DeltaFlow lacks, so they are empty.
 
 CREATE TABLE information_schema.referential_constraints (
   constraint_catalog text, constraint_schema text, constraint_name text, unique_constraint_catalog text,

@@ -87,7 +87,7 @@ SELECT oid, collname, 11::oid AS collnamespace FROM (VALUES (100::oid, 'default'
 
 CREATE VIEW pg_tablespace AS SELECT 1663::oid AS oid, 'pg_default' AS spcname, 10::oid AS spcowner;
 
--- We have none of these.
+-- These tables describe features that DeltaFlow lacks, so they are empty.
 
 CREATE TABLE pg_attrdef (oid oid, adrelid oid, adnum int2, adbin text);
 CREATE TABLE pg_auth_members (roleid oid, member oid, grantor oid, admin_option bool);

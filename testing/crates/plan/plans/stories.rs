@@ -26,6 +26,11 @@ fn time() {
 }
 
 #[test]
+fn names() {
+    tell("names");
+}
+
+#[test]
 fn windows() {
     tell("windows");
 }

@@ -50,9 +50,10 @@ fn plan(catalog: &Catalog, sharding: Sharding) -> Value {
     let mut views = Vec::from_iter(views);
     let graph = deltaflow_plan::shard_graph(sharding, planner.graph().clone(), views.iter_mut().map(|(_, plan)| plan));
 
+    let labels = deltaflow_plan::NodeLabels::new(&graph, graph.iter().map(|(id, _)| id));
     let operators = graph.iter().map(|(id, node)| {
         let inputs = Vec::from_iter(node.inputs().iter().map(ToString::to_string));
-        (id.to_string(), json!({ "label": deltaflow_plan::describe(node).to_string(), "inputs": inputs }))
+        (id.to_string(), json!({ "label": labels.label(id), "inputs": inputs }))
     });
     let views = views.iter().map(|(name, plan)| ((*name).clone(), plan.nodes().map(|id| id.to_string()).collect()));
     json!({ "version": catalog.version(), "operators": Map::from_iter(operators), "views": Map::from_iter(views) })
