@@ -66,6 +66,12 @@ test("the console, from signing in to a view that falls silent", async (t) => {
     await page.getByRole("link", { name: "busiest" }).click();
     await page.locator(".operator", { hasText: "Table scans" }).click();
     await see("serves this view alone.");
+    // A label that is too long for its box is shown whole once the operator is chosen.
+    const shortened = page.locator(".operator", { hasText: "…" }).first();
+    const label = await shortened.locator("title").textContent();
+    assert.doesNotMatch(label, /#\d/);
+    await shortened.click();
+    assert.equal(await page.locator(".sharers strong").textContent(), label);
   });
 
   await t.test("the cluster's page says who was refused, and why", async () => {
