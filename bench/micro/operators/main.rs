@@ -138,13 +138,14 @@ fn print_costs(graph: &Graph, before: &[WorkerStats], after: &[WorkerStats], opt
     }
     let [all_cores, all_bytes] = [0, 3].map(|figure| costs.values().map(|cost| cost[figure]).sum::<f64>());
     let share = |cost: &[f64; 4]| cost[0] / all_cores + cost[3] / all_bytes;
+    let labels = deltaflow_plan::NodeLabels::new(graph, costs.keys().copied());
     println!("cores  updates/s       rows     MB  operator");
     for (&id, [cores, updates, rows, bytes]) in
         costs.iter().sorted_by(|(_, a), (_, b)| share(b).total_cmp(&share(a))).take(options.top)
     {
-        let mut name = deltaflow_plan::describe(graph.node(id)).to_string();
+        let mut name = labels.label(id);
         for input in graph.node(id).inputs() {
-            name += &format!(" < {:.60}", deltaflow_plan::describe(graph.node(input)).to_string());
+            name += &format!(" < {:.60}", labels.label(input));
         }
         println!("{cores:5.3} {updates:10.0} {rows:10.0} {:6.1}  {name:.150}", bytes / 1e6);
     }

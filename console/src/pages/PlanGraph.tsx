@@ -56,7 +56,9 @@ export function PlanGraph({ view, sharing, status }: { view: string; sharing: Sh
   return (
     <Panel
       title="What it shares"
-      aside={<span class="quiet">Tinted operators are shared. Choose one to read it in full and see who shares it.</span>}
+      aside={
+        <span class="quiet">Tinted operators are shared. Choose one to read it in full and see who shares it.</span>
+      }
     >
       {named && (
         <p class="sharers">

@@ -68,7 +68,7 @@ impl<'a> Call<'a> {
     /// Computes the rows that have no null argument. The result of every other row is null.
     #[inline]
     pub(super) fn strictly<O: Output>(&self, compute: impl Fn(usize) -> O) -> Evaluated {
-        Sink::new(self.ty.layout(), self.len, self.nulls()).fill(compute)
+        ResultWriter::new(self.ty.layout(), self.len, self.nulls()).fill(compute)
     }
 
     /// Like [`Self::strictly`], for a test that is cheap enough to run on the null rows too. The loop then has no
@@ -81,7 +81,7 @@ impl<'a> Call<'a> {
     /// Computes every row, including those with null arguments.
     #[inline]
     pub(super) fn leniently<O: Output>(&self, compute: impl Fn(usize) -> O) -> Evaluated {
-        Sink::new(self.ty.layout(), self.len, Vec::new()).fill(compute)
+        ResultWriter::new(self.ty.layout(), self.len, Vec::new()).fill(compute)
     }
 
     /// Returns the first argument as the result.
@@ -165,7 +165,7 @@ inputs! {
 }
 
 /// Collects the result of a call. Rows must be written in increasing order.
-pub(super) struct Sink {
+pub(super) struct ResultWriter {
     layout: Layout,
     len: usize,
     words: Vec<i64>,
@@ -176,7 +176,7 @@ pub(super) struct Sink {
     scratch: Vec<u8>,
 }
 
-impl Sink {
+impl ResultWriter {
     fn new(layout: Layout, len: usize, nulls: Vec<bool>) -> Self {
         let (words, strings) = match layout {
             Layout::Word => (vec![0; len], Strings::default()),
@@ -216,7 +216,7 @@ impl Sink {
 }
 
 pub(super) trait Output {
-    fn write(self, sink: &mut Sink, row: usize);
+    fn write(self, sink: &mut ResultWriter, row: usize);
 }
 
 /// Bytes that a closure appends to a buffer, which saves an allocation for each row.
@@ -230,7 +230,7 @@ macro_rules! outputs {
     ($($(<$generic:ident: $bound:path>)? for $ty:ty = |$value:ident, $sink:ident, $row:ident| $write:expr;)*) => {$(
         impl$(<$generic: $bound>)? Output for $ty {
             #[inline]
-            fn write(self, $sink: &mut Sink, $row: usize) {
+            fn write(self, $sink: &mut ResultWriter, $row: usize) {
                 let $value = self;
                 $write;
             }
