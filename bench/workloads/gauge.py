@@ -15,7 +15,7 @@ from urllib.error import HTTPError
 from urllib.request import urlopen
 
 BUSY = re.compile(r"^deltaflow_worker_busy_seconds_total(\S*) (\S+)$", re.MULTILINE)
-STRETCH_S, PATIENCE_S = 5, 300
+STRETCH_S, TIMEOUT_S = 5, 300
 
 
 def watch(options):
@@ -54,7 +54,7 @@ def ask(options):
 
 def subscription(address: str, views: str) -> Iterator[dict]:
     """Waits for the engine and the views to exist."""
-    for _ in range(10 * PATIENCE_S):
+    for _ in range(10 * TIMEOUT_S):
         try:
             return map(json.loads, urlopen(f"http://{address}/v1/subscribe?views={views}"))
         except OSError:

@@ -7,6 +7,7 @@ use std::ops::{Range, RangeInclusive};
 pub struct Dice(RefCell<fastrand::Rng>);
 
 impl Dice {
+    /// Creates a generator whose choices are determined by `seed`.
     pub fn new(seed: u64) -> Self {
         Self(fastrand::Rng::with_seed(seed).into())
     }
@@ -16,6 +17,7 @@ impl Dice {
         self.0.borrow_mut().u64(..sides as u64) as usize
     }
 
+    /// Returns a random number in `range`.
     pub fn within(&self, range: RangeInclusive<i64>) -> i64 {
         self.0.borrow_mut().i64(range)
     }
@@ -25,6 +27,7 @@ impl Dice {
         self.roll(100) < chance
     }
 
+    /// Returns a random one of `choices`, which must not be empty.
     pub fn pick<T: Clone>(&self, choices: &[T]) -> T {
         choices[self.roll(choices.len())].clone()
     }
@@ -34,6 +37,7 @@ impl Dice {
         self.shuffled(choices).pop()
     }
 
+    /// Returns `items` in a random order.
     pub fn shuffled<T>(&self, items: impl IntoIterator<Item = T>) -> Vec<T> {
         let mut items: Vec<T> = items.into_iter().collect();
         self.0.borrow_mut().shuffle(&mut items);

@@ -16,6 +16,7 @@ const NOBODY: u32 = 65534;
 const SETTINGS: &str = "-c listen_addresses= -c fsync=off -c jit=off -c timezone=UTC -c max_parallel_workers=0 \
                         -c dynamic_shared_memory_type=mmap -c log_min_error_statement=panic -c log_min_messages=log";
 
+/// A running PostgreSQL server, which is stopped and deleted when this is dropped.
 pub struct Postgres {
     folder: TempDir,
     /// A shell that stops the server and deletes its data once its input closes, as it does even if the test is killed.
@@ -24,6 +25,7 @@ pub struct Postgres {
 }
 
 impl Postgres {
+    /// Starts a server that listens only on a socket in its temporary folder.
     pub fn start() -> Self {
         Self::start_with("")
     }

@@ -35,10 +35,12 @@ impl TestServer {
         Self::start_in(self.folder, self.workers, self.clock, Instant::now() + LOCK_RELEASED_WITHIN)
     }
 
+    /// Returns the address of the HTTP API.
     pub fn http(&self) -> SocketAddr {
         self.server.http
     }
 
+    /// Opens a connection by the PostgreSQL protocol.
     pub fn connect(&self) -> Result<postgres::Client> {
         let address = format!("host=127.0.0.1 port={} user=deltaflow", self.server.pg.port());
         Ok(postgres::Client::connect(&address, postgres::NoTls)?)

@@ -54,6 +54,7 @@ pub struct Options {
     /// Starts the engine with TLS and a token, and keeps issuing and revoking others
     #[arg(long, conflicts_with = "http")]
     pub secure: bool,
+    /// The kind of engine to start
     #[arg(long, value_enum, default_value = "cluster")]
     pub shape: Shape,
     /// Adds the faults of the network. Needs root, `ip`, `nft` and `tc`

@@ -186,22 +186,34 @@ impl Exchange {
 /// A promise that was broken.
 #[derive(Serialize, Deserialize, Clone, Debug)]
 pub struct Violation {
+    /// Which promise was broken.
     pub promise: Promise,
+    /// A description of the evidence.
     pub what: String,
 }
 
 /// The promises of `docs/reference/contract.md`, and the lesser ones that the other documents add up to.
 #[derive(Serialize, Deserialize, Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Promise {
+    /// An acknowledged batch is kept, and is applied exactly once.
     KeptOnce,
+    /// Every answer equals its SQL run from scratch at the answer's time.
     RightAnswer,
+    /// The times that clients are told never move backwards.
     OnlyForward,
+    /// Rows within a table's lateness are applied, and later ones are refused.
     Lateness,
+    /// The engine keeps accepting input and completing times while a node is out, and recovers after faults.
     Progress,
+    /// Recent times can be read, and subscriptions can resume from them.
     History,
+    /// Acknowledged definitions and drops last, and a script takes effect as a whole.
     Catalog,
+    /// No node exits, or grows without bound, unless a fault gives it a reason to.
     NoCrash,
+    /// A token can do only what it was granted, and only until it is revoked.
     Access,
+    /// The log's use of disk stays in proportion to the data.
     DiskUse,
 }
 

@@ -14,8 +14,10 @@ mod values;
 
 use deltaflow_codec::fuzz as codec;
 
+/// A fuzz target, which panics if the input exposes a bug.
 pub type Target = fn(&[u8]);
 
+/// Every target, by the name of its folder in the corpus.
 pub const TARGETS: [(&str, Target); 16] = [
     ("ndjson", |body| sql::each_table(|table, op| codec::ndjson(body, table, op))),
     ("csv", |body| sql::each_table(|table, op| codec::csv(body, table, op))),

@@ -105,12 +105,12 @@ async fn input_is_refused_only_while_even_the_fastest_living_replica_lags() {
 
     drop(peer);
     sleep(Duration::from_secs(2)).await;
-    let newcomer = async {
+    let later_batch = async {
         sleep(Duration::from_secs(2)).await;
         let sent = Instant::now();
         (server.stamp(1, Duration::ZERO).await.unwrap_err().code, sent.elapsed())
     };
-    let (held, refused) = tokio::join!(server.stamp(1, Duration::ZERO), newcomer);
+    let (held, refused) = tokio::join!(server.stamp(1, Duration::ZERO), later_batch);
     assert_eq!((held.unwrap_err().code, refused), (Code::Overloaded, (Code::Overloaded, Duration::ZERO)));
     server.create(Table { id: TableId(1), name: "the catalog can still change".into(), ..scans() }).await;
 

@@ -56,8 +56,8 @@ async fn a_connector_record_outlives_its_tick_but_not_its_connector() {
     assert!(server.mark(1, rows([])).await);
     tokio::time::sleep(Duration::from_secs(200)).await;
     assert!(server.log.compaction().await.unwrap().oldest > 100, "its tick has been trimmed");
-    let newcomer = Writer::start(server.log.clone(), server.sequencer.link());
-    assert_eq!(newcomer.head().await.unwrap().connector_records.revision(RECORD), 1);
+    let second_writer = Writer::start(server.log.clone(), server.sequencer.link());
+    assert_eq!(second_writer.head().await.unwrap().connector_records.revision(RECORD), 1);
 
     server.edit(Edit::Disconnect("c".into())).await;
     assert_eq!(server.writer.head().await.unwrap().connector_records.revision(RECORD), 0);

@@ -23,7 +23,7 @@ async fn ids_by_shard(server: &Server, sharding: Sharding) -> Vec<Vec<i64>> {
 
 /// If these lists change, so must the version of a share: a leaf would miss its rows in the segments written before.
 #[tokio::test(start_paused = true)]
-async fn each_leaf_reads_its_own_rows_and_a_merger_none() {
+async fn each_leaf_reads_its_own_rows_and_a_root_shard_none() {
     let server = dealing_server(scans()).await;
     server.writer.submit(batch(scans_of(0..12))).await.unwrap();
     assert_eq!(ids_by_shard(&server, SHARDING).await, [vec![2, 3], vec![0, 4, 5, 6, 8, 9, 11], vec![1, 7, 10], vec![]]);

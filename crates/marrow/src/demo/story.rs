@@ -66,11 +66,11 @@ pub(super) async fn tell(client: &ApiClient, board: &RefCell<Board>) -> Result<(
         publish(&mut producer, board, truck.scans(parcels.clone(), ScanKind::Loaded, truck.delivered_at - HOUR / 2))
             .await?;
         board.borrow_mut().truck = Some(truck);
-        let impatience = asked(board, "reconnect");
+        let button_press = asked(board, "reconnect");
         truck.announcement().publish(client).await?;
         tokio::select! {
             () = sleep_until(truck.reconnects_ms) => {}
-            _ = impatience => {}
+            _ = button_press => {}
         }
 
         let before = truck.standing(&board.borrow());

@@ -28,6 +28,7 @@ use crate::dice::Dice;
 /// Only a hung engine is silent for this long.
 const TIMEOUT: Duration = Duration::from_secs(300);
 
+/// A catalog, a planner and the engines that follow them, driven by SQL and by ticks.
 pub struct Rig {
     replicas: Vec<Replica>,
     network: ShardNetwork,
@@ -53,8 +54,11 @@ pub type History = BTreeMap<ViewId, BTreeMap<CommitTime, Changes>>;
 /// Rows for a table, as text.
 #[derive(Clone, Debug)]
 pub struct Batch {
+    /// The name of the table.
     pub table: String,
+    /// Whether the rows are upserted or deleted.
     pub op: Op,
+    /// Each row's values as text, with `None` for null.
     pub rows: Vec<Vec<Option<String>>>,
 }
 
@@ -111,10 +115,12 @@ impl Rig {
         rig
     }
 
+    /// Returns the catalog as of the last definition.
     pub fn catalog(&self) -> &Catalog {
         &self.position.catalog
     }
 
+    /// Returns the commit time of the last tick.
     pub fn time(&self) -> CommitTime {
         self.position.time
     }
@@ -153,6 +159,7 @@ impl Rig {
         Ok(Some((fields.iter().map(|field| field.ty).collect(), self.history[&id][&self.time()].clone())))
     }
 
+    /// Sends every replica a tick at `time` that holds `batches`. It does not wait for the views to complete that time.
     pub fn tick(&mut self, time: CommitTime, batches: &[Batch]) {
         let encode = |batch: &Batch| {
             let table = self.table(&batch.table);
@@ -192,6 +199,7 @@ impl Rig {
         }
     }
 
+    /// Returns the table called `name`, which must exist.
     pub fn table(&self, name: &str) -> &Table {
         self.catalog().get(name).and_then(Item::as_table).expect("the table exists")
     }

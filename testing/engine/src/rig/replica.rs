@@ -13,8 +13,10 @@ use itertools::Itertools;
 
 use super::{Entry, Position};
 
+/// The resources of one replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Size {
+    /// The number of engines, each of which stands for one process.
     pub processes: usize,
     /// The number of worker threads in each process.
     pub threads: usize,
@@ -46,10 +48,12 @@ pub(super) struct Checkpoint {
 }
 
 impl Size {
+    /// Returns the size of a replica that has one process with this many worker threads.
     pub fn one_process(threads: usize) -> Self {
         Self { processes: 1, threads, memory_bytes: usize::MAX }
     }
 
+    /// Returns the number of worker threads in all the processes.
     pub fn workers(self) -> usize {
         self.processes * self.threads
     }

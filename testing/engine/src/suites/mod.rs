@@ -11,23 +11,33 @@ pub use self::nexmark::nexmark;
 pub use self::tpch::tpch;
 use crate::rig::Batch;
 
+/// A standard benchmark's data and queries.
 pub struct Suite {
+    /// The tables, with their generated rows.
     pub tables: Vec<Table>,
+    /// The queries, each of which can be a materialized view.
     pub queries: Vec<Query>,
 }
 
+/// One table of a [`Suite`].
 pub struct Table {
+    /// The name by which the queries refer to the table.
     pub name: &'static str,
     /// As in `CREATE TABLE`.
     pub columns: &'static str,
     /// The primary key is the first so many columns.
     pub key_width: usize,
+    /// Each row's values as text, with `None` for null.
     pub rows: Vec<Vec<Option<String>>>,
 }
 
+/// One query of a [`Suite`].
 pub struct Query {
+    /// The query's name in its suite, such as `q1`.
     pub name: String,
+    /// The query in DeltaFlow's dialect.
     pub sql: String,
+    /// The same query in a form that PostgreSQL accepts.
     pub in_postgres: String,
 }
 

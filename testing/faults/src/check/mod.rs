@@ -36,7 +36,9 @@ const SLACK: Millis = 5_000;
 /// What was checked, and what was wrong.
 #[derive(Default)]
 pub struct Verdict {
+    /// The broken promises that were found. The run passes if there are none.
     pub violations: Vec<Violation>,
+    /// How many things of each kind were checked.
     pub counts: BTreeMap<String, usize>,
     /// By kind, then by role.
     pub faults: BTreeMap<String, BTreeMap<String, usize>>,
