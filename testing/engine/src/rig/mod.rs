@@ -84,7 +84,7 @@ impl Rig {
     /// Starts several shards. `shards` gives the size of each replica of each shard, and its last `root_shards` entries
     /// are the root shards. The `dice` shuffle the exchange messages.
     pub fn layered(shards: &[Vec<Size>], root_shards: usize, dice: Dice, time: CommitTime) -> Self {
-        let sharding = Sharding { leaves: shards.len() - root_shards, root_shards: root_shards };
+        let sharding = Sharding { leaves: shards.len() - root_shards, root_shards };
         let (reporter, reports) = mpsc::channel();
         let replicas =
             shards.iter().enumerate().flat_map(|(shard, sizes)| sizes.iter().map(move |&size| (shard, size)));
