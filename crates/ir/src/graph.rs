@@ -148,9 +148,10 @@ impl Graph {
             Node::Arrange { input, .. } | Node::Distinct { input } | Node::Top { input, .. } | Node::List { input } => {
                 all_but(input.node, 0)
             }
-            Node::Sum { input, keys } => {
-                let (keys, summed) = self.layouts(input.node).split_at(*keys);
-                [keys, &[Layout::Word], summed].concat()
+            Node::Sum { input, keys, widened } => {
+                let columns = all_but(input.node, *widened);
+                let (keys, summed) = columns.split_at(*keys);
+                [keys, &[Layout::Word], summed, &vec![Layout::Bytes; *widened]].concat()
             }
             Node::Window { input, framing } => {
                 let layouts = self.layouts(input.node);

@@ -102,14 +102,16 @@ pub enum Node {
     },
     /// For each group: its key columns, the number of its rows, and the sum of each other column.
     ///
-    /// Nulls count as zero. A sum of words that overflows fails the view. Byte columns hold numerics, and are summed
-    /// exactly.
+    /// Nulls count as zero. A sum of words that overflows fails the view, unless it is `widened`. Byte columns hold
+    /// numerics, and are summed exactly.
     Sum {
         /// The rows to sum. Each worker pre-aggregates before it routes, so the route may name only key columns, and a
         /// hot key does not overload one worker.
         input: RoutedInput,
         /// How many leading columns form the grouping key.
         keys: usize,
+        /// How many trailing columns hold words whose sums are numerics, and so cannot overflow.
+        widened: usize,
     },
     /// For each group: its key columns, and the [list](deltaflow_scalar::list) of the values in the last column.
     List {

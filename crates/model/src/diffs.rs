@@ -37,8 +37,9 @@ fn in_range(result: Option<Diff>) -> Diff {
     }
 }
 
+/// Fails the view, because a count or a sum is out of range.
 #[cold]
 #[inline(never)]
-fn overflow() -> ! {
+pub fn overflow() -> ! {
     containment::fail("a count of its rows, or a sum over them, is out of range for bigint")
 }

@@ -74,7 +74,7 @@ impl Facts {
             }
             Node::Join { left, .. } => Self { only_expires: false, ..facts(*left).clone() },
             Node::Distinct { input } => routed(input).grouped(width, width),
-            Node::Sum { input, keys } => Self { only_expires: false, ..routed(input).grouped(*keys, width) },
+            Node::Sum { input, keys, .. } => Self { only_expires: false, ..routed(input).grouped(*keys, width) },
             Node::List { input } => routed(input).grouped(width - 1, width - 1).extended(width, true),
             Node::Top { input, top } => routed(input).after_top(top),
             Node::Number { input, .. } => routed(input).extended(width, false),

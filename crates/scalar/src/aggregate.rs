@@ -5,10 +5,15 @@
 
 use std::ops::Range;
 
-use deltaflow_model::{Column, Diff, Strings, Type, ValueRef};
+use deltaflow_model::{Column, Diff, Strings, Type, ValueRef, diffs};
 
-use crate::numeric::{MAX_PRECISION, Numeric, numeric_type};
+use crate::fallible::is_total_cast;
+use crate::numeric::{MAX_PRECISION, Numeric, numeric_type, scale_of};
+use crate::types::TypeFamily;
 use crate::{Expr, Function, SumFunction};
+
+/// The type of a sum of integers. Fewer than 2^63 of them add up to less than 2^126, which has 38 digits.
+pub const INTEGER_SUM_TYPE: Type = Type::Numeric(Some((38, 0)));
 
 /// Returns the exact sum of each of `group_count` groups. Each term holds a column of numerics, the multiplicity of
 /// each row, and the group of each row. Nulls count as zero.
@@ -24,6 +29,18 @@ pub fn sum_numerics(terms: &[(&Column, &[Diff], &[u32])], group_count: usize) ->
         }
     }
     encode_all(sums.into_iter())
+}
+
+/// Returns the exact sum of each of `group_count` groups of integers, in the same form as [`sum_numerics`].
+///
+/// 128 bits hold the sum of 2^64 integers, which is more rows than can be added and retracted at one time.
+pub fn sum_integers(integers: &[i64], diffs: &[Diff], groups: &[u32], group_count: usize) -> Column {
+    let mut sums = vec![0_i128; group_count];
+    for ((&integer, &diff), &group) in integers.iter().zip(diffs).zip(groups) {
+        let sum = &mut sums[group as usize];
+        *sum = sum.checked_add(i128::from(integer) * i128::from(diff)).unwrap_or_else(|| diffs::overflow());
+    }
+    encode_all(sums.into_iter().map(|sum| Numeric::new(sum, 0)))
 }
 
 /// For each of `ranges`, returns `base` plus the `numerics` in that range, in the same form as [`sum_numerics`].
@@ -51,14 +68,12 @@ fn encode_all(sums: impl Iterator<Item = Numeric>) -> Column {
 
 /// The steps before and after an exact sum. Only [`Expr::join_interval`] can fail.
 impl Expr {
-    /// Splits a bigint into its high and low 32 bits, as bigints. Their sums cannot overflow with fewer than 2^31 rows.
-    pub fn split_limbs(self) -> [Self; 2] {
-        [SumFunction::HighLimb, SumFunction::LowLimb].map(|limb| step(limb, [self.clone()], Type::Int8))
-    }
-
-    /// Combines the sums of the two halves from [`Expr::split_limbs`] into the numeric sum of the whole values.
-    pub fn join_limbs(high: Self, low: Self) -> Self {
-        step(SumFunction::JoinLimbs, [high, low], numeric_type(29, 0))
+    /// The integer that this expression casts to a numeric, if that is all that it does. [`sum_integers`] can sum such
+    /// an integer without the cast.
+    pub fn widened_integer(&self) -> Option<&Self> {
+        let Self::Call(Function::Cast, arguments, ty @ Type::Numeric(_)) = self else { return None };
+        let is_unchanged = scale_of(*ty).is_none_or(|scale| scale == 0) && is_total_cast(&arguments[0], *ty);
+        (TypeFamily::of(arguments[0].ty()) == TypeFamily::Integer && is_unchanged).then(|| &arguments[0])
     }
 
     /// The exact value of a float, as a numeric; null for NaN and the infinities. The cast back rounds correctly.

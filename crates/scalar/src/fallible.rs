@@ -50,7 +50,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
     }
 }
 
-fn is_total_cast(argument: &Expr, to: Type) -> bool {
+pub(crate) fn is_total_cast(argument: &Expr, to: Type) -> bool {
     let from = argument.ty();
     // Rounding away decimals may carry into one more digit.
     let whole_digits =

@@ -332,15 +332,9 @@ pub enum TimeFunction {
 }
 
 /// The steps before and after a sum that make it exact. Only the planner calls them, through methods such as
-/// [`Expr::split_limbs`](crate::Expr::split_limbs).
+/// [`Expr::exact_numeric`](crate::Expr::exact_numeric).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SumFunction {
-    /// The high 32 bits of a bigint, with its sign.
-    HighLimb,
-    /// The low 32 bits of a bigint.
-    LowLimb,
-    /// See [`Expr::join_limbs`](crate::Expr::join_limbs).
-    JoinLimbs,
     /// See [`Expr::exact_numeric`](crate::Expr::exact_numeric).
     ExactNumeric,
     /// See [`Expr::with_scale`](crate::Expr::with_scale).

@@ -30,7 +30,7 @@ mod typing;
 pub mod work;
 mod zones;
 
-pub use aggregate::{sum_numeric_ranges, sum_numerics};
+pub use aggregate::{INTEGER_SUM_TYPE, sum_integers, sum_numeric_ranges, sum_numerics};
 pub use calendar::Unit;
 pub use cost::Cost;
 pub use expr::Expr;

@@ -119,14 +119,6 @@ fn a_sum_of_floats_forgets_a_retracted_row_exactly() {
 }
 
 #[test]
-fn limbs_add_up_beyond_a_bigint() {
-    for (word, tripled) in [(i64::MAX, "27670116110564327421"), (i64::MIN, "-27670116110564327424"), (-1, "-3")] {
-        let [high, low] = Expr::bigint(word).split_limbs().map(|limb| call("*", [limb, int(3)]));
-        assert_eq!(shown(&Expr::join_limbs(high, low)), tripled);
-    }
-}
-
-#[test]
 fn everyday_values_are_held_inline() {
     for (written, ty) in [("-1234567890123456789.12", NUMERIC), ("3 days 04:05:06.789", Type::Interval)] {
         let Expr::Literal(Value::Bytes(encoded), _) = literal(written, ty) else { panic!("{ty} is bytes") };

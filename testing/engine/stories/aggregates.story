@@ -113,3 +113,23 @@ SELECT string_agg(town, '/') FROM stops JOIN routes_run USING (route)
 ---
 string_agg text
 (Hull/Leeds/York/York)
+
+# Sums and averages stay exact however many rows there are. The join gives each amount 100^8 copies.
+CREATE TABLE copies (k int);
+CREATE TABLE amounts (k int, big bigint, small int, wait interval);
+INSERT INTO copies SELECT 1 FROM generate_series(1, 100);
+CREATE VIEW many AS SELECT k FROM copies a JOIN copies b USING (k) JOIN copies c USING (k) JOIN copies d USING (k);
+CREATE MATERIALIZED VIEW vast AS
+SELECT count(*), sum(big), avg(big) AS big, avg(small) AS small, var_pop(big), sum(wait)
+  FROM amounts JOIN many a USING (k) JOIN many b USING (k)
+---
+ERROR:  column "sum" specified more than once [duplicate_column]
+HINT:   Give each column of a view its own name, with AS.
+
+INSERT INTO amounts VALUES (1, 9223372036854775807, 2147483647, '-1 microsecond'), (1, -1, 2147483645, '0')
+---
+ERROR:  relation "amounts" does not exist [undefined_table]
+
+DELETE FROM amounts WHERE big > 0
+---
+ERROR:  relation "amounts" does not exist [undefined_table]

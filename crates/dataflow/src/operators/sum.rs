@@ -39,11 +39,20 @@ impl PhysicalOperator for SumOperator {
 
     fn preparation(&self) -> Preparation {
         let keys = self.0.format().key.len();
+        let layouts = self.0.format().layouts[keys..].to_vec();
         Box::new(move |rows| {
             let (firsts, groups) = rows.group(0..keys);
             let counts = Column::from(vec![1; rows.len()]);
             let summed = [&counts].into_iter().chain(&rows.columns()[keys..]);
-            let sums = summed.map(|column| add_up([(column, rows.diffs(), &groups)], firsts.len())).collect();
+            let sum = |(column, &layout): (&Column, &Layout)| {
+                if column.layout() == layout {
+                    add_up([(column, rows.diffs(), &groups)], firsts.len())
+                } else {
+                    // The column is widened: it holds words, and its sums are numerics.
+                    deltaflow_scalar::sum_integers(column.words(), rows.diffs(), &groups, firsts.len())
+                }
+            };
+            let sums = summed.zip(&layouts).map(sum).collect();
             let partial_sums = totals(rows.project(0..keys).gather_columns(&firsts), sums);
             partial_sums.filter(|row| partial_sums.diffs()[row] != 0)
         })

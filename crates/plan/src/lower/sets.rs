@@ -63,7 +63,7 @@ impl Lowering<'_> {
         });
         let tagged = self.union(tagged.into());
         let input = self.gather(&tagged, &Vec::from_iter(0..types.len()));
-        let counted = self.add(Node::Sum { input, keys: types.len() });
+        let counted = self.add(Node::Sum { input, keys: types.len(), widened: 0 });
 
         // The sums follow the keys and the `Sum` node's own row count.
         let [on_left, on_right] = [1, 2].map(|at| Expr::Column(types.len() + at, Type::Int8));

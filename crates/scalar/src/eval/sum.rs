@@ -6,16 +6,9 @@ use crate::numeric::{Numeric, Rounding};
 use crate::types::TypeFamily;
 use crate::{Interval, SumFunction};
 
-const LIMB_BITS: u32 = 32;
-
 pub(super) fn apply(function: SumFunction, call: &Call<'_>) -> Evaluated {
     use SumFunction::*;
     match function {
-        HighLimb => call.map(|word: i64| word >> LIMB_BITS),
-        LowLimb => call.map(|word: i64| word & ((1 << LIMB_BITS) - 1)),
-        JoinLimbs => {
-            call.map2(|high: i64, low: i64| Numeric::new((i128::from(high) << LIMB_BITS) + i128::from(low), 0))
-        }
         ExactNumeric => call.map(Numeric::exactly),
         WithScale => call.map2(|number: Numeric, scale: i64| number.round(scale as i32, Rounding::Nearest)),
         Mean => match call.family_of(0) {

@@ -43,7 +43,7 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
 
     let timely = graph.add(Node::Temporal { input: multiset });
     let arranged = graph.add(Node::Arrange { input: by(events, &[0]), key: vec![0] });
-    let sums = graph.add(Node::Sum { input: by(timely, &[0]), keys: 1 });
+    let sums = graph.add(Node::Sum { input: by(timely, &[0]), keys: 1, widened: 0 });
     views.extend([timely, sums, graph.add(Node::Distinct { input: by(timely, &[0, 1]) })]);
     for kind in [JoinKind::Inner, JoinKind::Semi, JoinKind::Anti] {
         views.extend([keyed, sums].map(|right| graph.add(Node::Join { left: arranged, right, kind })));

@@ -110,7 +110,7 @@ impl MeasureBuilder<'_> {
     /// The sum of `value`, as a value of type `ty`.
     fn total(&mut self, value: Expr, ty: Type) -> Expr {
         match value.ty() {
-            Type::Int8 => self.wide_sum(value),
+            _ if matches!(ty, Type::Numeric(_)) => self.wide_sum(value),
             Type::Float4 | Type::Float8 => self.float_sum(value, ty),
             Type::Interval => {
                 let [months, days, micros] = value.split_interval();
@@ -137,10 +137,9 @@ impl MeasureBuilder<'_> {
         self.measure(MeasureKind::Sum, value).with_scale(scale)
     }
 
-    /// Sums 64-bit integers as separate high and low halves, so that the sums have room to grow.
+    /// Sums integers as a numeric, which no number of rows can overflow.
     fn wide_sum(&mut self, value: Expr) -> Expr {
-        let [high, low] = value.split_limbs();
-        Expr::join_limbs(self.measure(MeasureKind::Sum, high), self.measure(MeasureKind::Sum, low))
+        self.measure(MeasureKind::Sum, cast(value, Type::Numeric(None)))
     }
 
     /// Sums floats exactly, by summing the finite ones as numerics and counting the infinities. NaN counts as both

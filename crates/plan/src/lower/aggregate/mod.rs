@@ -6,7 +6,7 @@ mod measures;
 
 use deltaflow_ir::{Aggregate, JoinKind, Node, Ranking, Relation, Window};
 use deltaflow_model::{Type, Value};
-use deltaflow_scalar::{Expr, Map};
+use deltaflow_scalar::{Expr, INTEGER_SUM_TYPE, Map};
 
 pub use self::measures::aggregate_over_frame;
 use self::measures::{Measure, MeasureKind, decompose};
@@ -144,14 +144,21 @@ impl Lowering<'_> {
             .collect();
         let count = stored.len();
         summed.retain(|value| *value != Expr::bigint(1));
-        summed.sort();
+        // An integer that is summed as a numeric is left as a word for the node to widen. Such columns come last.
+        summed.sort_by(|a, b| (a.widened_integer().is_some(), a).cmp(&(b.widened_integer().is_some(), b)));
         summed.dedup();
         project.extend(rows.map.project[keys..].iter().map(|value| {
-            let ty = if matches!(value.ty(), Type::Numeric(_)) { Type::Numeric(None) } else { Type::Int8 };
-            Expr::Column(summed.binary_search(value).map_or(count, |at| count + 1 + at), ty)
+            let column = summed.iter().position(|known| known == value).map_or(count, |at| count + 1 + at);
+            match value.ty() {
+                _ if value.widened_integer().is_some() => Expr::Column(column, INTEGER_SUM_TYPE),
+                Type::Numeric(_) => Expr::Column(column, Type::Numeric(None)),
+                _ => Expr::Column(column, Type::Int8),
+            }
         }));
-        let input = self.gather(&rows.with_project([stored, summed].concat()), &Vec::from_iter(0..count));
-        Stream { node: self.add(Node::Sum { input, keys: count }), map: Map { filter: Vec::new(), project } }
+        let widened = summed.iter().filter_map(Expr::widened_integer).count();
+        stored.extend(summed.iter().map(|value| value.widened_integer().unwrap_or(value).clone()));
+        let input = self.gather(&rows.with_project(stored), &Vec::from_iter(0..count));
+        Stream { node: self.add(Node::Sum { input, keys: count, widened }), map: Map { filter: Vec::new(), project } }
     }
 
     /// The single row of `row`, or a row of nulls if it is empty. Nulls sort last, so a top 1 prefers the real row.
