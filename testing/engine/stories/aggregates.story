@@ -120,16 +120,17 @@ CREATE TABLE amounts (k int, big bigint, small int, wait interval);
 INSERT INTO copies SELECT 1 FROM generate_series(1, 100);
 CREATE VIEW many AS SELECT k FROM copies a JOIN copies b USING (k) JOIN copies c USING (k) JOIN copies d USING (k);
 CREATE MATERIALIZED VIEW vast AS
-SELECT count(*), sum(big), avg(big) AS big, avg(small) AS small, var_pop(big), sum(wait)
+SELECT count(*), sum(big), avg(big) AS big, avg(small) AS small, var_pop(big), sum(wait) AS wait
   FROM amounts JOIN many a USING (k) JOIN many b USING (k)
 ---
-ERROR:  column "sum" specified more than once [duplicate_column]
-HINT:   Give each column of a view its own name, with AS.
+09:00 vast +1 (0, null, null, null, null, null)
 
 INSERT INTO amounts VALUES (1, 9223372036854775807, 2147483647, '-1 microsecond'), (1, -1, 2147483645, '0')
 ---
-ERROR:  relation "amounts" does not exist [undefined_table]
+09:00 vast -1 (0, null, null, null, null, null)
+09:00 vast +1 (20000000000000000, 92233720368547758060000000000000000, 4611686018427387903, 2147483646.00000000, 21267647932558653966460912964485513216, -2777777:46:40)
 
 DELETE FROM amounts WHERE big > 0
 ---
-ERROR:  relation "amounts" does not exist [undefined_table]
+09:00 vast -1 (20000000000000000, 92233720368547758060000000000000000, 4611686018427387903, 2147483646.00000000, 21267647932558653966460912964485513216, -2777777:46:40)
+09:00 vast +1 (10000000000000000, -10000000000000000, -1.00000000000000000000, 2147483645.00000000, 0, 00:00:00)
