@@ -13,6 +13,8 @@ use crate::{EngineReport, MemoryBudget, WorkerStats};
 /// The state that all of the engine's threads share.
 pub(crate) struct EngineContext {
     pub(crate) place: Place,
+    /// The number of workers in this process.
+    pub(crate) threads: usize,
     pub(crate) stopping: AtomicBool,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) stats: Mutex<BTreeMap<usize, WorkerStats>>,

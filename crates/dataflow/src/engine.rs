@@ -17,20 +17,20 @@ use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 
 use crate::collector::CollectorEvent;
 use crate::context::{EngineContext, lock};
-use crate::orders::Orders;
 use crate::peer::PeerStream;
-use crate::worker::{self, Leader, Order};
+use crate::worker::{self, FirstWorkerLinks, WorkerCommand};
+use crate::worker_commands::WorkerCommands;
 use crate::{
     Command, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, WorkerState, WorkerStats, collector,
 };
 
 /// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
 ///
-/// No queue inside the engine is bounded. The caller bounds them all by limiting the number of ticks in flight.
+/// The caller bounds the ticks that the tables have yet to apply. All that follows from those is bounded in here.
 pub struct Engine {
     shared: Arc<EngineContext>,
     /// The channel to the first worker, if that worker is in this process.
-    orders: Option<Orders>,
+    commands: Option<WorkerCommands>,
     /// The channel to the collector, if the first worker is in this process.
     events: Option<Arc<mpsc::Sender<Vec<CollectorEvent>>>>,
     /// The number of workers in the whole replica.
@@ -80,6 +80,7 @@ impl Engine {
         assert!(restored.is_empty() || restored.len() == shape.threads, "each worker restores, or none does");
         let shared = Arc::new(EngineContext {
             place: shape.place,
+            threads: shape.threads,
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
             stats: Mutex::default(),
@@ -89,7 +90,7 @@ impl Engine {
         let workers = shape.threads * shape.peers.len();
         let mut engine = Self {
             shared,
-            orders: None,
+            commands: None,
             workers,
             events: None,
             tables: BTreeMap::new(),
@@ -118,15 +119,15 @@ impl Engine {
         };
         engine.threads =
             Some(initialize_from(allocators, Box::new(()), work).expect("the system has threads to spare"));
-        if let (Some(orders), Some(first)) = (&engine.orders, engine.threads().next()) {
-            orders.first_worker.get_or_init(|| first.clone());
+        if let (Some(commands), Some(first)) = (&engine.commands, engine.threads().next()) {
+            commands.first_worker.get_or_init(|| first.clone());
         }
         engine
     }
 
     /// Queues `command` and returns at once. Only the replica's first process may call this.
     pub fn send(&mut self, command: Command) {
-        let orders = match command {
+        let commands = match command {
             Command::Tick { time, batches } => self.route_batches(time, batches),
             Command::Install { graph, tables, mut views } => {
                 for &table in &tables {
@@ -142,20 +143,23 @@ impl Engine {
                 graph.import(&held.graph, held.nodes.iter().copied());
                 let opening = views.first().map_or(*held_opening, |&(.., opening)| opening);
                 let held = held.nodes.clone();
-                let heirs = |saved: BTreeSet<_>| {
+                let rescaling_routes = |saved: BTreeSet<_>| {
                     deltaflow_plan::rescaling_routes(&graph).into_iter().filter(move |(node, _)| saved.contains(node))
                 };
-                let heirs = self.rescaled_nodes.take().into_iter().flat_map(heirs).collect();
-                vec![Order::Install { graph: Arc::new(graph), tables, views, held, opening, heirs }; self.workers]
+                let rescaling_routes = self.rescaled_nodes.take().into_iter().flat_map(rescaling_routes).collect();
+                vec![
+                    WorkerCommand::Install { graph: Arc::new(graph), tables, views, held, opening, rescaling_routes };
+                    self.workers
+                ]
             }
             Command::Hold { held, opening } => return self.held = (held, opening),
             Command::Drop { tables, views } => {
                 self.tables.retain(|table, _| !tables.contains(table));
-                vec![Order::Drop { tables, views }; self.workers]
+                vec![WorkerCommand::Drop { tables, views }; self.workers]
             }
-            Command::Checkpoint { views } => vec![Order::Checkpoint { views }; self.workers],
+            Command::Checkpoint { views } => vec![WorkerCommand::Checkpoint { views }; self.workers],
         };
-        self.orders.as_ref().expect("this is the replica's first process").give(orders);
+        self.commands.as_ref().expect("this is the replica's first process").send(commands);
     }
 
     /// The inbox for messages from other shards. In any process but the replica's first, it discards them.
@@ -170,7 +174,7 @@ impl Engine {
 
     /// Gives each worker its rows of each table, in the order in which they were sent. Rows of other shards are left
     /// out.
-    fn route_batches(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<Order> {
+    fn route_batches(&self, time: CommitTime, batches: Vec<(TableId, Op, Chunk)>) -> Vec<WorkerCommand> {
         let signed = |(table, op, rows): (_, _, Chunk)| (table, if op == Op::Delete { rows.negate() } else { rows });
         let mut shares = vec![BTreeMap::new(); self.workers];
         for (id, batches) in batches.into_iter().map(signed).into_group_map() {
@@ -181,7 +185,7 @@ impl Engine {
                 shares[worker].insert(id, rows);
             }
         }
-        shares.into_iter().map(|rows| Order::Tick { time, rows }).collect()
+        shares.into_iter().map(|rows| WorkerCommand::Tick { time, rows }).collect()
     }
 
     /// Sets up timely's channels among this process's workers, and to the replica's other processes.
@@ -202,17 +206,17 @@ impl Engine {
     }
 
     /// Starts the collector, and returns the first worker's channels to it and from this engine.
-    fn lead(&mut self) -> Leader {
+    fn lead(&mut self) -> FirstWorkerLinks {
         let (sender, inbox) = mpsc::channel();
         let (events, outbox) = mpsc::channel();
         let shared = Arc::clone(&self.shared);
         let workers = self.workers;
-        let orders = self.orders.insert(Orders { sender, first_worker: Arc::default() }).clone();
-        let collect = move || shared.guard(|| collector::run(&outbox, workers, orders, &shared));
+        let commands = self.commands.insert(WorkerCommands { sender, first_worker: Arc::default() }).clone();
+        let collect = move || shared.guard(|| collector::run(&outbox, workers, commands, &shared));
         let collector = thread::Builder::new().name("collector".into()).spawn(collect);
         self.collector = Some(collector.expect("the system has threads to spare"));
         self.events = Some(Arc::new(events.clone()));
-        Leader { inbox, events }
+        FirstWorkerLinks { inbox, events }
     }
 
     fn threads(&self) -> impl Iterator<Item = &Thread> {

@@ -14,12 +14,12 @@ mod context;
 mod engine;
 mod inbox;
 mod operators;
-mod orders;
 mod peer;
 mod protocol;
 mod shard_exchange;
 mod wiring;
 mod worker;
+mod worker_commands;
 
 pub use arrangement::{BlockContents, Lease, MemoryBudget, Page, PageBlock, Run};
 pub use engine::{Engine, Shape};

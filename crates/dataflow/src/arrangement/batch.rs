@@ -28,7 +28,8 @@ const ROWS_IN_UNIT: usize = 32;
 const MAX_REWRITES_PER_DEAD_ROW: usize = 4;
 /// A lighter merge is done on the worker: it takes about a millisecond, and its rows are still in the worker's cache.
 const MIN_BACKGROUND_WEIGHT: usize = 16_384;
-/// With more runs than this in a batch, the merge thread is falling behind, and the worker finishes merges itself.
+/// With more runs than this in a batch, the merge thread is falling behind, and the operator that writes them
+/// merges before it writes more.
 const MAX_RUNS: usize = 64;
 
 #[derive(Clone)]
@@ -43,6 +44,8 @@ pub(super) struct RunList {
     format: Arc<RunFormat>,
     /// Merges may drop a schedule's changes that were due before this time.
     since: CommitTime,
+    /// Whether every reader is past these runs, as it is once the spine has joined their batch to another.
+    pub(super) is_compactable: bool,
     /// Why a merge failed. The runs are then left as they were, which is still correct, and are never merged again.
     pub(super) failure: Option<String>,
 }
@@ -51,8 +54,24 @@ impl RunBatch {
     pub(super) fn new(run: Arc<Run>, format: &Arc<RunFormat>) -> Self {
         let size = run.size();
         let format = Arc::clone(format);
-        RunList { runs: vec![run], size, merging: Vec::new(), format, since: CommitTime::default(), failure: None }
-            .into()
+        RunList {
+            runs: vec![run],
+            size,
+            merging: Vec::new(),
+            format,
+            since: CommitTime::default(),
+            is_compactable: false,
+            failure: None,
+        }
+        .into()
+    }
+
+    /// Takes its runs away, and leaves it empty. None of them may be merging.
+    pub(super) fn take_runs(&self) -> Vec<Arc<Run>> {
+        let run_list = &mut *self.0.borrow_mut();
+        assert!(!run_list.is_merging(), "a merge would put its output in the place of runs that have gone");
+        run_list.size = Size::default();
+        std::mem::take(&mut run_list.runs)
     }
 
     /// The batch's runs, after the inputs of every finished merge have been replaced by its output.
@@ -84,6 +103,11 @@ impl SpineBatch for RunBatch {
 impl RunList {
     pub(super) fn is_merging(&self) -> bool {
         !self.merging.is_empty()
+    }
+
+    /// The newest merge, if so many runs are waiting for it that the merger cannot be keeping up.
+    pub(super) fn overdue_merge(&self) -> Option<Arc<Merge>> {
+        self.merging.last().filter(|_| self.runs.len() > MAX_RUNS).map(|(_, merge)| Arc::clone(merge))
     }
 
     fn settle(&mut self) {
@@ -138,11 +162,9 @@ impl Merger<RunBatch> for JoinedBatches {
             merging: older.merging.iter().cloned().chain(newer.merging.iter().map(after_older)).collect(),
             format: Arc::clone(&older.format),
             since: self.0,
+            is_compactable: true,
             failure: older.failure.clone().or_else(|| newer.failure.clone()),
         });
-        while run_list.runs.len() > MAX_RUNS && run_list.is_merging() {
-            run_list.finish(run_list.merging.len() - 1);
-        }
         run_list.merge_if_due();
     }
 

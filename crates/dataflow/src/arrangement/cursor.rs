@@ -101,6 +101,13 @@ impl MergeCursor {
         None
     }
 
+    /// The next rows of a cursor over one run and their ranks, just as they lie in it, up to about this `weight`.
+    pub(super) fn take_from_one_run(&mut self, weight: usize) -> (Vec<KeyRank>, Chunk) {
+        let [cursor] = &mut self.cursors[..] else { panic!("the cursor is over one run") };
+        cursor.passed = cursor.run.reach(cursor.passed, weight).min(cursor.end);
+        self.take_passed()
+    }
+
     /// Takes the rows that have been passed, with their ranks. They are concatenated run by run, and not consolidated.
     pub(super) fn take_passed(&mut self) -> (Vec<KeyRank>, Chunk) {
         if self.passed_weight() >= PAGE_ROWS {

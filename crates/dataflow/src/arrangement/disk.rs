@@ -43,7 +43,7 @@ struct PendingCleanup {
 
 /// One page's rows on disk.
 #[derive(Debug)]
-pub(super) struct Spilled {
+pub(crate) struct Spilled {
     file: Arc<File>,
     offset: u64,
     bytes: usize,
@@ -163,7 +163,7 @@ impl Spilled {
         rows
     }
 
-    pub(super) fn prefetch(&self) {
+    pub(crate) fn prefetch(&self) {
         let _ = fadvise(&self.file, self.offset, NonZero::new(self.bytes as u64), Advice::WillNeed);
     }
 

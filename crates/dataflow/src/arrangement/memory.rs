@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::disk::SpillDisk;
+use super::disk::{SpillDisk, Spilled};
 use super::page::Page;
 use super::share::{MemorySample, SLACK, min_row_bytes};
 
@@ -71,8 +71,25 @@ impl MemoryBudget {
         self.used_bytes.load(Relaxed)
     }
 
+    /// Writes `bytes` that are no arrangement's to disk, unless the disk will not have them.
+    pub(crate) fn spill(self: &Arc<Self>, bytes: Vec<u8>) -> Option<Spilled> {
+        self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
+        self.disk.write(bytes)
+    }
+
+    /// Reads back what [`spill`](Self::spill) wrote.
+    pub(crate) fn read_spilled(&self, spilled: &Spilled) -> Vec<u8> {
+        spilled.read(&self.disk)
+    }
+
     pub(super) fn disk(&self) -> &SpillDisk {
         &self.disk
+    }
+
+    /// Whether arrangements take so much of the budget that they should be laid out for when they outgrow it. Those
+    /// that hold only what is in use must then still fit, with room for all else.
+    pub(super) fn is_filling(&self) -> bool {
+        self.may_have_spilled() || self.used_bytes() > self.budget_bytes / 8
     }
 
     pub(super) fn may_have_spilled(&self) -> bool {

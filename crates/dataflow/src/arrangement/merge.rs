@@ -10,7 +10,7 @@ use deltaflow_model::CommitTime;
 use deltaflow_model::containment::{contain, escalate};
 
 use super::cursor::MergeCursor;
-use super::format::RunFormat;
+use super::format::{RunFormat, Sorted};
 use super::memory::MemoryBudget;
 use super::page::PAGE_ROWS;
 use super::run::Run;
@@ -31,6 +31,14 @@ pub(super) struct Merge {
 struct MergeProgress {
     unmerged: MergeCursor,
     merged: Run,
+    split: Option<Split>,
+}
+
+/// Takes out of one run the retractions and replacements that can be moved to before some older runs.
+struct Split {
+    /// A row stays if any of these has its key.
+    passed: Vec<Arc<Run>>,
+    moved: Run,
 }
 
 impl Merge {
@@ -43,10 +51,22 @@ impl Merge {
             memory: Arc::clone(runs[0].memory()),
             format: Arc::clone(format),
             since,
-            progress: Mutex::new(MergeProgress { unmerged, merged: Run::new(runs[0].memory()) }),
+            progress: Mutex::new(MergeProgress { unmerged, merged: Run::new(runs[0].memory()), split: None }),
             is_done: false.into(),
             failure: OnceLock::new(),
         }
+    }
+
+    /// Rewrites `run` without those of its retractions and replacements whose keys none of the `passed` runs has.
+    pub(super) fn splitting(format: &Arc<RunFormat>, run: &Arc<Run>, passed: &[Arc<Run>]) -> Self {
+        let merge = Self::new(format, std::slice::from_ref(run), CommitTime::default());
+        merge.progress().split = Some(Split { passed: passed.to_vec(), moved: Run::new(run.memory()) });
+        merge
+    }
+
+    /// The rows that a finished [split](Self::splitting) has taken out, if there are any.
+    pub(super) fn take_moved(&self) -> Option<Arc<Run>> {
+        self.progress().split.take().map(|split| split.moved).filter(|moved| moved.len() > 0).map(Arc::new)
     }
 
     /// Merges one piece, if any is left. Any reader of an arrangement may call this, in the middle of a change to the
@@ -61,9 +81,21 @@ impl Merge {
         }
     }
 
-    fn merge_piece(&self, MergeProgress { unmerged, merged }: &mut MergeProgress) {
+    fn merge_piece(&self, MergeProgress { unmerged, merged, split }: &mut MergeProgress) {
         if unmerged.is_done() {
             self.is_done.store(true, Ordering::Relaxed);
+        } else if let Some(Split { passed, moved }) = split {
+            let (ranks, rows) = unmerged.take_from_one_run(8 * PAGE_ROWS);
+            let piece = Sorted { ranks, rows };
+            let mut moves = Vec::from_iter(piece.rows.diffs().iter().map(|&diff| diff <= 0));
+            let candidates = Vec::from_iter(piece.rows.positions().filter(|&row| moves[row as usize]));
+            let ranks = Vec::from_iter(candidates.iter().map(|&row| piece.ranks[row as usize]));
+            for run in passed {
+                run.for_each_held(&ranks, |candidate| moves[candidates[candidate] as usize] = false);
+            }
+            let (moving, staying): (Vec<u32>, Vec<u32>) = piece.rows.positions().partition(|&row| moves[row as usize]);
+            moved.push_rows(&self.format, &piece.gather(&moving));
+            merged.push_rows(&self.format, &piece.gather(&staying));
         } else if let Some(candidates) = self.format.candidates {
             let rows = self.format.sort(&unmerged.next().expect("some rows are left"));
             merged.push_rows(&self.format, &candidates.thin(&self.format, rows, self.since));

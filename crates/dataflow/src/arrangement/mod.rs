@@ -4,6 +4,7 @@
 //! An arrangement is a differential trace whose batches are lists of [`Run`]s. A run holds bit-packed rows, sorted by a
 //! rank of their key, and is read many keys at a time. `journal/arrangements.md` gives the reasons.
 
+mod aged;
 mod batch;
 mod cache;
 mod candidates;
@@ -34,6 +35,7 @@ use deltaflow_model::{Chunk, CommitTime};
 
 use self::cache::{Cache, CachedRows};
 pub use self::disk::Lease;
+pub(crate) use self::disk::Spilled;
 pub(crate) use self::format::{Groups, Picks, RunFormat, Sorted, TopKCandidates};
 pub(crate) use self::mark::RowMark;
 use self::memory::Charge;
@@ -92,9 +94,9 @@ impl Arrangement {
     pub(crate) fn new(format: RunFormat, memory: &Arc<MemoryBudget>, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
         let format = Arc::new(format);
         let cache_charge = Charge::new(memory);
-        let mut trace = Trace::new(&format);
+        let mut trace = Trace::new(&format, memory);
         let cache = Cache::new(&format, runs.is_empty());
-        runs.into_iter().for_each(|run| trace.append(time, run));
+        trace.restore(time, runs);
         let writer = WriterState {
             trace,
             cache,
@@ -192,6 +194,12 @@ impl Arrangement {
         trace.size() + *deferred_size + Size { rows: cache.unwritten_rows(), bytes: cache.bytes(), ..Size::default() }
     }
 
+    /// If runs are being written faster than they are merged, does one piece of that merging and says so.
+    pub(crate) fn help_to_merge(&self) -> bool {
+        let overdue = self.writer.borrow().trace.overdue_merge();
+        overdue.inspect(|merge| merge.advance()).is_some()
+    }
+
     /// Why a merge failed, if one has. The arrangement can still be read, but would grow without bound.
     pub(crate) fn merge_failure(&self) -> Option<String> {
         self.writer.borrow().trace.merge_failure()
@@ -213,10 +221,15 @@ impl Arrangement {
     pub(crate) fn tidy(&self) {
         const MAX_REWRITES_PER_DEAD_ROW: usize = 2;
         let WriterState { trace, released_before, .. } = &mut *self.writer.borrow_mut();
+        trace.maintain_aged_runs(*released_before);
         if trace.size().rows >= 8 * PIECE_WEIGHT && !trace.is_merging_most() {
             trace.forget_before(*released_before);
-            if waste::is_worth_merging(&self.format, &trace.latest().runs, *released_before, MAX_REWRITES_PER_DEAD_ROW)
-            {
+            if waste::is_worth_merging(
+                &self.format,
+                &trace.runs_in_spine(),
+                *released_before,
+                MAX_REWRITES_PER_DEAD_ROW,
+            ) {
                 while trace.exert() {}
             }
         }

@@ -165,6 +165,11 @@ impl Run {
         }
     }
 
+    /// Calls `held` with the index of each of the rising `ranks` that is here, once or more. This reads no row.
+    pub(super) fn for_each_held(&self, ranks: &[KeyRank], mut held: impl FnMut(usize)) {
+        self.locate(ranks, &mut vec![(0, 0); ranks.len()], |index, _, _| held(index));
+    }
+
     /// Returns, for each of the ascending `ranks` that passes a page's filter, its index and the first page that could
     /// hold it. `likely` is scratch space with room for every rank.
     fn filter_ranks<'a>(&self, ranks: &[KeyRank], likely: &'a mut [(u32, u32)]) -> &'a [(u32, u32)] {

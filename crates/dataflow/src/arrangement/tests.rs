@@ -254,3 +254,65 @@ fn a_merge_that_overflows_is_reported_and_leaves_its_runs_as_they_were() {
     assert!(arrangement.merge_failure().unwrap().contains("out of range"));
     assert_eq!(arrangement.latest().runs.len(), 200);
 }
+
+#[test]
+fn a_reader_that_lags_holds_back_no_merge_once_it_is_detached() {
+    let format = RunFormat::new(&[Layout::Word], &[0], &[]);
+    let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+    let mut reader = arrangement.reader(CommitTime(0));
+    // Two rows come at each even time, one after the other.
+    for time in (2..=600).step_by(2) {
+        for key in [time, time + 1] {
+            arrangement.apply(CommitTime(time), &Chunk::from_rows(&[Layout::Word], [([Value::Word(key as i64)], 1)]));
+            reader.detach();
+        }
+    }
+    assert!(arrangement.latest().runs.len() < 64);
+    for time in 1..=602 {
+        reader.advance_to(CommitTime(time));
+        let rows: usize = reader.before(CommitTime(time)).scan().map(|rows| rows.len()).sum();
+        assert_eq!(rows as u64, ((time - 1) / 2 * 2).min(600), "before {time}");
+    }
+}
+
+/// Each tick adds rows under keys in no order, and expires those of 400 ticks before. Some keys are updated while
+/// young.
+#[test]
+fn expiring_rows_meet_their_retractions_while_runs_stay_in_order_of_age() {
+    const KEPT_TICKS: u64 = 400;
+    const ROWS_A_TICK: u64 = 250;
+    let layouts = [Layout::Word; 2];
+    for is_unique in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let memory = MemoryBudget::new(4 << 20, folder.path().into());
+        let format = RunFormat::new(&layouts, &[0], &[]);
+        let arrangement =
+            Arrangement::new(if is_unique { format.unique() } else { format }, &memory, CommitTime(0), Vec::new());
+        let keys = |tick: u64| {
+            (tick * ROWS_A_TICK..(tick + 1) * ROWS_A_TICK).map(|n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15) as i64)
+        };
+        let rows = |tick, version: i64, diff| keys(tick).map(move |key| (vec![key.into(), version.into()], diff));
+
+        for tick in 1..4 * KEPT_TICKS {
+            let mut changes = Vec::from_iter(rows(tick, 0, 1));
+            if let Some(updated) = tick.checked_sub(5).filter(|&updated| updated > 0) {
+                changes.extend(rows(updated, 0, -1).chain(rows(updated, 1, 1)));
+            }
+            changes.extend((tick > KEPT_TICKS).then(|| rows(tick - KEPT_TICKS, 1, -1)).into_iter().flatten());
+            arrangement.apply(CommitTime(tick), &Chunk::from_rows(&layouts, changes));
+            while arrangement.writer.borrow().trace.complete_aged_job() {
+                arrangement.tidy();
+            }
+            arrangement.tidy();
+        }
+
+        let last = 4 * KEPT_TICKS - 1;
+        let live = (last + 1 - KEPT_TICKS..=last).flat_map(|tick| rows(tick, i64::from(tick + 5 <= last), 1));
+        let snapshot = arrangement.latest();
+        assert_eq!(tally(snapshot.scan()), ExpectedRows::from_iter(live));
+        let live_rows = (KEPT_TICKS * ROWS_A_TICK) as usize;
+        let lengths = Vec::from_iter(snapshot.runs.iter().map(|run| run.len()));
+        assert!(lengths.iter().sum::<usize>() < 3 * live_rows, "{lengths:?}");
+        assert!(lengths.iter().all(|&rows| rows < live_rows / 4) && lengths.len() < 150, "{lengths:?}");
+    }
+}

@@ -3,7 +3,8 @@
 //! Differential's spine decides when batches are combined, and its agents let any number of readers hold back
 //! compaction to the times that they still need.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,8 +17,11 @@ use timely::dataflow::operators::generic::OperatorInfo;
 use timely::progress::{Antichain, Stamp};
 
 use super::Size;
+use super::aged::{AgedRuns, retiring_bytes};
 use super::batch::{RunBatch, RunList};
 use super::format::RunFormat;
+use super::memory::MemoryBudget;
+use super::merge::Merge;
 use super::run::Run;
 use super::snapshot::Snapshot;
 
@@ -30,6 +34,9 @@ pub(super) struct Trace {
     own: ArrangementReader,
     /// Whether the spine had anything to merge when it was last asked to merge without new input.
     exerted: Arc<AtomicBool>,
+    memory: Arc<MemoryBudget>,
+    /// What [`maintain_aged_runs`](Self::maintain_aged_runs) was last given.
+    aged_since: CommitTime,
 }
 
 /// The right to read an arrangement from some time on. Later runs are not merged until the reader advances or is
@@ -37,14 +44,19 @@ pub(super) struct Trace {
 pub(crate) struct ArrangementReader {
     format: Arc<RunFormat>,
     agent: TraceAgent<Spine<RunBatch>>,
+    aged: Rc<RefCell<AgedRuns>>,
+    /// The earliest time that [`before`](Self::before) may be given.
+    since: CommitTime,
     /// The compaction frontier that the agent was last given.
     holds: Moment,
     /// The end of the trace, which all its readers share.
     upper: Rc<Cell<Moment>>,
+    /// For each time before `holds` at which the rows changed and that may yet be read, the rows just before it.
+    detached: VecDeque<(CommitTime, Snapshot)>,
 }
 
 impl Trace {
-    pub(super) fn new(format: &Arc<RunFormat>) -> Self {
+    pub(super) fn new(format: &Arc<RunFormat>, memory: &Arc<MemoryBudget>) -> Self {
         // The operator's identity only labels log events, which are turned off.
         let operator = OperatorInfo::new(0, 0, Rc::from([]));
         let mut spine = Spine::new(operator.clone(), None, None);
@@ -58,9 +70,29 @@ impl Trace {
         let (agent, writer) = TraceAgent::new(spine, operator, None);
         Self {
             writer,
-            own: ArrangementReader { format: Arc::clone(format), agent, holds: (0, 0), upper: Rc::default() },
+            own: ArrangementReader {
+                format: Arc::clone(format),
+                agent,
+                aged: Rc::default(),
+                since: CommitTime::default(),
+                holds: (0, 0),
+                upper: Rc::default(),
+                detached: VecDeque::new(),
+            },
             exerted,
+            memory: Arc::clone(memory),
+            aged_since: CommitTime::default(),
         }
+    }
+
+    /// Fills an empty trace with the `runs` of a checkpoint, oldest first, as of `time`.
+    pub(super) fn restore(&mut self, time: CommitTime, mut runs: Vec<Arc<Run>>) {
+        // Runs that had retired must not go back into the spine, which would merge them all.
+        let total_bytes = runs.iter().map(|run| run.bytes()).sum();
+        let least_bytes = retiring_bytes(total_bytes, self.memory.budget_bytes());
+        let retired = runs.iter().rposition(|run| run.bytes() >= least_bytes).filter(|_| self.can_retire());
+        self.own.aged.replace(AgedRuns::restored(runs.drain(..retired.map_or(0, |last| last + 1)).collect()));
+        runs.into_iter().for_each(|run| self.append(time, run));
     }
 
     /// Adds the changes of `time`, which must not be earlier than that of any previous change.
@@ -73,6 +105,34 @@ impl Trace {
         let batch = RunBatch::new(run, &self.own.format);
         self.writer.insert(Span::new(Description::new(from, until, since), Some(batch)), Stamp::new());
         self.own.hold(upper);
+        if self.can_retire() {
+            self.retire_large_runs();
+        }
+        if self.own.aged.borrow().has_finished_a_job() {
+            self.maintain_aged_runs(self.aged_since);
+        }
+    }
+
+    /// Carries on with the merging of the runs that have retired. Rows that expired before `since` may go.
+    pub(super) fn maintain_aged_runs(&mut self, since: CommitTime) {
+        self.aged_since = since;
+        if !self.own.aged.borrow().runs().is_empty() {
+            let least_bytes = retiring_bytes(self.size().bytes, self.memory.budget_bytes());
+            self.own.aged.borrow_mut().maintain(&self.own.format, least_bytes, since);
+        }
+    }
+
+    /// Does the rest of the work that is going on among the aged runs, and says whether there was any.
+    #[cfg(test)]
+    pub(super) fn complete_aged_job(&self) -> bool {
+        self.own.aged.borrow().complete_job()
+    }
+
+    /// The runs that have not retired, oldest first.
+    pub(super) fn runs_in_spine(&self) -> Vec<Arc<Run>> {
+        let mut runs = Vec::new();
+        self.for_each_run_list(|run_list| runs.extend_from_slice(&run_list.runs));
+        runs
     }
 
     pub(super) fn latest(&self) -> Snapshot {
@@ -81,13 +141,16 @@ impl Trace {
 
     /// Creates a reader of the times after `time`. No later change may have been appended yet.
     pub(super) fn reader(&self, time: CommitTime) -> ArrangementReader {
-        let ArrangementReader { format, agent, holds, upper } = &self.own;
+        let ArrangementReader { format, agent, aged, holds, upper, .. } = &self.own;
         assert!(upper.get() <= start_of(time.next()), "a reader at {time} came after changes at {}", upper.get().0);
         let mut reader = ArrangementReader {
             format: Arc::clone(format),
             agent: agent.clone(),
+            aged: Rc::clone(aged),
+            since: time.next(),
             holds: *holds,
             upper: Rc::clone(upper),
+            detached: VecDeque::new(),
         };
         // A new node's content has yet to arrive, at `time`. If it were held back, its thousands of runs would merge
         // all at once.
@@ -100,16 +163,23 @@ impl Trace {
     }
 
     pub(super) fn size(&self) -> Size {
-        let mut size = Size::default();
+        let mut size = self.own.aged.borrow().size();
         self.for_each_run_list(|run_list| size += run_list.size);
         size
     }
 
     /// Why a merge failed, if one has.
     pub(super) fn merge_failure(&self) -> Option<String> {
-        let mut failure = None;
+        let mut failure = self.own.aged.borrow().failure().cloned();
         self.for_each_run_list(|run_list| failure = failure.take().or_else(|| run_list.failure.clone()));
         failure
+    }
+
+    /// A merge that runs are piling up behind, if there is one.
+    pub(super) fn overdue_merge(&self) -> Option<Arc<Merge>> {
+        let mut overdue = None;
+        self.for_each_run_list(|run_list| overdue = run_list.overdue_merge().or(overdue.take()));
+        overdue
     }
 
     /// Whether the merges in progress cover more than a quarter of the rows.
@@ -130,6 +200,26 @@ impl Trace {
         self.exerted.load(Ordering::Relaxed)
     }
 
+    /// A schedule is in order of time already. And while memory is plentiful, few runs are faster to search than many.
+    fn can_retire(&self) -> bool {
+        !self.own.format.is_schedule && self.memory.is_filling()
+    }
+
+    /// Moves the spine's oldest runs to the aged ones, up to the last that is large enough.
+    fn retire_large_runs(&self) {
+        let least_bytes = retiring_bytes(self.size().bytes, self.memory.budget_bytes());
+        let mut batches = Vec::new();
+        self.own.agent.map_spans(|span| batches.extend(span.inner.clone()));
+        // Runs that are being merged must stay where they are, and so must all that follow them.
+        let settled = batches.iter().take_while(|batch| !batch.run_list().is_merging()).count();
+        let has_large_run = |batch: &RunBatch| {
+            batch.run_list().is_compactable && batch.run_list().runs.iter().any(|run| run.bytes() >= least_bytes)
+        };
+        let Some(last) = batches[..settled].iter().rposition(has_large_run) else { return };
+        let aged = &mut *self.own.aged.borrow_mut();
+        batches[..=last].iter().flat_map(RunBatch::take_runs).for_each(|run| aged.push(run));
+    }
+
     fn for_each_run_list(&self, mut visit: impl FnMut(&RunList)) {
         self.own.agent.map_spans(|span| span.inner.iter().for_each(|batch| visit(&batch.run_list())));
     }
@@ -142,12 +232,38 @@ impl ArrangementReader {
 
     /// The rows as of the time before `time`, which the writer must have completed.
     pub(crate) fn before(&self, time: CommitTime) -> Snapshot {
-        assert!(self.holds <= start_of(time), "the time before {time} was given up at {}", self.holds.0);
-        self.snapshot(start_of(time))
+        assert!(self.since <= time, "the time before {time} was given up at {}", self.since);
+        match self.detached.iter().find(|&&(changed_at, _)| changed_at >= time) {
+            Some((_, snapshot)) => snapshot.clone(),
+            None => self.snapshot(start_of(time).max(self.holds)),
+        }
+    }
+
+    /// Lets all the runs that there are be merged, and keeps the right to read them as they were.
+    ///
+    /// A reader that lags would otherwise leave a run unmerged for every tick that it is behind, and every other reader
+    /// would have to search them all. This way it pays alone: it keeps alive runs that the trace has no more use for.
+    pub(crate) fn detach(&mut self) {
+        if self.upper.get() <= self.holds {
+            return;
+        }
+        let mut changed_at = Vec::new();
+        self.agent.map_spans(|span| {
+            let unmerged = span.upper().iter().filter(|&&upper| self.holds < upper);
+            changed_at.extend(unmerged.map(|&(time, _)| CommitTime(time)));
+        });
+        changed_at.dedup();
+        for &time in &changed_at {
+            self.detached.push_back((time, self.snapshot(start_of(time))));
+        }
+        // More runs may come at the last of those times. They may be merged too, since no one reads part of a time.
+        self.hold(start_of(CommitTime(self.upper.get().0).next()));
     }
 
     /// Gives up the right to read before any time earlier than `time`.
     pub(crate) fn advance_to(&mut self, time: CommitTime) {
+        self.since = self.since.max(time);
+        while self.detached.pop_front_if(|&mut (changed_at, _)| changed_at < time).is_some() {}
         // Most arrangements don't change at most ticks, and then there is nothing to release.
         if self.holds < start_of(time).min(self.upper.get()) {
             self.hold(start_of(time));
@@ -157,7 +273,9 @@ impl ArrangementReader {
     /// The runs before `until`. A span begins where the previous one ended, but all its changes are at its end, so it
     /// is either wholly included or wholly excluded.
     fn snapshot(&self, until: Moment) -> Snapshot {
-        let mut runs = Vec::with_capacity(16);
+        let aged = self.aged.borrow();
+        let mut runs = Vec::with_capacity(aged.runs().len() + 16);
+        runs.extend_from_slice(aged.runs());
         self.agent.map_spans(|span| {
             if let Some(batch) = span.inner.as_ref().filter(|_| span.upper().less_equal(&until)) {
                 runs.extend_from_slice(&batch.run_list().runs);

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ExchangeMessage, Opening};
 
-/// A message to the collector. The first worker announces each order before any worker's results for it can arrive.
+/// A message to the collector. The first worker announces each command before any worker's results for it can arrive.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CollectorEvent {
     Tick(CommitTime),
@@ -45,6 +45,11 @@ pub(crate) enum CollectorEvent {
     },
     /// These views need an operator that has failed on some worker, each for this reason.
     ViewsFailed(Vec<(ViewId, String)>),
+    /// The collector echoes this, so that the worker knows how much of what it sent has been taken in.
+    Marker {
+        worker: usize,
+        marker: u64,
+    },
     /// A message from another shard.
     Message(ExchangeMessage),
 }

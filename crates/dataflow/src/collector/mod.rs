@@ -19,13 +19,15 @@ pub(crate) use self::event::{CollectorEvent, InstalledView, Purpose, SinkId, Wat
 use self::router::{Completed, PartialChanges, Router};
 use crate::EngineReport;
 use crate::context::EngineContext;
-use crate::orders::Orders;
 use crate::shard_exchange::ExchangeChannel;
+use crate::worker::WorkerCommand;
+use crate::worker_commands::WorkerCommands;
 
 const TOO_WIDE: &str = "it changed by more at one time than memory has room for";
 
 struct Collector {
     workers: usize,
+    commands: WorkerCommands,
     /// The ticks, from the earliest at which some view has yet to be reported.
     ticks: BTreeSet<CommitTime>,
     /// The time of the last [`EngineReport::Applied`].
@@ -77,15 +79,16 @@ struct ViewState {
 pub(crate) fn run(
     events: &mpsc::Receiver<Vec<CollectorEvent>>,
     workers: usize,
-    orders: Orders,
+    commands: WorkerCommands,
     shared: &EngineContext,
 ) {
     /// Events come in bursts, and one report serves for a whole burst.
     const BURST: usize = 64;
-    let router = Router::new(shared.place, workers, orders);
+    let router = Router::new(shared.place, workers, commands.clone());
     let max_bytes = (shared.memory.budget_bytes() / 16).max(256 << 20);
     let mut collector = Collector {
         workers,
+        commands,
         ticks: BTreeSet::new(),
         applied: None,
         sinks: HashMap::default(),
@@ -148,6 +151,11 @@ impl Collector {
             }
             CollectorEvent::Advanced { sink, worker, frontier } => {
                 self.work_for(sink, |collector| collector.advance(sink, worker, frontier));
+            }
+            CollectorEvent::Marker { worker, marker } => {
+                self.commands.send(
+                    (0..self.workers).map(|each| WorkerCommand::Echo((each == worker).then_some(marker))).collect(),
+                );
             }
             CollectorEvent::ViewsFailed(views) => self.failed.extend(views),
         }

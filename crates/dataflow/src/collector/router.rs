@@ -12,9 +12,9 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId, diffs};
 use foldhash::HashMap;
 
 use super::InstalledView;
-use crate::orders::Orders;
 use crate::shard_exchange::{ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, unpack};
-use crate::worker::Order;
+use crate::worker::WorkerCommand;
+use crate::worker_commands::WorkerCommands;
 use crate::{Changes, EngineReport, ExchangeMessage};
 
 /// For each time, the views that are complete then.
@@ -24,7 +24,7 @@ pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, Changes)>>;
 pub(super) struct Router {
     place: Place,
     workers: usize,
-    orders: Orders,
+    commands: WorkerCommands,
     incoming: Incoming,
     outgoing: Outgoing,
     exports: HashMap<NodeId, Export>,
@@ -56,12 +56,12 @@ struct OwnedView {
 }
 
 impl Router {
-    pub(super) fn new(place: Place, workers: usize, orders: Orders) -> Self {
+    pub(super) fn new(place: Place, workers: usize, commands: WorkerCommands) -> Self {
         let outgoing = Outgoing::new(place.shard);
         Self {
             place,
             workers,
-            orders,
+            commands,
             incoming: Incoming::default(),
             outgoing,
             exports: HashMap::default(),
@@ -179,7 +179,7 @@ impl Router {
             let mut arrivals = vec![Vec::new(); self.workers];
             self.delivering
                 .retain(|node| self.imports.get_mut(node).is_some_and(|import| import.deliver_batch(&mut arrivals)));
-            self.orders.give(arrivals.into_iter().map(Order::Arrived).collect());
+            self.commands.send(arrivals.into_iter().map(WorkerCommand::Arrived).collect());
         }
     }
 

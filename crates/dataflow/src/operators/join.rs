@@ -78,7 +78,12 @@ impl PhysicalOperator for JoinOperator {
     }
 
     fn intake(&self) -> Intake {
-        Intake::WholeTimes
+        Intake::InOrder
+    }
+
+    fn release_inputs(&mut self) {
+        self.left.detach();
+        self.right.detach();
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {

@@ -37,8 +37,7 @@ pub(crate) type Preparation = Box<dyn Fn(Chunk) -> Chunk>;
 
 /// One node of a plan, as it runs on one worker.
 pub(crate) trait PhysicalOperator {
-    /// Processes the `changes` to each input at `time`. The operator's state is up to date when this returns, whether
-    /// or not the output is ever read.
+    /// Takes in some of the `changes` to each input at `time`. Its state is up to date once the output has been read.
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces;
 
     /// Promises that no more steps will come at times before `frontier`.
@@ -49,29 +48,35 @@ pub(crate) trait PhysicalOperator {
         Intake::InParts
     }
 
-    /// Whether, as an exception to [`step`](Self::step), the state is up to date only once the output has been read.
-    fn works_as_it_is_read(&self) -> bool {
-        false
-    }
-
     fn preparation(&self) -> Preparation {
         Box::new(|rows| rows)
     }
+
+    /// For an operator that sends its rows to another thread, the earliest time for which there is no room there.
+    fn full_from(&self) -> CommitTime {
+        CommitTime::END
+    }
+
+    /// Changes are waiting for the operator, which must not meanwhile keep its inputs' arrangements from being
+    /// compacted.
+    fn release_inputs(&mut self) {}
 
     /// Declares that from the next step on, only these output columns are read. The others may then hold anything.
     fn note_columns_read(&mut self, _columns: &BTreeSet<usize>) {}
 }
 
-/// How an operator's input may be divided into steps.
+/// How an operator's input may be divided into steps. A very wide time always comes in several.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Intake {
     /// A step may have any part of any time's changes.
     AsItComes,
-    /// Times come in order, each in as many steps as its size needs. Retractions come after the insertions that they
-    /// undo.
+    /// Times in order, beginning before they are complete. Retractions come after the additions that they undo.
     InParts,
-    /// Times come in order, each in exactly one step.
+    /// The same, but only once a time is complete, and in the largest steps that memory allows. This is for operators
+    /// whose every step may cost as much as a whole group.
     WholeTimes,
+    /// Times in order, once they are complete. Chunks come as they were sent, in the order in which they were.
+    InOrder,
 }
 
 /// The formats of the arrangements that a node keeps. If a join can read the node, the first one holds its output.

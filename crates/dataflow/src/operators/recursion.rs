@@ -104,10 +104,6 @@ impl PhysicalOperator for RecursionOperator {
     fn intake(&self) -> Intake {
         Intake::WholeTimes
     }
-
-    fn works_as_it_is_read(&self) -> bool {
-        true
-    }
 }
 
 impl RecursionOperator {

@@ -4,10 +4,15 @@
 
 use deltaflow_ir::Expiry;
 use deltaflow_model::{self as model, Chunk, CommitTime, Diff};
+use itertools::Itertools;
 
 use super::schedule::{self, Schedule};
 use super::{Intake, PhysicalOperator, Pieces, first_input, one};
+use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
+
+/// The weight of the changes that are applied to a table's rows at once.
+const RUN_WEIGHT: usize = 4 * PIECE_WEIGHT;
 
 pub(super) struct TableOperator {
     table: model::Table,
@@ -54,14 +59,21 @@ impl PhysicalOperator for TableOperator {
             changes = expiry.unexpired(&changes, now);
             schedule.add(now, &changes.negate(), expiry.of_each(&changes).map(|time| time.0 as i64).collect());
         }
-        match &self.rows {
-            Some(rows) => one(rows.apply(now, &Chunk::concat(&expired.chain([changes]).collect::<Vec<_>>()))),
-            None => Box::new(expired.chain([changes])),
-        }
+        let mut pieces = expired.chain([changes]);
+        let Some(rows) = self.rows.clone() else { return Box::new(pieces) };
+        // An ordinary tick makes one run. After a long outage the whole table may expire, and that makes many.
+        Box::new(std::iter::from_fn(move || {
+            let mut weight = 0;
+            let run = Vec::from_iter(pieces.by_ref().take_while_inclusive(|piece| {
+                weight += piece.heap_weight();
+                weight < RUN_WEIGHT
+            }));
+            (!run.is_empty()).then(|| rows.apply(now, &Chunk::concat(&run)))
+        }))
     }
 
     fn intake(&self) -> Intake {
-        Intake::WholeTimes
+        Intake::InOrder
     }
 }
 
@@ -88,7 +100,7 @@ impl PhysicalOperator for Narrow {
     }
 
     fn intake(&self) -> Intake {
-        Intake::WholeTimes
+        Intake::InOrder
     }
 }
 

@@ -15,15 +15,15 @@ pub(crate) struct Network {
     channels: usize,
 }
 
-/// To each worker, and from them all. The messages from one worker to another keep their order.
+/// A channel to each worker and from them all. The messages from one worker to another keep their order.
 pub(crate) struct Channel<Message> {
-    outgoing: Vec<Box<dyn Push<Envelope<Message>>>>,
-    incoming: Box<dyn Pull<Envelope<Message>>>,
+    outgoing: Vec<Box<dyn Push<LazyEncoded<Message>>>>,
+    incoming: Box<dyn Pull<LazyEncoded<Message>>>,
 }
 
 /// A message that is encoded only if it leaves the process, and then only once. Timely's own wrapper would pack each
 /// chunk three times, twice just to measure it.
-struct Envelope<Message> {
+struct LazyEncoded<Message> {
     message: Message,
     encoded: OnceCell<Vec<u8>>,
 }
@@ -33,20 +33,20 @@ impl Network {
         Self { allocator, channels: 0 }
     }
 
-    /// Every worker must make the same channels in the same order.
+    /// Makes a channel. Every worker must make the same channels in the same order.
     pub(crate) fn channel<Message: Serialize + DeserializeOwned + Send + 'static>(&mut self) -> Channel<Message> {
         let (outgoing, incoming) = self.allocator.allocate(self.channels);
         self.channels += 1;
         Channel { outgoing, incoming }
     }
 
-    /// Lets go of what was sent, and takes in what has come. If nothing has, it waits for up to `patience`, or until
+    /// Flushes what was sent, and receives what has come. If nothing has, it waits for up to `timeout`, or until
     /// this thread is unparked.
-    pub(crate) fn turn(&mut self, patience: Duration) {
+    pub(crate) fn poll(&mut self, timeout: Duration) {
         self.allocator.release();
         self.allocator.receive();
-        if !patience.is_zero() && self.allocator.events().borrow().is_empty() {
-            self.allocator.await_events(Some(patience));
+        if !timeout.is_zero() && self.allocator.events().borrow().is_empty() {
+            self.allocator.await_events(Some(timeout));
             self.allocator.receive();
         }
         self.allocator.events().borrow_mut().clear();
@@ -59,7 +59,7 @@ impl<Message> Channel<Message> {
     }
 
     pub(crate) fn send(&mut self, worker: usize, message: Message) {
-        self.outgoing[worker].send(Envelope { message, encoded: OnceCell::new() });
+        self.outgoing[worker].send(LazyEncoded { message, encoded: OnceCell::new() });
         self.outgoing[worker].done();
     }
 
@@ -68,13 +68,13 @@ impl<Message> Channel<Message> {
     }
 }
 
-impl<Message: Serialize> Envelope<Message> {
+impl<Message: Serialize> LazyEncoded<Message> {
     fn encoded(&self) -> &[u8] {
         self.encoded.get_or_init(|| postcard::to_stdvec(&self.message).expect("a message is plain data"))
     }
 }
 
-impl<Message: Serialize + DeserializeOwned> Bytesable for Envelope<Message> {
+impl<Message: Serialize + DeserializeOwned> Bytesable for LazyEncoded<Message> {
     fn from_bytes(bytes: Bytes) -> Self {
         let message = postcard::from_bytes(&bytes).expect("the processes of a replica speak one version");
         Self { message, encoded: OnceCell::new() }

@@ -4,94 +4,124 @@
 //! frontier has passed a time, that time's rows are all here. That is the whole protocol, since plans have no cycles.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::{Among, Route};
-use deltaflow_model::{Chunk, CommitTime, ranges_within};
+use deltaflow_model::{Chunk, CommitTime};
 use serde::{Deserialize, Serialize};
 
-use super::Outlet;
-use super::switchboard::{ExchangeId, Outbox};
+use super::{BufferPool, Credit, Outlet};
 use crate::PIECE_WEIGHT;
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
-/// Rows may be very long, and what is held here is charged to nobody.
-const MAX_HELD_BYTES: usize = 16 << 20;
-/// What is sent at once weighs no more: 32 MiB of wide rows, or more narrow ones than a worker has in an ordinary tick.
+/// The largest weight of one message. It is 32 MiB of wide rows, or more narrow ones than a worker has in a usual tick.
 const MESSAGE_WEIGHT: usize = 16 * PIECE_WEIGHT;
 
-/// One worker's rows, among all that were sent at once. Within a process they are not copied until they arrive.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(from = "Chunk", into = "Chunk")]
-pub(super) struct Share {
-    sent: Arc<Chunk>,
-    rows: Range<usize>,
-}
+/// Exchanges are numbered as they are opened, which every worker does in the same order.
+pub(super) type ExchangeId = u64;
 
+/// The operator that divides one worker's rows among all workers.
 pub(super) struct Sender {
     pub(super) id: ExchangeId,
     pub(super) route: Route,
     pub(super) prepare: Preparation,
-    pub(super) outbox: Rc<RefCell<Outbox>>,
+    pub(super) outbox: Rc<RefCell<ExchangeOutbox>>,
 }
 
+/// Gathers the rows that all workers send to this one.
 pub(super) struct Receiver {
-    /// Each worker's.
+    /// Each sending worker's frontier.
     frontiers: Vec<CommitTime>,
-    /// Put off, so that the operator gets one chunk and not one from each worker.
-    held: Vec<(CommitTime, Share)>,
+    /// Rows that are held back, so that the operator gets one chunk and not one from each worker.
+    held: Vec<(CommitTime, SharedRows)>,
     held_rows: usize,
     held_bytes: usize,
+    pool: Rc<BufferPool>,
     pub(super) outlet: Outlet,
 }
 
-impl Sender {
-    fn send(&self, time: CommitTime, rows: Chunk) {
-        let outbox = &mut *self.outbox.borrow_mut();
-        let (sent, shares) = self.route.partition(&(self.prepare)(rows), Among::Workers(outbox.workers()));
-        let sent = Arc::new(sent);
-        for (worker, rows) in shares {
-            outbox.send(worker, self.id, time, Share { sent: Arc::clone(&sent), rows });
-        }
-    }
+/// What all of one worker's senders have left to be sent, and what they have heard of the room for it.
+pub(super) struct ExchangeOutbox {
+    /// The rows for each worker.
+    rows: Vec<Vec<(ExchangeId, CommitTime, SharedRows)>>,
+    /// How much more each worker may be sent.
+    credits: Vec<Credit>,
+    frontiers: Vec<(ExchangeId, CommitTime)>,
+    /// By exchange and worker, the time from which a receiver is full. Those that have room are left out.
+    full_from: BTreeMap<(ExchangeId, usize), CommitTime>,
+}
+
+/// One worker's rows, among all that were sent at once. Within a process they are not copied until they arrive.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Chunk", into = "Chunk")]
+pub(super) struct SharedRows {
+    sent: Arc<Chunk>,
+    rows: Range<usize>,
 }
 
 impl PhysicalOperator for Sender {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let changes = &changes[0];
-        for group in ranges_within(MESSAGE_WEIGHT, changes.iter().map(Chunk::heap_weight)) {
-            match &changes[group] {
-                [large] if large.heap_weight() > MESSAGE_WEIGHT => {
-                    large.pieces(MESSAGE_WEIGHT).for_each(|piece| self.send(time, piece));
-                }
-                group => self.send(time, Chunk::concat(group)),
-            }
+        let rows = Chunk::concat(&changes[0]);
+        match rows.heap_weight() > MESSAGE_WEIGHT {
+            true => rows.pieces(MESSAGE_WEIGHT).for_each(|piece| self.send(time, piece)),
+            false => self.send(time, rows),
         }
         Box::new(std::iter::empty())
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {
-        self.outbox.borrow_mut().advance(self.id, frontier);
+        self.outbox.borrow_mut().frontiers.push((self.id, frontier));
     }
 
     fn intake(&self) -> Intake {
         Intake::AsItComes
     }
+
+    /// Any chunk may have rows for any worker, so the fullest receiver decides.
+    fn full_from(&self) -> CommitTime {
+        let outbox = self.outbox.borrow();
+        if outbox.credits.iter().any(Credit::is_exhausted) {
+            return CommitTime::default();
+        }
+        let receivers = outbox.full_from.range((self.id, 0)..(self.id + 1, 0));
+        receivers.map(|(_, &time)| time).min().unwrap_or(CommitTime::END)
+    }
+}
+
+impl Sender {
+    fn send(&self, time: CommitTime, rows: Chunk) {
+        let outbox = &mut *self.outbox.borrow_mut();
+        let (sent, shares) = self.route.partition(&(self.prepare)(rows), Among::Workers(outbox.rows.len()));
+        let sent = Arc::new(sent);
+        for (worker, rows) in shares {
+            let rows = SharedRows { sent: Arc::clone(&sent), rows };
+            outbox.credits[worker].spend(rows.bytes());
+            outbox.rows[worker].push((self.id, time, rows));
+        }
+    }
 }
 
 impl Receiver {
-    pub(super) fn new(workers: usize) -> Self {
-        let frontiers = vec![CommitTime::default(); workers];
-        Self { frontiers, held: Vec::new(), held_rows: 0, held_bytes: 0, outlet: Outlet::default() }
+    pub(super) fn new(workers: usize, pool: &Rc<BufferPool>) -> Self {
+        Self {
+            frontiers: vec![CommitTime::default(); workers],
+            held: Vec::new(),
+            held_rows: 0,
+            held_bytes: 0,
+            pool: Rc::clone(pool),
+            outlet: Outlet::default(),
+        }
     }
 
-    pub(super) fn take(&mut self, time: CommitTime, share: Share) {
-        self.held_rows += share.rows.len();
-        self.held_bytes += share.sent.heap_bytes() * share.rows.len() / share.sent.len().max(1);
-        self.held.push((time, share));
-        if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= MAX_HELD_BYTES {
+    pub(super) fn take(&mut self, time: CommitTime, rows: SharedRows) {
+        self.held_rows += rows.rows.len();
+        // Any part keeps the whole of what was sent alive.
+        self.held_bytes += rows.sent.heap_bytes();
+        self.held.push((time, rows));
+        if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= self.pool.queue_bytes() {
             self.pass_on();
         }
     }
@@ -106,23 +136,62 @@ impl Receiver {
 
     fn pass_on(&mut self) {
         self.held.sort_by_key(|&(time, _)| time);
-        for shares in self.held.chunk_by(|(this, _), (that, _)| this == that) {
-            let parts = shares.iter().map(|(_, share)| (&*share.sent, share.rows.clone()));
-            self.outlet.send(shares[0].0, &Chunk::concat_slices(parts));
+        for at_one_time in self.held.chunk_by(|(this, _), (that, _)| this == that) {
+            let parts = at_one_time.iter().map(|(_, part)| (&*part.sent, part.rows.clone()));
+            self.outlet.send(at_one_time[0].0, &self.pool.hold(Chunk::concat_slices(parts)));
         }
         self.held.clear();
-        (self.held_rows, self.held_bytes) = (0, 0);
+        self.held_rows = 0;
+        self.held_bytes = 0;
     }
 }
 
-impl From<Chunk> for Share {
+impl ExchangeOutbox {
+    pub(super) fn new(workers: usize, window_bytes: usize) -> Self {
+        Self {
+            rows: vec![Vec::new(); workers],
+            credits: vec![Credit::new(window_bytes); workers],
+            frontiers: Vec::new(),
+            full_from: BTreeMap::new(),
+        }
+    }
+
+    /// The rows for `worker`, and the marker that is to follow them if one is due.
+    pub(super) fn take_rows(&mut self, worker: usize) -> (Vec<(ExchangeId, CommitTime, SharedRows)>, Option<u64>) {
+        (std::mem::take(&mut self.rows[worker]), self.credits[worker].take_marker())
+    }
+
+    /// The frontiers that have moved, which go to every worker.
+    pub(super) fn take_frontiers(&mut self) -> impl Iterator<Item = (ExchangeId, CommitTime)> {
+        self.frontiers.drain(..)
+    }
+
+    /// Takes note of what `worker` says of its receivers, and of its `echo` of a marker.
+    pub(super) fn hear_from(&mut self, worker: usize, full_from: &[(ExchangeId, CommitTime)], echo: Option<u64>) {
+        for &(exchange, time) in full_from {
+            match time {
+                CommitTime::END => self.full_from.remove(&(exchange, worker)),
+                time => self.full_from.insert((exchange, worker), time),
+            };
+        }
+        echo.into_iter().for_each(|marker| self.credits[worker].restore(marker));
+    }
+}
+
+impl SharedRows {
+    fn bytes(&self) -> usize {
+        self.sent.heap_bytes() * self.rows.len() / self.sent.len().max(1)
+    }
+}
+
+impl From<Chunk> for SharedRows {
     fn from(rows: Chunk) -> Self {
         Self { rows: 0..rows.len(), sent: Arc::new(rows) }
     }
 }
 
-impl From<Share> for Chunk {
-    fn from(share: Share) -> Self {
-        share.sent.slice(share.rows)
+impl From<SharedRows> for Chunk {
+    fn from(part: SharedRows) -> Self {
+        part.sent.slice(part.rows)
     }
 }

@@ -1,35 +1,48 @@
-//! Feeds an [`PhysicalOperator`], so that no operator has to know of frontiers or of taking turns.
+//! Feeds a [`PhysicalOperator`], so that no operator has to know of frontiers, backpressure or taking turns.
 //!
 //! Changes wait here by time. An operator that keeps or reads state gets times in order, and others get changes as
-//! they come. Output is drawn from the operator only for a slice of time before the worker moves on, so that a wide
-//! change holds back the views behind it and no others.
+//! they come. Output is drawn from the operator one piece at a time, and only while its turn lasts and a reader has
+//! room.
 //!
 //! Invariant: an operator that fails never completes another time, so nothing that it left half done is ever declared.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::containment::{self, contain};
+use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES};
 
-use super::waiting::Waiting;
+use super::buffer::BufferPool;
+use super::outlet::ReaderDemand;
+use super::queue::{InputQueue, PartSize};
 use super::{Meter, Outlet, Subscription};
+use crate::PIECE_WEIGHT;
+use crate::arrangement::Arrangement;
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
-const SLICE: Duration = Duration::from_millis(2);
-const LITTLE_WEIGHT: usize = 512;
+/// The weight that an operator takes in one step, which then lasts a few milliseconds.
+const PART_WEIGHT: usize = 2 * PIECE_WEIGHT;
+/// The weight that an operator takes in one step if it asks for [whole times](Intake::WholeTimes). It is more than one
+/// worker gets of the largest tick, so only the fan-out of a join or of a long expiry is ever divided.
+const WHOLE_TIME_WEIGHT: usize = 32 * PIECE_WEIGHT;
+/// Pieces of output are joined until they weigh this much, since every reader pays for each chunk.
+const MIN_OUTPUT_WEIGHT: usize = 512;
 
+/// An operator with its queue and its outlet.
 pub(crate) struct Harness {
     pub(super) operator: Box<dyn PhysicalOperator>,
     pub(super) inlets: Vec<Inlet>,
     ports: usize,
+    /// The arrangements that the operator writes.
+    state: Vec<Arrangement>,
     /// The time as of which the operator was made. What comes at this time is its inputs' content, not a change.
     opening: CommitTime,
-    waiting: BTreeMap<CommitTime, Waiting>,
+    queue: InputQueue,
     /// No more steps will come before this time.
     unstepped: CommitTime,
-    emitting: Option<(CommitTime, Pieces)>,
+    /// The steps whose output has not all been sent, with the earliest last. There are several only if the operator
+    /// takes changes as they come, and earlier ones came while it was waiting for room to send later ones.
+    emitting: Vec<(CommitTime, Pieces)>,
     pub(super) outlet: Rc<Outlet>,
     pub(super) meter: Rc<Meter>,
     counts_updates: bool,
@@ -38,17 +51,26 @@ pub(crate) struct Harness {
 /// One stream into an operator.
 pub(crate) struct Inlet {
     /// Which of the operator's inputs it feeds.
-    pub(super) port: usize,
+    port: usize,
     pub(super) subscription: Rc<Subscription>,
-    /// Unless that was done on the way here.
-    pub(super) prepare: Option<Preparation>,
-    /// What must live for the subscription to be fed.
-    pub(super) _source: Option<Box<dyn std::any::Any>>,
+    /// What is still to be done to the rows before the operator gets them.
+    prepare: Option<Preparation>,
+}
+
+/// What the scheduler allows an operator at one turn.
+#[derive(Clone, Copy)]
+pub(super) struct TimeSlice<'a> {
+    /// The time of the last tick. Other workers may be further on, but no step passes this time, since a node may yet
+    /// be installed as of it.
+    pub(super) now: CommitTime,
+    /// For how long the operator may work. With zero, it only takes note of what has come.
+    pub(super) slice: Duration,
+    pub(super) pool: &'a Rc<BufferPool>,
 }
 
 impl Inlet {
     pub(crate) fn new(port: usize, subscription: Rc<Subscription>, prepare: Option<Preparation>) -> Self {
-        Self { port, subscription, prepare, _source: None }
+        Self { port, subscription, prepare }
     }
 }
 
@@ -64,14 +86,20 @@ impl Harness {
             operator,
             inlets,
             ports,
+            state: Vec::new(),
             opening,
-            waiting: BTreeMap::new(),
+            queue: InputQueue::default(),
             unstepped: CommitTime::default(),
-            emitting: None,
+            emitting: Vec::new(),
             outlet: Rc::default(),
             meter,
             counts_updates: true,
         }
+    }
+
+    /// Has the operator wait for the merging of its `state`, whenever that falls behind.
+    pub(crate) fn writing(self, state: &[Arrangement]) -> Self {
+        Self { state: state.to_vec(), ..self }
     }
 
     /// Takes over an outlet that has readers already.
@@ -79,123 +107,171 @@ impl Harness {
         Self { outlet, ..self }
     }
 
-    /// For an operator that works on behalf of the one whose meter it has, on updates that the other will count.
-    pub(super) fn on_behalf(self) -> Self {
-        Self { counts_updates: false, ..self }
+    /// For an operator that carries rows to the one whose `meter` this is, and leaves it to that one to count them.
+    pub(crate) fn on_behalf(operator: Box<dyn PhysicalOperator>, inlets: Vec<Inlet>, meter: Rc<Meter>) -> Self {
+        Self { counts_updates: false, ..Self::new(operator, inlets, CommitTime::END, meter) }
     }
 
-    pub(super) fn waiting_bytes(&self) -> usize {
-        self.waiting.values().map(Waiting::heap_bytes).sum()
-    }
-
-    /// Works on the times up to `now` for one slice, and says whether it had to leave some.
-    pub(super) fn work(&mut self, now: CommitTime) -> bool {
+    /// Takes a turn, and returns how long it worked.
+    pub(super) fn work(&mut self, turn: TimeSlice<'_>) -> Duration {
         if self.meter.failure.get().is_none() {
-            match contain(|| self.work_and_advance(now)) {
-                Ok(yielded) => return yielded,
+            match contain(|| self.work_and_advance(turn)) {
+                Ok(worked) => return worked,
                 Err(reason) => _ = self.meter.failure.set(reason),
             }
         }
         // Until the operator's views are dropped, its input is thrown away.
-        self.emitting = None;
-        self.waiting.clear();
-        self.inlets.iter().for_each(|inlet| inlet.subscription.drain(|_, _| {}));
-        false
+        self.emitting.clear();
+        self.meter.queued_bytes.update(|bytes| bytes.saturating_sub(self.queue.bytes()));
+        self.queue = InputQueue::default();
+        for Inlet { subscription, .. } in &self.inlets {
+            subscription.drain(|_, _| {});
+            subscription.set_demand(ReaderDemand::NONE);
+        }
+        Duration::ZERO
     }
 
-    fn work_and_advance(&mut self, now: CommitTime) -> bool {
-        let inputs = || self.inlets.iter().map(|inlet| &inlet.subscription);
-        let frontier = inputs().map(|input| input.frontier()).min().expect("an operator has an input");
-        let has_work = self.emitting.is_some() || !self.waiting.is_empty() || inputs().any(|input| input.has_changes());
+    /// The time that the operator would work on if it had a turn and room for its output.
+    pub(super) fn next_time(&self, now: CommitTime) -> Option<CommitTime> {
+        self.next_step(now).or(self.emitting.last().map(|&(time, _)| time))
+    }
+
+    /// Whether there is room for the operator's output at `time`.
+    pub(super) fn has_room_at(&self, time: CommitTime) -> bool {
+        time < self.outlet.full_from().min(self.operator.full_from()) || self.discards(time)
+    }
+
+    fn work_and_advance(&mut self, turn: TimeSlice<'_>) -> Duration {
+        let queued_before = self.queue.bytes();
+        for (index, inlet) in self.inlets.iter().enumerate() {
+            inlet.subscription.drain(|time, changes| self.queue.push(time, index, changes));
+        }
+
         // Most turns only pass a frontier on, which takes less time than it does to read the clock.
-        let began = has_work.then(Instant::now);
-        let yielded = began.is_some_and(|began| self.lease_tables(began, frontier, now));
-
-        let unstepped = self.waiting.keys().next().map_or(frontier, |&time| frontier.min(time));
-        if unstepped > std::mem::replace(&mut self.unstepped, unstepped) {
-            self.operator.advance_to(unstepped);
-        }
-        let unfinished = self.emitting.as_ref().map_or(unstepped, |&(time, _)| unstepped.min(time));
-        if self.counts_updates && unfinished > self.outlet.frontier().max(self.opening) {
-            self.meter.updates_at_last_time.set(self.meter.updates.get());
-        }
-        self.outlet.advance_to(unfinished);
-        began.inspect(|began| self.meter.busy.update(|busy| busy + began.elapsed()));
-        yielded
-    }
-
-    fn lease_tables(&mut self, began: Instant, frontier: CommitTime, now: CommitTime) -> bool {
-        self.receive();
-        while self.emitting.is_some() || self.begin_step(frontier, now) {
-            self.emit(began);
-            if (self.emitting.is_some() || !self.waiting.is_empty()) && began.elapsed() > SLICE {
-                return true;
+        let mut began = None;
+        let mut worked = Duration::ZERO;
+        while worked < turn.slice && self.next_time(turn.now).is_some_and(|time| self.has_room_at(time)) {
+            let began = *began.get_or_insert_with(Instant::now);
+            if !self.state.iter().any(Arrangement::help_to_merge) {
+                if let Some(time) = self.next_step(turn.now) {
+                    self.step(time, turn.pool);
+                }
+                self.emit(began + turn.slice, turn.pool);
             }
+            worked = began.elapsed();
         }
-        false
+        self.meter.busy.update(|busy| busy + worked);
+        self.meter.queued_bytes.update(|bytes| bytes + self.queue.bytes() - queued_before);
+
+        if self.queue.bytes() > turn.pool.limit_bytes() && turn.pool.is_overdrawn() {
+            containment::fail("the changes that it has yet to work through fit neither in memory nor on disk");
+        }
+        self.state_demand(turn);
+        self.advance();
+        worked
     }
 
-    fn receive(&mut self) {
-        for Inlet { port, subscription, prepare, .. } in &self.inlets {
-            subscription.drain(|time, changes| {
-                let changes = match prepare {
-                    Some(prepare) => prepare(changes),
-                    None => changes,
-                };
-                self.waiting.entry(time).or_insert_with(|| Waiting::new(self.ports)).push(*port, changes);
-            });
-        }
+    /// The time of the step that can begin now, if any can.
+    fn next_step(&self, now: CommitTime) -> Option<CommitTime> {
+        let time = self.queue.earliest().filter(|&time| time <= now)?;
+        let frontier = self.input_frontier();
+        let has_a_part = || time <= frontier && self.queue.earliest_weight() > 2 * PART_WEIGHT;
+        let can_begin = match self.operator.intake() {
+            Intake::AsItComes => self.emitting.last().is_none_or(|&(later, _)| time < later),
+            _ if !self.emitting.is_empty() => false,
+            Intake::InParts => time < frontier || has_a_part(),
+            // Content has no order to keep, and may be a whole table.
+            Intake::InOrder | Intake::WholeTimes => time < frontier || time == self.opening && has_a_part(),
+        };
+        can_begin.then_some(time)
     }
 
-    /// Sends on some of a step's output. Small pieces go as one, since every reader pays for each.
-    fn emit(&mut self, began: Instant) {
-        let (time, pieces) = self.emitting.as_mut().expect("a step has begun");
-        let (time, mut gathered, mut weight) = (*time, Vec::new(), 0);
+    /// Hands the operator the next part of the changes at `time`.
+    fn step(&mut self, time: CommitTime, pool: &Rc<BufferPool>) {
+        let intake = self.operator.intake();
+        let is_complete = time < self.input_frontier();
+        let weight = match intake {
+            Intake::WholeTimes if is_complete => {
+                WHOLE_TIME_WEIGHT.min(PART_WEIGHT + pool.limit_bytes() / NARROW_ROW_BYTES)
+            }
+            _ => PART_WEIGHT,
+        };
+        let additions_first = matches!(intake, Intake::InParts | Intake::WholeTimes);
+        let prepare = |inlet: usize, rows| match &self.inlets[inlet].prepare {
+            Some(prepare) => prepare(rows),
+            None => rows,
+        };
+        let part = self.queue.take_part(PartSize { weight, additions_first, is_complete }, prepare, pool);
+
+        let mut changes = vec![Vec::new(); self.ports];
+        for (inlet, rows) in part {
+            if self.counts_updates {
+                self.meter.updates.update(|updates| updates + rows.len() as u64);
+            }
+            changes[self.inlets[inlet].port].push(rows);
+        }
+        self.emitting.push((time, self.operator.step(time, changes)));
+    }
+
+    /// Sends on some of the earliest step's output.
+    fn emit(&mut self, deadline: Instant, pool: &Rc<BufferPool>) {
+        let (time, pieces) = self.emitting.last_mut().expect("a step has begun");
+        let time = *time;
+        let mut gathered = Vec::new();
+        let mut weight = 0;
         for drawn in 1.. {
             let Some(piece) = pieces.next() else {
-                self.emitting = None;
+                self.emitting.pop();
                 break;
             };
             weight += piece.heap_weight();
             gathered.extend(Some(piece).filter(|piece| !piece.is_empty()));
-            if weight >= LITTLE_WEIGHT || drawn > 1 && began.elapsed() > SLICE {
+            if weight >= MIN_OUTPUT_WEIGHT || drawn > 1 && Instant::now() > deadline {
                 break;
             }
         }
-        if !gathered.is_empty() {
-            self.outlet.send(time, &Chunk::concat(&gathered));
+        if !gathered.is_empty() && !self.discards(time) {
+            self.outlet.send(time, &pool.hold(Chunk::concat(&gathered)));
         }
     }
 
-    /// Hands the operator the earliest changes, if it can have them yet. Other workers may be ahead of this one, but
-    /// nothing here passes `now`, as of which a node may yet be installed.
-    fn begin_step(&mut self, frontier: CommitTime, now: CommitTime) -> bool {
-        let Some(mut earliest) = self.waiting.first_entry().filter(|earliest| *earliest.key() <= now) else {
-            return false;
+    /// Readers get an operator's first content out of its state, so they are not sent it as changes.
+    fn discards(&self, time: CommitTime) -> bool {
+        time == self.opening
+    }
+
+    /// Tells the writers what this operator needs, and how much more its queue should be sent.
+    fn state_demand(&self, turn: TimeSlice<'_>) {
+        let needed_before = match (self.next_time(turn.now), self.queue.earliest()) {
+            // It has work at this time, so it needs nothing but what would come first.
+            (Some(time), _) => time,
+            // It cannot begin on this time until more of it has come.
+            (None, Some(time)) => time.next(),
+            (None, None) => CommitTime::default(),
         };
-        let (time, waiting) = (*earliest.key(), earliest.get_mut());
-        let changes = match self.operator.intake() {
-            Intake::AsItComes => Some(waiting.take_all()),
-            // Content has no order to keep, and may be a whole table.
-            Intake::WholeTimes if time == self.opening => waiting.take_part(time < frontier),
-            Intake::InParts if time <= frontier => waiting.take_part(time < frontier),
-            Intake::InParts | Intake::WholeTimes => (time < frontier).then(|| waiting.take_all()),
-        };
-        let Some(changes) = changes else { return false };
-        if waiting.is_empty() {
-            earliest.remove();
+        let room_bytes = (turn.pool.queue_bytes() + 1).saturating_sub(self.queue.bytes());
+        self.inlets.iter().for_each(|inlet| inlet.subscription.set_demand(ReaderDemand { needed_before, room_bytes }));
+    }
+
+    /// Tells the operator and its readers of the times that are now done.
+    fn advance(&mut self) {
+        let frontier = self.input_frontier();
+        let unstepped = self.queue.earliest().map_or(frontier, |time| frontier.min(time));
+        if unstepped > std::mem::replace(&mut self.unstepped, unstepped) {
+            self.operator.advance_to(unstepped);
         }
-        if self.counts_updates {
-            let rows: usize = changes.iter().flatten().map(Chunk::len).sum();
-            self.meter.updates.update(|updates| updates + rows as u64);
+        if self.queue.earliest().is_some() {
+            self.operator.release_inputs();
         }
-        let pieces = self.operator.step(time, changes);
-        let pieces: Pieces = match time == self.opening {
-            true if self.operator.works_as_it_is_read() => Box::new(pieces.map(|piece| piece.slice(0..0))),
-            true => Box::new(std::iter::empty()),
-            false => pieces,
-        };
-        self.emitting = Some((time, pieces));
-        true
+
+        let unfinished = self.emitting.last().map_or(unstepped, |&(time, _)| unstepped.min(time));
+        if self.counts_updates && unfinished > self.outlet.frontier().max(self.opening) {
+            self.meter.updates_at_last_time.set(self.meter.updates.get());
+        }
+        self.outlet.advance_to(unfinished);
+    }
+
+    fn input_frontier(&self) -> CommitTime {
+        self.inlets.iter().map(|inlet| inlet.subscription.frontier()).min().expect("an operator has an input")
     }
 }

@@ -1,29 +1,49 @@
-//! Connects operators: directly on one worker, and through timely where rows change workers.
+//! Connects operators: directly on one worker, and through timely's channels where rows change workers.
 //!
 //! ```text
-//! operator ─▶ outlet ─▶ operator ─▶ outlet ─▶ sender ══ switchboard ══▶ receiver ─▶ operator
+//! operator ─▶ outlet ─▶ queue ─▶ operator ─▶ outlet ─▶ queue ─▶ sender ══ multiplexer ══▶ receiver ─▶ queue ─▶ operator
 //! ```
 //!
 //! A worker's share of a time is complete as soon as its own inputs' shares are, unless rows come from the others. So
 //! only at exchanges do workers wait for each other. Timely carries their messages, but its tracking of progress, which
 //! can do far more than we need, cost a core even when idle: see `journal/progress-tracking.md`.
+//!
+//! # Bounded work
+//!
+//! However many rows change at one time, and however far a view lags, the queues take a fixed amount of memory and no
+//! view waits long for its turn. Three things see to that.
+//!
+//! - **Backpressure.** An operator's output is drawn a piece at a time, and only while some reader has room (`outlet`).
+//! - **Spilling.** What must be queued all the same goes to disk once the worker's pool is full (`buffer`).
+//! - **Scheduling.** Operators that keep up run first, and the others share what is left (`scheduler`).
+//!
+//! Backpressure cannot deadlock, because a full queue still takes the changes that its operator needs in order to go
+//! on: those of any time before the one that it has work at, and those of a time that it cannot begin without them.
+//! Take the earliest time at which any operator has work, and of those operators the one furthest downstream. None of
+//! its readers has work at that time or before, so each of them takes what it sends, and it can run.
 
-mod agenda;
+mod backfill;
+mod buffer;
 mod channel;
+mod credit;
 mod exchange;
 mod harness;
+mod multiplexer;
 mod outlet;
-mod switchboard;
-mod waiting;
+mod queue;
+mod scheduler;
 
 use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
-pub(crate) use self::agenda::{Agenda, Running};
+pub(crate) use self::backfill::Backfill;
+pub(crate) use self::buffer::BufferPool;
 pub(crate) use self::channel::{Channel, Network};
+pub(crate) use self::credit::Credit;
 pub(crate) use self::harness::{Harness, Inlet};
+pub(crate) use self::multiplexer::Multiplexer;
 pub(crate) use self::outlet::{Outlet, Subscription};
-pub(crate) use self::switchboard::Switchboard;
+pub(crate) use self::scheduler::{Running, Scheduler};
 
 /// The work done for one operator on one worker.
 #[derive(Default)]
@@ -32,6 +52,8 @@ pub(crate) struct Meter {
     pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
     pub(crate) updates_at_last_time: Cell<u64>,
+    /// The size of the changes that it has yet to take in, whether they are in memory or on disk.
+    pub(crate) queued_bytes: Cell<usize>,
     /// Why the operator has stopped for good. It takes in nothing more, and its frontier stays where it was.
     pub(crate) failure: OnceCell<String>,
 }

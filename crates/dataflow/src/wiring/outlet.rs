@@ -1,12 +1,18 @@
 //! Hands this worker's share of a collection's changes to any number of readers, who may come and go.
+//!
+//! Readers push back through it too. A writer waits only while *every* reader is full, so it runs at the speed of its
+//! fastest reader and a slow view holds back no other. The slower readers' queues grow, and spill.
 
+use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::CommitTime;
 
-use super::agenda::Task;
+use super::buffer::Buffer;
+use super::scheduler::ScheduledTask;
 
+/// The writing end of a stream of changes.
 #[derive(Default)]
 pub(crate) struct Outlet {
     /// No more changes will come before this time.
@@ -14,12 +20,26 @@ pub(crate) struct Outlet {
     subscriptions: RefCell<Vec<Weak<Subscription>>>,
 }
 
-/// Gathers an outlet's changes from some time on, until it is dropped.
+/// Gathers an outlet's changes from some time on for one reader, until it is dropped.
 pub(crate) struct Subscription {
     from: CommitTime,
     frontier: Cell<CommitTime>,
-    changes: RefCell<Vec<(CommitTime, Chunk)>>,
-    reader: OnceCell<Weak<Task>>,
+    changes: RefCell<Vec<(CommitTime, Rc<Buffer>)>>,
+    /// The reader's demand, less what has been sent since the reader stated it.
+    demand: Cell<ReaderDemand>,
+    reader: OnceCell<Weak<ScheduledTask>>,
+    /// A writer that exists for this subscription alone.
+    writer: OnceCell<Box<dyn Any>>,
+}
+
+/// What a reader is ready to be sent.
+#[derive(Clone, Copy)]
+pub(super) struct ReaderDemand {
+    /// Changes before this time are welcome however full the queue is, since the reader may be unable to go on without
+    /// them. That is what keeps backpressure from deadlocking: see the [module](super).
+    pub(super) needed_before: CommitTime,
+    /// The room that is left in the queue.
+    pub(super) room_bytes: usize,
 }
 
 impl Outlet {
@@ -27,15 +47,19 @@ impl Outlet {
         self.frontier.get()
     }
 
-    pub(crate) fn send(&self, time: CommitTime, changes: &Chunk) {
+    /// Gives `changes` to every reader, full or not. A writer that can wait asks [`full_from`](Self::full_from) first.
+    pub(crate) fn send(&self, time: CommitTime, changes: &Rc<Buffer>) {
         assert!(time >= self.frontier(), "changes at {time} came after the frontier {}", self.frontier());
         self.notify(|subscription| {
             if time >= subscription.from {
-                subscription.changes.borrow_mut().push((time, changes.clone()));
+                subscription.changes.borrow_mut().push((time, Rc::clone(changes)));
+                let less = |demand: ReaderDemand| demand.room_bytes.saturating_sub(changes.bytes());
+                subscription.demand.update(|demand| ReaderDemand { room_bytes: less(demand), ..demand });
             }
         });
     }
 
+    /// Promises that no more changes will come before `frontier`.
     pub(crate) fn advance_to(&self, frontier: CommitTime) {
         if frontier > self.frontier() {
             self.frontier.set(frontier);
@@ -43,13 +67,30 @@ impl Outlet {
         }
     }
 
+    /// The earliest time for which no reader has room, or [`CommitTime::END`] if there is none.
+    pub(super) fn full_from(&self) -> CommitTime {
+        let mut latest = None;
+        for subscription in self.subscriptions.borrow().iter().filter_map(Weak::upgrade) {
+            match subscription.demand.get() {
+                ReaderDemand { room_bytes: 1.., .. } => return CommitTime::END,
+                ReaderDemand { needed_before, .. } => latest = latest.max(Some(needed_before)),
+            }
+        }
+        latest.unwrap_or(CommitTime::END)
+    }
+
     /// The changes at `from` and later, none of which may have been sent yet.
     pub(crate) fn subscribe(&self, from: CommitTime) -> Rc<Subscription> {
         let from = if self.frontier() == CommitTime::END { CommitTime::END } else { from };
         assert!(self.frontier() <= from, "a subscription from {from} came after {}", self.frontier());
-        let subscription =
-            Subscription { from, frontier: from.into(), changes: RefCell::default(), reader: OnceCell::new() };
-        let subscription = Rc::new(subscription);
+        let subscription = Rc::new(Subscription {
+            from,
+            frontier: from.into(),
+            changes: RefCell::default(),
+            demand: ReaderDemand::UNLIMITED.into(),
+            reader: OnceCell::new(),
+            writer: OnceCell::new(),
+        });
         self.subscriptions.borrow_mut().push(Rc::downgrade(&subscription));
         subscription
     }
@@ -58,32 +99,27 @@ impl Outlet {
         self.subscriptions.borrow_mut().retain(|subscription| {
             let Some(subscription) = subscription.upgrade() else { return false };
             tell(&subscription);
-            subscription.reader.get().and_then(Weak::upgrade).inspect(Task::wake);
+            subscription.reader.get().and_then(Weak::upgrade).inspect(ScheduledTask::wake);
             true
         });
     }
 }
 
 impl Subscription {
-    /// One by which nothing will ever come. What reads only such ones is never woken again.
+    /// A subscription by which nothing will ever come. An operator that has no other input is never woken again.
     pub(crate) fn closed() -> Rc<Self> {
         Outlet::default().subscribe(CommitTime::END)
     }
 
+    /// Keeps the `writer` that feeds this subscription alive for as long as the subscription is.
+    pub(super) fn owning(self: Rc<Self>, writer: impl Any) -> Rc<Self> {
+        assert!(self.writer.set(Box::new(writer)).is_ok(), "a subscription has one writer");
+        self
+    }
+
     /// Has `reader` woken whenever changes come or the frontier moves.
-    pub(super) fn is_read_by(&self, reader: &Rc<Task>) {
+    pub(super) fn is_read_by(&self, reader: &Rc<ScheduledTask>) {
         assert!(self.reader.set(Rc::downgrade(reader)).is_ok(), "a subscription has one reader");
-    }
-
-    /// Stops the operator that reads this, since what it waits for cannot be computed.
-    pub(crate) fn fail_reader(&self, reason: String) {
-        if let Some(reader) = self.reader.get().and_then(Weak::upgrade) {
-            reader.fail(reason);
-        }
-    }
-
-    pub(super) fn has_changes(&self) -> bool {
-        !self.changes.borrow().is_empty()
     }
 
     pub(super) fn frontier(&self) -> CommitTime {
@@ -91,7 +127,19 @@ impl Subscription {
     }
 
     /// Passes on the changes that have come since the last call.
-    pub(super) fn drain(&self, mut take: impl FnMut(CommitTime, Chunk)) {
+    pub(super) fn drain(&self, mut take: impl FnMut(CommitTime, Rc<Buffer>)) {
         self.changes.borrow_mut().drain(..).for_each(|(time, changes)| take(time, changes));
     }
+
+    /// States what the reader is ready for, now that it has drained the subscription.
+    pub(super) fn set_demand(&self, demand: ReaderDemand) {
+        self.demand.set(demand);
+    }
+}
+
+impl ReaderDemand {
+    /// The demand of a reader that has not had its first turn.
+    const UNLIMITED: Self = Self { needed_before: CommitTime::END, room_bytes: usize::MAX };
+    /// The demand of a reader that has failed. A writer that has no other reader stops.
+    pub(super) const NONE: Self = Self { needed_before: CommitTime(0), room_bytes: 0 };
 }

@@ -1,7 +1,7 @@
 //! Starts the nodes and sinks that a change to the catalog adds.
 //!
 //! A new node gets two things from each input: the changes after the current time, which it shares with every other
-//! reader, and, if it keeps state, the input's content at that time, which the [`Background`](super::Background) reads
+//! reader, and, if it keeps state, the input's content at that time, which a [`Backfill`] reads
 //! out of the arrangements upstream.
 
 use std::collections::BTreeSet;
@@ -10,29 +10,30 @@ use std::rc::Rc;
 use deltaflow_ir::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
 use deltaflow_model::ViewId;
 
-use super::background::Recipe;
-use super::sink::Sink;
-use super::{Heirs, Installed, Worker};
+use super::sink::WorkerSink;
+use super::snapshots::ContentReader;
+use super::{InstalledNode, RescalingRoutes, Worker};
 use crate::arrangement::Arrangement;
 use crate::collector::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
 use crate::operators::{self, PhysicalOperator, Preparation};
-use crate::wiring::{Harness, Inlet, Meter, Outlet, Subscription};
+use crate::wiring::{Backfill, Harness, Inlet, Meter, Outlet, Subscription};
 use crate::{Opening, TraceId};
 
 impl Worker {
+    /// Starts the nodes of `graph` that the `tables` and `views` need and that are not running yet.
     pub(super) fn install(
         &mut self,
         graph: &Graph,
         tables: &[NodeId],
         views: Vec<(ViewId, ViewPlan, Opening)>,
         opening: Opening,
-        heirs: &Heirs,
+        rescaling_routes: &RescalingRoutes,
     ) {
         let selected = views.iter().flat_map(|(_, plan, _)| plan.selections()).map(|selection| selection.node);
-        // Tables come first, since their older shapes follow them.
+        // Tables come first, since their older versions are fed from them.
         let mut new = graph.reachable(selected.chain(self.held.iter().chain(tables).copied()));
         new.retain(|&id| !self.graph.contains(id));
-        new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, heirs.get(&id).cloned()));
+        new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, rescaling_routes.get(&id).cloned()));
         self.installs += 1;
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));
         self.note_columns_read();
@@ -40,16 +41,19 @@ impl Worker {
         self.rescaling = None;
     }
 
-    /// `opening` says what is first sent between shards. A node with a `legacy` inherits its state by that route.
-    fn add_node(&mut self, node: &Node, opening: Opening, legacy: Option<Route>) {
-        let (id, now) = (self.graph.add(node.clone()), self.now);
+    /// Starts one node. `opening` says what is first sent between shards. A node with a `rescaling_route` receives its
+    /// state, from a replica of another size, by that route.
+    fn add_node(&mut self, node: &Node, opening: Opening, rescaling_route: Option<Route>) {
+        let id = self.graph.add(node.clone());
+        let now = self.now;
         let runs_here = self.place.is_in(self.graph.tier(id));
         if !runs_here && self.graph.shard_exchange(id).is_none() {
             return;
         }
         let formats = operators::formats(&self.graph, id);
-        let is_empty =
-            !formats.is_empty() && legacy.is_none() && !self.restored.contains_key(&TraceId { node: id, index: 0 });
+        let is_empty = !formats.is_empty()
+            && rescaling_route.is_none()
+            && !self.restored.contains_key(&TraceId { node: id, index: 0 });
         let restore = |(index, format)| {
             let runs = self.restored.remove(&TraceId { node: id, index }).unwrap_or_default();
             Arrangement::new(format, &self.memory, now, runs)
@@ -57,7 +61,8 @@ impl Worker {
         let arrangements: Vec<_> = formats.into_iter().enumerate().map(restore).collect();
 
         let arrangements_of = |of: NodeId| if of == id { &arrangements[..] } else { &self.nodes[&of].arrangements[..] };
-        let (operator, meter) = (operators::build(&self.graph, id, now, arrangements_of), Rc::default());
+        let operator = operators::build(&self.graph, id, now, arrangements_of);
+        let meter = Rc::default();
 
         self.export(id, &*operator, opening);
         let sent = Rc::new(Outlet::default());
@@ -68,42 +73,52 @@ impl Worker {
                 vec![self.import(id, self.graph.tier(input), route.clone(), opening)]
             }
             None => {
-                let inputs = self.subscribe(node, is_empty, &sent);
+                let inputs = self.subscribe(node, is_empty, &sent, &meter);
                 let route = if let Node::Broadcast { .. } = node { Some(&Route::All) } else { node.route() };
                 self.connect(inputs, route, &*operator, &meter)
             }
         };
-        inlets.extend(legacy.map(|route| self.inherit(id, route, &meter)));
-        let running = self.agenda.launch(Harness::new(operator, inlets, now, meter));
-        self.nodes.insert(id, Installed { running, arrangements, opening: now });
+        inlets.extend(rescaling_route.map(|route| self.rescale(id, route, &meter)));
+        let running = self.scheduler.launch(Harness::new(operator, inlets, now, meter).writing(&arrangements));
+        self.nodes.insert(id, InstalledNode { running, arrangements, opening: now });
         if matches!(node, Node::Table(_)) && self.feed_table(id, sent) {
             self.sink(SinkId { node: id, instance_width: 0, purpose: Purpose::Pacing });
         }
     }
 
-    /// All that a node reads in this shard, by port. A table reads what is `sent`.
-    fn subscribe(&mut self, node: &Node, is_empty: bool, sent: &Outlet) -> Vec<(usize, Rc<Subscription>)> {
-        if matches!(node, Node::OnWorker { worker: home, .. } if !self.switchboard.is_at(*home)) {
+    /// Subscribes to a node's inputs in this shard, and pairs each with its port. A node that `is_empty` also gets
+    /// their content. A table reads what is `sent`.
+    fn subscribe(
+        &mut self,
+        node: &Node,
+        is_empty: bool,
+        sent: &Outlet,
+        meter: &Rc<Meter>,
+    ) -> Vec<(usize, Rc<Subscription>)> {
+        if matches!(node, Node::OnWorker { worker, .. } if !self.multiplexer.is_assigned(*worker)) {
             return vec![(0, Subscription::closed())];
         }
-        let (mut inputs, now) = (Vec::new(), self.now);
+        let mut inputs = Vec::new();
+        let now = self.now;
         for (port, input) in node.inputs().into_iter().enumerate() {
             inputs.push((port, self.nodes[&input].outlet().subscribe(now.next())));
-            inputs.extend(is_empty.then(|| (port, self.content(input))));
+            inputs.extend(is_empty.then(|| (port, self.content(input, meter))));
         }
         match node {
             Node::Temporal { .. } | Node::Clock { .. } => inputs.push((1, self.clock.subscribe(now.next()))),
-            // It never changes, but its views complete tick by tick like any others.
+            // A constant never changes, but its views complete tick by tick like any others.
             Node::Constant { .. } => inputs.push((0, self.clock.subscribe(now.next()))),
             Node::Table(table) => {
                 inputs.push((0, sent.subscribe(now.next())));
-                inputs.extend(is_empty.then(|| self.rows_of_other_shape(table)).flatten().map(|rows| (0, rows)));
+                inputs
+                    .extend(is_empty.then(|| self.rows_of_other_version(table, meter)).flatten().map(|rows| (0, rows)));
             }
             _ => {}
         }
         inputs
     }
 
+    /// Turns subscriptions into inlets, through an exchange if the `route` moves rows between workers.
     fn connect(
         &mut self,
         inputs: Vec<(usize, Rc<Subscription>)>,
@@ -120,10 +135,10 @@ impl Worker {
                 _ => prepare,
             }
         };
-        if let Some(route) = route.filter(|&route| *route != Route::Stay && self.switchboard.has_peers()) {
+        if let Some(route) = route.filter(|&route| *route != Route::Stay && self.multiplexer.has_peers()) {
             let inputs = inputs.into_iter().map(|(_, subscription)| subscription);
-            return vec![self.switchboard.open(
-                &mut self.agenda,
+            return vec![self.multiplexer.open(
+                &mut self.scheduler,
                 inputs,
                 (route.clone(), preparation()),
                 meter,
@@ -135,8 +150,10 @@ impl Worker {
     }
 
     fn add_view(&mut self, view: ViewId, plan: ViewPlan, opening: Opening) {
-        let (mut watches, mut shards, sharding) = (Vec::new(), BTreeSet::new(), self.place.sharding);
-        for (index, Selection { node, instance: member }) in plan.selections().enumerate() {
+        let mut watches = Vec::new();
+        let mut shards = BTreeSet::new();
+        let sharding = self.place.sharding;
+        for (index, Selection { node, instance }) in plan.selections().enumerate() {
             let holders = match self.graph.tier(*node) {
                 Tier::Every => sharding.owner_of(view)..sharding.owner_of(view) + 1,
                 tier => sharding.shards_of(tier),
@@ -147,10 +164,10 @@ impl Worker {
             }
             let content = (opening == Opening::Content).then_some(Purpose::Content { install: self.installs });
             for purpose in [Purpose::Changes].into_iter().chain(content) {
-                let sink = SinkId { node: *node, instance_width: member.len(), purpose };
-                let layouts = self.graph.layouts(*node)[..member.len()].to_vec();
-                self.sink(sink).add(view, &layouts, member);
-                watches.push(Watch { sink, instance: member.clone(), holds_errors: index > 0 });
+                let sink = SinkId { node: *node, instance_width: instance.len(), purpose };
+                let layouts = self.graph.layouts(*node)[..instance.len()].to_vec();
+                self.sink(sink).add(view, &layouts, instance);
+                watches.push(Watch { sink, instance: instance.clone(), holds_errors: index > 0 });
             }
         }
         let layouts = self.graph.layouts(plan.rows.node)[plan.rows.instance.len()..].to_vec();
@@ -169,34 +186,31 @@ impl Worker {
         }));
     }
 
-    fn sink(&mut self, id: SinkId) -> &Sink {
+    /// The sink with this `id`, which is started if it is not running yet.
+    fn sink(&mut self, id: SinkId) -> &WorkerSink {
         if !self.sinks.contains_key(&id) {
+            let meter = Rc::default();
             let rows = match id.purpose {
-                Purpose::Content { .. } => self.content(id.node),
+                Purpose::Content { .. } => self.content(id.node, &meter),
                 _ => self.nodes[&id.node].outlet().subscribe(self.now.next()),
             };
             self.announce(CollectorEvent::SinkAdded(id));
-            let sink = Sink::launch(
-                &mut self.agenda,
-                id,
-                self.index,
-                vec![Inlet::new(0, rows, None)],
-                Rc::clone(&self.events),
-            );
+            let sink =
+                WorkerSink::launch(&mut self.scheduler, id, vec![Inlet::new(0, rows, None)], meter, &self.events);
             self.sinks.insert(id, sink);
         }
         &self.sinks[&id]
     }
 
-    /// A node's rows as of now, all at that time.
-    pub(super) fn content(&mut self, id: NodeId) -> Rc<Subscription> {
-        let outlet = Outlet::default();
-        let subscription = outlet.subscribe(self.now);
+    /// Subscribes to a node's content as of now. The work of reading it is charged to `meter`.
+    pub(super) fn content(&mut self, id: NodeId, meter: &Rc<Meter>) -> Rc<Subscription> {
+        let now = self.now;
+        let (backfill, rows) = Backfill::open(&mut self.scheduler, now, meter);
         let sources =
             operators::content_sources(&self.graph, id).into_iter().map(|source| (source, &self.nodes[&source]));
-        let now = self.now;
-        let recipe: Recipe = Box::new(move |graph, state, worker| operators::content(graph, id, now, state, worker));
-        self.background.read(recipe, now, sources, outlet, Rc::downgrade(&subscription));
-        subscription
+        let read: ContentReader =
+            Box::new(move |graph, state, worker| operators::content(graph, id, now, state, worker));
+        self.snapshots.backfill(backfill, read, now, sources);
+        rows
     }
 }

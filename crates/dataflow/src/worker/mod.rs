@@ -1,16 +1,16 @@
-//! One worker thread: it carries out orders, runs its dataflows, and gives what time is left to catching up.
+//! One worker thread: it executes commands, and runs its operators.
 //!
-//! Invariant: every worker gets the same orders in the same order, and so builds the same dataflows.
+//! Invariant: every worker gets the same commands in the same order, and so builds the same dataflows.
 
-mod background;
 mod failures;
 mod install;
 mod mailbox;
 mod rescaling;
-mod shapes;
 mod shard_exchange;
 mod sink;
+mod snapshots;
 mod stats;
+mod table_versions;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -24,23 +24,23 @@ use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 use timely::communication::Allocator;
 
-use self::background::Background;
 use self::mailbox::Mailbox;
-use self::shapes::Relay;
-use self::sink::Sink;
+use self::sink::{SinkOutbox, WorkerSink};
+use self::snapshots::PendingSnapshots;
+use self::table_versions::Relay;
 use crate::arrangement::Arrangement;
 use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::context::EngineContext;
 use crate::shard_exchange::Arrival;
-use crate::wiring::{Agenda, Network, Outlet, Running, Switchboard};
+use crate::wiring::{BufferPool, Multiplexer, Network, Outlet, Running, Scheduler};
 use crate::{EngineReport, MemoryBudget, Opening, RescalingState, Run, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
-const ROUNDS_EVERY: Duration = Duration::from_millis(800);
+const MAINTENANCE_EVERY: Duration = Duration::from_millis(800);
 
 /// One worker's part of a [`Command`](crate::Command).
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Order {
+pub(crate) enum WorkerCommand {
     Tick {
         time: CommitTime,
         rows: BTreeMap<TableId, Chunk>,
@@ -51,9 +51,9 @@ pub(crate) enum Order {
         views: Vec<(ViewId, ViewPlan, Opening)>,
         /// All the nodes that are to run although no view reads them.
         held: Vec<NodeId>,
-        /// What the new nodes first send between replicas.
+        /// What the new nodes first send between shards.
         opening: Opening,
-        heirs: Heirs,
+        rescaling_routes: RescalingRoutes,
     },
     Drop {
         tables: Vec<TableId>,
@@ -62,94 +62,99 @@ pub(crate) enum Order {
     Checkpoint {
         views: Vec<ViewId>,
     },
-    /// From other replicas, by way of the collector.
+    /// Rows from other shards, which the collector has routed to this worker.
     Arrived(Vec<Arrival>),
+    /// The collector's echo of this worker's [`CollectorEvent::Marker`], if it has one.
+    Echo(Option<u64>),
 }
 
 /// The nodes that take over state from a replica of another size, each with the route to its workers.
-pub(crate) type Heirs = BTreeMap<NodeId, Route>;
+pub(crate) type RescalingRoutes = BTreeMap<NodeId, Route>;
 
-/// The first worker's ties to the outside.
-pub(crate) struct Leader {
-    pub(crate) inbox: mpsc::Receiver<Vec<Order>>,
+/// The channels to the engine and the collector, which only the first worker has.
+pub(crate) struct FirstWorkerLinks {
+    pub(crate) inbox: mpsc::Receiver<Vec<WorkerCommand>>,
     pub(crate) events: mpsc::Sender<Vec<CollectorEvent>>,
 }
 
 struct Worker {
-    /// Among the workers of its replica.
+    /// The worker's index among those of its replica.
     index: usize,
-    switchboard: Switchboard,
+    multiplexer: Multiplexer,
     /// The time of the last tick.
     now: CommitTime,
-    /// Sends an empty chunk at every tick.
+    /// The clock sends an empty chunk at every tick, for the operators that must step even if they have no input.
     clock: Outlet,
     memory: Arc<MemoryBudget>,
     place: Place,
-    /// Of all replicas.
+    /// The nodes of all shards.
     graph: Graph,
-    /// Those that run in this replica.
-    nodes: BTreeMap<NodeId, Installed>,
-    /// Each table's node, and what is sent to it.
+    /// The nodes that run in this shard.
+    nodes: BTreeMap<NodeId, InstalledNode>,
+    /// Each table's node, and the outlet through which that is sent the table's batches.
     tables: BTreeMap<TableId, (NodeId, Rc<Outlet>)>,
-    /// By the node that each feeds.
+    /// The relays, by the older version of a table that each feeds.
     relays: BTreeMap<NodeId, Relay>,
-    /// What other replicas send to a node.
+    /// The outlets through which the rows from other shards reach each node.
     imports: BTreeMap<NodeId, Outlet>,
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
     /// The nodes that run although no view reads them. See [`HeldNodes`](crate::HeldNodes).
     held: Vec<NodeId>,
-    sinks: BTreeMap<SinkId, Sink>,
-    agenda: Agenda,
-    background: Background,
+    sinks: BTreeMap<SinkId, WorkerSink>,
+    scheduler: Scheduler,
+    snapshots: PendingSnapshots,
     /// State from a checkpoint, until the first install claims it.
     restored: BTreeMap<TraceId, Vec<Arc<Run>>>,
-    /// Likewise, if the checkpoint was taken with another number of workers.
+    /// State from a checkpoint that was taken with another number of workers, until the first install claims it.
     rescaling: Option<RescalingState>,
     installs: u64,
-    /// For the collector, until the mailbox takes them.
-    events: Rc<RefCell<Vec<CollectorEvent>>>,
+    /// The events for the collector, until the mailbox takes them.
+    events: Rc<RefCell<SinkOutbox>>,
     /// The updates that nodes took in before they were dropped.
     retired_updates: u64,
 }
 
 /// A node that is running.
-struct Installed {
+struct InstalledNode {
     running: Running,
     arrangements: Vec<Arrangement>,
     opening: CommitTime,
 }
 
-pub(crate) fn run(allocator: Allocator, leader: Option<Leader>, state: WorkerState, shared: &EngineContext) {
-    let (index, mut network) = (allocator.index(), Network::new(allocator));
-    let mut mailbox = Mailbox::new(&mut network, leader);
-    let mut worker = Worker::new(index, Switchboard::new(index, network.channel()), shared, state);
-    let mut next_rounds = Instant::now();
+/// Runs a worker on the calling thread until the engine stops.
+pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: WorkerState, context: &EngineContext) {
+    let index = allocator.index();
+    let mut network = Network::new(allocator);
+    let mut mailbox = Mailbox::new(&mut network, links);
+    let mut worker = Worker::new(index, &mut network, context, state);
+    let mut next_maintenance = Instant::now();
 
-    while !shared.stopping.load(Ordering::Relaxed) {
-        while let Some(order) = mailbox.next() {
-            worker.obey(order);
+    while !context.stopping.load(Ordering::Relaxed) {
+        while let Some(command) = mailbox.next() {
+            worker.execute(command);
         }
-        let has_more = worker.work(&shared.report);
-        if Instant::now() >= next_rounds {
-            next_rounds = Instant::now() + ROUNDS_EVERY;
-            shared.publish(stats::gather(&worker));
+        let has_more = worker.work(&context.report);
+        if Instant::now() >= next_maintenance {
+            next_maintenance = Instant::now() + MAINTENANCE_EVERY;
+            context.publish(stats::gather(&worker));
             worker.nodes.values().flat_map(|node| &node.arrangements).for_each(Arrangement::tidy);
             worker.report_failures();
         }
-        mailbox.post(worker.events.take());
-        network.turn(if has_more { Duration::ZERO } else { ROUNDS_EVERY });
+        mailbox.post(worker.events.borrow_mut().take());
+        network.poll(if has_more { Duration::ZERO } else { MAINTENANCE_EVERY });
     }
 }
 
 impl Worker {
-    fn new(index: usize, switchboard: Switchboard, shared: &EngineContext, state: WorkerState) -> Self {
+    fn new(index: usize, network: &mut Network, context: &EngineContext, state: WorkerState) -> Self {
+        let pool = BufferPool::new(&context.memory, context.threads);
         Self {
             index,
-            switchboard,
+            multiplexer: Multiplexer::new(index, network.channel(), &pool),
             now: CommitTime::default(),
             clock: Outlet::default(),
-            memory: Arc::clone(&shared.memory),
-            place: shared.place,
+            memory: Arc::clone(&context.memory),
+            place: context.place,
             graph: Graph::default(),
             nodes: BTreeMap::new(),
             tables: BTreeMap::new(),
@@ -158,39 +163,42 @@ impl Worker {
             views: BTreeMap::new(),
             held: Vec::new(),
             sinks: BTreeMap::new(),
-            background: Background::default(),
+            snapshots: PendingSnapshots::default(),
             restored: state.traces.into_iter().collect(),
             rescaling: state.rescaling,
             installs: 0,
-            events: Rc::default(),
-            agenda: Agenda::default(),
+            events: Rc::new(RefCell::new(SinkOutbox::new(index, pool.queue_bytes()))),
+            scheduler: Scheduler::new(pool),
             retired_updates: 0,
         }
     }
 
-    /// Says whether there is more to do at once.
+    /// Runs one sweep over the operators, and returns whether there is more to do at once.
     fn work(&mut self, report: &dyn Fn(EngineReport)) -> bool {
-        self.switchboard.receive();
-        self.agenda.sweep(self.now);
-        self.switchboard.send();
-        let has_more = self.background.work(&self.graph, self.index, report);
-        has_more || self.agenda.has_work()
+        self.multiplexer.receive();
+        self.scheduler.sweep(self.now);
+        self.multiplexer.send();
+        self.snapshots.advance(&self.graph, self.index, report);
+        self.scheduler.has_work(self.now)
     }
 
-    fn obey(&mut self, order: Order) {
-        match order {
-            Order::Tick { time, rows } => self.tick(time, rows),
-            Order::Install { graph, tables, views, held, opening, heirs } => {
+    fn execute(&mut self, command: WorkerCommand) {
+        match command {
+            WorkerCommand::Tick { time, rows } => self.tick(time, rows),
+            WorkerCommand::Install { graph, tables, views, held, opening, rescaling_routes } => {
                 self.held = held;
-                self.install(&graph, &tables, views, opening, &heirs);
+                self.install(&graph, &tables, views, opening, &rescaling_routes);
             }
-            Order::Drop { tables, views } => self.remove(&tables, views),
-            Order::Checkpoint { views } => {
+            WorkerCommand::Drop { tables, views } => self.remove(&tables, views),
+            WorkerCommand::Checkpoint { views } => {
                 let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
                 let stateful = nodes.into_iter().filter_map(|id| Some((id, self.nodes.get(&id)?)));
-                self.background.checkpoint(self.now, stateful);
+                self.snapshots.checkpoint(self.now, stateful);
             }
-            Order::Arrived(arrivals) => arrivals.into_iter().for_each(|arrival| self.arrive(arrival)),
+            WorkerCommand::Arrived(arrivals) => arrivals.into_iter().for_each(|arrival| self.arrive(arrival)),
+            WorkerCommand::Echo(marker) => {
+                marker.into_iter().for_each(|marker| self.events.borrow_mut().restore(marker))
+            }
         }
     }
 
@@ -198,15 +206,19 @@ impl Worker {
         assert!(time >= self.clock.frontier(), "a tick at {time} came after one at {}", self.now);
         self.now = time;
         self.announce(CollectorEvent::Tick(time));
-        self.clock.send(time, &Chunk::empty(&[]));
+        let pool = self.scheduler.pool();
+        self.clock.send(time, &pool.hold(Chunk::empty(&[])));
         self.clock.advance_to(time.next());
         for (table, (node, sent)) in &self.tables {
-            // Even with no rows, since some may expire.
-            sent.send(time, &rows.remove(table).unwrap_or_else(|| Chunk::empty(self.graph.layouts(*node))));
+            // A table steps even if it is sent no rows, since some of its rows may expire.
+            let rows = rows.remove(table).unwrap_or_else(|| Chunk::empty(self.graph.layouts(*node)));
+            sent.send(time, &pool.hold(rows));
             sent.advance_to(time.next());
         }
     }
 
+    /// Drops tables and views, and the nodes that nothing else needs.
+    ///
     /// Workers drop a node at different moments. Until they do, the later ones find that its exchange completes no more
     /// times, and a checkpoint that still waits for it is abandoned.
     fn remove(&mut self, tables: &[TableId], views: Vec<ViewId>) {
@@ -225,16 +237,17 @@ impl Worker {
         let sinks: Vec<SinkId> = unused.map(|(id, _)| id).collect();
         let exports = sinks.iter().filter(|sink| sink.purpose == Purpose::Export).map(|sink| sink.node);
         let imports = self.imports.extract_if(.., |&id, _| !self.graph.contains(id)).map(|(id, _)| id);
-        let crossings = exports.chain(imports).collect();
-        self.announce(CollectorEvent::Dropped { views, sinks, exchanges: crossings });
+        let exchanges = exports.chain(imports).collect();
+        self.announce(CollectorEvent::Dropped { views, sinks, exchanges });
         for (_, node) in self.nodes.extract_if(.., |&id, _| !self.graph.contains(id)) {
             self.retired_updates += node.running.meter.updates.get();
         }
-        self.switchboard.forget_closed();
+        self.multiplexer.forget_closed();
         self.note_columns_read();
     }
 
-    /// No operator has got past `now`, so this is in time for a node that was just installed.
+    /// Tells each join which of its columns are read. No operator has got past `now`, so a join learns of a new reader
+    /// before it produces any row for that reader.
     fn note_columns_read(&self) {
         for (join, columns) in self.graph.columns_read_of_joins(self.roots(self.views.values())) {
             self.nodes.get(&join).inspect(|node| node.running.operator().note_columns_read(&columns));
@@ -247,7 +260,7 @@ impl Worker {
         self.tables.values().map(|(node, _)| *node).chain(selected).chain(self.held.iter().copied()).collect()
     }
 
-    /// Tells the collector of something that every worker does.
+    /// Tells the collector of something that every worker does. Only the first worker's copy is sent.
     fn announce(&self, event: CollectorEvent) {
         if self.index == 0 {
             self.events.borrow_mut().push(event);
@@ -255,7 +268,7 @@ impl Worker {
     }
 }
 
-impl Installed {
+impl InstalledNode {
     fn outlet(&self) -> &Rc<Outlet> {
         &self.running.outlet
     }

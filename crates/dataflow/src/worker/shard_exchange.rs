@@ -1,16 +1,16 @@
-//! A worker's two ends of a route between shards. Rows leave by a sink, and come back as orders.
+//! A worker's two ends of a route between shards. Rows leave through a sink, and arrive as commands.
 
 use std::rc::Rc;
 
 use deltaflow_ir::{NodeId, Route, Tier};
 
 use super::Worker;
-use super::sink::Sink;
+use super::sink::WorkerSink;
 use crate::Opening;
 use crate::collector::{CollectorEvent, SinkId};
 use crate::operators::PhysicalOperator;
 use crate::shard_exchange::Arrival;
-use crate::wiring::{Inlet, Outlet};
+use crate::wiring::{Inlet, Meter, Outlet};
 
 impl Worker {
     /// Sends this worker's share of the node's input, as its `operator` would prepare it, if this shard has a share.
@@ -19,19 +19,23 @@ impl Worker {
         else {
             return;
         };
-        let (id, route, round) = (SinkId::export(node), route.clone(), self.graph.round(input));
+        let id = SinkId::export(node);
+        let route = route.clone();
+        let round = self.graph.round(input);
+        let meter = Rc::<Meter>::default();
         let mut inputs = vec![self.nodes[&input].outlet().subscribe(self.now.next())];
-        inputs.extend((opening == Opening::Content).then(|| self.content(input)));
+        inputs.extend((opening == Opening::Content).then(|| self.content(input, &meter)));
         let inlets = inputs.into_iter().map(|rows| Inlet::new(0, rows, Some(operator.preparation()))).collect();
         self.announce(CollectorEvent::SinkAdded(id));
         self.announce(CollectorEvent::Exporting { node, route, round, first: opening.first_time(self.now) });
-        let sink = Sink::launch(&mut self.agenda, id, self.index, inlets, Rc::clone(&self.events));
+        let sink = WorkerSink::launch(&mut self.scheduler, id, inlets, meter, &self.events);
         self.sinks.insert(id, sink);
     }
 
-    /// The way in for a node whose `input` is in other shards.
+    /// Returns the inlet of a node whose `input` is in other shards.
     pub(super) fn import(&mut self, node: NodeId, input: Tier, route: Route, opening: Opening) -> Inlet {
-        let (outlet, first) = (Outlet::default(), opening.first_time(self.now));
+        let outlet = Outlet::default();
+        let first = opening.first_time(self.now);
         let inlet = Inlet::new(0, outlet.subscribe(first), None);
         self.imports.insert(node, outlet);
         self.announce(CollectorEvent::Importing {
@@ -43,10 +47,11 @@ impl Worker {
         inlet
     }
 
-    /// What comes for a node that has since been dropped is ignored, by its successor too if it has one.
+    /// Passes rows from other shards to their node. They are ignored if the node has since been dropped, even if it has
+    /// been installed again.
     pub(super) fn arrive(&self, Arrival { node, time, rows, is_last }: Arrival) {
         if let Some(outlet) = self.imports.get(&node) {
-            rows.iter().for_each(|rows| outlet.send(time, rows));
+            rows.into_iter().for_each(|rows| outlet.send(time, &self.scheduler.pool().hold(rows)));
             outlet.advance_to(if is_last { time.next() } else { time });
         }
     }

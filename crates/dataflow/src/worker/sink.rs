@@ -10,72 +10,111 @@ use foldhash::HashMap;
 
 use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::operators::{Intake, PhysicalOperator, Pieces};
-use crate::wiring::{Agenda, Harness, Inlet, Running};
+use crate::wiring::{Credit, Harness, Inlet, Meter, Running, Scheduler};
 
-/// Serves all the views that select from one node, however many they are.
-pub(super) struct Sink {
-    members: Rc<RefCell<Members>>,
+/// A running sink, which serves all the views that select from one node.
+pub(super) struct WorkerSink {
+    instances: Rc<RefCell<WantedInstances>>,
     pub(super) running: Running,
 }
 
-/// The hashes of the members that are wanted. A row that passes by a collision is left out by the collector.
+/// The hashes of the template instances that views select. The collector drops a row that passes by a hash collision.
 #[derive(Default)]
-struct Members {
+struct WantedInstances {
     views_by_hash: HashMap<u64, usize>,
     hashes_by_view: BTreeMap<ViewId, Vec<u64>>,
 }
 
-struct Forward {
+/// The operator that passes the wanted rows to the collector.
+struct SinkOperator {
     id: SinkId,
-    worker: usize,
-    members: Rc<RefCell<Members>>,
-    events: Rc<RefCell<Vec<CollectorEvent>>>,
+    instances: Rc<RefCell<WantedInstances>>,
+    events: Rc<RefCell<SinkOutbox>>,
 }
 
-impl Sink {
-    pub(super) fn launch(
-        agenda: &mut Agenda,
-        id: SinkId,
-        worker: usize,
-        inlets: Vec<Inlet>,
-        events: Rc<RefCell<Vec<CollectorEvent>>>,
-    ) -> Self {
-        let members = Rc::default();
-        let forward = Forward { id, worker, members: Rc::clone(&members), events };
-        // It emits nothing, so its opening time is of no account.
-        let harness = Harness::new(Box::new(forward), inlets, CommitTime::default(), Rc::default());
-        Self { members, running: agenda.launch(harness) }
+/// What one worker has yet to send to the collector, and how much more it may.
+pub(super) struct SinkOutbox {
+    worker: usize,
+    events: Vec<CollectorEvent>,
+    credit: Credit,
+}
+
+impl SinkOutbox {
+    pub(super) fn new(worker: usize, window_bytes: usize) -> Self {
+        Self { worker, events: Vec::new(), credit: Credit::new(window_bytes) }
     }
 
-    pub(super) fn add(&self, view: ViewId, layouts: &[Layout], member: &[Value]) {
-        let hash = Chunk::from_rows(layouts, [(member, 1)]).hashes(0..member.len())[0];
-        let members = &mut *self.members.borrow_mut();
-        *members.views_by_hash.entry(hash).or_default() += 1;
-        members.hashes_by_view.entry(view).or_default().push(hash);
+    pub(super) fn push(&mut self, event: CollectorEvent) {
+        if let CollectorEvent::Rows { rows, .. } = &event {
+            self.credit.spend(rows.heap_bytes());
+        }
+        self.events.push(event);
+    }
+
+    /// The events to send, followed by a marker if one is due.
+    pub(super) fn take(&mut self) -> Vec<CollectorEvent> {
+        self.events
+            .extend(self.credit.take_marker().map(|marker| CollectorEvent::Marker { worker: self.worker, marker }));
+        std::mem::take(&mut self.events)
+    }
+
+    /// Takes the collector's echo of a marker.
+    pub(super) fn restore(&mut self, marker: u64) {
+        self.credit.restore(marker);
+    }
+}
+
+impl WorkerSink {
+    pub(super) fn launch(
+        scheduler: &mut Scheduler,
+        id: SinkId,
+        inlets: Vec<Inlet>,
+        meter: Rc<Meter>,
+        events: &Rc<RefCell<SinkOutbox>>,
+    ) -> Self {
+        let instances = Rc::default();
+        let forward = SinkOperator { id, instances: Rc::clone(&instances), events: Rc::clone(events) };
+        let harness = Harness::on_behalf(Box::new(forward), inlets, meter);
+        Self { instances, running: scheduler.launch(harness) }
+    }
+
+    /// Starts to pass on the rows of the `instance` that `view` selects.
+    pub(super) fn add(&self, view: ViewId, layouts: &[Layout], instance: &[Value]) {
+        let hash = Chunk::from_rows(layouts, [(instance, 1)]).hashes(0..instance.len())[0];
+        let instances = &mut *self.instances.borrow_mut();
+        *instances.views_by_hash.entry(hash).or_default() += 1;
+        instances.hashes_by_view.entry(view).or_default().push(hash);
     }
 
     pub(super) fn remove(&self, view: ViewId) {
-        let members = &mut *self.members.borrow_mut();
-        for hash in members.hashes_by_view.remove(&view).unwrap_or_default() {
-            members.views_by_hash.entry(hash).and_modify(|views| *views -= 1);
+        let instances = &mut *self.instances.borrow_mut();
+        for hash in instances.hashes_by_view.remove(&view).unwrap_or_default() {
+            instances.views_by_hash.entry(hash).and_modify(|views| *views -= 1);
         }
-        members.views_by_hash.retain(|_, views| *views > 0);
+        instances.views_by_hash.retain(|_, views| *views > 0);
     }
 
     pub(super) fn is_idle(&self) -> bool {
-        self.members.borrow().hashes_by_view.is_empty()
+        self.instances.borrow().hashes_by_view.is_empty()
     }
 }
 
-impl PhysicalOperator for Forward {
+impl PhysicalOperator for SinkOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let wanted = changes.into_iter().flatten().filter_map(|rows| self.wanted(rows));
-        self.events.borrow_mut().extend(wanted.map(|rows| CollectorEvent::Rows { sink: self.id, time, rows }));
+        wanted.for_each(|rows| self.events.borrow_mut().push(CollectorEvent::Rows { sink: self.id, time, rows }));
         Box::new(std::iter::empty())
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {
-        self.events.borrow_mut().push(CollectorEvent::Advanced { sink: self.id, worker: self.worker, frontier });
+        let events = &mut *self.events.borrow_mut();
+        events.push(CollectorEvent::Advanced { sink: self.id, worker: events.worker, frontier });
+    }
+
+    /// A table's sink sends no rows, and must never hold the table back.
+    fn full_from(&self) -> CommitTime {
+        let must_wait = self.id.purpose != Purpose::Pacing && self.events.borrow().credit.is_exhausted();
+        if must_wait { CommitTime::default() } else { CommitTime::END }
     }
 
     fn intake(&self) -> Intake {
@@ -83,9 +122,9 @@ impl PhysicalOperator for Forward {
     }
 }
 
-impl Forward {
+impl SinkOperator {
     fn wanted(&self, rows: Chunk) -> Option<Chunk> {
-        match &self.members.borrow().views_by_hash {
+        match &self.instances.borrow().views_by_hash {
             _ if self.id.purpose == Purpose::Export => Some(rows).filter(|rows| !rows.is_empty()),
             wanted if wanted.is_empty() => None,
             _ if self.id.instance_width == 0 => Some(rows),

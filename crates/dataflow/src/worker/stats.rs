@@ -4,7 +4,7 @@ use deltaflow_ir::NodeId;
 use deltaflow_model::CommitTime;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Installed, Worker};
+use super::{InstalledNode, Worker};
 use crate::arrangement::{Arrangement, Size, merge_thread_busy};
 use crate::{NodeStats, WorkerStats};
 
@@ -18,10 +18,11 @@ pub(super) fn gather(worker: &Worker) -> WorkerStats {
     }
 }
 
-fn node_stats(node: NodeId, installed: &Installed, now: CommitTime) -> NodeStats {
+fn node_stats(node: NodeId, installed: &InstalledNode, now: CommitTime) -> NodeStats {
     let size: Size = installed.arrangements.iter().map(Arrangement::size).sum();
     let spilled_bytes: usize = installed.arrangements.iter().map(Arrangement::spilled_bytes).sum();
-    let (meter, frontier) = (&installed.running.meter, installed.outlet().frontier());
+    let meter = &installed.running.meter;
+    let frontier = installed.outlet().frontier();
     NodeStats {
         node,
         busy: meter.busy.get(),
@@ -29,7 +30,7 @@ fn node_stats(node: NodeId, installed: &Installed, now: CommitTime) -> NodeStats
         rows: size.rows,
         bytes: size.bytes - spilled_bytes,
         spilled_bytes,
-        waiting_bytes: installed.running.waiting_bytes(),
+        waiting_bytes: meter.queued_bytes.get(),
         compaction_lag: now.since(frontier.max(installed.opening)),
         absorbed: meter.updates.get() - meter.updates_at_last_time.get(),
     }

@@ -3,6 +3,7 @@
 //! The oracle test does the same from SQL. This one has no planner in between, so it can aim at what the operators
 //! find hard: hot keys that span pages, ties, and replicas of several processes.
 
+mod backpressure;
 mod recompute;
 mod replica;
 

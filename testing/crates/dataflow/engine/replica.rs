@@ -50,6 +50,12 @@ impl Replica {
         self.reports.recv().unwrap()
     }
 
+    /// The most bytes that any operator has queued on any worker, as of the latest statistics.
+    pub(crate) fn longest_queue_bytes(&self) -> usize {
+        let workers = self.engines.iter().flat_map(Engine::stats);
+        workers.flat_map(|worker| worker.nodes).map(|node| node.waiting_bytes).max().unwrap_or(0)
+    }
+
     pub(crate) fn lose_last_process(&mut self) {
         self.engines.pop();
     }

@@ -1,8 +1,8 @@
 //! Lets a table gain columns, while the views that were planned before go on as if it had not.
 //!
-//! A node is named by what it computes, so the wider table is a new node. It starts from the rows of the old one, and
-//! takes over what is sent. The old node stays for as long as any view reads it, and follows the new one's changes:
-//! what is sent would not do, since only the whole of a row says whether a delete finds it.
+//! A node is identified by what it computes, so the wider table is a new node. It starts from the rows of the old node,
+//! and receives the table's batches from then on. The old node stays for as long as any view reads it, and is fed the
+//! new node's changes. It cannot be fed the batches, since only the whole of a row says whether a delete matches it.
 //!
 //! ```text
 //!  sent ─▶ t (a, b, c) ─▶ new views
@@ -17,40 +17,43 @@ use deltaflow_ir::{Node, NodeId};
 use deltaflow_model::Table;
 
 use super::Worker;
-use super::background::Recipe;
+use super::snapshots::ContentReader;
 use crate::operators;
-use crate::wiring::{Harness, Inlet, Outlet, Running, Subscription};
+use crate::wiring::{Backfill, Harness, Inlet, Meter, Outlet, Running, Subscription};
 
-/// Feeds the node of a table as it once was.
+/// Feeds an older version of a table from a newer one.
 pub(super) struct Relay {
     source: NodeId,
     pub(super) running: Running,
 }
 
 impl Worker {
-    /// The rows with which a table's node begins, if another of its shapes is running.
-    pub(super) fn rows_of_other_shape(&mut self, table: &Table) -> Option<Rc<Subscription>> {
+    /// The rows with which a table's node begins, if another version of the table is running.
+    pub(super) fn rows_of_other_version(&mut self, table: &Table, meter: &Rc<Meter>) -> Option<Rc<Subscription>> {
         let &(source, _) = self.tables.get(&table.id)?;
-        let (other, table, now) = (self.shape(source).clone(), table.clone(), self.now);
-        // It may be dropped at this very time, before it has got there.
+        let other = self.table_of(source).clone();
+        let table = table.clone();
+        let now = self.now;
+        // Keep the source running, since it may be dropped at this very time, before it has completed the time.
         let running = self.nodes[&source].running.clone();
-        let reshape: Recipe = Box::new(move |_, state, _| {
+        let reshape: ContentReader = Box::new(move |_, state, _| {
             drop(running);
             let rows = operators::table_content(&other, &state(source), now);
             Box::new(rows.map(move |rows| table.fit(rows)))
         });
-        let outlet = Outlet::default();
-        let rows = outlet.subscribe(now);
+        let (backfill, rows) = Backfill::open(&mut self.scheduler, now, meter);
         let sources = std::iter::once((source, &self.nodes[&source]));
-        self.background.read(reshape, now, sources, outlet, Rc::downgrade(&rows));
+        self.snapshots.backfill(backfill, reshape, now, sources);
         Some(rows)
     }
 
-    /// Has a table's new node fed through `sent`. Says whether it is the widest, and so the one that batches go to.
+    /// Connects a table's new node, which reads from `sent`. Returns whether it is the widest version of the table, and
+    /// so the one that batches go to.
     pub(super) fn feed_table(&mut self, node: NodeId, sent: Rc<Outlet>) -> bool {
-        let (id, width) = (self.shape(node).id, self.shape(node).fields.len());
+        let id = self.table_of(node).id;
+        let width = self.table_of(node).fields.len();
         match self.tables.get(&id) {
-            Some(&(widest, _)) if self.shape(widest).fields.len() > width => {
+            Some(&(widest, _)) if self.table_of(widest).fields.len() > width => {
                 self.relay(widest, node, sent);
                 return false;
             }
@@ -61,7 +64,7 @@ impl Worker {
         true
     }
 
-    /// Adds to some `roots` the shapes that those under them follow.
+    /// Extends `roots` with the newer versions of tables from which the nodes that they need are fed.
     pub(super) fn with_followed(&self, mut roots: Vec<NodeId>) -> Vec<NodeId> {
         if !self.relays.is_empty() {
             let source = |node: &NodeId| self.relays.get(node).map(|relay| relay.source);
@@ -73,12 +76,13 @@ impl Worker {
 
     fn relay(&mut self, source: NodeId, follower: NodeId, sent: Rc<Outlet>) {
         let changes = Inlet::new(0, self.nodes[&source].outlet().subscribe(self.now.next()), None);
-        let narrow = Box::new(operators::Narrow { width: self.shape(follower).fields.len() });
-        let running = self.agenda.launch(Harness::new(narrow, vec![changes], self.now, Rc::default()).sending_to(sent));
+        let narrow = Box::new(operators::Narrow { width: self.table_of(follower).fields.len() });
+        let running =
+            self.scheduler.launch(Harness::new(narrow, vec![changes], self.now, Rc::default()).sending_to(sent));
         self.relays.insert(follower, Relay { source, running });
     }
 
-    fn shape(&self, node: NodeId) -> &Table {
+    fn table_of(&self, node: NodeId) -> &Table {
         let Node::Table(table) = self.graph.node(node) else { unreachable!("{node} is not a table") };
         table
     }

@@ -1,0 +1,269 @@
+//! Keeps a large arrangement's older rows in runs that each hold a short stretch of its history.
+//!
+//! A spine merges runs of equal size for ever, so its oldest run comes to hold most of history. If keys come in no
+//! order, as tracking numbers do, the keys in use then lie on every page of it, and so does every row that is about to
+//! expire. Once state outgrows memory, each lookup is a read from disk. But the keys in use were nearly all written in
+//! the last minutes, and those that expire together were written together. So a run that has grown large enough
+//! *retires* from the spine to a list, in order of age, and only the runs at the two ends of that list need to be in
+//! memory.
+//!
+//! Retractions must still meet the rows that they undo, which expiry puts at the other end of the list. So when a run
+//! retires, those of its rows that change the oldest runs' keys are *pushed down* to them, and merged with them alone:
+//!
+//! ```text
+//!   oldest                                    just retired
+//!   [+a +b]  [+c +d]  [+e +f]  [+g +h]        [-a -b -c -g +i +j]
+//!   [+a +b]  [+c +d]  [-a -b -c]  [+e +f]  [+g +h]  [-g +i +j]        after the split
+//!   [+d]                          [+e +f]  [+g +h]  [-g +i +j]        after the merge
+//! ```
+//!
+//! Invariant: a row is moved only past runs that do not have its key, so each key's changes stay in their order. Every
+//! reader is past all of these runs, so none can tell. See `journal/runs-by-age.md`.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use deltaflow_model::CommitTime;
+use itertools::Itertools;
+
+use super::cursor::MergeCursor;
+use super::format::RunFormat;
+use super::merge::Merge;
+use super::run::Run;
+use super::waste::is_worth_merging;
+use super::{Size, merge_thread};
+
+/// A run retires once it is this fraction of its arrangement, and is then between one and four times that. So there are
+/// about 50 aged runs. Fewer would need more memory at the ends of the list, and more would slow every search for a new
+/// key.
+const RETIRING_FRACTION: usize = 96;
+/// Nor does a run retire before it is this fraction of the budget, since it costs little to keep such a one in memory.
+const RETIRING_BUDGET_FRACTION: usize = 1024;
+/// How many of a run's rows are looked for in the older runs, to see where its retractions belong.
+const SAMPLES: usize = 256;
+/// A merge of the oldest runs may make one of so many times the size at which runs retire.
+const MAX_GROWTH: usize = 8;
+/// A run that has just retired is merged with its neighbours if that drops one row for at most this many that it
+/// rewrites.
+const MAX_REWRITES_PER_DROPPED_ROW: usize = 4;
+/// It is split if that moves one row for at most this many that it rewrites.
+const MAX_REWRITES_PER_MOVED_ROW: usize = 8;
+/// If this much of all the runs is waste, keys of every age are changing and their order is of no use, so all are
+/// merged. It is well above what updates to young keys can leave between neighbours, which is at most a half.
+const MAX_WASTE: f64 = 0.6;
+
+/// The runs that have left an arrangement's spine, and come before all of its batches.
+#[derive(Default)]
+pub(super) struct AgedRuns {
+    /// The runs, oldest first.
+    runs: Vec<Arc<Run>>,
+    size: Size,
+    /// How many of the newest runs have yet to have their rows pushed down.
+    unexamined: usize,
+    /// Runs are only appended while this goes on, so the positions in it stay true.
+    job: Option<(AgedJob, Arc<Merge>)>,
+    /// Why a merge failed. The runs are then left as they were, which is still exact, and are merged no more.
+    failure: Option<String>,
+}
+
+/// What is to be done with the output of a merge.
+enum AgedJob {
+    /// It replaces these runs.
+    Merge(Range<usize>),
+    /// It is the two parts of the run `at`, of which one stays there and the other goes to the position `to`.
+    Split { at: usize, to: usize },
+}
+
+/// Where the keys are that a newly retired run changes, going by a sample of its rows.
+struct Overlap {
+    /// For each sampled row that changes a key of the older runs, the newest run that has the key. In rising order.
+    holders: Vec<usize>,
+    /// How many rows each sampled one stands for.
+    step: usize,
+    /// How many rows a merge drops for each sampled one: the one that it replaces, or else itself and the one that it
+    /// retracts.
+    undone_by_each: usize,
+    /// The length of each older run, and then of the new one.
+    rows: Vec<usize>,
+}
+
+/// The size at which a run retires, in an arrangement of `total_bytes` and a process with this budget.
+pub(super) fn retiring_bytes(total_bytes: usize, budget_bytes: usize) -> usize {
+    (total_bytes / RETIRING_FRACTION).max(budget_bytes / RETIRING_BUDGET_FRACTION)
+}
+
+impl AgedRuns {
+    /// Takes the `runs` that had retired when a checkpoint was saved, oldest first.
+    pub(super) fn restored(runs: Vec<Arc<Run>>) -> Self {
+        Self { size: runs.iter().map(|run| run.size()).sum(), runs, ..Self::default() }
+    }
+
+    /// The runs, oldest first.
+    pub(super) fn runs(&self) -> &[Arc<Run>] {
+        &self.runs
+    }
+
+    pub(super) fn size(&self) -> Size {
+        self.size
+    }
+
+    pub(super) fn failure(&self) -> Option<&String> {
+        self.failure.as_ref()
+    }
+
+    /// Whether a job's output is waiting to be put in place.
+    pub(super) fn has_finished_a_job(&self) -> bool {
+        self.job.as_ref().is_some_and(|(_, merge)| merge.is_over())
+    }
+
+    /// Appends a run that is newer than all that are here.
+    pub(super) fn push(&mut self, run: Arc<Run>) {
+        self.size += run.size();
+        self.runs.push(run);
+        self.unexamined += 1;
+    }
+
+    /// Takes the result of the last job, if it is over, and begins on the next. Rows that expired before `since` may
+    /// go.
+    pub(super) fn maintain(&mut self, format: &Arc<RunFormat>, retiring_bytes: usize, since: CommitTime) {
+        if let Some((job, merge)) = self.job.take_if(|(_, merge)| merge.is_over()) {
+            self.finish(job, &merge);
+        }
+        if self.job.is_some() || self.failure.is_some() {
+            return;
+        }
+        let Some(job) =
+            self.examine(format).or_else(|| self.next_merge(format, retiring_bytes, since).map(AgedJob::Merge))
+        else {
+            return;
+        };
+        let merge = Arc::new(match &job {
+            AgedJob::Merge(inputs) => Merge::new(format, &self.runs[inputs.clone()], since),
+            &AgedJob::Split { at, to } => Merge::splitting(format, &self.runs[at], &self.runs[to..at]),
+        });
+        merge_thread::hand_over(&merge);
+        self.job = Some((job, merge));
+    }
+
+    /// Does the rest of the present job, and says whether there is one.
+    #[cfg(test)]
+    pub(super) fn complete_job(&self) -> bool {
+        self.job.as_ref().inspect(|(_, merge)| merge.complete()).is_some()
+    }
+
+    /// Puts a job's output in place.
+    fn finish(&mut self, job: AgedJob, merge: &Merge) {
+        let inputs = match job {
+            AgedJob::Merge(ref inputs) => inputs.clone(),
+            AgedJob::Split { at, .. } => at..at + 1,
+        };
+        // If the job was for a run that is being examined, what becomes of that run is examined again.
+        let examined = self.runs.len() - self.unexamined;
+        match merge.finish() {
+            Err(reason) => return self.failure = Some(reason),
+            Ok(output) => {
+                self.unexamined -= usize::from(inputs.end > examined && output.is_none());
+                self.runs.splice(inputs, output);
+            }
+        }
+        if let AgedJob::Split { to, .. } = job {
+            self.runs.splice(to..to, merge.take_moved());
+        }
+        self.size = self.runs.iter().map(|run| run.size()).sum();
+    }
+
+    /// Looks through the runs that have lately retired for one that undoes enough of older runs to be worth a job.
+    fn examine(&mut self, format: &Arc<RunFormat>) -> Option<AgedJob> {
+        while self.unexamined > 0 {
+            let at = self.runs.len() - self.unexamined;
+            let overlap = Overlap::sample(format, &self.runs[..at], &self.runs[at]);
+            if let Some(start) = overlap.first_neighbour_to_merge() {
+                return Some(AgedJob::Merge(start..at + 1));
+            } else if let Some(to) = overlap.place_to_push_down_to() {
+                return Some(AgedJob::Split { at, to });
+            }
+            self.unexamined -= 1;
+        }
+        None
+    }
+
+    fn next_merge(&self, format: &RunFormat, retiring_bytes: usize, since: CommitTime) -> Option<Range<usize>> {
+        // All that the first runs undo is among them, since none comes before. They are merged once half is waste,
+        // unless that would make a run that holds a long stretch of history, or keep one from shrinking.
+        let max_bytes = (MAX_GROWTH * retiring_bytes).max(self.runs.first()?.bytes() / 4 * 3) as f64;
+        let mut prefix = Size::default();
+        let prefixes = self.runs.iter().enumerate().map(|(last, run)| {
+            prefix += run.size();
+            (last, waste(prefix), prefix.bytes as f64 * (1.0 - waste(prefix)))
+        });
+        let worthwhile = prefixes.skip(1).filter(|&(_, waste, live_bytes)| waste >= 0.5 && live_bytes <= max_bytes);
+        if let Some((last, ..)) = worthwhile.max_by(|this, that| this.1.total_cmp(&that.1)) {
+            return Some(0..last + 1);
+        } else if self.runs.len() > 1 && waste(self.size) >= MAX_WASTE {
+            return Some(0..self.runs.len());
+        }
+
+        // Neighbours become small as their rows cancel, or by comparison as the arrangement grows.
+        let bytes_of_pair = |&first: &usize| self.runs[first].bytes() + self.runs[first + 1].bytes();
+        let smallest_pair = (0..self.runs.len().saturating_sub(1)).min_by_key(bytes_of_pair);
+        if let Some(first) = smallest_pair.filter(|first| bytes_of_pair(first) <= 2 * retiring_bytes) {
+            return Some(first..first + 2);
+        }
+
+        // Rows that expire without being retracted go when their own run is rewritten.
+        let oldest = 0..self.runs.len().min(1);
+        is_worth_merging(format, &self.runs[oldest.clone()], since, 2).then_some(oldest)
+    }
+}
+
+/// The part of some runs that would be gone if they were merged with all that came before.
+fn waste(size: Size) -> f64 {
+    size.undone_rows() as f64 / size.rows as f64
+}
+
+impl Overlap {
+    /// Finds where the keys are that some of `run`'s retractions and replacements change. Of `older`, only indexes are
+    /// read.
+    fn sample(format: &Arc<RunFormat>, older: &[Arc<Run>], run: &Arc<Run>) -> Self {
+        let step = run.len().div_ceil(SAMPLES);
+        let mut ranks = Vec::new();
+        for start in (0..run.len()).step_by(step) {
+            // Evenly spaced rows could all be of one kind, such as the second of each pair.
+            let position = fastrand::usize(start..run.len().min(start + step));
+            let mut cursor = MergeCursor::new(format, std::slice::from_ref(run), |_| position..position + 1);
+            let (rank, row) = cursor.take_from_one_run(1);
+            ranks.extend(rank.into_iter().filter(|_| row.diffs()[0] <= 0));
+        }
+        let mut holders = vec![None; ranks.len()];
+        for (index, other) in older.iter().enumerate() {
+            other.for_each_held(&ranks, |key| holders[key] = Some(index));
+        }
+        let undone_by_each = if format.is_unique { 1 } else { 2 };
+        let rows = older.iter().chain([run]).map(|run| run.len()).collect();
+        Self { holders: holders.into_iter().flatten().sorted().collect(), step, undone_by_each, rows }
+    }
+
+    /// The first of the runs just before the new one, if that changes so many of their keys that they are best merged.
+    /// So where keys are updated for a while and then left alone, a run comes to span more than that while.
+    fn first_neighbour_to_merge(&self) -> Option<usize> {
+        let pays = |&start: &usize| {
+            let changed = self.holders.iter().filter(|&&holder| holder >= start).count();
+            changed * self.step * self.undone_by_each * MAX_REWRITES_PER_DROPPED_ROW >= self.rows[start..].iter().sum()
+        };
+        (self.middle()..self.rows.len() - 1).rev().find(pays)
+    }
+
+    /// The position after the old runs that the new one changes, if it changes enough of them to be worth rewriting.
+    fn place_to_push_down_to(&self) -> Option<usize> {
+        // A key that is in the newer half is being updated, and not expired, so its rows would gain little by moving.
+        let old = &self.holders[..self.holders.partition_point(|&holder| holder < self.middle())];
+        // The last twentieth is left out, so that a few late rows do not draw the place far from the front.
+        let last = old.iter().nth_back(old.len() / 20)?;
+        (old.len() * self.step * MAX_REWRITES_PER_MOVED_ROW >= self.rows[self.rows.len() - 1]).then_some(last + 1)
+    }
+
+    /// Where the newer half of the older runs begins.
+    fn middle(&self) -> usize {
+        (self.rows.len() - 1) / 2
+    }
+}

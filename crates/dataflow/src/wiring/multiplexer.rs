@@ -1,0 +1,159 @@
+//! Carries all of a worker's exchanges on one of timely's channels.
+//!
+//! What a sweep has for another worker goes as one message, however many exchanges it concerns. So a tick costs a few
+//! messages for each pair of workers, and not a few for each view. An exchange still has a frontier of its own, so a
+//! slow one holds back no other.
+//!
+//! Backpressure crosses it in two ways. A receiver whose operator's queue is full says so, and then the senders of that
+//! one exchange wait. And each pair of workers has a window of [`Credit`], which bounds what is in flight meanwhile.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::{Rc, Weak};
+use std::sync::Arc;
+
+use deltaflow_ir::{AssignedWorker, Route};
+use deltaflow_model::CommitTime;
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::exchange::{ExchangeId, ExchangeOutbox, Receiver, Sender, SharedRows};
+use super::{BufferPool, Channel, Harness, Inlet, Meter, Scheduler, Subscription};
+use crate::operators::Preparation;
+
+/// One worker's end of all exchanges.
+pub(crate) struct Multiplexer {
+    worker: usize,
+    channel: Channel<ExchangeBatch>,
+    pool: Rc<BufferPool>,
+    outbox: Rc<RefCell<ExchangeOutbox>>,
+    receivers: HashMap<ExchangeId, Weak<RefCell<Receiver>>>,
+    /// The receivers that have just been sent rows or are full, each with what the senders were last told of it.
+    watched: BTreeMap<ExchangeId, CommitTime>,
+    /// For each worker, its latest marker, until that has been echoed.
+    echoes: Vec<Option<u64>>,
+    opened: ExchangeId,
+    /// Batches that wait until this worker has opened as many exchanges as the sender of the first had.
+    early: VecDeque<ExchangeBatch>,
+}
+
+/// All that one sweep of one worker has for another.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExchangeBatch {
+    sender: usize,
+    opened: ExchangeId,
+    rows: Vec<(ExchangeId, CommitTime, SharedRows)>,
+    frontiers: Arc<[(ExchangeId, CommitTime)]>,
+    /// Each change in the time from which one of the sender's receivers is full.
+    full_from: Vec<(ExchangeId, CommitTime)>,
+    marker: Option<u64>,
+    echo: Option<u64>,
+}
+
+impl Multiplexer {
+    pub(crate) fn new(worker: usize, channel: Channel<ExchangeBatch>, pool: &Rc<BufferPool>) -> Self {
+        let workers = channel.workers();
+        // What a worker has in flight to all the others together is at most a quarter as much as its queues hold.
+        let window_bytes = pool.queue_bytes().min(pool.limit_bytes() / 4 / workers);
+        Self {
+            worker,
+            channel,
+            pool: Rc::clone(pool),
+            outbox: Rc::new(RefCell::new(ExchangeOutbox::new(workers, window_bytes))),
+            receivers: HashMap::default(),
+            watched: BTreeMap::new(),
+            echoes: vec![None; workers],
+            opened: 0,
+            early: VecDeque::new(),
+        }
+    }
+
+    pub(crate) fn has_peers(&self) -> bool {
+        self.channel.workers() > 1
+    }
+
+    pub(crate) fn is_assigned(&self, assigned: AssignedWorker) -> bool {
+        assigned.among(self.channel.workers()) == self.worker
+    }
+
+    /// Prepares the changes of `inputs` for an operator, whose `meter` is charged, and brings each to the operator's
+    /// instance on the worker that `route` names. Changes come at `from` and later, until the inlet is dropped.
+    pub(crate) fn open(
+        &mut self,
+        scheduler: &mut Scheduler,
+        inputs: impl Iterator<Item = Rc<Subscription>>,
+        (route, prepare): (Route, Preparation),
+        meter: &Rc<Meter>,
+        from: CommitTime,
+    ) -> Inlet {
+        let id = self.opened;
+        self.opened += 1;
+        let receives = route.assigned_worker().is_none_or(|worker| self.is_assigned(worker));
+        let sender = Box::new(Sender { id, route, prepare, outbox: Rc::clone(&self.outbox) });
+        let inlets = inputs.map(|rows| Inlet::new(0, rows, None)).collect();
+        let sending = scheduler.launch(Harness::on_behalf(sender, inlets, Rc::clone(meter)));
+        if !receives {
+            return Inlet::new(0, Subscription::closed().owning(sending), None);
+        }
+        let receiver = Rc::new(RefCell::new(Receiver::new(self.channel.workers(), &self.pool)));
+        self.receivers.insert(id, Rc::downgrade(&receiver));
+        let subscription = receiver.borrow().outlet.subscribe(from);
+        Inlet::new(0, subscription.owning((sending, receiver)), None)
+    }
+
+    /// Forgets the exchanges whose inlets are gone. What still comes for them is ignored.
+    pub(crate) fn forget_closed(&mut self) {
+        self.receivers.retain(|_, receiver| receiver.strong_count() > 0);
+    }
+
+    /// Hands what other workers have sent to the receivers.
+    pub(crate) fn receive(&mut self) {
+        self.early.extend(std::iter::from_fn(|| self.channel.receive()));
+        while let Some(batch) = self.early.pop_front_if(|batch| batch.opened <= self.opened) {
+            let receiver = |id| self.receivers.get(&id).and_then(Weak::upgrade);
+            for (id, time, rows) in batch.rows {
+                if let Some(receiver) = receiver(id) {
+                    receiver.borrow_mut().take(time, rows);
+                    self.watched.entry(id).or_insert(CommitTime::END);
+                }
+            }
+            for &(id, frontier) in &*batch.frontiers {
+                receiver(id).inspect(|receiver| receiver.borrow_mut().advance(batch.sender, frontier));
+            }
+            self.outbox.borrow_mut().hear_from(batch.sender, &batch.full_from, batch.echo);
+            self.echoes[batch.sender] = batch.marker.or(self.echoes[batch.sender]);
+        }
+    }
+
+    /// Sends what the last sweep has left for other workers.
+    pub(crate) fn send(&mut self) {
+        let full_from = self.changes_in_fullness();
+        let outbox = &mut *self.outbox.borrow_mut();
+        let frontiers: Arc<[_]> = outbox.take_frontiers().collect();
+        for (worker, echo) in self.echoes.iter_mut().map(Option::take).enumerate() {
+            let (rows, marker) = outbox.take_rows(worker);
+            if rows.is_empty() && frontiers.is_empty() && full_from.is_empty() && echo.is_none() {
+                continue;
+            }
+            let frontiers = Arc::clone(&frontiers);
+            let full_from = full_from.clone();
+            let batch =
+                ExchangeBatch { sender: self.worker, opened: self.opened, rows, frontiers, full_from, marker, echo };
+            self.channel.send(worker, batch);
+        }
+    }
+
+    /// What the senders must be told about the watched receivers. In an ordinary tick that is nothing.
+    fn changes_in_fullness(&mut self) -> Vec<(ExchangeId, CommitTime)> {
+        let mut changes = Vec::new();
+        self.watched.retain(|&id, told| {
+            let receiver = self.receivers.get(&id).and_then(Weak::upgrade);
+            let full_from = receiver.map_or(CommitTime::END, |receiver| receiver.borrow().outlet.full_from());
+            if full_from != std::mem::replace(told, full_from) {
+                changes.push((id, full_from));
+            }
+            full_from != CommitTime::END
+        });
+        changes
+    }
+}

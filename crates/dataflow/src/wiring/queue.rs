@@ -1,0 +1,114 @@
+//! The changes that an operator has yet to take in, and the parts in which it gets them.
+//!
+//! An ordinary tick's changes are taken in one part. A new view's input, or what a change to a much-joined row brings,
+//! can be a thousand times as much, and is taken in many, so that no step is long or large.
+//!
+//! Changes from several workers arrive in any order, so a retraction may come before the addition that it undoes. For
+//! operators that cannot have that, the retractions of a time are set aside until all its additions have been taken:
+//!
+//! ```text
+//! arrived:  [-a +b] [+a +c] [-b +d] (the time is complete)
+//! parts:    [+b +a +c] [+d -a -b]
+//! ```
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use deltaflow_model::{Chunk, CommitTime};
+
+use super::buffer::{Buffer, BufferPool};
+
+/// An operator's input, by time.
+#[derive(Default)]
+pub(super) struct InputQueue {
+    times: BTreeMap<CommitTime, Pending>,
+    bytes: usize,
+}
+
+/// The changes at one time. Each is paired with the index of the inlet that it came by.
+#[derive(Default)]
+struct Pending {
+    arrived: VecDeque<(usize, Rc<Buffer>)>,
+    arrived_weight: usize,
+    /// These have been prepared already.
+    retractions: VecDeque<(usize, Rc<Buffer>)>,
+}
+
+/// How to make the next part of the earliest time.
+#[derive(Clone, Copy)]
+pub(super) struct PartSize {
+    /// The part ends with the chunk that brings it to this weight.
+    pub(super) weight: usize,
+    /// Whether retractions are set aside, unless the part is all that there is at its time.
+    pub(super) additions_first: bool,
+    /// Whether nothing more will arrive at the time.
+    pub(super) is_complete: bool,
+}
+
+impl InputQueue {
+    pub(super) fn push(&mut self, time: CommitTime, inlet: usize, buffer: Rc<Buffer>) {
+        let pending = self.times.entry(time).or_default();
+        self.bytes += buffer.bytes();
+        pending.arrived_weight += buffer.weight();
+        pending.arrived.push_back((inlet, buffer));
+    }
+
+    /// The size that the changes would have in memory.
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn earliest(&self) -> Option<CommitTime> {
+        self.times.keys().next().copied()
+    }
+
+    /// The weight of what has arrived at the earliest time and has not been taken or set aside.
+    pub(super) fn earliest_weight(&self) -> usize {
+        self.times.values().next().map_or(0, |pending| pending.arrived_weight)
+    }
+
+    /// Takes a part of the earliest time's changes, each with its inlet and as `prepare` makes it.
+    pub(super) fn take_part(
+        &mut self,
+        size: PartSize,
+        prepare: impl Fn(usize, Chunk) -> Chunk,
+        pool: &Rc<BufferPool>,
+    ) -> Vec<(usize, Chunk)> {
+        let mut earliest = self.times.first_entry().expect("some changes are waiting");
+        let pending = earliest.get_mut();
+        // A time that is only a little too large is still taken whole, which saves the operator a step.
+        let is_all = size.is_complete && pending.retractions.is_empty() && pending.arrived_weight <= 2 * size.weight;
+        let mut part = Vec::new();
+        let mut weight = 0;
+
+        while let Some((inlet, buffer)) = pending.arrived.pop_front_if(|_| is_all || weight < size.weight) {
+            self.bytes -= buffer.bytes();
+            pending.arrived_weight -= buffer.weight();
+            weight += buffer.weight();
+            let changes = prepare(inlet, buffer.read());
+            if is_all || !size.additions_first || changes.diffs().iter().all(|&diff| diff > 0) {
+                part.push((inlet, changes));
+                continue;
+            }
+            part.push((inlet, changes.filter(|row| changes.diffs()[row] > 0)));
+            let retractions = pool.hold(changes.filter(|row| changes.diffs()[row] < 0));
+            self.bytes += retractions.bytes();
+            pending.retractions.push_back((inlet, retractions));
+        }
+
+        let has_all_additions = size.is_complete && pending.arrived.is_empty();
+        while let Some((inlet, buffer)) =
+            pending.retractions.pop_front_if(|_| has_all_additions && weight < size.weight)
+        {
+            self.bytes -= buffer.bytes();
+            weight += buffer.weight();
+            part.push((inlet, buffer.read()));
+        }
+
+        pending.arrived.iter().chain(&pending.retractions).take(part.len()).for_each(|(_, next)| next.prefetch());
+        if pending.arrived.is_empty() && pending.retractions.is_empty() {
+            earliest.remove();
+        }
+        part
+    }
+}

@@ -1,0 +1,184 @@
+//! Decides which of a worker's operators runs next.
+//!
+//! An operator that is woken gets a slice of time at once, after its inputs, so that one sweep takes an ordinary tick
+//! as far as it can go. One that has work left after its slice is *backlogged*. All the backlogged operators together
+//! get one slice in each sweep, and it goes to whichever has had the least time since it was last idle. So a tick that
+//! needs a few slices gets them before a view that has been working for seconds does, and such views share what is left
+//! evenly. However many of them there are, they add one slice to a sweep. See `journal/bounded-work.md`.
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use deltaflow_model::CommitTime;
+
+use super::harness::TimeSlice;
+use super::{BufferPool, Harness, Meter, Outlet};
+use crate::operators::PhysicalOperator;
+
+/// A tick needs a sweep for each exchange on its way, which is a dozen or two, so slices of this length delay it by a
+/// few tens of milliseconds. Shorter ones would be less than one step of most operators.
+const SLICE: Duration = Duration::from_millis(2);
+/// Work that no tick waits for begins as if it had had this much time, which is more than an operator needs for a tick.
+const BACKGROUND_HANDICAP: Duration = Duration::from_millis(200);
+
+/// Runs the operators of one worker.
+pub(crate) struct Scheduler {
+    woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
+    backlogged: Vec<Weak<ScheduledTask>>,
+    launched: u64,
+    pool: Rc<BufferPool>,
+}
+
+/// Keeps an operator running. Dropping it frees the operator's state at once.
+#[derive(Clone)]
+pub(crate) struct Running {
+    pub(crate) outlet: Rc<Outlet>,
+    pub(crate) meter: Rc<Meter>,
+    task: Rc<ScheduledTask>,
+}
+
+/// An operator as the scheduler sees it.
+pub(super) struct ScheduledTask {
+    number: u64,
+    is_woken: Cell<bool>,
+    is_background: bool,
+    /// While it is backlogged, the time that it has had since it was last idle.
+    attained: Cell<Option<Duration>>,
+    woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
+    harness: RefCell<Harness>,
+}
+
+/// A woken task and its number. The greatest is that of the task that was launched first.
+struct Wakeup(u64, Weak<ScheduledTask>);
+
+impl Scheduler {
+    pub(crate) fn new(pool: Rc<BufferPool>) -> Self {
+        Self { woken: Rc::default(), backlogged: Vec::new(), launched: 0, pool }
+    }
+
+    /// The memory for the queues between this worker's operators.
+    pub(crate) fn pool(&self) -> &Rc<BufferPool> {
+        &self.pool
+    }
+
+    /// Starts an operator. Its inputs must have been launched before it.
+    pub(crate) fn launch(&mut self, harness: Harness) -> Running {
+        self.launch_task(harness, false)
+    }
+
+    /// Starts an operator that runs only in the time that ticks leave over.
+    pub(super) fn launch_in_background(&mut self, harness: Harness) -> Running {
+        self.launch_task(harness, true)
+    }
+
+    /// Gives a slice to each woken operator, and one to the backlogged ones together, on times up to `now`.
+    pub(crate) fn sweep(&mut self, now: CommitTime) {
+        self.run_woken(now);
+        let mut left = SLICE;
+        while let Some(task) = self.least_served(now).filter(|_| !left.is_zero()) {
+            left = left.saturating_sub(self.run(&task, now, left));
+        }
+        self.run_woken(now);
+    }
+
+    /// Whether another sweep would do anything, though no message has come.
+    pub(crate) fn has_work(&self, now: CommitTime) -> bool {
+        !self.woken.borrow().is_empty() || self.least_served(now).is_some()
+    }
+
+    fn launch_task(&mut self, harness: Harness, is_background: bool) -> Running {
+        self.launched += 1;
+        let outlet = Rc::clone(&harness.outlet);
+        let meter = Rc::clone(&harness.meter);
+        let task = Rc::new(ScheduledTask {
+            number: self.launched,
+            is_woken: Cell::new(false),
+            is_background,
+            attained: Cell::new(None),
+            woken: Rc::clone(&self.woken),
+            harness: harness.into(),
+        });
+        task.harness.borrow().inlets.iter().for_each(|inlet| inlet.subscription.is_read_by(&task));
+        task.wake();
+        Running { outlet, meter, task }
+    }
+
+    fn run_woken(&mut self, now: CommitTime) {
+        loop {
+            let Some(Wakeup(_, task)) = self.woken.borrow_mut().pop() else { return };
+            let Some(task) = task.upgrade() else { continue };
+            task.is_woken.set(false);
+            let must_queue = task.is_background || task.attained.get().is_some();
+            self.run(&task, now, if must_queue { Duration::ZERO } else { SLICE });
+        }
+    }
+
+    /// Gives `task` a turn, keeps the list of backlogged tasks true, and returns the time that the turn took.
+    fn run(&mut self, task: &Rc<ScheduledTask>, now: CommitTime, slice: Duration) -> Duration {
+        let mut harness = task.harness.borrow_mut();
+        let worked = harness.work(TimeSlice { now, slice, pool: &self.pool });
+        let before = task.attained.get();
+        let handicap = if task.is_background { BACKGROUND_HANDICAP } else { Duration::ZERO };
+        task.attained.set(harness.next_time(now).map(|_| before.unwrap_or(handicap) + worked));
+        match (before, task.attained.get()) {
+            (None, Some(_)) => self.backlogged.push(Rc::downgrade(task)),
+            (Some(_), None) => {
+                self.backlogged.retain(|other| other.strong_count() > 0 && other.as_ptr() != Rc::as_ptr(task))
+            }
+            _ => {}
+        }
+        worked
+    }
+
+    /// Of the backlogged tasks that have room for their output, the one that has had the least time.
+    fn least_served(&self, now: CommitTime) -> Option<Rc<ScheduledTask>> {
+        let can_run = |task: &Rc<ScheduledTask>| {
+            let harness = task.harness.borrow();
+            harness.next_time(now).is_some_and(|time| harness.has_room_at(time))
+        };
+        self.backlogged.iter().filter_map(Weak::upgrade).filter(can_run).min_by_key(|task| task.attained.get())
+    }
+}
+
+impl Running {
+    /// Why the operator has stopped for good, if it has.
+    pub(crate) fn failure(&self) -> Option<&String> {
+        self.meter.failure.get()
+    }
+
+    pub(crate) fn operator(&self) -> RefMut<'_, dyn PhysicalOperator> {
+        RefMut::map(self.task.harness.borrow_mut(), |harness| &mut *harness.operator)
+    }
+}
+
+impl ScheduledTask {
+    /// Has the task look at its inputs in the present sweep, or the next.
+    pub(super) fn wake(self: &Rc<Self>) {
+        if !self.is_woken.replace(true) {
+            self.woken.borrow_mut().push(Wakeup(self.number, Rc::downgrade(self)));
+        }
+    }
+}
+
+impl Ord for Wakeup {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.0.cmp(&self.0)
+    }
+}
+
+impl PartialOrd for Wakeup {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Wakeup {
+    fn eq(&self, other: &Self) -> bool {
+        self.0 == other.0
+    }
+}
+
+impl Eq for Wakeup {}

@@ -1,0 +1,118 @@
+//! Takes snapshots of arrangements as of one time, for a checkpoint or for the backfill of a new view.
+//!
+//! Both begin by waiting until some nodes have completed that time, and taking hold of their runs as of then. Runs are
+//! immutable, so from there on the dataflow goes ahead, and merges them away, as if no one were reading.
+
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
+
+use deltaflow_ir::{Graph, NodeId};
+use deltaflow_model::CommitTime;
+use deltaflow_model::containment::{self, contain};
+
+use super::InstalledNode;
+use crate::arrangement::{ArrangementReader, Snapshot};
+use crate::operators::Pieces;
+use crate::wiring::{Backfill, Outlet};
+use crate::{EngineReport, TraceId, WorkerState};
+
+/// The checkpoints and backfills that are waiting for their nodes.
+#[derive(Default)]
+pub(super) struct PendingSnapshots {
+    checkpoints: Vec<SnapshotSet>,
+    backfills: Vec<(SnapshotSet, ContentReader, Backfill)>,
+}
+
+/// Makes a worker's share of some content, given the first arrangement of each of its sources.
+pub(super) type ContentReader = Box<dyn FnOnce(&Graph, &dyn Fn(NodeId) -> Snapshot, usize) -> Pieces>;
+
+/// Collects snapshots of some arrangements, all as of one time.
+struct SnapshotSet {
+    time: CommitTime,
+    missing: Vec<(TraceId, Weak<Outlet>, ArrangementReader)>,
+    taken: BTreeMap<TraceId, Snapshot>,
+}
+
+enum SnapshotProgress {
+    Waiting,
+    Done,
+    /// One of the nodes was dropped first.
+    Abandoned,
+}
+
+impl PendingSnapshots {
+    /// Has all the state of `nodes` reported, as of `time`.
+    pub(super) fn checkpoint<'a>(
+        &mut self,
+        time: CommitTime,
+        nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
+    ) {
+        self.checkpoints.push(SnapshotSet::new(time, nodes, usize::MAX));
+    }
+
+    /// Supplies `backfill` with what `read` makes of the `sources` as of `time`.
+    pub(super) fn backfill<'a>(
+        &mut self,
+        backfill: Backfill,
+        read: ContentReader,
+        time: CommitTime,
+        sources: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
+    ) {
+        self.backfills.push((SnapshotSet::new(time, sources, 1), read, backfill));
+    }
+
+    /// Takes the snapshots of the nodes that have got far enough, and hands over the sets that are whole.
+    pub(super) fn advance(&mut self, graph: &Graph, worker: usize, report: &dyn Fn(EngineReport)) {
+        self.checkpoints.retain_mut(|snapshots| {
+            let time = snapshots.time;
+            match snapshots.advance() {
+                SnapshotProgress::Waiting => return true,
+                SnapshotProgress::Abandoned => report(EngineReport::CheckpointAbandoned { time }),
+                SnapshotProgress::Done => {
+                    report(EngineReport::Checkpoint { time, worker, state: snapshots.take_state() })
+                }
+            }
+            false
+        });
+
+        self.backfills.retain(|(.., backfill)| backfill.is_wanted());
+        let ready = self.backfills.extract_if(.., |(sources, ..)| matches!(sources.advance(), SnapshotProgress::Done));
+        for (sources, read, backfill) in ready {
+            let state = |node| sources.taken[&TraceId { node, index: 0 }].clone();
+            // A failure is put off until the rows are read, where it stops just the operator that they are for.
+            let failing =
+                |reason: String| Box::new(std::iter::from_fn(move || containment::fail(reason.clone()))) as Pieces;
+            backfill.supply(contain(|| read(graph, &state, worker)).unwrap_or_else(failing));
+        }
+    }
+}
+
+impl SnapshotSet {
+    /// Takes at most the first `most` arrangements of each node.
+    fn new<'a>(time: CommitTime, nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>, most: usize) -> Self {
+        let mut missing = Vec::new();
+        for (node, installed) in nodes {
+            for (index, arrangement) in installed.arrangements.iter().take(most).enumerate() {
+                missing.push((TraceId { node, index }, Rc::downgrade(installed.outlet()), arrangement.reader(time)));
+            }
+        }
+        Self { time, missing, taken: BTreeMap::new() }
+    }
+
+    fn advance(&mut self) -> SnapshotProgress {
+        let is_past = |outlet: &Weak<Outlet>| outlet.upgrade().is_some_and(|outlet| outlet.frontier() > self.time);
+        for (trace, _, reader) in self.missing.extract_if(.., |(_, outlet, _)| is_past(outlet)) {
+            self.taken.insert(trace, reader.before(self.time.next()));
+        }
+        match &self.missing[..] {
+            [] => SnapshotProgress::Done,
+            missing if missing.iter().any(|(_, outlet, _)| outlet.strong_count() == 0) => SnapshotProgress::Abandoned,
+            _ => SnapshotProgress::Waiting,
+        }
+    }
+
+    fn take_state(&mut self) -> WorkerState {
+        let snapshots = std::mem::take(&mut self.taken).into_iter();
+        WorkerState { traces: snapshots.map(|(trace, snapshot)| (trace, snapshot.runs)).collect(), rescaling: None }
+    }
+}
