@@ -24,10 +24,28 @@ pub struct Progress {
 pub(crate) struct Report {
     pub replica: u64,
     pub shard: usize,
-    /// The first tick that has not been applied, or `None` if the sender should not hold back input.
-    pub applied: Option<TickIndex>,
+    /// The sender's progress, or `None` if it should not hold back input.
+    pub applied: Option<AppliedTicks>,
     /// The first tick that the sender may still read.
     pub keep_from: Option<TickIndex>,
+}
+
+/// The first tick that a replica has not applied, by three measures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppliedTicks {
+    /// Counts only the tables, which even light input waits for.
+    pub by_tables: TickIndex,
+    /// Counts the tables and the views that heavy input waits for.
+    pub by_most_views: TickIndex,
+    /// Also counts the slow views that only a bulk load waits for.
+    pub by_slow_views: TickIndex,
+}
+
+impl AppliedTicks {
+    /// The progress of a reader that has applied every tick before `next` in full.
+    pub fn before(next: TickIndex) -> Self {
+        Self { by_tables: next, by_most_views: next, by_slow_views: next }
+    }
 }
 
 impl Progress {
@@ -44,10 +62,9 @@ impl Progress {
         Self { report, _reporter: reporter }
     }
 
-    /// Reports that the replica has applied every tick before `next`. Input is held back when the fastest replica of
-    /// any shard lags.
-    pub fn applied(&self, next: TickIndex) {
-        self.report.send_modify(|report| report.applied = Some(next));
+    /// Reports how far the replica has got. Input is held back when the fastest replica of any shard lags.
+    pub fn applied(&self, applied: AppliedTicks) {
+        self.report.send_if_modified(|report| report.applied.replace(applied) != Some(applied));
     }
 
     /// Keeps the ticks from `next` on, and the base at `next` if there is one, in place of what was kept before.

@@ -241,7 +241,7 @@ impl Clients {
             let tick = reader.next().await?;
             check::leaf_has_its_rows(&leaf.next().await?, &tick, &before.catalog);
             before = tick.position.clone();
-            progress.applied(tick.position.next);
+            progress.applied(deltaflow_log::AppliedTicks::before(tick.position.next));
             self.saw(tick.position.time);
             if tick.position.next.is_multiple_of(200) {
                 progress.keep_from(tick.position.next);

@@ -20,13 +20,20 @@ use tokio::time::Instant;
 
 use crate::TickIndex;
 use crate::entry::TickEntry;
-use crate::progress::Report;
+use crate::progress::{AppliedTicks, Report};
 use crate::segment::Header;
 
-/// No rows are admitted while the replicas lag by this much time, this many ticks, or this much weight per shard.
+/// Input is stopped while the replicas lag by this much time, this many ticks, or this much weight per shard.
 const MAX_LAG: Duration = Duration::from_secs(2);
 const MAX_LAG_TICKS: u64 = 40;
 const MAX_LAG_WEIGHT: usize = 1_000_000;
+/// Input is light while the last [`MAX_LAG_TICKS`] ticks hold less than this weight, which is 2,500 to 10,000 narrow
+/// rows a second. Light input is admitted however far the views lag. A view that cannot keep up with so little is at
+/// fault itself, and must not stop the writers of other tables even if most views are like it.
+const LIGHT_WEIGHT: usize = 20_000;
+/// The weight of backlog, per shard, that may wait for a view which live input does not wait for. A view that applies
+/// 50,000 rows a second works it off before it counts as a straggler.
+const MAX_BACKLOG_FOR_SLOW_VIEWS: usize = 500_000;
 /// At each tick, the accumulated lag grows by one [`LAG_STEP`] for every tick of lag beyond this number. With less lag
 /// than this, it shrinks by half a step. See `journal/tick-length.md`.
 const EASY_LAG_TICKS: u64 = 2;
@@ -57,6 +64,8 @@ pub(crate) struct AdmissionControl {
     replicas: BTreeMap<u64, (Report, Instant)>,
     /// The latest ticks, oldest first.
     loads: VecDeque<TickLoad>,
+    /// The weight of backlog in each tick that has any, until the slow views have applied it too.
+    backlogs: VecDeque<(TickIndex, usize)>,
     /// The weight of backlog that may be admitted but not yet applied.
     backlog_window: usize,
     /// A running total of recent lag, from which the tick backoff follows.
@@ -88,6 +97,7 @@ impl AdmissionControl {
             started: now,
             replicas: BTreeMap::new(),
             loads: VecDeque::new(),
+            backlogs: VecDeque::new(),
             backlog_window: MIN_BACKLOG_WINDOW,
             accumulated_lag: Duration::ZERO,
             shards: 1,
@@ -114,6 +124,9 @@ impl AdmissionControl {
             load.weight += weight;
             load.backlog_weight += if header.is_backlog() { weight } else { 0 };
         }
+        self.backlogs.extend(load.has_backlog().then_some((index, load.backlog_weight)));
+        let applied_by_slow_views = self.applied_by(now, |applied| applied.by_slow_views);
+        self.backlogs.retain(|&(tick, _)| applied_by_slow_views.is_some_and(|next| tick >= next));
         self.loads.push_back(load);
         self.loads.pop_front_if(|oldest| oldest.index + MAX_LAG_TICKS < index);
         self.replicas.retain(|_, (_, heard_at)| now - *heard_at < PIN_TIMEOUT);
@@ -129,9 +142,14 @@ impl AdmissionControl {
     }
 
     fn applied(&self, now: Instant) -> Option<TickIndex> {
+        self.applied_by(now, |applied| applied.by_most_views)
+    }
+
+    /// The first tick that some shard has not applied on any of its replicas, by one `measure` of their progress.
+    fn applied_by(&self, now: Instant, measure: fn(AppliedTicks) -> TickIndex) -> Option<TickIndex> {
         let living = self.replicas.values().filter(|(_, heard_at)| now - *heard_at < REPORT_TIMEOUT);
-        let fastest = living.filter_map(|(report, _)| Some((report.shard, report.applied?))).into_grouping_map().max();
-        fastest.into_values().min()
+        let by_shard = living.filter_map(|(report, _)| Some((report.shard, measure(report.applied?))));
+        by_shard.into_grouping_map().max().into_values().min()
     }
 
     pub(crate) fn shards(&self) -> usize {
@@ -155,18 +173,29 @@ impl AdmissionControl {
         }
     }
 
-    /// What tick `next` may admit. The budget is zero while the replicas are past any limit on lag.
+    /// What tick `next` may admit. While the views are past a limit on lag that is only light input, and while the tables are it is nothing.
     pub(crate) fn budget(&self, next: TickIndex, now: Instant) -> AdmissionBudget {
         let lag = self.lag(next, now);
         let unapplied = || self.unapplied(next, lag);
-        let is_stale = unapplied().next().is_some_and(|oldest| now - oldest.at >= MAX_LAG);
-        let is_overloaded = unapplied().map(|load| load.weight).sum::<usize>() >= MAX_LAG_WEIGHT * self.shards;
-        if is_stale || is_overloaded || lag >= MAX_LAG_TICKS {
-            return AdmissionBudget::default();
+        if self.is_past_limits(next, lag, now) {
+            let tables_lag = self.applied_by(now, |it| it.by_tables).map_or(0, |applied| next.saturating_sub(applied));
+            let allowed = if self.is_past_limits(next, tables_lag, now) { 0 } else { LIGHT_WEIGHT };
+            let recent_weight = self.loads.iter().map(|load| load.weight).sum();
+            return AdmissionBudget { live_weight: allowed.saturating_sub(recent_weight), backlog_weight: 0 };
         }
         let max_backlog_weight = self.backlog_window + if self.is_bulk_load() { self.backlog_window } else { 0 };
-        let backlog_weight = max_backlog_weight.saturating_sub(unapplied().map(|load| load.backlog_weight).sum());
+        let in_window = max_backlog_weight.saturating_sub(unapplied().map(|load| load.backlog_weight).sum());
+        let waiting_for_slow_views = self.backlogs.iter().map(|&(_, weight)| weight).sum();
+        let backlog_weight =
+            in_window.min((MAX_BACKLOG_FOR_SLOW_VIEWS * self.shards).saturating_sub(waiting_for_slow_views));
         AdmissionBudget { live_weight: LIVE_WEIGHT_PER_TICK * self.shards, backlog_weight }
+    }
+
+    /// Whether the last `lag` ticks before `next` are too many, too old or too heavy to be left unapplied.
+    fn is_past_limits(&self, next: TickIndex, lag: u64, now: Instant) -> bool {
+        let is_stale = self.unapplied(next, lag).next().is_some_and(|oldest| now - oldest.at >= MAX_LAG);
+        let weight: usize = self.unapplied(next, lag).map(|load| load.weight).sum();
+        is_stale || weight >= MAX_LAG_WEIGHT * self.shards || lag >= MAX_LAG_TICKS
     }
 
     /// Whether recent input is nearly all backlog, and the replicas have kept up with at least three windows of it.

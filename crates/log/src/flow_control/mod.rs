@@ -12,7 +12,7 @@
 //!    │                │   ▲                               │       ▲                     │ complete times
 //!    └────────────────┘   └───────────────────────────────┘       │                     ▼
 //!      receipts, or         ticks: which segments are admitted,   └───────────── ViewBackpressure
-//!      `Overloaded`         and whether input is throttled          progress     BackfillingViews
+//!      `Overloaded`         and whether input is throttled          progress
 //! ```
 //!
 //! 1. The **batcher** (`batcher.rs`, `linger.rs`) collects requests into segments, and keeps live rows apart from
@@ -20,14 +20,9 @@
 //!    ones while the log is throttled.
 //! 2. **Admission control** (`admission.rs`) gives each tick a budget, from how far the replicas lag. It has three
 //!    responses, from mild to severe. Backlogs are always limited to a window. A lag that persists makes ticks less
-//!    frequent, which saves the replicas their fixed cost per tick. A lag of two seconds stops all rows.
-//! 3. **View backpressure** ([`ViewBackpressure`], [`BackfillingViews`]) decides which tick a replica reports as
-//!    applied. It leaves out a view that is slow on its own, or that is catching up after its backfill, so that one
-//!    such view does not hold back the input of all the others.
-//!
-//! There is an exception to the third part. A single view that lags by 250,000 rows is assumed to be working through a
-//! bulk load, and input waits for it unless it is also ten seconds behind. So under a heavy load, one slow view can
-//! limit the rate of all input.
+//!    frequent, which saves the replicas their fixed cost per tick. A lag of two seconds stops all but light input.
+//! 3. **View backpressure** ([`ViewBackpressure`]) decides which tick a replica reports as applied. It leaves out the
+//!    views that are new or slow on their own account, so that they do not hold back the input of all the others.
 //!
 //! A view's budget of work, and the suspension of a view, belong to the replica and are not decided here.
 //!
@@ -46,10 +41,8 @@
 //! So the replica stays busy, its views stay a bounded time behind, and the excess waits at the clients.
 
 pub(crate) mod admission;
-mod backfill;
 pub(crate) mod batcher;
 mod linger;
 mod views;
 
-pub use self::backfill::BackfillingViews;
 pub use self::views::{BackpressureDecision, RUNAWAY_AFTER, STRAGGLING_AFTER, ViewBackpressure};

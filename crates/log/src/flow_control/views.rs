@@ -1,23 +1,35 @@
 //! Decides how far a replica may read ahead of its views, and which views input waits for.
 //!
-//! A view may lag because the replica is overloaded, in which case input should be held back, or because the view is a
-//! runaway, which must not hold back anything. So input does not wait for a single slow view, unless a bulk load
-//! explains its lag. Input waits for several slow views for a few seconds, and after that only if they are the
-//! majority. Ticks never wait for a straggler, since a tick may be the one that drops it.
+//! A view may lag because the replica is overloaded, in which case input should be held back, or because of its own
+//! cost, in which case it must hold back nothing. The worker's scheduler shares time equally, so a costly view does not
+//! make the others lag. What tells the two cases apart is therefore how many views lag, and how they came to:
+//!
+//! - A view is **left behind** from its creation, or from when it is stuck on one tick or is a straggler, until it next
+//!   catches up. Input does not wait for it.
+//! - Input does not wait for the slowest view in a hundred either.
+//! - But input always waits for the median view, since a replica on which most views lag is overloaded.
+//! - A bulk load has no deadline, so it also waits for every view that is not a straggler.
+//!
+//! See `journal/which-views-input-waits-for.md`.
 
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use deltaflow_model::{CommitTime, ViewId};
 
-use crate::TickIndex;
+use crate::{AppliedTicks, TickIndex};
 
 /// How far the ticks sent to the dataflow may run ahead of the tables.
-const TABLES_WINDOW: LagWindow = LagWindow { ticks: 64, rows: 250_000 };
-/// How far the ticks sent to the dataflow may run ahead of a view that is not straggling.
-const VIEWS_WINDOW: LagWindow = LagWindow { ticks: 1024, rows: 1_000_000 };
-/// A view that lags by this many rows is working through a bulk load, so input waits for it even if no other view lags.
-const BULK_WINDOW: LagWindow = LagWindow { ticks: u64::MAX, rows: 250_000 };
+const TABLES_WINDOW: LagWindow = LagWindow { ticks: 64, weight: 250_000 };
+/// How far the ticks sent to the dataflow may run ahead of a view that input waits for.
+const VIEWS_WINDOW: LagWindow = LagWindow { ticks: 1024, weight: 1_000_000 };
+/// A view that lags the tables by no more than this has caught up.
+const CAUGHT_UP_LAG: Duration = Duration::from_millis(250);
+/// A view is stuck once it has spent this long on one tick, plus [`TIME_PER_WEIGHT`] for the tick's rows. At 400,000
+/// rows a second that comes to 0.9 s, which is well before the sequencer stops admitting rows.
+const STUCK_AFTER: Duration = Duration::from_millis(500);
+/// About ten times what a row costs a single thread under hundreds of views.
+const TIME_PER_WEIGHT: Duration = Duration::from_micros(20);
 /// Input does not wait for the slowest view in every this many, rounded up.
 const LONE_IN: usize = 100;
 /// A view is straggling if it has not completed a tick this long after the tick was sent.
@@ -35,14 +47,24 @@ pub const RUNAWAY_AFTER: Duration = MEASURE_EVERY.saturating_mul(MAX_FAILED_CHEC
 pub struct ViewBackpressure {
     /// The recent ticks sent to the dataflow, by rising time. There is always at least one.
     sent: VecDeque<SentTick>,
+    views: HashMap<ViewId, ViewProgress>,
     stragglers: HashMap<ViewId, Straggler>,
+}
+
+/// What was seen of a view at the last review.
+#[derive(Clone, Copy)]
+struct ViewProgress {
+    complete: CommitTime,
+    /// When the view last completed a tick, or had none to work on.
+    advanced_at: Duration,
+    is_left_behind: bool,
 }
 
 #[derive(Clone, Copy)]
 struct SentTick {
     time: CommitTime,
     next: TickIndex,
-    rows_so_far: usize,
+    weight_so_far: usize,
     at: Duration,
 }
 
@@ -55,7 +77,7 @@ struct Straggler {
 
 struct LagWindow {
     ticks: u64,
-    rows: usize,
+    weight: usize,
 }
 
 /// What a replica should do, given how far its views have got.
@@ -65,45 +87,85 @@ pub struct BackpressureDecision {
     pub has_room: bool,
     /// The time of the last tick that counts as applied, for the purpose of admitting input.
     pub done: CommitTime,
-    /// The index of the tick after that at `done`, which the replica reports as its progress.
-    pub done_before: TickIndex,
+    /// What the replica reports to the sequencers.
+    pub applied: AppliedTicks,
 }
 
 impl ViewBackpressure {
     /// Starts at a position in the log, given by the `time` of its last tick and the index of the `next`.
     pub fn new(time: CommitTime, next: TickIndex) -> Self {
-        Self { sent: [SentTick { time, next, rows_so_far: 0, at: Duration::ZERO }].into(), stragglers: HashMap::new() }
+        let sent = [SentTick { time, next, weight_so_far: 0, at: Duration::ZERO }].into();
+        Self { sent, views: HashMap::new(), stragglers: HashMap::new() }
     }
 
-    /// Records that the tick at `time`, which precedes tick `next` and has this many `rows`, was sent to the dataflow.
-    pub fn note_sent(&mut self, now: Duration, time: CommitTime, next: TickIndex, rows: usize) {
+    /// Records that the tick at `time`, which precedes tick `next`, was sent to the dataflow with rows of this `weight`.
+    pub fn note_sent(&mut self, now: Duration, time: CommitTime, next: TickIndex, weight: usize) {
         debug_assert!(time > self.last().time, "ticks are sent in order");
-        self.sent.push_back(SentTick { time, next, rows_so_far: self.last().rows_so_far + rows, at: now });
+        self.sent.push_back(SentTick { time, next, weight_so_far: self.last().weight_so_far + weight, at: now });
     }
 
-    /// Decides which tick counts as applied, and whether there is room for another. The tables are complete at
-    /// `applied`. `views` has the complete time of each view that input may wait for, and is sorted in place.
+    /// Decides which ticks count as applied, and whether there is room for another.
     ///
-    /// For example, take five views, tables at 100 s, and little input. If the views are at 92, 100, 100, 100 and 100,
-    /// the one slow view is ignored and 100 counts as applied. At 92, 95, 100, 100 and 100 it is 95. At 60, 70, 100,
-    /// 100 and 100 both slow views are stragglers, so it is 100 again. At 60, 70, 80, 100 and 100 the stragglers are
-    /// the majority, so it is the median, 80.
-    pub fn review(&mut self, now: Duration, applied: CommitTime, views: &mut [CommitTime]) -> BackpressureDecision {
+    /// The tables are complete at `applied`. `views` has the complete time of each view that has finished its backfill.
+    /// `fresh_elsewhere` is the number of views that other shards own and that keep up.
+    ///
+    /// For example, take five views, and tables at 100 s. If the views are at 92, 100, 100, 100 and 100, the one slow
+    /// view is ignored and 100 counts as applied. At 92, 95, 100, 100 and 100 it is 95, unless both slow views are left
+    /// behind. At 60, 70, 80, 100 and 100 it is the median, 80.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        applied: CommitTime,
+        views: impl Iterator<Item = (ViewId, CommitTime)>,
+        fresh_elsewhere: usize,
+    ) -> BackpressureDecision {
         let overdue = self.overdue(now);
-        views.sort_unstable();
-        let or_tables = |view: Option<&CommitTime>| view.map_or(applied, |&view| view.min(applied));
-        // Count the slowest views that input need not wait for: the stragglers, or else the slowest one in a hundred.
-        let stragglers = views.partition_point(|&complete| complete < overdue);
-        let keeping_up = or_tables(views.get(stragglers));
-        let lone = if self.is_within(keeping_up, BULK_WINDOW) { views.len().div_ceil(LONE_IN) } else { 0 };
-        // Skip those views, but never go past the median.
-        let done = self.at(or_tables(views.get(stragglers.max(lone).min(views.len() / 2))));
+        let before = std::mem::take(&mut self.views);
+        let follow = |(view, complete)| (view, self.follow(before.get(&view), complete, applied, overdue, now));
+        self.views = views.map(follow).collect();
+
+        // Find the slowest view that input waits for, and the median view.
+        let nth_slowest = |rank: usize, counts: &dyn Fn(&ViewProgress) -> bool| {
+            let lagging = self.views.values().filter(|view| view.complete < applied && counts(view));
+            let mut times: Vec<_> = lagging.map(|view| view.complete).collect();
+            if rank < times.len() { *times.select_nth_unstable(rank).1 } else { applied }
+        };
+        let count = self.views.len() + fresh_elsewhere;
+        let keeping_up = nth_slowest(count.div_ceil(LONE_IN), &|view| !view.is_left_behind);
+        let done = self.at(keeping_up.min(nth_slowest(count / 2, &|_| true)));
+        let slow = self.at(nth_slowest(0, &|view| view.complete >= overdue).min(done.time));
+
+        // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
         let has_room = self.is_within(applied, TABLES_WINDOW) && self.is_within(keeping_up, VIEWS_WINDOW);
         // Forget the ticks that are both applied and overdue, except for the last of them.
         while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
             self.sent.pop_front();
         }
-        BackpressureDecision { has_room, done: done.time, done_before: done.next }
+        let applied =
+            AppliedTicks { by_tables: self.at(applied).next, by_most_views: done.next, by_slow_views: slow.next };
+        BackpressureDecision { has_room, done: done.time, applied }
+    }
+
+    /// The progress of a view that is now `complete`, given what was seen of it `before`.
+    fn follow(
+        &self,
+        before: Option<&ViewProgress>,
+        complete: CommitTime,
+        applied: CommitTime,
+        overdue: CommitTime,
+        now: Duration,
+    ) -> ViewProgress {
+        // Time counts against a view only once the tables have passed the tick that it is working on.
+        let unmoved = before.filter(|before| before.complete == complete && complete < applied);
+        let advanced_at = unmoved.map_or(now, |before| before.advanced_at);
+        let is_stuck = || {
+            let current = self.sent.get(self.sent.partition_point(|sent| sent.time <= complete));
+            let weight = current.map_or(0, |current| current.weight_so_far - self.at(complete).weight_so_far);
+            now - advanced_at > STUCK_AFTER + TIME_PER_WEIGHT * weight as u32
+        };
+        let is_left_behind = applied.since(complete) > CAUGHT_UP_LAG
+            && (before.is_none_or(|before| before.is_left_behind) || complete < overdue || is_stuck());
+        ViewProgress { complete, advanced_at, is_left_behind }
     }
 
     /// The views that have straggled for [`RUNAWAY_AFTER`] without reducing their lag. No view is reported while the
@@ -136,7 +198,7 @@ impl ViewBackpressure {
     fn is_within(&self, time: CommitTime, window: LagWindow) -> bool {
         let then = self.at(time);
         let last = self.last();
-        last.next - then.next < window.ticks && last.rows_so_far - then.rows_so_far < window.rows
+        last.next - then.next < window.ticks && last.weight_so_far - then.weight_so_far < window.weight
     }
 
     /// The last tick sent at or before `time`, or the oldest that is remembered.

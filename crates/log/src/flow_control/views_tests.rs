@@ -1,6 +1,10 @@
-//! In these tests a tick of a thousand rows comes each second, and its time is the number of that second.
+//! In these tests a tick of 50,000 rows comes each second, and its time is the number of that second.
 
 use super::*;
+
+fn at(second: u64) -> CommitTime {
+    CommitTime(1000 * second)
+}
 
 /// Runs for `seconds`, with each view complete at a function of the time. Returns the last decision, and the runaways.
 fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> (BackpressureDecision, Vec<ViewId>) {
@@ -9,11 +13,11 @@ fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> (Backp
     let mut decision = None;
     for second in 1..=seconds {
         let now = Duration::from_secs(second);
-        let applied = CommitTime(tables(second));
-        backpressure.note_sent(now, CommitTime(second), second, 1000);
-        let mut times: Vec<_> = views.iter().map(|view| CommitTime(view(second))).collect();
-        runaways.extend(backpressure.runaways(now, applied, &(0..).map(ViewId).zip(times.clone()).collect::<Vec<_>>()));
-        decision = Some(backpressure.review(now, applied, &mut times));
+        let applied = at(tables(second));
+        backpressure.note_sent(now, at(second), second, 50_000);
+        let times: Vec<_> = (0..).map(ViewId).zip(views.iter().map(|view| at(view(second)))).collect();
+        runaways.extend(backpressure.runaways(now, applied, &times));
+        decision = Some(backpressure.review(now, applied, times.into_iter(), 0));
     }
     runaways.dedup();
     (decision.unwrap(), runaways)
@@ -21,23 +25,21 @@ fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> (Backp
 
 const PROMPT: fn(u64) -> u64 = |now| now;
 const STUCK: fn(u64) -> u64 = |now| now.min(5);
-const BEHIND: fn(u64) -> u64 = |now| now.saturating_sub(8);
+const BEHIND: fn(u64) -> u64 = |now| if now < 100 { now } else { (now - 8).max(50 + now / 2) };
+const NEW_AND_BEHIND: fn(u64) -> u64 = |now| now.saturating_sub(8);
 
 #[test]
 fn input_waits_for_several_views_that_are_a_little_behind_but_not_for_one() {
     let (decision, runaways) = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, BEHIND, BEHIND]);
-    assert_eq!((decision.done, runaways), (CommitTime(292), vec![]));
-    assert_eq!(run(300, PROMPT, &[PROMPT, BEHIND]).0.done, CommitTime(300));
+    assert_eq!((decision.done, runaways), (at(292), vec![]));
+    assert_eq!(run(300, PROMPT, &[PROMPT, BEHIND]).0.done, at(300));
 }
 
 #[test]
-fn input_waits_for_one_view_that_is_working_through_a_bulk_load() {
-    let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
-    backpressure.note_sent(Duration::ZERO, CommitTime(1), 1, 500_000);
-    assert_eq!(
-        backpressure.review(Duration::ZERO, CommitTime(1), &mut [CommitTime(1), CommitTime(0)]).done,
-        CommitTime(0)
-    );
+fn only_a_bulk_load_waits_for_views_that_have_never_caught_up() {
+    let (decision, _) = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, NEW_AND_BEHIND, NEW_AND_BEHIND]);
+    assert_eq!(decision.applied, AppliedTicks { by_tables: 300, by_most_views: 300, by_slow_views: 292 });
+    assert_eq!(run(300, PROMPT, &[NEW_AND_BEHIND]).0.done, at(292));
 }
 
 #[test]
@@ -45,7 +47,7 @@ fn a_stuck_view_soon_holds_back_nothing_and_is_later_suspended() {
     let (decision, runaways) = run(20, PROMPT, &[PROMPT, STUCK]);
     assert_eq!(
         (decision, runaways),
-        (BackpressureDecision { has_room: true, done: CommitTime(20), done_before: 20 }, vec![])
+        (BackpressureDecision { has_room: true, done: at(20), applied: AppliedTicks::before(20) }, vec![])
     );
     assert_eq!(run(120, PROMPT, &[PROMPT, STUCK]).1, [ViewId(1)]);
 }
@@ -53,7 +55,7 @@ fn a_stuck_view_soon_holds_back_nothing_and_is_later_suspended() {
 #[test]
 fn when_most_views_are_stuck_input_waits_but_ticks_do_not() {
     let (decision, _) = run(2000, PROMPT, &[PROMPT, STUCK, STUCK]);
-    assert_eq!((decision.has_room, decision.done), (true, CommitTime(5)));
+    assert_eq!((decision.has_room, decision.done), (true, at(5)));
 }
 
 #[test]

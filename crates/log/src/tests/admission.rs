@@ -20,7 +20,7 @@ impl Server {
                 if rows >= 1000 {
                     sleep(a_thousand_rows * (rows / 1000) as u32).await;
                 }
-                progress.applied(tick.position.next);
+                progress.applied(crate::AppliedTicks::before(tick.position.next));
             }
         })
     }
@@ -125,7 +125,7 @@ async fn a_stuck_replica_holds_back_input_only_if_no_other_does_its_shards_work(
         let server = Server::with(scans()).await;
         let _replica = server.replica(Duration::ZERO);
         let stuck = Progress::start(server.sequencer.link(), shard);
-        stuck.applied(0);
+        stuck.applied(crate::AppliedTicks::before(0));
         sleep(Duration::from_secs(10)).await;
         assert_eq!(server.stamp(1, Duration::ZERO).await.is_err(), is_held_back);
     }
@@ -139,7 +139,7 @@ async fn a_replica_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_
     let _replica = spawn(async move {
         while let Ok(tick) = reader.next().await {
             sleep(Duration::from_millis(120)).await;
-            progress.applied(tick.position.next);
+            progress.applied(crate::AppliedTicks::before(tick.position.next));
         }
     });
     sleep(Duration::from_secs(30)).await;
@@ -225,7 +225,7 @@ async fn a_replica_that_needs_longer_ticks_gets_them_without_staying_far_behind(
     for tick in 0..200 {
         let position = reader.next().await.unwrap().position;
         sleep(Duration::from_millis(130)).await;
-        progress.applied(position.next);
+        progress.applied(crate::AppliedTicks::before(position.next));
         let behind = server.writer.latest().time.since(position.time);
         assert!(tick < 100 || behind < Duration::from_millis(600), "at tick {tick} it is {behind:?} behind");
     }

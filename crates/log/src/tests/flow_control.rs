@@ -10,8 +10,8 @@ use tokio::sync::oneshot;
 
 use super::*;
 use crate::TICK;
+use crate::flow_control::ViewBackpressure;
 use crate::flow_control::batcher::{Batcher, Effect, Event, Outcome};
-use crate::flow_control::{BackfillingViews, ViewBackpressure};
 use crate::ledger::Ledger;
 use crate::link::Message;
 use crate::progress::Report;
@@ -38,8 +38,9 @@ struct FlowScenario {
     live_rows_per_second: usize,
     /// Late rows, which are sent as fast as they are answered, and are sent again if they are refused.
     backlog_rows: usize,
-    /// The speed of one view that is slower than the rest of the replica, in rows a second.
-    slow_view_speed: Option<usize>,
+    /// How many of the views are slower than the rest of the replica, and their speed in rows a second.
+    slow_views: usize,
+    slow_view_speed: usize,
 }
 
 /// What the clients and the readers of views saw in one run.
@@ -116,7 +117,6 @@ struct FlowSimulation {
     unread: VecDeque<(Position, usize)>,
     dataflow: ModelDataflow,
     slow_view: ModelDataflow,
-    backfilling: BackfillingViews,
     backpressure: ViewBackpressure,
 }
 
@@ -146,8 +146,7 @@ impl FlowSimulation {
             head,
             unread: VecDeque::new(),
             dataflow: ModelDataflow::new(REPLICA_SPEED),
-            slow_view: ModelDataflow::new(scenario.slow_view_speed.unwrap_or(REPLICA_SPEED)),
-            backfilling: BackfillingViews::default(),
+            slow_view: ModelDataflow::new(scenario.slow_view_speed.max(1)),
             backpressure: ViewBackpressure::new(START, 0),
             scenario,
         }
@@ -252,15 +251,15 @@ impl FlowSimulation {
         let now = self.elapsed;
         let applied = self.dataflow.complete_at(now);
         let mut views: Vec<_> = (0..VIEWS).map(|view| (ViewId(view), applied)).collect();
-        views[0].1 = self.slow_view.complete_at(now);
+        let slow = self.slow_view.complete_at(now);
+        views.iter_mut().take(self.scenario.slow_views).for_each(|(_, complete)| *complete = slow);
         self.measured.max_staleness = self.measured.max_staleness.max(START.saturating_add(now).since(applied));
         if let Some(&view) = self.backpressure.runaways(now, applied, &views).first() {
             self.measured.runaway.get_or_insert((view, now));
         }
 
-        let views = views.into_iter().map(|(view, complete)| (view, Some(complete)));
-        let decision = self.backpressure.review(now, applied, &mut self.backfilling.views_to_wait_for(applied, views));
-        let report = Report { replica: 1, shard: 0, applied: Some(decision.done_before), keep_from: None };
+        let decision = self.backpressure.review(now, applied, views.into_iter(), 0);
+        let report = Report { replica: 1, shard: 0, applied: Some(decision.applied), keep_from: None };
         self.proposer.receive(Message::Progress(report), self.now());
 
         if let Some((position, rows)) = self.unread.pop_front_if(|_| decision.has_room) {
@@ -322,26 +321,45 @@ fn a_bulk_load_goes_at_the_speed_of_the_replica() {
     assert!(measured.max_staleness <= Duration::from_millis(350), "{measured:?}");
 }
 
-#[test]
-fn under_a_light_load_one_slow_view_holds_back_nothing_and_becomes_a_runaway() {
-    let measured = FlowSimulation::run(FlowScenario { slow_view_speed: Some(5000), ..live(120, 10_000) });
-    assert_eq!(measured.rows_refused, 0);
-    assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
-    assert_eq!(measured.runaway.map(|(view, at)| (view, at.as_secs())), Some((ViewId(0), 109)));
+fn with_slow_views(slow_views: usize, slow_view_speed: usize, scenario: FlowScenario) -> FlowMeasurements {
+    FlowSimulation::run(FlowScenario { slow_views, slow_view_speed, ..scenario })
 }
 
-/// This records a weakness. A view that lags by 250,000 rows is taken to be working through a bulk load. Under a heavy
-/// load, a slow view gets that far behind long before it counts as a straggler.
 #[test]
-fn under_a_heavy_load_one_slow_view_slows_all_input_to_its_own_speed() {
-    let measured = FlowSimulation::run(FlowScenario { slow_view_speed: Some(200_000), ..live(120, 400_000) });
-    assert!((24_000_000..25_000_000).contains(&measured.live_rows_accepted), "{measured:?}");
+fn a_slow_view_holds_back_no_live_rows_at_any_load_and_becomes_a_runaway() {
+    for (speed, load) in [(5000, 10_000), (200_000, 400_000), (1000, 400_000)] {
+        let measured = with_slow_views(1, speed, live(125, load));
+        assert_eq!((measured.rows_refused, measured.max_tick_interval), (0, TICK));
+        assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
+        assert_eq!(measured.runaway.map(|(view, _)| view), Some(ViewId(0)));
+    }
+}
+
+#[test]
+fn several_stuck_views_are_left_behind_before_any_row_is_refused() {
+    let measured = with_slow_views(4, 1000, live(30, 400_000));
+    assert_eq!(measured.rows_refused, 0);
+    assert!(measured.max_staleness <= Duration::from_millis(500), "{measured:?}");
+}
+
+#[test]
+fn several_views_that_are_a_little_too_slow_are_an_overload_and_are_not_suspended() {
+    let measured = with_slow_views(4, 300_000, live(125, 400_000));
+    assert!((36_000_000..39_000_000).contains(&measured.live_rows_accepted), "{measured:?}");
     assert_eq!(measured.runaway, None);
 }
 
 #[test]
-fn under_a_heavy_load_one_stuck_view_holds_back_input_only_until_it_is_a_straggler() {
-    let measured = FlowSimulation::run(FlowScenario { slow_view_speed: Some(1000), ..live(120, 400_000) });
-    assert!((1..=8 * 400_000).contains(&measured.rows_refused), "{measured:?}");
-    assert_eq!(measured.runaway.map(|(view, at)| (view, at.as_secs())), Some((ViewId(0), 100)));
+fn light_input_is_admitted_even_if_most_views_are_stuck() {
+    let measured = with_slow_views(9, 1, live(60, 2000));
+    assert_eq!(measured.rows_refused, 0);
+    assert!(measured.max_live_wait <= Duration::from_millis(500), "{measured:?}");
+}
+
+#[test]
+fn a_bulk_load_waits_for_a_slow_view_while_live_rows_do_not() {
+    let measured = with_slow_views(1, 100_000, FlowScenario { backlog_rows: 12_000_000, ..live(140, 10_000) });
+    assert!(measured.backlog_finished_at.is_some_and(|at| at.as_secs() > 120), "{measured:?}");
+    assert_eq!(measured.runaway, None);
+    assert!(measured.max_live_wait <= Duration::from_millis(300), "{measured:?}");
 }

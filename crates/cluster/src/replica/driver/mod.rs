@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{AdHocQuery, Build};
 use deltaflow_dataflow::{Command, Opening};
-use deltaflow_log::flow_control::{BackfillingViews, BackpressureDecision, ViewBackpressure};
+use deltaflow_log::flow_control::{BackpressureDecision, ViewBackpressure};
 use deltaflow_log::{LogReader, Position, Progress, Tick, Writer};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::{Migration, Planner};
@@ -52,7 +52,6 @@ pub(super) struct Driver {
     /// The dataflow nodes of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
     backpressure: ViewBackpressure,
-    backfilling: BackfillingViews,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
     running: Duration,
     woke: Instant,
@@ -87,7 +86,6 @@ impl Driver {
             build,
             lookahead,
             footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
-            backfilling: BackfillingViews::default(),
             running: Duration::ZERO,
             woke: Instant::now(),
             queries: Queries::new(host.place, writer.clone()),
@@ -113,9 +111,8 @@ impl Driver {
         periodic_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let decision = self.review_backpressure();
-            if done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done) {
-                progress.applied(decision.done_before);
-            }
+            done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done);
+            progress.applied(decision.applied);
             tokio::select! {
                 error = self.process.failed() => return error,
                 tick = reader.next(), if decision.has_room => match tick {
@@ -142,20 +139,18 @@ impl Driver {
         self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(MAX_WAKE_GAP);
         let applied = *self.publisher.applied.borrow();
         let views = self.publisher.feed.listing().views;
-        let mut views =
-            self.backfilling.views_to_wait_for(applied, views.iter().map(|(&id, view)| (id, view.complete())));
+        let views = views.iter().filter_map(|(&id, view)| Some((id, view.complete()?)));
         // Whether a slow view is an exception or in the majority depends on the views of all owner shards.
         let elsewhere = self.publisher.exchange.punctual_views_elsewhere(applied.saturating_sub(3 * HEARTBEAT_EVERY));
-        views.extend(std::iter::repeat_n(applied, elsewhere));
-        self.backpressure.review(self.running, applied, &mut views)
+        self.backpressure.review(self.running, applied, views, elsewhere)
     }
 
     /// Sends one tick to the engine, followed by the changes to the dataflow that its catalog change calls for.
     async fn apply(&mut self, Tick { position, batches, change }: Tick) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
         let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
-        let rows = batches.iter().map(|(.., rows)| rows.len()).sum();
-        self.backpressure.note_sent(self.running, position.time, position.next, rows);
+        let weight = batches.iter().map(|(.., rows)| rows.weight()).sum();
+        self.backpressure.note_sent(self.running, position.time, position.next, weight);
         if change.is_some() {
             // The list must change before the tick is sent, or a dropped view might become complete at the very time at
             // which another of the same name begins.
