@@ -28,7 +28,7 @@ pub(super) struct Sender {
     pub(super) id: ExchangeId,
     pub(super) route: Route,
     pub(super) prepare: Preparation,
-    pub(super) outbox: Rc<RefCell<ExchangeOutbox>>,
+    pub(super) outbox: Rc<RefCell<WorkerOutbox>>,
 }
 
 /// Gathers the rows that all workers send to this one.
@@ -44,7 +44,7 @@ pub(super) struct Receiver {
 }
 
 /// What all of one worker's senders have left to be sent, and what they have heard of the room for it.
-pub(super) struct ExchangeOutbox {
+pub(super) struct WorkerOutbox {
     /// The rows for each worker.
     rows: Vec<Vec<(ExchangeId, CommitTime, SharedRows)>>,
     /// How much more each worker may be sent.
@@ -146,7 +146,7 @@ impl Receiver {
     }
 }
 
-impl ExchangeOutbox {
+impl WorkerOutbox {
     pub(super) fn new(workers: usize, window_bytes: usize) -> Self {
         Self {
             rows: vec![Vec::new(); workers],

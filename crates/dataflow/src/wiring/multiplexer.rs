@@ -17,7 +17,7 @@ use deltaflow_model::CommitTime;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::exchange::{ExchangeId, ExchangeOutbox, Receiver, Sender, SharedRows};
+use super::exchange::{ExchangeId, Receiver, Sender, SharedRows, WorkerOutbox};
 use super::{BufferPool, Channel, Harness, Inlet, Meter, Scheduler, Subscription};
 use crate::operators::Preparation;
 
@@ -26,7 +26,7 @@ pub(crate) struct Multiplexer {
     worker: usize,
     channel: Channel<ExchangeBatch>,
     pool: Rc<BufferPool>,
-    outbox: Rc<RefCell<ExchangeOutbox>>,
+    outbox: Rc<RefCell<WorkerOutbox>>,
     receivers: HashMap<ExchangeId, Weak<RefCell<Receiver>>>,
     /// The receivers that have just been sent rows or are full, each with what the senders were last told of it.
     watched: BTreeMap<ExchangeId, CommitTime>,
@@ -59,7 +59,7 @@ impl Multiplexer {
             worker,
             channel,
             pool: Rc::clone(pool),
-            outbox: Rc::new(RefCell::new(ExchangeOutbox::new(workers, window_bytes))),
+            outbox: Rc::new(RefCell::new(WorkerOutbox::new(workers, window_bytes))),
             receivers: HashMap::default(),
             watched: BTreeMap::new(),
             echoes: vec![None; workers],

@@ -21,13 +21,13 @@ use super::buffer::{Buffer, BufferPool};
 /// An operator's input, by time.
 #[derive(Default)]
 pub(super) struct InputQueue {
-    times: BTreeMap<CommitTime, Pending>,
+    times: BTreeMap<CommitTime, QueuedTime>,
     bytes: usize,
 }
 
 /// The changes at one time. Each is paired with the index of the inlet that it came by.
 #[derive(Default)]
-struct Pending {
+struct QueuedTime {
     arrived: VecDeque<(usize, Rc<Buffer>)>,
     arrived_weight: usize,
     /// These have been prepared already.
