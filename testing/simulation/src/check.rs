@@ -84,10 +84,10 @@ pub(crate) async fn placement_settles(cluster: &Cluster) {
     let mut earlier = Vec::new();
     while !cluster.workers().is_empty() {
         let now = replicas();
-        let is_seated = |worker: &&Arc<Worker>| worker.status() != WorkerStatus::Idle;
+        let has_slot = |worker: &&Arc<Worker>| worker.status() != WorkerStatus::Idle;
         let members =
             BTreeSet::from_iter(now.iter().filter(|replica| replica.caught_up).flat_map(|replica| &replica.members));
-        let counts = [members.len(), cluster.workers().iter().filter(is_seated).count()];
+        let counts = [members.len(), cluster.workers().iter().filter(has_slot).count()];
         if now == earlier && now.len() == 2 && counts == [2 * cluster.processes_per_replica; 2] {
             return;
         }

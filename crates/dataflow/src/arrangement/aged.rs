@@ -37,16 +37,17 @@ use super::{Size, merge_thread};
 /// about 50 aged runs. Fewer would need more memory at the ends of the list, and more would slow every search for a new
 /// key.
 const RETIRING_FRACTION: usize = 96;
-/// Nor does a run retire before it is this fraction of the budget, since it costs little to keep such a one in memory.
+/// A run does not retire before it is this fraction of the memory budget, since a smaller run costs little to keep in
+/// memory.
 const RETIRING_BUDGET_FRACTION: usize = 1024;
 /// How many of a run's rows are looked for in the older runs, to see where its retractions belong.
 const SAMPLES: usize = 256;
-/// A merge of the oldest runs may make one of so many times the size at which runs retire.
+/// A merge of the oldest runs may produce a run of up to this multiple of the size at which runs retire.
 const MAX_GROWTH: usize = 8;
 /// A run that has just retired is merged with its neighbours if that drops one row for at most this many that it
 /// rewrites.
 const MAX_REWRITES_PER_DROPPED_ROW: usize = 4;
-/// It is split if that moves one row for at most this many that it rewrites.
+/// A run that has just retired is split if that moves one row for at most this many that it rewrites.
 const MAX_REWRITES_PER_MOVED_ROW: usize = 8;
 /// If this much of all the runs is waste, keys of every age are changing and their order is of no use, so all are
 /// merged. It is well above what updates to young keys can leave between neighbours, which is at most a half.
@@ -60,7 +61,7 @@ pub(super) struct AgedRuns {
     size: Size,
     /// How many of the newest runs have yet to have their rows pushed down.
     unexamined: usize,
-    /// Runs are only appended while this goes on, so the positions in it stay true.
+    /// The job in progress. Runs are only appended meanwhile, so the positions that it refers to stay valid.
     job: Option<(AgedJob, Arc<Merge>)>,
     /// Why a merge failed. The runs are then left as they were, which is still exact, and are merged no more.
     failure: Option<String>,
@@ -68,9 +69,9 @@ pub(super) struct AgedRuns {
 
 /// What is to be done with the output of a merge.
 enum AgedJob {
-    /// It replaces these runs.
+    /// The output replaces these runs.
     Merge(Range<usize>),
-    /// It is the two parts of the run `at`, of which one stays there and the other goes to the position `to`.
+    /// The output is the two parts of the run `at`, of which one stays there and the other goes to the position `to`.
     Split { at: usize, to: usize },
 }
 
@@ -257,7 +258,7 @@ impl Overlap {
     fn place_to_push_down_to(&self) -> Option<usize> {
         // A key that is in the newer half is being updated, and not expired, so its rows would gain little by moving.
         let old = &self.holders[..self.holders.partition_point(|&holder| holder < self.middle())];
-        // The last twentieth is left out, so that a few late rows do not draw the place far from the front.
+        // The last twentieth is left out, so that a few late rows do not move the position far from the oldest runs.
         let last = old.iter().nth_back(old.len() / 20)?;
         (old.len() * self.step * MAX_REWRITES_PER_MOVED_ROW >= self.rows[self.rows.len() - 1]).then_some(last + 1)
     }

@@ -25,8 +25,8 @@ const MAX_STEPS: i64 = 10_000;
 /// A recursion that derives one row more often than this is also taken to be endless.
 const MAX_WAYS: Diff = 1 << 31;
 
-/// The three counts that the ledger keeps for a row at a depth: its derivations, the copies of it that were emitted,
-/// and the errors that were emitted for it.
+/// The tags of the three counts that [`RecursionOperator::ledger`] keeps for a row at a depth: its derivations, the
+/// copies of it that were emitted, and the errors that were emitted for it.
 const TALLIES: [i64; 3] = [0, 1, 2];
 
 #[derive(Clone)]

@@ -15,7 +15,7 @@ use crate::operators::{Intake, PhysicalOperator, Pieces};
 pub(crate) struct Backfill {
     time: CommitTime,
     rows: Weak<Cell<Option<Pieces>>>,
-    /// One empty chunk on this makes the operator take its only step.
+    /// Triggers the background operator, which takes its only step when one empty chunk is sent here.
     trigger: Outlet,
     pool: Rc<BufferPool>,
 }
@@ -24,7 +24,7 @@ struct Scan(Rc<Cell<Option<Pieces>>>);
 
 impl Backfill {
     /// Opens a backfill whose rows are all at `time`, and returns the subscription that gets them. Their cost, and
-    /// their failure if they fail, are put down to the `meter` of the operator that they are for.
+    /// their failure if they fail, are charged to the `meter` of the operator that they are for.
     pub(crate) fn open(scheduler: &mut Scheduler, time: CommitTime, meter: &Rc<Meter>) -> (Self, Rc<Subscription>) {
         let rows = Rc::new(Cell::new(None));
         let trigger = Outlet::default();
@@ -35,12 +35,12 @@ impl Backfill {
         (backfill, running.outlet.subscribe(time).owning(running))
     }
 
-    /// Whether the reader is still there.
+    /// Whether the reader still exists.
     pub(crate) fn is_wanted(&self) -> bool {
         self.rows.strong_count() > 0
     }
 
-    /// Has the reader sent `rows`, and then nothing more.
+    /// Starts sending `rows` to the reader, as the whole of the backfill.
     pub(crate) fn supply(self, rows: Pieces) {
         self.rows.upgrade().inspect(|slot| slot.set(Some(rows)));
         self.trigger.send(self.time, &self.pool.hold(Chunk::empty(&[])));

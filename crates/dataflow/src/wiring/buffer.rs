@@ -5,7 +5,7 @@
 //! a [`Buffer`] of its worker's [`BufferPool`], which writes the oldest ones to disk to make room for new ones. Fresh
 //! views take their changes within a sweep, so the oldest buffers are those of views that lag.
 //!
-//! Invariant: while the disk takes what it is given, a pool holds no more than its limit and one chunk.
+//! Invariant: as long as writes to disk succeed, a pool holds no more than its limit and one chunk.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -30,7 +30,7 @@ pub(crate) struct BufferPool {
     limit_bytes: usize,
     resident_bytes: Cell<usize>,
     resident_buffers: Cell<usize>,
-    /// Every buffer that is in memory, oldest first, among some that have been dropped.
+    /// Every buffer that is in memory, oldest first, mixed with stale entries for buffers that have been dropped.
     by_age: RefCell<VecDeque<Weak<Buffer>>>,
 }
 
@@ -60,7 +60,7 @@ impl BufferPool {
         })
     }
 
-    /// Takes charge of `chunk`, after making room for it.
+    /// Adds `chunk` to the pool, after making room for it.
     pub(crate) fn hold(self: &Rc<Self>, chunk: Chunk) -> Rc<Buffer> {
         let bytes = chunk.heap_bytes();
         self.spill_down_to(self.limit_bytes.saturating_sub(bytes));
@@ -79,7 +79,7 @@ impl BufferPool {
         buffer
     }
 
-    /// The most that the pool keeps in memory.
+    /// The maximum number of bytes that the pool keeps in memory.
     pub(super) fn limit_bytes(&self) -> usize {
         self.limit_bytes
     }
@@ -89,7 +89,7 @@ impl BufferPool {
         MAX_QUEUE_BYTES.min(self.limit_bytes / QUEUE_FRACTION)
     }
 
-    /// Whether the pool has passed its limit because the disk would not take its buffers.
+    /// Whether the pool has passed its limit because its buffers could not be written to disk.
     pub(super) fn is_overdrawn(&self) -> bool {
         self.resident_bytes.get() > self.limit_bytes && self.resident_buffers.get() > 1 && {
             self.spill_down_to(self.limit_bytes);
@@ -125,7 +125,7 @@ impl Buffer {
         }
     }
 
-    /// Has the disk begin to read the chunk, if it was spilled.
+    /// Prefetches the chunk from disk, if it was spilled.
     pub(super) fn prefetch(&self) {
         if let Storage::Spilled(spilled) = &*self.storage.borrow() {
             spilled.prefetch();
@@ -142,7 +142,7 @@ impl Buffer {
         self.weight
     }
 
-    /// Moves the chunk to disk, and says whether the disk took it.
+    /// Moves the chunk to disk, and returns whether the write succeeded.
     fn spill(&self) -> bool {
         let encoded = postcard::to_stdvec(&self.read()).expect("a chunk is plain data");
         let Some(spilled) = self.pool.memory.spill(encoded) else { return false };

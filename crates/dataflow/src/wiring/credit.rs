@@ -18,7 +18,7 @@ impl Credit {
         Self { window: window_bytes as u64, sent: 0, marked: 0, echoed: 0 }
     }
 
-    /// Notes that so many more `bytes` have been sent.
+    /// Adds `bytes` to the total that has been sent.
     pub(crate) fn spend(&mut self, bytes: usize) {
         self.sent += bytes as u64;
     }
@@ -28,8 +28,8 @@ impl Credit {
         self.sent - self.echoed > self.window
     }
 
-    /// The marker to send after all that has been spent, if one is due. Four go in a window, so that a receiver that
-    /// keeps up never makes the sender wait.
+    /// The marker that should follow the bytes sent so far, if one is due. Four are sent per window, so that a receiver
+    /// that keeps up never makes the sender wait.
     pub(crate) fn take_marker(&mut self) -> Option<u64> {
         (self.sent - self.marked > self.window / 4).then(|| {
             self.marked = self.sent;
@@ -37,7 +37,7 @@ impl Credit {
         })
     }
 
-    /// Takes the echo of a marker.
+    /// Records that the receiver has echoed a marker.
     pub(crate) fn restore(&mut self, marker: u64) {
         assert!(self.echoed < marker && marker <= self.marked, "markers are echoed once each, in order");
         self.echoed = marker;

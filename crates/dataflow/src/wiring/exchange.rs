@@ -1,4 +1,4 @@
-//! Sends rows to the workers that they belong on, and says when all of a time's have come.
+//! Sends rows to the workers that they belong on, and reports when all the rows of a time have arrived.
 //!
 //! Each worker follows its rows with its frontier, on a channel that keeps their order. So once every worker's
 //! frontier has passed a time, that time's rows are all here. That is the whole protocol, since plans have no cycles.
@@ -43,7 +43,7 @@ pub(super) struct Receiver {
     pub(super) outlet: Outlet,
 }
 
-/// What all of one worker's senders have left to be sent, and what they have heard of the room for it.
+/// The rows that one worker's senders have queued for other workers, and the state of backpressure from those workers.
 pub(super) struct WorkerOutbox {
     /// The rows for each worker.
     rows: Vec<Vec<(ExchangeId, CommitTime, SharedRows)>>,
@@ -118,7 +118,7 @@ impl Receiver {
 
     pub(super) fn take(&mut self, time: CommitTime, rows: SharedRows) {
         self.held_rows += rows.rows.len();
-        // Any part keeps the whole of what was sent alive.
+        // Each worker's part keeps the whole chunk in memory.
         self.held_bytes += rows.sent.heap_bytes();
         self.held.push((time, rows));
         if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= self.pool.queue_bytes() {
@@ -166,7 +166,7 @@ impl WorkerOutbox {
         self.frontiers.drain(..)
     }
 
-    /// Takes note of what `worker` says of its receivers, and of its `echo` of a marker.
+    /// Records which of `worker`'s receivers are full, and its `echo` of a credit marker.
     pub(super) fn hear_from(&mut self, worker: usize, full_from: &[(ExchangeId, CommitTime)], echo: Option<u64>) {
         for &(exchange, time) in full_from {
             match time {

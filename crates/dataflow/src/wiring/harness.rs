@@ -35,10 +35,10 @@ pub(crate) struct Harness {
     ports: usize,
     /// The arrangements that the operator writes.
     state: Vec<Arrangement>,
-    /// The time as of which the operator was made. What comes at this time is its inputs' content, not a change.
+    /// The time as of which the operator was created. Its input at this time is the backfill.
     opening: CommitTime,
     queue: InputQueue,
-    /// No more steps will come before this time.
+    /// A lower bound on the times of the operator's future steps.
     unstepped: CommitTime,
     /// The steps whose output has not all been sent, with the earliest last. There are several only if the operator
     /// takes changes as they come, and earlier ones came while it was waiting for room to send later ones.
@@ -53,7 +53,7 @@ pub(crate) struct Inlet {
     /// Which of the operator's inputs it feeds.
     port: usize,
     pub(super) subscription: Rc<Subscription>,
-    /// What is still to be done to the rows before the operator gets them.
+    /// The transformation that is applied to the rows before the operator gets them.
     prepare: Option<Preparation>,
 }
 
@@ -63,7 +63,7 @@ pub(super) struct TimeSlice<'a> {
     /// The time of the last tick. Other workers may be further on, but no step passes this time, since a node may yet
     /// be installed as of it.
     pub(super) now: CommitTime,
-    /// For how long the operator may work. With zero, it only takes note of what has come.
+    /// For how long the operator may work. With zero, the harness only queues the input that has arrived.
     pub(super) slice: Duration,
     pub(super) pool: &'a Rc<BufferPool>,
 }
@@ -166,7 +166,7 @@ impl Harness {
         if self.queue.bytes() > turn.pool.limit_bytes() && turn.pool.is_overdrawn() {
             containment::fail("the changes that it has yet to work through fit neither in memory nor on disk");
         }
-        self.state_demand(turn);
+        self.publish_demand(turn);
         self.advance();
         worked
     }
@@ -180,7 +180,7 @@ impl Harness {
             Intake::AsItComes => self.emitting.last().is_none_or(|&(later, _)| time < later),
             _ if !self.emitting.is_empty() => false,
             Intake::InParts => time < frontier || has_a_part(),
-            // Content has no order to keep, and may be a whole table.
+            // A backfill may be a whole table, and its order does not matter, so it may begin before it is complete.
             Intake::InOrder | Intake::WholeTimes => time < frontier || time == self.opening && has_a_part(),
         };
         can_begin.then_some(time)
@@ -235,17 +235,18 @@ impl Harness {
         }
     }
 
-    /// Readers get an operator's first content out of its state, so they are not sent it as changes.
+    /// Whether the output at `time` is discarded. Readers backfill from an operator's state, so its initial output is
+    /// not sent to them as changes.
     fn discards(&self, time: CommitTime) -> bool {
         time == self.opening
     }
 
     /// Tells the writers what this operator needs, and how much more its queue should be sent.
-    fn state_demand(&self, turn: TimeSlice<'_>) {
+    fn publish_demand(&self, turn: TimeSlice<'_>) {
         let needed_before = match (self.next_time(turn.now), self.queue.earliest()) {
-            // It has work at this time, so it needs nothing but what would come first.
+            // The operator has work at this time, so it needs only earlier changes.
             (Some(time), _) => time,
-            // It cannot begin on this time until more of it has come.
+            // The operator cannot begin on this time until more of its changes have arrived.
             (None, Some(time)) => time.next(),
             (None, None) => CommitTime::default(),
         };

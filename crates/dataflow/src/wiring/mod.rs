@@ -52,8 +52,8 @@ pub(crate) struct Meter {
     pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
     pub(crate) updates_at_last_time: Cell<u64>,
-    /// The size of the changes that it has yet to take in, whether they are in memory or on disk.
+    /// The size of the changes that the operator has yet to process, whether they are in memory or on disk.
     pub(crate) queued_bytes: Cell<usize>,
-    /// Why the operator has stopped for good. It takes in nothing more, and its frontier stays where it was.
+    /// Why the operator has stopped for good. It accepts no more input, and its frontier stays where it was.
     pub(crate) failure: OnceCell<String>,
 }

@@ -37,7 +37,7 @@ pub(crate) struct Multiplexer {
     early: VecDeque<ExchangeBatch>,
 }
 
-/// All that one sweep of one worker has for another.
+/// The message that one worker sends to another after a sweep of its operators.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExchangeBatch {
     sender: usize,
@@ -101,7 +101,7 @@ impl Multiplexer {
         Inlet::new(0, subscription.owning((sending, receiver)), None)
     }
 
-    /// Forgets the exchanges whose inlets are gone. What still comes for them is ignored.
+    /// Forgets the exchanges whose inlets are gone. Later messages for them are ignored.
     pub(crate) fn forget_closed(&mut self) {
         self.receivers.retain(|_, receiver| receiver.strong_count() > 0);
     }

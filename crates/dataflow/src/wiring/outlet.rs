@@ -15,7 +15,7 @@ use super::scheduler::ScheduledTask;
 /// The writing end of a stream of changes.
 #[derive(Default)]
 pub(crate) struct Outlet {
-    /// No more changes will come before this time.
+    /// A lower bound on the times of future changes.
     frontier: Cell<CommitTime>,
     subscriptions: RefCell<Vec<Weak<Subscription>>>,
 }
@@ -106,7 +106,7 @@ impl Outlet {
 }
 
 impl Subscription {
-    /// A subscription by which nothing will ever come. An operator that has no other input is never woken again.
+    /// A subscription that never delivers anything. An operator that has no other input is never woken again.
     pub(crate) fn closed() -> Rc<Self> {
         Outlet::default().subscribe(CommitTime::END)
     }
@@ -117,7 +117,7 @@ impl Subscription {
         self
     }
 
-    /// Has `reader` woken whenever changes come or the frontier moves.
+    /// Registers `reader` to be woken whenever changes arrive or the frontier moves.
     pub(super) fn is_read_by(&self, reader: &Rc<ScheduledTask>) {
         assert!(self.reader.set(Rc::downgrade(reader)).is_ok(), "a subscription has one reader");
     }

@@ -30,7 +30,7 @@ pub(super) struct InputQueue {
 struct QueuedTime {
     arrived: VecDeque<(usize, Rc<Buffer>)>,
     arrived_weight: usize,
-    /// These have been prepared already.
+    /// The retractions that were set aside. They have been prepared already.
     retractions: VecDeque<(usize, Rc<Buffer>)>,
 }
 

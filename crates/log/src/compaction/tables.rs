@@ -106,8 +106,8 @@ impl Tables {
         Ok(self.files.clone())
     }
 
-    /// Starts the next generation. Call this before a snapshot is offered, so that [`abandon`](Self::abandon) can no
-    /// longer delete its files.
+    /// Assigns later files to the next snapshot. Call this before the finished snapshot is offered to the sequencer, so
+    /// that [`abandon`](Self::abandon) can no longer delete its files.
     pub(super) fn next_generation(&mut self) {
         self.file_store.next_generation();
     }

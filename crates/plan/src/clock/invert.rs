@@ -147,7 +147,8 @@ impl Domain {
     }
 }
 
-/// The values of `x` at which `x + step >= value` can turn. `step` is an interval, or a number of days.
+/// The values of `x` at which `x + step >= value` can change between true and false. `step` is an interval, or a number
+/// of days.
 ///
 /// Adding months is not monotonic: the 29th, 30th and 31st may all land on the 28th, each at its own time of day. Away
 /// from a month's end all the candidates are equal, so the row is still stored just once.

@@ -199,7 +199,8 @@ impl Lowering<'_> {
         let arranged = self.arrange(rows.node, key, route);
         let passing = selectivity(&rows.map.filter);
 
-        // If the node is already arranged, or is a table that stays in place, dropping columns saves nothing.
+        // If the node is already arranged, or is a table whose rows with equal keys are already on one worker, dropping
+        // columns saves nothing.
         let fraction = match arranged == rows.node || is_table_in_place {
             true if is_lookup => 1.0,
             true => passing,
