@@ -49,7 +49,7 @@ pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, 
 
 /// A single-threaded engine, and how far it has got in loading the tables.
 struct Recomputation {
-    /// It is `None` only while the recomputation is being dropped.
+    /// The engine is `None` only while the recomputation is being dropped.
     engine: Option<Engine>,
     memory: Arc<MemoryBudget>,
     reports: mpsc::UnboundedReceiver<EngineReport>,

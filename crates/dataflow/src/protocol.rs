@@ -49,7 +49,7 @@ pub enum Command {
         /// The views to remove.
         views: Vec<ViewId>,
     },
-    /// Has each worker report the state of the tables and of `views` once it has reached the last tick, without
+    /// Tells each worker to report the state of the tables and of `views` once it has reached the last tick, without
     /// pausing.
     Checkpoint {
         /// The views whose state is saved.

@@ -40,7 +40,7 @@ struct EndpointState {
     heartbeats: Mutex<Vec<(CommitTime, usize)>>,
     /// The time of the oldest checkpoint that this replica might restart from.
     saved: Mutex<CommitTime>,
-    /// It is `None` until the replica knows the position that it starts from.
+    /// The exchange's progress, which is `None` until the replica knows the position that it starts from.
     progress: watch::Sender<Option<ExchangeProgress>>,
 }
 

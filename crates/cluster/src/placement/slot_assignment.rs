@@ -42,7 +42,7 @@ pub trait LeaderActions {
 pub struct SlotAssignment {
     /// The worker's rank in its shard.
     rank: usize,
-    /// Has one permit, which is held while this worker is part of a replica.
+    /// A semaphore with one permit, which is held while this worker is part of a replica.
     slot: Semaphore,
 }
 

@@ -19,7 +19,7 @@ pub(crate) const STATS_EVERY: Duration = Duration::from_secs(1);
 
 /// One process's share of a replica's engine.
 pub(crate) struct Process {
-    /// It is `None` only while the process is being dropped.
+    /// The engine is `None` only while the process is being dropped.
     engine: Option<Engine>,
     failure: mpsc::Receiver<String>,
     health: SharedHealth,

@@ -66,7 +66,7 @@ impl RunBatch {
         .into()
     }
 
-    /// Takes its runs away, and leaves it empty. None of them may be merging.
+    /// Removes and returns all of the batch's runs. None of them may be merging.
     pub(super) fn take_runs(&self) -> Vec<Arc<Run>> {
         let run_list = &mut *self.0.borrow_mut();
         assert!(!run_list.is_merging(), "a merge would put its output in the place of runs that have gone");

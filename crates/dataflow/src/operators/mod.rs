@@ -72,8 +72,8 @@ pub(crate) enum Intake {
     AsItComes,
     /// Times in order, beginning before they are complete. Retractions come after the additions that they undo.
     InParts,
-    /// The same, but only once a time is complete, and in the largest steps that memory allows. This is for operators
-    /// whose every step may cost as much as a whole group.
+    /// Like [`InParts`](Self::InParts), but only once a time is complete, and in the largest steps that memory allows.
+    /// This is for operators whose every step may cost as much as a whole group.
     WholeTimes,
     /// Times in order, once they are complete. Chunks come as they were sent, in the order in which they were.
     InOrder,

@@ -97,7 +97,7 @@ impl Harness {
         }
     }
 
-    /// Has the operator wait for the merging of its `state`, whenever that falls behind.
+    /// Makes the operator wait for the merging of its `state`, whenever that falls behind.
     pub(crate) fn writing(self, state: &[Arrangement]) -> Self {
         Self { state: state.to_vec(), ..self }
     }

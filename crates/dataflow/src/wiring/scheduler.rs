@@ -45,7 +45,7 @@ pub(super) struct ScheduledTask {
     number: u64,
     is_woken: Cell<bool>,
     is_background: bool,
-    /// While it is backlogged, the time that it has had since it was last idle.
+    /// While the task is backlogged, its running time since it was last idle.
     attained: Cell<Option<Duration>>,
     woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
     harness: RefCell<Harness>,
@@ -155,7 +155,7 @@ impl Running {
 }
 
 impl ScheduledTask {
-    /// Has the task look at its inputs in the present sweep, or the next.
+    /// Schedules the task to look at its inputs in the present sweep, or the next.
     pub(super) fn wake(self: &Rc<Self>) {
         if !self.is_woken.replace(true) {
             self.woken.borrow_mut().push(Wakeup(self.number, Rc::downgrade(self)));

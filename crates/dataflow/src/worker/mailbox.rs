@@ -5,7 +5,7 @@ use crate::collector::CollectorEvent;
 use crate::wiring::{Channel, Network};
 
 pub(super) struct Mailbox {
-    /// These are `None` in every worker but the first.
+    /// The links are `None` in every worker but the first.
     links: Option<FirstWorkerLinks>,
     commands: Channel<WorkerCommand>,
     events: Channel<Vec<CollectorEvent>>,

@@ -41,7 +41,7 @@ enum SnapshotProgress {
 }
 
 impl PendingSnapshots {
-    /// Has all the state of `nodes` reported, as of `time`.
+    /// Arranges for all the state of `nodes` to be reported, as of `time`.
     pub(super) fn checkpoint<'a>(
         &mut self,
         time: CommitTime,

@@ -148,7 +148,7 @@ impl Trial<'_> {
         Ok(Some(readable_at))
     }
 
-    /// Has the engine killed, if that was asked for, and returns the time of the kill.
+    /// Kills the engine, if that was asked for, and returns the time of the kill.
     async fn strike(&self, measured_ms: &Range<u64>) -> Result<Option<u64>> {
         let Some(after_s) = self.kill_after_s else { return Ok(None) };
         sleep_until(measured_ms.start + after_s * 1000).await;

@@ -123,7 +123,7 @@ impl Binder<'_> {
         }
         let text = self.coerce(value, Type::Text, Coercion::Explicit)?.into();
         let mut text = || self.copy(&text).and_then(|copy| self.settle(copy));
-        // PostgreSQL reads and prints the other bytes in octal, as in `\303`.
+        // Detect a first byte that is not ASCII. PostgreSQL also accepts such a byte in octal, as in `\303`.
         let is_other = Expr::call("~", vec![text()?, Expr::parse(r"^([^\x00-\x7f]|\\[0-7]{3}$)", Type::Text)?])?;
         let first = Expr::call("left", vec![text()?, Expr::number("1")?])?;
         Ok(first.failing_if(is_other, Code::NotSupported, "a \"char\" that is not ASCII is not supported").fold())
