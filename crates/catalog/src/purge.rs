@@ -31,7 +31,7 @@ impl Purge {
     fn matches(&self, rows: &Chunk) -> Vec<bool> {
         // Each row carries its position through the filter as its diff.
         let numbered = self.table.fit(rows.clone()).with_diffs(rows.positions().map(i64::from).collect());
-        let passed = Map { filter: vec![self.condition.clone()], project: Vec::new() }.apply(&numbered).rows;
+        let passed = Map { filter: vec![self.condition.clone()], project: Vec::new() }.prepare().apply(&numbered).rows;
         let mut matches = vec![false; rows.len()];
         for &position in passed.diffs() {
             matches[position as usize] = true;

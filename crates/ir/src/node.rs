@@ -39,7 +39,7 @@ pub enum Node {
     Failures {
         /// The input of the [`Node::Map`] whose errors are reported.
         input: NodeId,
-        /// The filter and the projection of that node.
+        /// The filter of that node, and those of its projections that can fail.
         map: Map,
         /// The input columns that tell which instances of a parameterized plan an error belongs to.
         blame: Vec<usize>,

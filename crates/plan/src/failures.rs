@@ -80,7 +80,7 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
 }
 
 /// Adds the error node for `map`. It is arranged, so that a new instance finds its errors without running `map` again.
-fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> Source {
+fn add_source(graph: &mut Graph, mut input: NodeId, mut map: Map, blame: &Blame) -> Source {
     let route = match *graph.node(input) {
         Node::OnWorker { worker, .. } => Route::Assigned { worker, by: Vec::new() },
         _ => Route::Stay,
@@ -94,6 +94,7 @@ fn add_source(graph: &mut Graph, mut input: NodeId, map: Map, blame: &Blame) -> 
         input = graph.add(Node::Map { input, map: Map { filter: Vec::new(), project } });
         added.collect()
     });
+    map.project.retain(Expr::can_fail);
     let node = graph.add(Node::Failures { input, map, blame: columns });
     (arranged(graph, RoutedInput { node, route }), parameters)
 }

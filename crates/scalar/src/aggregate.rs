@@ -8,7 +8,7 @@ use std::ops::Range;
 use deltaflow_model::{Column, Diff, Strings, Type, ValueRef, diffs};
 
 use crate::fallible::is_total_cast;
-use crate::numeric::{MAX_PRECISION, Numeric, numeric_type, scale_of};
+use crate::numeric::{Decimal, MAX_PRECISION, Numeric, numeric_type, scale_of};
 use crate::types::TypeFamily;
 use crate::{Expr, Function, SumFunction};
 
@@ -20,15 +20,25 @@ pub const INTEGER_SUM_TYPE: Type = Type::Numeric(Some((38, 0)));
 ///
 /// A sum has no more decimals than its value needs, so it does not depend on rows that were added and then retracted.
 pub fn sum_numerics(terms: &[(&Column, &[Diff], &[u32])], group_count: usize) -> Column {
-    let mut sums = vec![Numeric::default(); group_count];
+    // Each sum is kept in two parts. The large one takes the values that would overflow the small one, and is rarely
+    // needed.
+    let mut small = vec![Decimal::default(); group_count];
+    let mut large: Vec<Numeric> = Vec::new();
     let values = terms.iter().flat_map(|&(numerics, diffs, groups)| numerics.strings().iter().zip(diffs).zip(groups));
-    for ((encoded, &diff), &group) in values {
-        if !encoded.is_empty() {
-            let sum = &mut sums[group as usize];
-            *sum = std::mem::take(sum).plus(Numeric::decode(encoded).times(diff.into()));
+    for ((encoded, &diff), &group) in values.filter(|((encoded, _), _)| !encoded.is_empty()) {
+        let group = group as usize;
+        match Decimal::decode(encoded).and_then(|value| small[group].plus(value.times(Decimal::new(diff, 0))?)) {
+            Some(sum) => small[group] = sum,
+            None => {
+                large.resize(group_count, Numeric::default());
+                large[group] = std::mem::take(&mut large[group]).plus(Numeric::decode(encoded).times(diff.into()));
+            }
         }
     }
-    encode_all(sums.into_iter())
+    if large.is_empty() {
+        return encode_all(small.into_iter(), |sum, out| sum.trim().encode(out));
+    }
+    encode_all(large.into_iter().zip(small), |(large, small), out| large.plus(small.into()).trim().encode(out))
 }
 
 /// Returns the exact sum of each of `group_count` groups of integers, in the same form as [`sum_numerics`].
@@ -40,7 +50,7 @@ pub fn sum_integers(integers: &[i64], diffs: &[Diff], groups: &[u32], group_coun
         let sum = &mut sums[group as usize];
         *sum = sum.checked_add(i128::from(integer) * i128::from(diff)).unwrap_or_else(|| diffs::overflow());
     }
-    encode_all(sums.into_iter().map(|sum| Numeric::new(sum, 0)))
+    encode_all(sums.into_iter(), |sum, out| Decimal::new(sum, 0).encode(out))
 }
 
 /// For each of `ranges`, returns `base` plus the `numerics` in that range, in the same form as [`sum_numerics`].
@@ -52,15 +62,16 @@ pub fn sum_numeric_ranges(numerics: &Column, base: ValueRef<'_>, ranges: impl It
     for (row, value) in numerics.iter().enumerate() {
         before.push(before[row].clone().plus(decode(value)));
     }
-    encode_all(ranges.map(|range| before[range.end].clone().minus(before[range.start].clone()).plus(decode(base))))
+    let sums = ranges.map(|range| before[range.end].clone().minus(before[range.start].clone()).plus(decode(base)));
+    encode_all(sums, |sum, out| sum.trim().encode(out))
 }
 
-fn encode_all(sums: impl Iterator<Item = Numeric>) -> Column {
+fn encode_all<T>(sums: impl Iterator<Item = T>, encode: impl Fn(T, &mut Vec<u8>)) -> Column {
     let mut strings = Strings::with_capacity(sums.size_hint().0);
     let mut encoded = Vec::new();
     for sum in sums {
         encoded.clear();
-        sum.trim().encode(&mut encoded);
+        encode(sum, &mut encoded);
         strings.push(&encoded);
     }
     strings.into()

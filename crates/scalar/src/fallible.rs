@@ -53,8 +53,8 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
 pub(crate) fn is_total_cast(argument: &Expr, to: Type) -> bool {
     let from = argument.ty();
     // Rounding away decimals may carry into one more digit.
-    let whole_digits =
-        whole_digits_of(from).map(|digits| digits + i32::from(scale_of(from) > scale_of(to).or(Some(0))));
+    let may_carry = scale_of(from).is_none_or(|scale| scale > scale_of(to).unwrap_or(0));
+    let whole_digits = max_whole_digits(argument).map(|digits| digits + i32::from(may_carry));
     match (TypeFamily::of(from), TypeFamily::of(to)) {
         _ if is_subtype(from, to) => true,
         (TypeFamily::Text, to) => to == TypeFamily::Text,
@@ -70,6 +70,28 @@ pub(crate) fn is_total_cast(argument: &Expr, to: Type) -> bool {
         (_, TypeFamily::Integer) => whole_digits.is_some_and(|digits| Some(digits) < whole_digits_of(to)),
         _ => to == Type::Numeric(None) || whole_digits.is_some_and(|digits| Some(digits) <= whole_digits_of(to)),
     }
+}
+
+/// An upper bound on the digits before the point in the value of an exact number, if one is known.
+///
+/// A type gives such a bound only together with a scale. A quotient has no fixed scale, and so neither has any
+/// expression over one, such as `floor(extract(epoch FROM b - a) / 60)`.
+fn max_whole_digits(expr: &Expr) -> Option<i32> {
+    use MathFunction::{Abs, Ceil, Floor, Round, Trunc};
+    whole_digits_of(expr.ty()).or_else(|| {
+        let Expr::Call(function, arguments, Type::Numeric(_)) = expr else { return None };
+        let digits = |index: usize| max_whole_digits(&arguments[index]).map(|digits| digits.max(0));
+        match function {
+            Function::Negate | Function::NullIf | Function::Math(Abs | Trunc) => digits(0),
+            Function::Cast if expr.ty() == Type::Numeric(None) => digits(0),
+            Function::Math(Round | Ceil | Floor) => Some(digits(0)? + 1),
+            Function::Add | Function::Subtract => Some(digits(0)?.max(digits(1)?) + 1),
+            Function::Multiply => Some(digits(0)? + digits(1)? + 1),
+            // A divisor that is not zero is at least one unit of its last decimal.
+            Function::Divide => Some(scale_of(arguments[1].ty())? + digits(0)?),
+            _ => None,
+        }
+    })
 }
 
 fn is_total_arithmetic(function: Function, arguments: &[Expr], ty: Type) -> bool {

@@ -40,7 +40,7 @@ pub use function::{
 };
 pub use interval::Interval;
 pub use list::list;
-pub use map::{Map, Mapped};
+pub use map::{Map, Mapped, PreparedMap};
 pub use numeric::MAX_PRECISION;
 pub use types::check_range;
 pub use typing::{Coercion, Signature, common_type};

@@ -12,7 +12,7 @@ const AT: Expr = Expr::Column(0, Type::TimestampTz);
 #[test]
 fn a_failing_row_is_set_aside_and_the_others_keep_their_diffs() {
     let map = Map { filter: vec![call("<>", [X, int(3)])], project: vec![call("/", [int(6), X])] };
-    let Mapped { rows, failures } = map.apply(&Chunk::new(vec![vec![1, 3, 0, 2].into()], vec![5, 6, 7, -8]));
+    let Mapped { rows, failures } = map.prepare().apply(&Chunk::new(vec![vec![1, 3, 0, 2].into()], vec![5, 6, 7, -8]));
     assert_eq!(rows, Chunk::new(vec![vec![6, 3].into()], vec![5, -8]));
     assert_eq!(failures.iter().map(|(row, error)| (*row, error.code)).collect::<Vec<_>>(), [(2, Code::DivisionByZero)]);
 }
@@ -24,11 +24,33 @@ fn a_filter_guards_another_in_either_order() {
     let input = Chunk::new(vec![vec![0, 1, 6].into()], vec![1; 3]);
     for terms in [vec![guard.clone(), risky.clone()], vec![risky.clone(), guard]] {
         for filter in [vec![Expr::And(terms.clone())], terms] {
-            let Mapped { rows, failures } = Map { filter, project: vec![X] }.apply(&input);
+            let Mapped { rows, failures } = Map { filter, project: vec![X] }.prepare().apply(&input);
             assert_eq!((rows.column(0).words(), failures.len()), (&[1][..], 0));
         }
     }
-    assert_eq!(Map { filter: vec![risky], project: Vec::new() }.apply(&input).failures.len(), 1);
+    assert_eq!(Map { filter: vec![risky], project: Vec::new() }.prepare().apply(&input).failures.len(), 1);
+}
+
+#[test]
+fn a_repeated_subexpression_is_computed_once() {
+    let long = call("repeat", [literal("a", Type::Text), X]);
+    let length = |suffix| call("length", [call("left", [long.clone(), int(suffix)])]);
+    let map = Map { filter: vec![call(">", [length(1), int(0)])], project: (2..10).map(length).collect() }.prepare();
+    let input = Chunk::new(vec![vec![100_000, 0, 3].into()], vec![1; 3]);
+    let mapped = crate::meter::within(500_000, || map.apply(&input));
+    assert!(mapped.is_some(), "the long text was built more than once");
+}
+
+#[test]
+fn a_repeated_subexpression_fails_only_where_it_is_needed() {
+    let risky = call("/", [int(6), X]);
+    let if_not = |excluded| Expr::Case(vec![(call("<>", [X, int(excluded)]), risky.clone())], Box::new(int(9)));
+    let filter = vec![call("<>", [if_not(0), int(6)]), call("<>", [if_not(0), int(2)])];
+    let input = Chunk::new(vec![vec![1, 3, 0, 2].into()], vec![1; 4]);
+    let guarded = Map { filter: filter.clone(), project: vec![if_not(0)] }.prepare().apply(&input);
+    assert_eq!((guarded.rows.column(0).words(), guarded.failures.len()), (&[9, 3][..], 0));
+    let unguarded = Map { filter, project: vec![if_not(2)] }.prepare().apply(&input);
+    assert_eq!((unguarded.rows.column(0).words(), unguarded.failures[0].0), (&[9][..], 2));
 }
 
 #[test]
@@ -41,6 +63,7 @@ fn a_failing_constant_is_not_folded() {
 fn everyday_expressions_cannot_fail() {
     let hour = call("extract", [literal("hour", Type::Text), AT]).cast(Type::Int4, Coercion::Explicit).unwrap();
     let price = Expr::Column(0, Type::Numeric(Some((10, 2))));
+    let seconds = call("extract", [literal("epoch", Type::Text), call("-", [AT, AT])]);
     for expr in [
         call("+", [call("%", [X, int(40)]), int(1)]),
         call("*", [X.cast(Type::Int8, Coercion::Implicit).unwrap(), int(1000)]),
@@ -51,6 +74,7 @@ fn everyday_expressions_cannot_fail() {
         call("like", [Expr::Column(0, Type::Text), literal("a%", Type::Text)]),
         call("||", [call("||", [Expr::Column(0, Type::Text), literal("-", Type::Text)]), X]),
         hour,
+        call("floor", [call("/", [seconds, int(60)])]).cast(Type::Int8, Coercion::Explicit).unwrap(),
     ] {
         assert!(!expr.can_fail(), "{expr}");
     }

@@ -46,6 +46,6 @@ fn evaluate(relation: &Relation, now: &Expr) -> Result<Option<Chunk>> {
     };
     let Some(rows) = evaluate(input, now)? else { return Ok(None) };
     map.filter.iter_mut().chain(&mut map.project).for_each(|expr| expr.replace_now(now));
-    let mapped = map.apply(&rows);
+    let mapped = map.prepare().apply(&rows);
     mapped.failures.into_iter().next().map_or(Ok(Some(mapped.rows)), |(_, error)| Err(error))
 }

@@ -35,7 +35,7 @@ fn plan_here(script: &str) -> Result<()> {
     for (_, node) in graph.iter() {
         if let Node::Map { input, map } = node {
             let layouts = graph.layouts(*input);
-            map.apply(&Chunk::from_rows(layouts, [(&vec![Value::Null; layouts.len()], 1)]));
+            map.prepare().apply(&Chunk::from_rows(layouts, [(&vec![Value::Null; layouts.len()], 1)]));
         }
     }
     Ok(())

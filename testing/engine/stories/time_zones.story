@@ -14,7 +14,7 @@ Rows
       Table hubs
 Errors
   Arrange by ()
-    Failures of (name, in_zone(now, zone)::date)
+    Failures of (in_zone(now, zone)::date)
       [1]
 
 at 10:00

@@ -116,7 +116,7 @@ fn install(graph: &Graph) {
     for (_, node) in graph.iter() {
         if let Node::Map { input, map } = node {
             let layouts = graph.layouts(*input);
-            map.apply(&Chunk::from_rows(layouts, [(&vec![Value::Null; layouts.len()], 1)]));
+            map.prepare().apply(&Chunk::from_rows(layouts, [(&vec![Value::Null; layouts.len()], 1)]));
         }
     }
 }

@@ -14,7 +14,7 @@ use std::rc::Rc;
 
 use deltaflow_ir as ir;
 use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, Type, ValueRef};
-use deltaflow_scalar::{Expr, Map};
+use deltaflow_scalar::{Expr, Map, PreparedMap};
 
 use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
 use super::{Intake, PhysicalOperator, Pieces, first_input, rowwise};
@@ -36,9 +36,9 @@ pub(super) struct RecursionOperator {
     /// Whether the recursion is a `UNION ALL`.
     all: bool,
     /// Maps a row and its depth to a row of `reached`.
-    keying: Rc<Map>,
+    keying: Rc<PreparedMap>,
     /// Maps a row, an edge and the row's depth to the next row, followed by that same depth.
-    step: Rc<Map>,
+    step: Rc<PreparedMap>,
     output: Arrangement,
     /// Rows followed by a depth and one of the [`TALLIES`]. The diff is the count.
     ledger: Arrangement,
@@ -116,7 +116,16 @@ impl RecursionOperator {
         let keying =
             Map { filter: Vec::new(), project: row.chain([depth(width)]).chain(recursion.key.clone()).collect() };
         step.project.push(depth(width + edges.format().layouts.len()));
-        Self { width, all: recursion.all, keying: keying.into(), step: step.into(), output, ledger, reached, edges }
+        Self {
+            width,
+            all: recursion.all,
+            keying: keying.prepare().into(),
+            step: step.prepare().into(),
+            output,
+            ledger,
+            reached,
+            edges,
+        }
     }
 
     /// Turns `errors`, as [`rowwise::failures`] encodes them, into rows of the output.

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_ir::Node;
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings, diffs};
-use deltaflow_scalar::meter;
+use deltaflow_scalar::{PreparedMap, meter};
 
 use super::{Intake, PhysicalOperator, Pieces};
 
@@ -23,11 +23,25 @@ const MAX_GROWTH: usize = 4;
 
 /// A stateless node, and the number of rows to take for its next piece.
 #[derive(Clone)]
-pub(super) struct RowwiseOperator(Rc<(Node, Cell<usize>)>);
+pub(super) struct RowwiseOperator(Rc<(RowwiseWork, Cell<usize>)>);
+
+/// What a stateless node does to its rows.
+enum RowwiseWork {
+    Map(PreparedMap),
+    Failures { map: PreparedMap, blame: Vec<usize> },
+    Repeat,
+    PassOn,
+}
 
 impl RowwiseOperator {
     pub(super) fn new(node: &Node) -> Self {
-        Self(Rc::new((node.clone(), Cell::new(FIRST_PIECE_ROWS))))
+        let work = match node {
+            Node::Map { map, .. } => RowwiseWork::Map(map.prepare()),
+            Node::Failures { map, blame, .. } => RowwiseWork::Failures { map: map.prepare(), blame: blame.clone() },
+            Node::Repeat { .. } => RowwiseWork::Repeat,
+            _ => RowwiseWork::PassOn,
+        };
+        Self(Rc::new((work, Cell::new(FIRST_PIECE_ROWS))))
     }
 
     /// Applies the node to `input` lazily, one timed piece at a time.
@@ -35,13 +49,13 @@ impl RowwiseOperator {
         let mut unfinished = None;
         Box::new(std::iter::from_fn(move || {
             let (rows, start): (Chunk, usize) = unfinished.take().or_else(|| Some((input.next()?, 0)))?;
-            let (node, piece_rows) = &*self.0;
+            let (work, piece_rows) = &*self.0;
             let began = Instant::now();
             let (end, output) = loop {
                 let end = rows.len().min(start + piece_rows.get());
                 // A single row cannot be divided further, so it gets no limit.
                 let room_bytes = if end - start > 1 { PIECE_BYTES } else { usize::MAX };
-                match meter::within(room_bytes, || apply(node, rows.slice(start..end))) {
+                match meter::within(room_bytes, || apply(work, rows.slice(start..end))) {
                     Some(output) => break (end, output),
                     None => piece_rows.set((end - start).div_ceil(MAX_GROWTH)),
                 }
@@ -67,12 +81,14 @@ impl PhysicalOperator for RowwiseOperator {
     }
 }
 
-fn apply(node: &Node, rows: Chunk) -> Chunk {
-    match node {
-        Node::Map { map, .. } => map.apply(&rows).rows,
-        Node::Failures { map, blame, .. } => failures(&rows.project(blame.iter().copied()), map.apply(&rows).failures),
-        Node::Repeat { .. } => repeat(&rows),
-        _ => rows,
+fn apply(work: &RowwiseWork, rows: Chunk) -> Chunk {
+    match work {
+        RowwiseWork::Map(map) => map.apply(&rows).rows,
+        RowwiseWork::Failures { map, blame } => {
+            failures(&rows.project(blame.iter().copied()), map.apply(&rows).failures)
+        }
+        RowwiseWork::Repeat => repeat(&rows),
+        RowwiseWork::PassOn => rows,
     }
 }
 

@@ -3,7 +3,7 @@
 use deltaflow_model::Error;
 
 /// The first error of each row that has one, in increasing order of rows.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Failures(Vec<(u32, Error)>);
 
 impl Failures {
@@ -42,6 +42,12 @@ impl Failures {
     pub(crate) fn renumber(mut self, number: impl Fn(u32) -> u32) -> Self {
         self.0.iter_mut().for_each(|(row, _)| *row = number(*row));
         self
+    }
+
+    /// The failures of these `rows`, which are in increasing order, numbered by their positions in that list.
+    pub(crate) fn gather(&self, rows: &[u32]) -> Self {
+        let kept = |(row, error): &(u32, Error)| Some((rows.binary_search(row).ok()? as u32, error.clone()));
+        Self(self.0.iter().filter_map(kept).collect())
     }
 
     pub(crate) fn into_vec(self) -> Vec<(u32, Error)> {

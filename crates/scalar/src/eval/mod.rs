@@ -8,24 +8,31 @@ mod array;
 mod call;
 mod cast;
 mod compare;
+mod decimals;
 mod failures;
 mod json;
 mod list;
 mod logic;
 mod math;
 mod pattern;
+mod repeated;
 mod sum;
 mod text;
 mod time;
 
-use deltaflow_model::{Chunk, Column, Error, Result, Value, ValueRef};
+use std::rc::Rc;
+
+use deltaflow_model::{Chunk, Column, Error, Result, Type, Value, ValueRef};
 pub(crate) use failures::Failures;
 pub(crate) use pattern::{check_like, check_regex, check_replace_flags, is_valid_pattern};
+pub(crate) use repeated::Repeated;
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth};
 pub(crate) use time::stride;
 
 use crate::{Expr, Function, meter, work};
 use call::Call;
+use decimals::{DecimalCall, Decimals};
+use repeated::RepeatedValues;
 
 /// The [work] of evaluating one part of an expression, besides two units for each byte of its result, which
 /// its reader copies.
@@ -35,10 +42,19 @@ const STEP_UNITS: usize = 50;
 pub(crate) struct Rows<'a> {
     chunk: &'a Chunk,
     /// The positions of the selected rows, in increasing order. `None` selects every row.
-    positions: Option<Vec<u32>>,
+    positions: Option<Rc<Vec<u32>>>,
+    repeated: RepeatedValues<'a>,
+}
+
+/// An expression's value for each row, in the form in which it was computed.
+#[derive(Clone)]
+enum Computed {
+    Stored(Evaluated),
+    Decimals(Decimals),
 }
 
 /// An expression's value for each row.
+#[derive(Clone)]
 pub(crate) struct Evaluated {
     /// The values, with null for a row that failed. A literal has just one value, which stands for all rows.
     pub(crate) column: Column,
@@ -46,16 +62,20 @@ pub(crate) struct Evaluated {
 }
 
 impl<'a> Rows<'a> {
-    pub(crate) fn all(chunk: &'a Chunk) -> Self {
-        Self { chunk, positions: None }
+    /// Selects every row, for expressions that may refer to the `repeated` ones.
+    pub(crate) fn all(chunk: &'a Chunk, repeated: &'a Repeated) -> Self {
+        Self { chunk, positions: None, repeated: RepeatedValues::new(repeated) }
     }
 
-    pub(crate) fn at(chunk: &'a Chunk, positions: Vec<u32>) -> Self {
-        Self { chunk, positions: (positions.len() < chunk.len()).then_some(positions) }
+    /// Keeps only the rows at `positions` in the chunk, which must all be selected now.
+    pub(crate) fn narrow(&mut self, positions: Vec<u32>) {
+        if positions.len() < self.len() {
+            self.positions = Some(Rc::new(positions));
+        }
     }
 
     pub(crate) fn len(&self) -> usize {
-        self.positions.as_ref().map_or(self.chunk.len(), Vec::len)
+        self.positions.as_ref().map_or(self.chunk.len(), |positions| positions.len())
     }
 
     /// The position in the chunk of the selection's row number `row`.
@@ -91,42 +111,64 @@ impl<'a> Rows<'a> {
     /// Evaluates `expr` for the selected rows, and charges the [`meter`] for the result. Once the meter is spent, the
     /// result is all nulls.
     pub(crate) fn evaluate(&self, expr: &Expr) -> Evaluated {
+        self.metered(expr).stored(expr.ty())
+    }
+
+    fn metered(&self, expr: &Expr) -> Computed {
+        if let Expr::Column(index, _) = expr
+            && let Some(value) = self.repeated_value(*index)
+        {
+            return value;
+        }
         if !meter::is_spent() {
-            let evaluated = self.compute(expr);
-            // Whatever reads a literal may copy it for each row.
-            let copies = if evaluated.column.len() == 1 { self.len() } else { 1 };
-            let bytes = evaluated.column.heap_bytes().saturating_mul(copies);
+            let computed = self.compute(expr);
+            let bytes = match &computed {
+                // Whatever reads a literal may copy it for each row.
+                Computed::Stored(Evaluated { column, .. }) => {
+                    column.heap_bytes().saturating_mul(if column.len() == 1 { self.len() } else { 1 })
+                }
+                Computed::Decimals(decimals) => decimals.heap_bytes(),
+            };
             work::spend(bytes.saturating_mul(2).saturating_add(STEP_UNITS));
             if meter::spend(bytes) {
-                return evaluated;
+                return computed;
             }
         }
-        self.nulls(expr)
+        self.nulls(expr.ty())
     }
 
-    fn nulls(&self, expr: &Expr) -> Evaluated {
-        Column::repeat(expr.ty().layout(), ValueRef::Null, self.len()).into()
+    fn nulls(&self, ty: Type) -> Computed {
+        Computed::Stored(Column::repeat(ty.layout(), ValueRef::Null, self.len()).into())
     }
 
-    fn compute(&self, expr: &Expr) -> Evaluated {
+    fn call(&self, function: Function, arguments: &[Expr], ty: Type) -> Computed {
+        let operands: Vec<Computed> = arguments.iter().map(|argument| self.metered(argument)).collect();
+        if meter::is_spent() {
+            return self.nulls(ty);
+        }
+        if let Some(result) = (DecimalCall { arguments, operands: &operands, ty, len: self.len() }).apply(function) {
+            return result;
+        }
+        let mut failures = Failures::default();
+        let columns = operands.into_iter().zip(arguments).map(|(operand, argument)| {
+            let evaluated = operand.stored(argument.ty());
+            failures.merge(evaluated.failures);
+            evaluated.column
+        });
+        let call = Call { arguments, columns: &columns.collect::<Vec<_>>(), ty, len: self.len() };
+        Computed::Stored(apply(function, &call).failing(failures))
+    }
+
+    fn compute(&self, expr: &Expr) -> Computed {
         let spread = |expr| self.evaluate(expr).spread(self.len());
-        match expr {
+        Computed::Stored(match expr {
             Expr::Column(index, _) => {
                 let column = self.chunk.column(*index);
                 self.positions.as_ref().map_or_else(|| column.clone(), |positions| column.gather(positions)).into()
             }
             Expr::Literal(value, ty) => Column::from_values(ty.layout(), [value.as_ref()]).into(),
             Expr::Now => panic!("now() reached evaluation without being planned away"),
-            Expr::Call(function, arguments, ty) => {
-                let mut failures = Failures::default();
-                let columns = arguments.iter().map(|argument| {
-                    let evaluated = self.evaluate(argument);
-                    failures.merge(evaluated.failures);
-                    evaluated.column
-                });
-                let call = Call { arguments, columns: &columns.collect::<Vec<_>>(), ty: *ty, len: self.len() };
-                if meter::is_spent() { self.nulls(expr) } else { apply(*function, &call).failing(failures) }
-            }
+            Expr::Call(function, arguments, ty) => return self.call(*function, arguments, *ty),
             Expr::And(terms) => logic::connect(false, terms.iter().map(spread), self.len()),
             Expr::Or(terms) => logic::connect(true, terms.iter().map(spread), self.len()),
             Expr::Case(branches, otherwise) => {
@@ -137,6 +179,16 @@ impl<'a> Rows<'a> {
             Expr::Coalesce(choices) => {
                 logic::coalesce(choices.iter().map(|choice| self.evaluate(choice)).collect(), self.len())
             }
+        })
+    }
+}
+
+impl Computed {
+    /// The values as a column of `ty`.
+    fn stored(self, ty: Type) -> Evaluated {
+        match self {
+            Self::Stored(evaluated) => evaluated,
+            Self::Decimals(decimals) => decimals.stored(ty).into(),
         }
     }
 }
@@ -171,7 +223,8 @@ impl From<Column> for Evaluated {
 impl Expr {
     /// The value of an expression that reads no column and does not mention `now()`.
     pub fn evaluate_constant(&self) -> Result<Value> {
-        let Evaluated { column, failures } = Rows::all(&Chunk::new(Vec::new(), vec![1])).evaluate(self);
+        let Evaluated { column, failures } =
+            Rows::all(&Chunk::new(Vec::new(), vec![1]), &Repeated::NONE).evaluate(self);
         failures.into_vec().pop().map_or_else(|| Ok(column.get(0).to_value()), |(_, error)| Err(error))
     }
 }

@@ -8,7 +8,8 @@
 //! the last have one added, so that no number is the beginning of another. A negative number has those bytes inverted.
 //! The scale comes last, where it only breaks ties. Up to 22 digits take at most 15 bytes, which a column holds inline.
 
-use super::{Numeric, from_digits};
+use super::decimal::{POWERS, divide, shifted};
+use super::{Decimal, Numeric, from_digits};
 
 const ZERO: u8 = 0x80;
 /// The first byte of a number from 1 to 100. Those of nearby places lie on either side.
@@ -20,6 +21,14 @@ const HUGE: u8 = 0xff;
 
 impl Numeric {
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        match self.to_decimal() {
+            Some(decimal) => decimal.encode(out),
+            None => self.encode_any(out),
+        }
+    }
+
+    /// Encodes a number of any size.
+    pub(super) fn encode_any(&self, out: &mut Vec<u8>) {
         let start = out.len();
         self.for_each_group(2, |digit, place, last| {
             if out.len() == start {
@@ -36,6 +45,9 @@ impl Numeric {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Self {
+        if let Some(decimal) = Decimal::decode(bytes) {
+            return decimal.into();
+        }
         let (number, scale) = bytes.split_last_chunk().expect("a numeric ends with its scale");
         let negative = number[0] < ZERO;
         let mut bytes = number.iter().map(|&byte| if negative { !byte } else { byte });
@@ -47,6 +59,62 @@ impl Numeric {
         let exponent = if bytes.len() == 0 { 0 } else { 2 * (place + 1 - bytes.len() as i32) };
         let magnitude = from_digits(bytes.map(|byte| (byte / 2).into()), 100);
         Self::shifted(negative, magnitude, exponent, u16::from_be_bytes(*scale).into())
+    }
+}
+
+impl Decimal {
+    /// The most digits in base 100 that are sure to fit in a coefficient.
+    const MAX_PAIRS: usize = 19;
+
+    #[inline]
+    pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        // Take the digits from the last to the first. With an odd scale, the last digit lacks its second half.
+        let mut bytes = [0; Self::MAX_PAIRS + 3];
+        let mut start = bytes.len();
+        let mut rest = self.coefficient.unsigned_abs();
+        let mut place = -(self.scale.div_ceil(2) as i32) - 1;
+        let mut is_half = self.scale % 2 == 1;
+        while rest != 0 {
+            let (higher, digit) = if is_half { divide(rest, 10) } else { divide(rest, 100) };
+            let digit = if is_half { 10 * digit as u8 } else { digit as u8 };
+            let is_last = start == bytes.len();
+            if digit != 0 || !is_last {
+                start -= 1;
+                bytes[start] = 2 * digit + u8::from(!is_last);
+            }
+            rest = higher;
+            place += 1;
+            is_half = false;
+        }
+        start -= 1;
+        bytes[start] = if self.is_zero() { ZERO } else { (i32::from(UNITS) + place) as u8 };
+        if self.coefficient < 0 {
+            bytes = bytes.map(|byte| !byte);
+        }
+        out.extend_from_slice(&bytes[start..]);
+        out.extend_from_slice(&(self.scale as u16).to_be_bytes());
+    }
+
+    /// Reads an encoded numeric, unless it has too many digits.
+    #[inline]
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        let ([first, digits @ ..], scale) = bytes.split_last_chunk()? else { return None };
+        let scale = u32::from(u16::from_be_bytes(*scale));
+        let inversion = if *first < ZERO { u8::MAX } else { 0 };
+        let first = first ^ inversion;
+        if matches!(first, TINY | HUGE) || digits.len() > Self::MAX_PAIRS || scale > Self::MAX_SCALE {
+            return None;
+        }
+        if first == ZERO {
+            return Some(Self::new(0, scale));
+        }
+        let magnitude = digits.iter().fold(0, |number, byte| 100 * number + u128::from((byte ^ inversion) / 2));
+        let last_place = i32::from(first) - i32::from(UNITS) + 1 - digits.len() as i32;
+        let magnitude = match 2 * last_place + scale as i32 {
+            missing @ 0.. => shifted(magnitude as i128, missing as u32)?,
+            surplus => divide(magnitude, *POWERS.get(surplus.unsigned_abs() as usize)?).0 as i128,
+        };
+        Some(Self::new(if inversion == 0 { magnitude } else { -magnitude }, scale))
     }
 }
 

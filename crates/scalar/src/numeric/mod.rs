@@ -2,6 +2,7 @@
 //!
 //! There is no NaN and no infinity. Up to 38 digits need no allocation.
 
+mod decimal;
 mod digits;
 mod elementary;
 mod encoding;
@@ -10,6 +11,7 @@ use dashu_int::ops::{BitTest, DivRem, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 use deltaflow_model::{Result, Type};
 
+pub(crate) use decimal::Decimal;
 pub(crate) use digits::{from_digits, not_finite};
 pub(crate) use encoding::comparable;
 
@@ -100,13 +102,9 @@ impl Numeric {
         if product.scale > MAX_SCALE as u32 { product.round(MAX_SCALE, Rounding::Nearest) } else { product }
     }
 
-    /// Divides, to the scale that PostgreSQL chooses. That choice counts digits in groups of four, so this one does
-    /// too.
+    /// Divides, to the scale that PostgreSQL chooses.
     pub(crate) fn over(self, divisor: Self) -> Result<Self> {
-        let (place, leading) = self.leading_group();
-        let (divisor_place, divisor_leading) = divisor.leading_group();
-        let place = place - divisor_place - i32::from(leading <= divisor_leading);
-        let scale = inexact_scale(4 * place, self.scale.max(divisor.scale));
+        let scale = quotient_scale(self.leading_group(), divisor.leading_group(), self.scale.max(divisor.scale));
         self.divide(divisor, scale, Rounding::Nearest)
     }
 
@@ -171,13 +169,8 @@ impl Numeric {
 
     /// The nearest float, which may be infinite.
     pub(crate) fn to_float(&self) -> f64 {
-        match i64::try_from(&self.coefficient) {
-            // Both operands are exact, so the division's own rounding is the only one.
-            Ok(small) if small.unsigned_abs() < 1 << 53 && self.scale < 16 => {
-                small as f64 / 10_u64.pow(self.scale) as f64
-            }
-            _ => self.to_string().parse().expect("digits are a float"),
-        }
+        let quickly = self.to_decimal().and_then(Decimal::to_float);
+        quickly.unwrap_or_else(|| self.to_string().parse().expect("digits are a float"))
     }
 
     /// The `n` for which `10^(n-1) <= |self| < 10^n`.
@@ -239,6 +232,13 @@ pub(crate) fn scale_of(ty: Type) -> Option<i32> {
         Type::Numeric(Some((_, scale))) => Some(scale.into()),
         _ => None,
     }
+}
+
+/// The scale that PostgreSQL gives a quotient. It counts digits in groups of four, so each operand is given by the
+/// place and the value of its first digit in base 10,000.
+fn quotient_scale(dividend: (i32, u32), divisor: (i32, u32), operand_scale: u32) -> u32 {
+    let place = dividend.0 - divisor.0 - i32::from(dividend.1 <= divisor.1);
+    inexact_scale(4 * place, operand_scale)
 }
 
 /// The scale for an inexact result of about `10^magnitude`, whose operands had `operand_scale` decimals.

@@ -191,6 +191,21 @@ fn random_nested_expressions_agree() {
 }
 
 #[test]
+fn random_arithmetic_on_numerics_and_times_agrees() {
+    for_each_sample(|sample, dice| {
+        for _ in 0..600 {
+            let number = random_number(dice, 3);
+            let term = match dice.roll(8) {
+                0..3 => number.cast(dice.pick(&[Type::Int4, Type::Int8, Type::Float8])),
+                3 => Term::call(dice.pick(&["<", "=", ">="]), &[number, random_number(dice, 1)]),
+                _ => number,
+            };
+            sample.compare(&term, Agreement::Nested);
+        }
+    });
+}
+
+#[test]
 fn values_have_postgresqls_order_and_binary_form() {
     let postgres = Postgres::start();
     let mut client = postgres.new_database();
@@ -270,6 +285,26 @@ fn random_term(dice: &Dice, depth: usize) -> Term {
     std::iter::repeat_with(attempt)
         .find(|term| term.expr().is_ok_and(|expr| !expr.any(&prints_a_float)))
         .expect("the attempts never end")
+}
+
+/// A numeric that is computed from numbers and timestamps by the operations that have a path in machine integers.
+fn random_number(dice: &Dice, depth: usize) -> Term {
+    let money = Type::Numeric(Some((6, 2)));
+    let column = |ty| Term::column(ty, dice.roll(3));
+    let time = || column(Type::TimestampTz);
+    let part = || random_number(dice, depth - 1);
+    match dice.roll(if depth == 0 { 6 } else { 20 }) {
+        0 | 1 => column(dice.pick(&[money, Type::Numeric(None)])),
+        2 => column(dice.pick(&[Type::Int4, Type::Int8])).cast(Type::Numeric(None)),
+        3 => Term::number(dice.pick(&["60.0", "3600.0", "0.5", "-7.00", "0.001"])),
+        4 => Term::call("extract", &[Term::quoted("epoch"), Term::call("-", &[time(), time()])]),
+        5 => Term::call("extract", &[Term::quoted(dice.pick(&["epoch", "second"])), time()]),
+        6..10 => Term::call("/", &[part(), part()]),
+        10..14 => Term::call(dice.pick(&["+", "-", "*", "%", "nullif"]), &[part(), part()]),
+        14..17 => Term::call(dice.pick(&["floor", "ceil", "round", "trunc", "abs", "trim_scale"]), &[part()]),
+        17 => part().cast(money),
+        _ => Term::call(dice.pick(&["round", "trunc"]), &[part(), Term::number(dice.pick(&["1", "2", "20", "-1"]))]),
+    }
 }
 
 /// A computed float may be a negative zero in PostgreSQL, and as text that would spread to all that reads it.

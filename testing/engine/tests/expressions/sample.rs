@@ -150,7 +150,8 @@ impl Sample {
 
     /// Also holds the expression to all that it claims about itself.
     fn evaluate(&self, expr: &Expr) -> Result<Vec<Result<String, Error>>, String> {
-        let Mapped { rows, failures } = Map { filter: Vec::new(), project: vec![expr.clone()] }.apply(&self.rows);
+        let map = Map { filter: Vec::new(), project: vec![expr.clone()] }.prepare();
+        let Mapped { rows, failures } = map.apply(&self.rows);
         let mut values = rows.column(0).iter();
         let mut failures = failures.into_iter().peekable();
         let mut results = Vec::new();
@@ -159,6 +160,12 @@ impl Sample {
             let result = failures
                 .next_if(|failure| failure.0 == row)
                 .map_or_else(|| Ok(values.next().expect("a row")), |failure| Err(failure.1));
+            // One large or failing numeric makes its whole chunk take the general path, so each row is also tried alone.
+            let alone = map.apply(&self.rows.gather(&[row]));
+            let alone = alone.failures.first().map_or_else(|| Ok(alone.rows.column(0).get(0)), |(_, error)| Err(error));
+            if alone != result.as_ref().copied() {
+                return Err(format!("{expr} gave {result:?} among other rows, and {alone:?} alone"));
+            }
             let broken = match result {
                 Err(_) => (!expr.can_fail()).then_some("can_fail"),
                 Ok(ValueRef::Null) => (!expr.nullable(&is_null)).then_some("nullable"),

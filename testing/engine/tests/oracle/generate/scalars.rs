@@ -86,6 +86,9 @@ impl Writer<'_> {
         use Kind::*;
         let operand = |kind| self.operand(kind);
         match (kind, self.dice.roll(6)) {
+            (Int, 5) if self.dice.percent(50) => {
+                format!("floor(extract(epoch FROM {} - {}) / 2)::bigint", operand(Time), operand(Time))
+            }
             (Int, 0) => format!("({} % {})", operand(Int), self.dice.within(2..=3)),
             (Int, 1) => format!("({} / nullif({}, 0))", operand(Int), operand(Int)),
             (Int, 2) => format!("length({})", operand(Text)),
