@@ -15,6 +15,7 @@ use std::sync::Arc;
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{ExchangeMessage, Inbox};
 use deltaflow_ir::Place;
+use deltaflow_log::flow_control::OtherShards;
 use deltaflow_model::CommitTime;
 use futures::Stream;
 use parking_lot::Mutex;
@@ -174,9 +175,16 @@ impl ExchangeEndpoint {
         others.map(|(_, &(time, _))| time).min().unwrap_or(CommitTime::END)
     }
 
-    /// How many views are keeping up on other owner shards, counting only the heartbeats of the time `since` or later.
-    pub(crate) fn punctual_views_elsewhere(&self, since: CommitTime) -> usize {
-        self.0.heartbeats.lock().iter().filter(|(time, _)| *time >= since).map(|(_, views)| views).sum()
+    /// What the heartbeats say of the other shards. Views count only if their heartbeat is of the time `since` or later.
+    pub(crate) fn other_shards(&self, since: CommitTime) -> OtherShards {
+        let Place { sharding, shard } = self.0.place;
+        if !sharding.owners().contains(&shard) {
+            return OtherShards::NONE;
+        }
+        let applied = self.applied_elsewhere();
+        let heartbeats = self.0.heartbeats.lock();
+        let fresh_views = heartbeats.iter().filter(|(time, _)| *time >= since).map(|(_, views)| views).sum();
+        OtherShards { applied, fresh_views }
     }
 
     pub(crate) fn note_progress(&self, sent_before: CommitTime, received_before: CommitTime) {

@@ -46,5 +46,5 @@ fn an_owner_knows_of_an_outage_and_counts_only_recent_word_of_the_others_views()
         exchange.deliver(OutboxMessage::heartbeat(from, CommitTime(time), views));
     }
     assert_eq!(exchange.applied_elsewhere(), CommitTime(2000));
-    assert_eq!(exchange.punctual_views_elsewhere(CommitTime(6000)), 5);
+    assert_eq!(exchange.other_shards(CommitTime(6000)).fresh_views, 5);
 }

@@ -80,6 +80,21 @@ struct LagWindow {
     weight: usize,
 }
 
+/// What a replica has heard from the other shards.
+#[derive(Clone, Copy)]
+pub struct OtherShards {
+    /// The latest time that all their tables have reached. A shard that is down reports nothing to the sequencers, so
+    /// this is how it comes to hold back input.
+    pub applied: CommitTime,
+    /// How many of the views that they own are keeping up.
+    pub fresh_views: usize,
+}
+
+impl OtherShards {
+    /// The value for a replica that has heard from no other shard, and expects to hear from none.
+    pub const NONE: Self = Self { applied: CommitTime::END, fresh_views: 0 };
+}
+
 /// What a replica should do, given how far its views have got.
 #[derive(Debug, PartialEq, Eq)]
 pub struct BackpressureDecision {
@@ -107,7 +122,6 @@ impl ViewBackpressure {
     /// Decides which ticks count as applied, and whether there is room for another.
     ///
     /// The tables are complete at `applied`. `views` has the complete time of each view that has finished its backfill.
-    /// `fresh_elsewhere` is the number of views that other shards own and that keep up.
     ///
     /// For example, take five views, and tables at 100 s. If the views are at 92, 100, 100, 100 and 100, the one slow
     /// view is ignored and 100 counts as applied. At 92, 95, 100, 100 and 100 it is 95, unless both slow views are left
@@ -117,7 +131,7 @@ impl ViewBackpressure {
         now: Duration,
         applied: CommitTime,
         views: impl Iterator<Item = (ViewId, CommitTime)>,
-        fresh_elsewhere: usize,
+        others: OtherShards,
     ) -> BackpressureDecision {
         let overdue = self.overdue(now);
         let before = std::mem::take(&mut self.views);
@@ -130,7 +144,7 @@ impl ViewBackpressure {
             let mut times: Vec<_> = lagging.map(|view| view.complete).collect();
             if rank < times.len() { *times.select_nth_unstable(rank).1 } else { applied }
         };
-        let count = self.views.len() + fresh_elsewhere;
+        let count = self.views.len() + others.fresh_views;
         let keeping_up = nth_slowest(count.div_ceil(LONE_IN), &|view| !view.is_left_behind);
         let done = self.at(keeping_up.min(nth_slowest(count / 2, &|_| true)));
         let slow = self.at(nth_slowest(0, &|view| view.complete >= overdue).min(done.time));
@@ -141,8 +155,11 @@ impl ViewBackpressure {
         while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
             self.sent.pop_front();
         }
-        let applied =
-            AppliedTicks { by_tables: self.at(applied).next, by_most_views: done.next, by_slow_views: slow.next };
+        let applied = AppliedTicks {
+            by_tables: self.at(applied.min(others.applied)).next,
+            by_most_views: done.next,
+            by_slow_views: slow.next,
+        };
         BackpressureDecision { has_room, done: done.time, applied }
     }
 

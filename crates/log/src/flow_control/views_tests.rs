@@ -17,7 +17,7 @@ fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> (Backp
         backpressure.note_sent(now, at(second), second, 50_000);
         let times: Vec<_> = (0..).map(ViewId).zip(views.iter().map(|view| at(view(second)))).collect();
         runaways.extend(backpressure.runaways(now, applied, &times));
-        decision = Some(backpressure.review(now, applied, times.into_iter(), 0));
+        decision = Some(backpressure.review(now, applied, times.into_iter(), OtherShards::NONE));
     }
     runaways.dedup();
     (decision.unwrap(), runaways)

@@ -10,8 +10,8 @@ use tokio::sync::oneshot;
 
 use super::*;
 use crate::TICK;
-use crate::flow_control::ViewBackpressure;
 use crate::flow_control::batcher::{Batcher, Effect, Event, Outcome};
+use crate::flow_control::{OtherShards, ViewBackpressure};
 use crate::ledger::Ledger;
 use crate::link::Message;
 use crate::progress::Report;
@@ -258,7 +258,7 @@ impl FlowSimulation {
             self.measured.runaway.get_or_insert((view, now));
         }
 
-        let decision = self.backpressure.review(now, applied, views.into_iter(), 0);
+        let decision = self.backpressure.review(now, applied, views.into_iter(), OtherShards::NONE);
         let report = Report { replica: 1, shard: 0, applied: Some(decision.applied), keep_from: None };
         self.proposer.receive(Message::Progress(report), self.now());
 

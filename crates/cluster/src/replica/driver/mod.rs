@@ -141,8 +141,8 @@ impl Driver {
         let views = self.publisher.feed.listing().views;
         let views = views.iter().filter_map(|(&id, view)| Some((id, view.complete()?)));
         // Whether a slow view is an exception or in the majority depends on the views of all owner shards.
-        let elsewhere = self.publisher.exchange.punctual_views_elsewhere(applied.saturating_sub(3 * HEARTBEAT_EVERY));
-        self.backpressure.review(self.running, applied, views, elsewhere)
+        let others = self.publisher.exchange.other_shards(applied.saturating_sub(3 * HEARTBEAT_EVERY));
+        self.backpressure.review(self.running, applied, views, others)
     }
 
     /// Sends one tick to the engine, followed by the changes to the dataflow that its catalog change calls for.
