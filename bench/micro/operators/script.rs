@@ -68,6 +68,6 @@ pub(crate) fn bind(script: &str, keeps_hints: bool) -> Catalog {
         }
         edits.iter().for_each(|edit| catalog.edit(edit).expect("it was bound against this catalog"));
     }
-    choose_plans(&mut catalog);
+    choose_plans(&mut catalog, &Default::default());
     catalog
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use deltaflow_dataflow::TableSketch;
 use deltaflow_ir::{Relation, Sharding};
-use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
 use tokio::sync::watch;
@@ -109,6 +110,26 @@ impl Mirror {
             }
         };
         stream::iter(workers).map(ask).buffered(STATS_AT_ONCE).filter_map(std::future::ready).collect().await
+    }
+
+    /// The sketches of `tables` from those workers of the first few leaf shards that answer in time.
+    pub(crate) async fn sketches(&self, tables: Vec<TableId>, at_least: CommitTime) -> Vec<TableSketch> {
+        /// Rows are dealt to shards by a hash, so this many shards are a fair sample, however large the cluster is.
+        const SAMPLED_SHARDS: usize = 4;
+        let topology = self.topology.borrow().clone();
+        let request = &WorkerRequest::Sketches { tables, at_least };
+        let ask = |worker: &WorkerAddress| {
+            let client = worker.client(topology.cluster);
+            async move {
+                match timeout(STATS_TIMEOUT, async { client.stream(request).await?.next().await }).await {
+                    Ok(Ok(Some(WorkerResponse::Sketches(sketches)))) => sketches,
+                    _ => Vec::new(),
+                }
+            }
+        };
+        let shards = 0..self.sharding.leaves.min(SAMPLED_SHARDS);
+        let asked: FuturesUnordered<_> = shards.flat_map(|shard| topology.shard(shard)).map(ask).collect();
+        asked.concat().await
     }
 }
 

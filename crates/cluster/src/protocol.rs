@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_catalog::Build;
+use deltaflow_dataflow::TableSketch;
 use deltaflow_ir::Relation;
-use deltaflow_model::{CommitTime, Result};
+use deltaflow_model::{CommitTime, Result, TableId};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol};
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,8 @@ pub(crate) enum WorkerRequest {
     CheckpointTrouble,
     /// Asks how the replica that the worker leads is doing with its views.
     Condition,
+    /// Asks for the worker's sketches of these tables, if possible as of the tick `at_least` or later.
+    Sketches { tables: Vec<TableId>, at_least: CommitTime },
 }
 
 /// A worker's response, or one item of a stream of responses.
@@ -92,6 +95,7 @@ pub(crate) enum WorkerResponse {
     /// What is wrong with the worker's checkpoints. It is `None` if nothing is, or if the worker is in no replica.
     CheckpointTrouble(Option<String>),
     Condition(Condition),
+    Sketches(Vec<TableSketch>),
 }
 
 /// What a worker is doing, as seen by the other workers of its shard.

@@ -3,15 +3,15 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use deltaflow_dataflow::Shape;
-use deltaflow_ir::{Relation, Sharding};
-use deltaflow_model::{CommitTime, Error, Result, ViewId};
+use deltaflow_dataflow::{Shape, statistics_of};
+use deltaflow_ir::{Relation, Sharding, Statistics};
+use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
 use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};
 use crate::mirror::Mirror;
 use crate::replica::{Replica, Restored, restore, superseded};
-use crate::stats::SharedHealth;
+use crate::stats::{SharedHealth, sketch_tables};
 use crate::threads::BackgroundTask;
 use crate::{Content, Feed, Host, ProcessStats, Topology, ViewFeed};
 
@@ -115,6 +115,16 @@ impl Replicas {
             ReplicaLocation::Local(replica, _) => vec![replica.health.lock().stats(LOCAL, vec![0])],
             ReplicaLocation::Remote(mirror) => mirror.stats().await,
         }
+    }
+
+    /// Measures `tables`, if possible as of the tick `at_least` or later. It takes half a second at most, and leaves out
+    /// the tables about which no worker has answered by then.
+    pub async fn statistics(&self, tables: Vec<TableId>, at_least: CommitTime) -> Statistics {
+        statistics_of(match &*self.0 {
+            _ if tables.is_empty() => Vec::new(),
+            ReplicaLocation::Local(replica, _) => sketch_tables(&replica.health, &tables, at_least).await,
+            ReplicaLocation::Remote(mirror) => mirror.sketches(tables, at_least).await,
+        })
     }
 
     /// Resolves if a local replica stops for good, after which the process should exit. Remote replicas are replaced

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{NodeStats, WorkerStats};
-use deltaflow_model::ViewId;
+use deltaflow_dataflow::{NodeStats, TableSketch, TableSketches, WorkerStats};
+use deltaflow_model::{CommitTime, TableId, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,8 @@ pub(crate) type SharedHealth = Arc<Mutex<HealthReadings>>;
 #[derive(Default)]
 pub(crate) struct HealthReadings {
     pub(crate) workers: Vec<WorkerStats>,
+    /// The measurements of the tables by the process's latest engine, if it has had one.
+    pub(crate) sketches: Option<TableSketches>,
     /// In a leader, the latest usage that each other process of the replica has reported.
     pub(crate) members: BTreeMap<usize, Usage>,
     /// When the latest checkpoint was taken that this process saved, or restored from its own disk.
@@ -121,5 +123,23 @@ impl HealthReadings {
 
     fn trails_log(&self) -> Option<Duration> {
         self.current_as_of.map(|moment| moment.elapsed()).filter(|&behind| behind < CAUGHT_UP_WITHIN)
+    }
+}
+
+/// This process's sketches of `tables`. It waits briefly for them to include the tick `at_least`, so that a view that is
+/// created just after its tables were loaded is planned for their rows. After that, older sketches will do.
+pub(crate) async fn sketch_tables(health: &SharedHealth, tables: &[TableId], at_least: CommitTime) -> Vec<TableSketch> {
+    /// A replica that keeps up has applied a tick, even one with a large batch, well within this time.
+    const MAX_WAIT: Duration = Duration::from_millis(300);
+    const POLL_EVERY: Duration = Duration::from_millis(5);
+    let Some(source) = health.lock().sketches.clone() else { return Vec::new() };
+    let deadline = Instant::now() + MAX_WAIT;
+    loop {
+        let sketches = source.read(tables);
+        let has_all = tables.iter().all(|&table| sketches.iter().any(|sketch| sketch.table() == table));
+        if has_all && sketches.iter().all(|sketch| sketch.as_of() >= at_least) || Instant::now() >= deadline {
+            return sketches;
+        }
+        tokio::time::sleep(POLL_EVERY).await;
     }
 }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use deltaflow_ir::Place;
 use deltaflow_model::containment;
 
-use crate::{EngineReport, MemoryBudget, WorkerStats};
+use crate::{EngineReport, MemoryBudget, TableSketches, WorkerStats};
 
 /// The state that all of the engine's threads share.
 pub(crate) struct EngineContext {
@@ -18,6 +18,7 @@ pub(crate) struct EngineContext {
     pub(crate) stopping: AtomicBool,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) stats: Mutex<BTreeMap<usize, WorkerStats>>,
+    pub(crate) sketches: TableSketches,
     pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,
 }
 

@@ -21,7 +21,8 @@ use crate::peer::PeerStream;
 use crate::worker::{self, FirstWorkerLinks, WorkerCommand};
 use crate::worker_commands::WorkerCommands;
 use crate::{
-    Command, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, WorkerState, WorkerStats, collector,
+    Command, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, TableSketches, WorkerState,
+    WorkerStats, collector,
 };
 
 /// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
@@ -84,6 +85,7 @@ impl Engine {
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
             stats: Mutex::default(),
+            sketches: TableSketches::default(),
             report: Box::new(report),
         });
         let first_worker = shape.process * shape.threads;
@@ -170,6 +172,11 @@ impl Engine {
     /// The statistics of each worker of this process, which are at most a second old.
     pub fn stats(&self) -> Vec<WorkerStats> {
         lock(&self.shared.stats).values().cloned().collect()
+    }
+
+    /// A handle to this process's measurements of the tables, which are updated at every tick.
+    pub fn table_sketches(&self) -> TableSketches {
+        self.shared.sketches.clone()
     }
 
     /// Gives each worker its rows of each table, in the order in which they were sent. Rows of other shards are left

@@ -17,6 +17,7 @@ mod operators;
 mod peer;
 mod protocol;
 mod shard_exchange;
+mod table_sketch;
 mod wiring;
 mod worker;
 mod worker_commands;
@@ -29,6 +30,7 @@ pub use protocol::{
     WorkerStats,
 };
 pub use shard_exchange::ExchangeMessage;
+pub use table_sketch::{TableSketch, TableSketches, statistics_of};
 
 /// About how many rows an operator handles before the worker may turn to another: enough to amortize the fixed cost of
 /// a chunk, and few enough to stay in cache. It is a [weight](deltaflow_model::weight), so for wide rows it is 2 MiB.

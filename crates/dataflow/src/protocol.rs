@@ -198,6 +198,8 @@ pub struct TraceId {
 pub struct WorkerStats {
     /// The worker's index in its replica.
     pub worker: usize,
+    /// How long the worker had been running when it gathered these figures.
+    pub uptime: Duration,
     /// The CPU time that the worker and its merge thread have used.
     pub busy: Duration,
     /// The updates that the worker's operators have processed, including those of nodes that have been dropped.

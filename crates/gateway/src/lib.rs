@@ -13,6 +13,7 @@
 mod access;
 mod budget;
 mod decoding;
+mod explain;
 mod follow;
 mod gateway;
 mod http;

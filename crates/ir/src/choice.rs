@@ -1,11 +1,11 @@
-//! The planning decisions that depend on other views. The planner makes them once, and the catalog records them.
+//! The planning decisions that depend on other views or on the data. The planner makes them once, and the catalog records them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_model::{Value, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{NodeId, Statistics};
 
 /// The recorded decisions for one or more views that have the same shape and are planned as one query.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Choice {
     pub query: u128,
     /// The nodes that the query could have shared. Later choices add these up to decide which are worth building.
     pub candidates: SharingCandidates,
+    /// The figures from which the plan was made, for those of the query's tables that had any.
+    pub statistics: Statistics,
 }
 
 /// A query, split into its shape and the literals that it compares with `=`.

@@ -18,6 +18,7 @@ mod readers;
 mod relation;
 mod route;
 mod sharding;
+mod statistics;
 mod tier;
 mod top;
 
@@ -29,5 +30,6 @@ pub use node::{JoinKind, Node, NodeId, Recursion, RoutedInput, Selection, ViewPl
 pub use relation::{JoinType, Operator, Relation, Window};
 pub use route::{Among, AssignedWorker, Route};
 pub use sharding::{Place, Sharding};
+pub use statistics::{Statistics, TableStatistics};
 pub use tier::Tier;
 pub use top::{Expiry, Losers, Ranking, Top};

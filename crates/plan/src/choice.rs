@@ -1,4 +1,4 @@
-//! Makes the planning decisions that depend on other views, once for each new view, and records them in the catalog.
+//! Makes the planning decisions that depend on other views or on the data, once for each new view, and records them in the catalog.
 //!
 //! Invariant: a view's plan follows from the current catalog, and not from the catalog's history. Two replicas
 //! therefore agree on every row and error, even if one has seen every view come and go and the other has just started.
@@ -9,16 +9,21 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit, View};
 use deltaflow_ir::Relation;
-use deltaflow_ir::{Choice, Parameters, QueryTemplate, SharingCandidates};
+use deltaflow_ir::{Choice, Parameters, QueryTemplate, SharingCandidates, Statistics};
 use deltaflow_model::ViewId;
 
 use crate::Planner;
 use crate::lower::{LoweringContext, Sharing, SharingDemand, lower};
 use crate::parameterized::{ParameterizedPlan, choose_parameters, template_of};
 use crate::prepare::prepare;
+use crate::statistics::{Margin, recorded_statistics, restricted, tables_to_measure};
 
 /// From this many different queries on, new plans use per-query placement. See `journal/a-crowd-of-queries.md`.
 const PLACEMENT_THRESHOLD: usize = 200;
+
+/// The margin by which separate plans must be cheaper than a parameterized one, for the views to get them. The factor
+/// is large because later views of the same shape use a parameterized plan for nothing.
+const TO_SEPARATE: Margin = Margin { factor: 10.0, saving: 10_000.0 };
 
 /// A view that has no recorded choice yet, with its prepared query.
 struct NewView {
@@ -27,16 +32,17 @@ struct NewView {
     template: QueryTemplate,
 }
 
-/// Makes a [`Choice`] for the views that were added to `draft`, and applies the resulting edits to it.
+/// Makes a [`Choice`] for the views that were added to `draft`, and applies the resulting edits to it. `measured` has
+/// whatever is known of the [`tables_to_measure`] of those views, and may be empty.
 ///
 /// The caller must append the returned edits to its catalog change. A view without a choice still gives right answers,
 /// but shares little with other views.
-pub fn choose_plans(draft: &mut Catalog) -> Vec<Edit> {
-    choose_plans_with_threshold(PLACEMENT_THRESHOLD, draft)
+pub fn choose_plans(draft: &mut Catalog, measured: &Statistics) -> Vec<Edit> {
+    choose_plans_with_threshold(PLACEMENT_THRESHOLD, draft, measured)
 }
 
 /// Like [`choose_plans`], but uses per-query placement once there are `threshold` different queries.
-pub fn choose_plans_with_threshold(threshold: usize, draft: &mut Catalog) -> Vec<Edit> {
+pub fn choose_plans_with_threshold(threshold: usize, draft: &mut Catalog, measured: &Statistics) -> Vec<Edit> {
     let mut waiting: Vec<NewView> = draft.unplanned_views().map(NewView::new).collect();
     let mut planner = Planner::default();
     let mut edits = Vec::new();
@@ -47,7 +53,7 @@ pub fn choose_plans_with_threshold(threshold: usize, draft: &mut Catalog) -> Vec
         let is_ready = |view: &mut NewView| view.relation.views().all(|read| !unplanned.contains(&read));
         let ready: Vec<NewView> = waiting.extract_if(.., is_ready).collect();
         planner.add_views(draft, ready.iter().flat_map(|view| view.relation.views()));
-        for choice in choose(draft, &planner, &ready, threshold) {
+        for choice in choose(draft, &planner, &ready, threshold, measured) {
             edits.push(Edit::Plan(Arc::new(choice)));
             draft.edit(&edits[edits.len() - 1]).expect("a choice can always be recorded");
         }
@@ -57,8 +63,14 @@ pub fn choose_plans_with_threshold(threshold: usize, draft: &mut Catalog) -> Vec
 
 /// Makes the choices for `views`, which must not read each other. All of them list their sharing candidates before any
 /// choice is made, so that views that are created together can share with each other.
-fn choose(catalog: &Catalog, planner: &Planner, views: &[NewView], threshold: usize) -> Vec<Choice> {
-    let mut plans = group_by_shape(catalog, views);
+fn choose(
+    catalog: &Catalog,
+    planner: &Planner,
+    views: &[NewView],
+    threshold: usize,
+    measured: &Statistics,
+) -> Vec<Choice> {
+    let mut plans = with_statistics(catalog, planner, views, group_by_shape(catalog, views), measured);
     let older = catalog.choices().map(|choice| choice.query);
     let places_per_query =
         BTreeSet::from_iter(older.chain(plans.iter().map(|(_, choice)| choice.query))).len() >= threshold;
@@ -67,18 +79,55 @@ fn choose(catalog: &Catalog, planner: &Planner, views: &[NewView], threshold: us
     // Survey the sharing candidates. With per-query placement, a query's candidates depend on which joins the other
     // queries get built, so the survey runs twice.
     for _ in 0..=u8::from(places_per_query) {
-        let survey = LoweringContext { is_survey: true, ..planner.context(Sharing::By(&demand), places_per_query) };
-        plans.iter_mut().for_each(|(plan, choice)| choice.candidates = lower(&plan.relation, survey).candidates);
+        for (plan, choice) in &mut plans {
+            let context = planner.context(Sharing::By(&demand), places_per_query, &choice.statistics);
+            choice.candidates = lower(&plan.relation, LoweringContext { is_survey: true, ..context }).candidates;
+        }
         demand = demand_of(catalog, &plans);
     }
 
     // Lower each plan again, this time to decide what it shares. The shared nodes that one plan builds are free for those that follow.
     let decide = |(plan, choice): (ParameterizedPlan, Choice)| {
-        let shared = lower(&plan.relation, planner.context(Sharing::By(&demand), places_per_query)).whole_nodes();
+        let context = planner.context(Sharing::By(&demand), places_per_query, &choice.statistics);
+        let shared = lower(&plan.relation, context).whole_nodes();
         demand.fulfil(&shared);
         Choice { shared, places_per_query, ..choice }
     };
     plans.into_iter().map(decide).collect()
+}
+
+/// Gives each plan of `views` the figures that it is to be made from.
+///
+/// A parameterized plan computes the answer for every value of its parameters. Where the measurements show that this
+/// costs far more than the answers that are wanted, as it does when the literal is compared below a join that multiplies
+/// rows, each view gets a plan of its own instead.
+fn with_statistics(
+    catalog: &Catalog,
+    planner: &Planner,
+    views: &[NewView],
+    plans: Vec<(ParameterizedPlan, Choice)>,
+    measured: &Statistics,
+) -> Vec<(ParameterizedPlan, Choice)> {
+    let recorded = recorded_statistics(catalog);
+    let mut kept = Vec::new();
+    for (plan, choice) in plans {
+        let tables = tables_to_measure(catalog, &plan.relation);
+        let measured = restricted(measured, &tables);
+        let instances = Vec::from_iter(views.iter().filter(|view| choice.views().any(|id| id == view.id)));
+        let is_wasteful = !measured.is_empty() && plan.relation != instances[0].relation && {
+            let work = |relation| planner.work(relation, &measured, &measured);
+            TO_SEPARATE.prefers(work(&instances[0].relation) * instances.len() as f64, work(&plan.relation))
+        };
+        let plans = match is_wasteful {
+            true => instances.iter().filter_map(|view| parameterize(&[view], Parameters::default())).collect(),
+            false => vec![(plan, choice)],
+        };
+        for (plan, choice) in plans {
+            let statistics = planner.statistics_for(&plan.relation, restricted(&recorded, &tables), measured.clone());
+            kept.push((plan, Choice { statistics, ..choice }));
+        }
+    }
+    kept
 }
 
 /// Adds up the sharing candidates of the recorded and the `new` choices. Equal queries count once.
@@ -126,6 +175,7 @@ fn parameterize(views: &[&NewView], parameters: Parameters) -> Option<(Parameter
             places_per_query: false,
             query,
             candidates: SharingCandidates::new(),
+            statistics: Statistics::new(),
         },
     ))
 }

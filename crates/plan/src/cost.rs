@@ -13,8 +13,6 @@ use deltaflow_model::{Code, CommitTime, Error, Field, Result, Table, TableId, Ty
 use deltaflow_scalar::Expr;
 
 use crate::Planner;
-use crate::lower::Sharing;
-use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
 
 /// The maximum number of `UNION ALL` branches once all shared inputs are expanded. A worker passes each branch's rows
@@ -39,8 +37,7 @@ pub fn check_cost(catalog: &Catalog, relation: &Relation, now: Option<CommitTime
     let fixed = now.map(|_| prepare(&relation, now)).filter(|fixed| *fixed != moving);
     let planner = Planner::default();
     for prepared in fixed.into_iter().chain([moving]) {
-        let (graph, _) =
-            planner.plan_parameterized(&ParameterizedPlan::alone(prepared), Sharing::Existing(planner.graph()), false);
+        let (graph, _) = planner.plan_unshared(prepared);
         check_expression_heights(graph.iter().flat_map(|(_, node)| expressions(node)))?;
         check_branch_count(max_branches_in_plan(&graph))?;
     }

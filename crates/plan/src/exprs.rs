@@ -111,8 +111,8 @@ pub(crate) fn intern<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     })
 }
 
-/// Estimates the fraction of rows that pass all of `filter`. Views are planned before their data arrives, and must be
-/// planned alike everywhere, so the estimate uses fixed factors and no statistics.
+/// Estimates the fraction of rows that pass all of `filter` from fixed factors. `estimate.rs` refines this with
+/// statistics. The choice of what to share does not, since even the most selective copy has to test every row.
 pub(crate) fn selectivity(filter: &[Expr]) -> f64 {
     filter.iter().map(term_selectivity).product()
 }

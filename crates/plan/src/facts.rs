@@ -5,12 +5,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use deltaflow_ir::{AssignedWorker, Expiry, Graph, JoinKind, Node, NodeId, Ranking, Route, RoutedInput, Top};
+use deltaflow_ir::{
+    AssignedWorker, Expiry, Graph, JoinKind, Node, NodeId, Ranking, Route, RoutedInput, Statistics, TableStatistics,
+    Top,
+};
 use deltaflow_model::{Table, Value};
 use deltaflow_scalar::{Expr, Map};
 
 use crate::clock::offset_from_column;
-use crate::exprs::{as_column, selectivity};
+use crate::estimate::Estimate;
+use crate::exprs::as_column;
 
 /// What the planner knows about the output of one node.
 #[derive(Clone, Debug)]
@@ -30,8 +34,8 @@ pub(crate) struct Facts {
     pub(crate) only_expires: bool,
     /// Whether the output is small enough for every worker to hold a copy.
     pub(crate) small: bool,
-    /// An estimate of how fast the rows change. It has no unit, and serves only for comparison with another node's.
-    pub(crate) rate: f64,
+    /// The estimated size and rate of change. Unlike the other facts, it may be wrong, and so may affect only speed.
+    pub(crate) estimate: Estimate,
 }
 
 /// How a node's rows are partitioned among workers.
@@ -50,11 +54,22 @@ const SMALL_ROWS: u64 = 10_000;
 
 impl Facts {
     /// Derives the facts of the node `id`. `facts` must return those of its inputs.
-    pub(crate) fn of<'a>(id: NodeId, graph: &Graph, facts: impl Fn(NodeId) -> &'a Self) -> Self {
+    pub(crate) fn of<'a>(
+        id: NodeId,
+        graph: &Graph,
+        statistics: &Statistics,
+        facts: impl Fn(NodeId) -> &'a Self,
+    ) -> Self {
+        let estimate = Estimate::of(id, graph, statistics, &facts);
+        Self { estimate, ..Self::derive(id, graph, statistics, facts) }
+    }
+
+    /// Derives all the facts but the estimate.
+    fn derive<'a>(id: NodeId, graph: &Graph, statistics: &Statistics, facts: impl Fn(NodeId) -> &'a Self) -> Self {
         let width = graph.layouts(id).len();
         let routed = |input: &RoutedInput| facts(input.node).routed(&input.route);
         match graph.node(id) {
-            Node::Table(table) => Self::of_table(table),
+            Node::Table(table) => Self::of_table(table, statistics),
             Node::Constant { rows, .. } => Self::of_constant(rows, width),
             Node::Map { input, map } => facts(*input).mapped(map),
             Node::Failures { .. } => Self::unknown(width),
@@ -82,7 +97,7 @@ impl Facts {
             Node::Series { input, .. } => {
                 Self { keys: Vec::new(), small: false, ..facts(*input).clone().extended(width, false) }
             }
-            Node::Recursion { input, .. } => Self { rate: facts(input.node).rate, ..Self::unknown(width) },
+            Node::Recursion { .. } => Self::unknown(width),
             Node::Clock { input, .. } => facts(*input).clone().extended(width, false),
         }
     }
@@ -112,11 +127,11 @@ impl Facts {
             expiry: None,
             only_expires: false,
             small: false,
-            rate: 0.0,
+            estimate: Estimate::nothing(),
         }
     }
 
-    fn of_table(table: &Table) -> Self {
+    fn of_table(table: &Table, statistics: &Statistics) -> Self {
         Self {
             placement: Placement::Hashed(table.placement()),
             worker: None,
@@ -124,13 +139,8 @@ impl Facts {
             nullable: table.fields.iter().map(|field| field.nullable).collect(),
             expiry: table.event_time.zip(table.retention).map(|(column, retention)| Expiry { column, retention }),
             only_expires: table.only_grows(),
-            small: table.replicated,
-            // Assume that an event stream changes faster than a keyed table, which changes faster than reference data.
-            rate: match (table.replicated, table.key.is_empty() || table.append_only) {
-                (true, _) => 1.0,
-                (false, false) => 100.0,
-                (false, true) => 1000.0,
-            },
+            small: table.replicated || is_small_reference(table, statistics),
+            estimate: Estimate::nothing(),
         }
     }
 
@@ -156,7 +166,7 @@ impl Facts {
             expiry: None,
             only_expires: inputs.iter().all(|input| input.only_expires && input.expiry.is_none()),
             small: inputs.iter().all(|input| input.small),
-            rate: inputs.iter().map(|input| input.rate).sum(),
+            estimate: Estimate::nothing(),
         }
     }
 
@@ -181,7 +191,6 @@ impl Facts {
         let nullable = |column| self.is_nullable_after(&map.filter, column);
         Self {
             nullable: map.project.iter().map(|expr| expr.nullable(&nullable)).collect(),
-            rate: self.rate * selectivity(&map.filter),
             ..self.moved(|column| map.project.iter().position(|expr| as_column(expr) == Some(column)))
         }
     }
@@ -203,7 +212,7 @@ impl Facts {
             expiry: self.expiry.or(moved.expiry),
             only_expires: self.only_expires && right.only_expires && right.expiry.is_none(),
             small: self.small && right.small,
-            rate: self.rate + right.rate,
+            estimate: Estimate::nothing(),
         }
     }
 
@@ -212,7 +221,7 @@ impl Facts {
         let mut facts = self.prefix(keys);
         facts.nullable.resize(width, false);
         facts.keys.push((0..keys).collect());
-        Self { small: self.small || keys == 0, rate: self.rate / 4.0, ..facts }
+        Self { small: self.small || keys == 0, ..facts }
     }
 
     /// The facts after a temporal filter. A sliding `window` acts as a retention, unless rows already expire by another
@@ -266,6 +275,19 @@ impl Facts {
             ..self.clone()
         }
     }
+}
+
+/// Whether `statistics` show that `table` is reference data, which may be treated as if it had the hint `replicated`.
+fn is_small_reference(table: &Table, statistics: &Statistics) -> bool {
+    /// A copy of this many rows takes a few megabytes on each worker.
+    const MAX_ROWS: u64 = 50_000;
+    /// Each worker applies every change to its copy. At this rate that takes under 1% of its time.
+    const MAX_CHANGES_PER_MINUTE: u64 = 600_000;
+    let is_keyed_state = !table.key.is_empty() && !table.append_only && table.event_time.is_none();
+    let is_small = |measured: &TableStatistics| {
+        (1..=MAX_ROWS).contains(&measured.rows) && measured.changes_per_minute <= MAX_CHANGES_PER_MINUTE
+    };
+    is_keyed_state && statistics.get(&table.id).is_some_and(is_small)
 }
 
 /// Recognizes the input of a `Temporal` that admits each row at once, and retracts it a fixed time after one of its

@@ -6,13 +6,14 @@
 //!                                 columns                   or narrow         come from
 //! ```
 //!
-//! Start reading at [`Planner::follow`]. Decisions that depend on other views are made beforehand by [`choose_plans`],
+//! Start reading at [`Planner::follow`]. Decisions that depend on other views or on the data are made beforehand by [`choose_plans`],
 //! and recorded in the catalog. Nothing here does I/O or reads a clock, so the same catalog always gives the same
 //! nodes. The plans' data types are in `deltaflow_ir`.
 
 mod choice;
 mod clock;
 mod cost;
+mod estimate;
 mod explain;
 mod exprs;
 mod facts;
@@ -23,11 +24,13 @@ mod planner;
 mod prepare;
 mod rescale;
 mod sharding;
+mod statistics;
 
 pub use choice::{choose_plans, choose_plans_with_threshold};
 pub use cost::{check_cost, check_heights, check_union_branches};
-pub use explain::{NodeLabels, explain};
+pub use explain::{ExplainOptions, NodeLabels, OperatorUsage, explain};
 pub use lower::aggregate_over_frame;
 pub use planner::{Migration, Planner};
 pub use rescale::rescaling_routes;
 pub use sharding::shard_graph;
+pub use statistics::tables_to_measure;

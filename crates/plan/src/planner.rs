@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_catalog::Catalog;
-use deltaflow_ir::{Choice, Graph, Node, NodeId, Operator, Relation, Selection, ViewPlan};
+use deltaflow_ir::{Choice, Graph, Node, NodeId, Operator, Relation, Selection, Statistics, ViewPlan};
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -98,12 +98,19 @@ impl Planner {
         self.plans.keys().copied()
     }
 
-    /// Plans an ad-hoc query. If `now` is given, `now()` is that constant. Fails if the query reads a table or a view
-    /// that has been dropped or suspended.
-    pub fn query(&self, relation: &Relation, now: Option<CommitTime>) -> Result<(Graph, ViewPlan)> {
+    /// Plans an ad-hoc query, given the `measured` statistics of its tables. If `now` is given, `now()` is that
+    /// constant. Fails if the query reads a table or a view that has been dropped or suspended.
+    pub fn query(
+        &self,
+        relation: &Relation,
+        now: Option<CommitTime>,
+        measured: Statistics,
+    ) -> Result<(Graph, ViewPlan)> {
         self.check_sources(relation)?;
         let alone = ParameterizedPlan::alone(prepare(relation, now));
-        let (graph, mut plans) = self.plan_parameterized(&alone, Sharing::Existing(&self.graph), false);
+        let statistics = self.statistics_for(&alone.relation, Statistics::new(), measured);
+        let context = self.context(Sharing::Existing(&self.graph), false, &statistics);
+        let (graph, mut plans) = self.plan_parameterized(&alone, context);
         Ok((graph, plans.remove(0)))
     }
 
@@ -134,16 +141,17 @@ impl Planner {
         // parameterized plan are planned together.
         while let Some((&id, relation)) = wanted.first_key_value() {
             let relation = prepare(relation, None);
-            let (instances, parameterized, shared, places_per_query) = match choices
+            let recorded = choices
                 .get(&id)
-                .and_then(|choice| Some((choice, ParameterizedPlan::from_choice(choice, id, &relation)?)))
-            {
+                .and_then(|choice| Some((choice, ParameterizedPlan::from_choice(choice, id, &relation)?)));
+            let (instances, (graph, plans)) = match recorded {
                 Some((choice, parameterized)) => {
-                    (choice.views().collect(), parameterized, &choice.shared, choice.places_per_query)
+                    let sharing = Sharing::These(&choice.shared);
+                    let context = self.context(sharing, choice.places_per_query, &choice.statistics);
+                    (choice.views().collect(), self.plan_parameterized(&parameterized, context))
                 }
-                None => (vec![id], ParameterizedPlan::alone(relation), &BTreeSet::new(), false),
+                None => (vec![id], self.plan_unshared(relation)),
             };
-            let (graph, plans) = self.plan_parameterized(&parameterized, Sharing::These(shared), places_per_query);
             self.graph.import(&graph, plans[0].nodes());
             self.plans
                 .extend(instances.into_iter().zip(plans).filter(|(instance, _)| wanted.remove(instance).is_some()));
@@ -151,18 +159,37 @@ impl Planner {
     }
 
     /// The context for lowering a query beside this planner's views.
-    pub(crate) fn context<'a>(&'a self, sharing: Sharing<'a>, places_per_query: bool) -> LoweringContext<'a> {
-        LoweringContext { graph: &self.graph, views: &self.plans, sharing, is_survey: false, places_per_query }
+    pub(crate) fn context<'a>(
+        &'a self,
+        sharing: Sharing<'a>,
+        places_per_query: bool,
+        statistics: &'a Statistics,
+    ) -> LoweringContext<'a> {
+        LoweringContext {
+            graph: &self.graph,
+            views: &self.plans,
+            sharing,
+            is_survey: false,
+            places_per_query,
+            statistics,
+        }
+    }
+
+    /// Plans a prepared query by itself, without sharing and without statistics.
+    pub(crate) fn plan_unshared(&self, relation: Relation) -> (Graph, Vec<ViewPlan>) {
+        let nothing_shared = BTreeSet::new();
+        let unmeasured = Statistics::new();
+        let context = self.context(Sharing::These(&nothing_shared), false, &unmeasured);
+        self.plan_parameterized(&ParameterizedPlan::alone(relation), context)
     }
 
     /// Returns a graph with only the nodes that `parameterized` needs, and a plan for each of its instances.
     pub(crate) fn plan_parameterized(
         &self,
         parameterized: &ParameterizedPlan,
-        sharing: Sharing<'_>,
-        places_per_query: bool,
+        context: LoweringContext<'_>,
     ) -> (Graph, Vec<ViewPlan>) {
-        let Lowered { mut graph, root, .. } = lower(&parameterized.relation, self.context(sharing, places_per_query));
+        let Lowered { mut graph, root, .. } = lower(&parameterized.relation, context);
 
         // A view fails when a view that it reads does, so it takes over the error nodes of those views and adds its
         // own.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use deltaflow_ir::{Graph, Node, NodeId, Route};
+use deltaflow_ir::{Graph, Node, NodeId, Route, Statistics};
 
 use crate::facts::{Facts, Placement};
 
@@ -13,7 +13,7 @@ use crate::facts::{Facts, Placement};
 pub fn rescaling_routes(graph: &Graph) -> BTreeMap<NodeId, Route> {
     let mut facts = BTreeMap::new();
     for id in graph.reachable(graph.iter().map(|(id, _)| id)) {
-        facts.insert(id, Facts::of(id, graph, |input| &facts[&input]));
+        facts.insert(id, Facts::of(id, graph, &Statistics::new(), |input| &facts[&input]));
     }
     let is_partial = |id: NodeId| {
         matches!(graph.node(id), Node::Top { input, top }

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use deltaflow_ir::{Graph, Node, NodeId, Route, RoutedInput, Sharding, Tier, ViewPlan};
+use deltaflow_ir::{Graph, Node, NodeId, Route, RoutedInput, Sharding, Statistics, Tier, ViewPlan};
 
 use crate::facts::{Facts, Placement};
 
@@ -41,7 +41,7 @@ pub fn shard_graph<'a>(sharding: Sharding, graph: Graph, plans: impl IntoIterato
 
 impl Rewriting<'_> {
     fn visit(&mut self, id: NodeId) {
-        self.facts.insert(id, Facts::of(id, self.old, |input| &self.facts[&input]));
+        self.facts.insert(id, Facts::of(id, self.old, &Statistics::new(), |input| &self.facts[&input]));
         let node = self.old.node(id);
         let new = match node {
             Node::Join { .. } | Node::Union(_) => {
@@ -54,8 +54,8 @@ impl Rewriting<'_> {
         self.rewritten.insert(id, new);
     }
 
-    /// Moves a node to the merging tier if its output is probably much smaller than its input. There are no statistics,
-    /// so the guess goes by the kind of operator. A wrong guess only costs speed.
+    /// Moves a node to the merging tier if its output is probably much smaller than its input. A node's tier must not depend
+    /// on one view's statistics, so the guess goes by the kind of operator. A wrong guess only costs speed.
     fn suited_tier(&self, node: &Node) -> Tier {
         let from = node.inputs().first().map_or(Tier::Every, |&input| self.tier(input));
         let is_table = |id| matches!(self.old.node(id), Node::Table(_));

@@ -74,7 +74,11 @@ impl Syntax {
             Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
             Syntax::Verify(_) => Some(Statement::verdict_fields()),
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
-            Syntax::Connector(_) | Syntax::CancelQuery(_) | Syntax::SuspendView(_) | Syntax::ResumeView(_) => None,
+            Syntax::Connector(_)
+            | Syntax::CancelQuery(_)
+            | Syntax::SuspendView(_)
+            | Syntax::ResumeView(_)
+            | Syntax::ReplanView(_) => None,
             Syntax::Purge { table, condition } => binder.purge(table, condition).map(|_| None)?,
             Syntax::ListConnectors(kind) => Some(show::connector_fields(*kind)),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
@@ -134,15 +138,16 @@ impl Syntax {
             &Syntax::CancelQuery(id) => define::cancel_query(catalog, id),
             Syntax::SuspendView(name) => define::suspend_view(catalog, name),
             Syntax::ResumeView(name) => define::resume_view(catalog, name),
+            Syntax::ReplanView(name) => define::replan_view(catalog, name),
             Syntax::FinalView(view) => define::create_view(catalog, view, true),
             Syntax::Subscribe { views, after, copy } => {
                 Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })
             }
-            Syntax::ExplainQuery { query, verbose } => {
-                Ok(Statement::Explain { relation: binder.query(query)?.relation, verbose: *verbose })
+            Syntax::ExplainQuery { query, verbose, analyze } => {
+                Ok(Statement::Explain { relation: binder.query(query)?.relation, verbose: *verbose, analyze: *analyze })
             }
-            Syntax::ExplainView { name, verbose } => {
-                Ok(Statement::Explain { relation: definition_of(catalog, name)?, verbose: *verbose })
+            Syntax::ExplainView { name, verbose, analyze } => {
+                Ok(Statement::Explain { relation: definition_of(catalog, name)?, verbose: *verbose, analyze: *analyze })
             }
             Syntax::Access(access) => define::access(catalog, access),
             Syntax::Connector(statement) => define::connector(catalog, statement),

@@ -55,6 +55,8 @@ pub enum Statement {
         relation: Relation,
         /// Whether each operator is shown with its id.
         verbose: bool,
+        /// Whether each operator is shown with the time and the memory that it is using.
+        analyze: bool,
     },
     /// `CREATE TOKEN`.
     Issue(Issue),

@@ -29,7 +29,7 @@ fn plan_here(script: &str) -> Result<()> {
             edits.iter().try_for_each(|edit| catalog.edit(edit))?;
         }
     }
-    choose_plans(&mut catalog);
+    choose_plans(&mut catalog, &Default::default());
     let graph = Planner::default().follow(&catalog).graph;
     let graph: Graph = postcard::from_bytes(&postcard::to_stdvec(&graph).unwrap()).unwrap();
     for (_, node) in graph.iter() {

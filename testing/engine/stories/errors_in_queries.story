@@ -105,8 +105,8 @@ HINT:   Leave it out: materialized views are always current.
 
 EXPLAIN ANALYZE SELECT 1
 ---
-ERROR:  EXPLAIN ANALYZE is not supported [not_supported]
-HINT:   Use EXPLAIN. The console shows what a running view costs.
+ERROR:  EXPLAIN ANALYZE needs a materialized view that is running [not_supported]
+HINT:   Create the view first, or leave out ANALYZE.
 
 SHOW CREATE VIEW v
 ---

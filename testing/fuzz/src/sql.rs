@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{Graph, Node, Sharding};
 use deltaflow_model::{Chunk, Code, CommitTime, Op, Result, Table, Value};
-use deltaflow_plan::{Planner, choose_plans, explain};
+use deltaflow_plan::{ExplainOptions, Planner, choose_plans, explain};
 use deltaflow_sql::{Parsed, SelectSource, Statement, WriteStatement, parse};
 
 use crate::cost::SMALL_INPUT_BYTES;
@@ -82,22 +82,18 @@ fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
     match statement.bind(catalog, &parameters, NOW)? {
         Statement::Define { edits, .. } => {
             edits.iter().try_for_each(|edit| catalog.edit(edit))?;
-            choose_plans(catalog);
+            choose_plans(catalog, &Default::default());
             let stored: Catalog = postcard::from_bytes(&postcard::to_stdvec(catalog).unwrap()).unwrap();
             install(planner(&stored).graph());
         }
         Statement::Select { source: SelectSource::Query { relation, .. }, .. }
         | Statement::Write(WriteStatement { source: SelectSource::Query { relation, .. }, .. }) => {
-            let (graph, mut plan) = planner(catalog).query(&relation, Some(NOW))?;
+            let (graph, mut plan) = planner(catalog).query(&relation, Some(NOW), Default::default())?;
             install(&deltaflow_plan::shard_graph(Sharding { leaves: 2, root_shards: 1 }, graph, [&mut plan]));
         }
-        Statement::Explain { relation, verbose } => {
-            explain(
-                catalog,
-                &relation,
-                if verbose { Sharding { leaves: 2, root_shards: 1 } } else { Sharding::WHOLE },
-                verbose,
-            )?;
+        Statement::Explain { relation, verbose, .. } => {
+            let sharding = if verbose { Sharding { leaves: 2, root_shards: 1 } } else { Sharding::WHOLE };
+            explain(catalog, &relation, &ExplainOptions { sharding, verbose, ..ExplainOptions::default() })?;
         }
         _ => {}
     }

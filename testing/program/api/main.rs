@@ -9,6 +9,7 @@ mod intruders;
 mod limits;
 mod many_clients;
 mod openings;
+mod planning;
 mod postgres;
 mod restart;
 mod roles;

@@ -98,3 +98,24 @@ async fn columns_are_added_and_views_replaced_among_shards() {
     }
     load.finish().await;
 }
+
+#[tokio::test]
+async fn shards_are_measured_for_the_planner_which_also_does_without_them() {
+    let cluster = Cluster::up("--nodes 16 --shards 3 --root-shards 1", &[]).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let gateway = Gateway { http, address: cluster.listing().http[0].clone() };
+    gateway.sql("CREATE TABLE parcels (src int, dst int); CREATE TABLE depots (id int, region int)").await;
+    gateway.sql("INSERT INTO depots SELECT i, i % 10 FROM generate_series(1, 50000) i").await;
+    gateway.sql("INSERT INTO parcels SELECT i, i * 7 % 50000 FROM generate_series(1, 50000) i").await;
+    gateway.sql("SELECT count(*) FROM parcels").await;
+
+    // In the order that is written, the first join has 250 million rows.
+    let query = "SELECT count(*) FROM depots a JOIN depots b USING (region) JOIN parcels ON a.id = src AND b.id = dst";
+    gateway.sql(&format!("CREATE MATERIALIZED VIEW same_region AS {query}")).await;
+    assert_eq!(timeout(TIMEOUT, gateway.sql("TABLE same_region")).await.unwrap()[0], 9999);
+    gateway.sql("EXPLAIN ANALYZE same_region").await;
+
+    let nodes = Vec::from_iter(cluster.listing().nodes.into_iter().map(|node| node.name.to_string()));
+    cluster.kill(&Vec::from_iter(nodes.iter().map(String::as_str).filter(|name| name.starts_with("worker")))).await;
+    gateway.sql("CREATE MATERIALIZED VIEW sources AS SELECT region FROM parcels JOIN depots ON id = src").await;
+}

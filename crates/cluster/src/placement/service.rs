@@ -13,7 +13,7 @@ use crate::exchange_client;
 use crate::feed::{Follower, Positions};
 use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
 use crate::replica::Replica;
-use crate::stats::ProcessStats;
+use crate::stats::{ProcessStats, sketch_tables};
 
 /// Limits the rate at which a checkpoint is sent, since its sender belongs to the only replica that is serving.
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
@@ -36,6 +36,12 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
             .borrow()
             .as_ref()
             .map(|(replica, _)| WorkerResponse::Condition(replica.health.lock().condition())),
+        WorkerRequest::Sketches { tables, at_least } => Some(WorkerResponse::Sketches(match node.status() {
+            WorkerStatus::Leading { .. } | WorkerStatus::Assisting => {
+                sketch_tables(&node.health, &tables, at_least).await
+            }
+            WorkerStatus::Idle | WorkerStatus::Absent => Vec::new(),
+        })),
         WorkerRequest::Parts => Some(WorkerResponse::Parts(node.host.folder.parts().await)),
         WorkerRequest::Fetch(part) => return send_part(&node, part, &replies).await,
         WorkerRequest::Join { config, process } => return formation::join(&node, config, process, replies).await,

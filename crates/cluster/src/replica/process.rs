@@ -60,6 +60,7 @@ impl Process {
             EngineReport::CheckpointAbandoned { time } => drop(hand_in.try_send((time, None))),
             report => publish(report),
         });
+        health.lock().sketches = Some(engine.table_sketches());
         let saver = Saver { states, ledger, folder, incarnation, process, health: health.clone(), every };
         (Self { engine: Some(engine), failure, health: health.clone() }, saver)
     }

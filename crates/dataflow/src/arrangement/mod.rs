@@ -84,7 +84,7 @@ pub(crate) struct Size {
 
 impl Size {
     /// How many rows would disappear if these runs were merged with all older ones.
-    fn undone_rows(self) -> usize {
+    pub(crate) fn undone_rows(self) -> usize {
         2 * self.retractions + self.replacements
     }
 }

@@ -28,6 +28,7 @@ use deltaflow_model::{Chunk, CommitTime, Diff, ValueRef, containment, diffs};
 
 pub(crate) use self::table::{Narrow, content as table_content};
 use crate::arrangement::{Arrangement, RunFormat, Snapshot};
+use crate::table_sketch::SharedSketch;
 
 /// An operator's output, which is computed lazily. A piece may be empty.
 pub(crate) type Pieces = Box<dyn Iterator<Item = Chunk>>;
@@ -63,6 +64,11 @@ pub(crate) trait PhysicalOperator {
 
     /// Declares that from the next step on, only these output columns are read. The others may then hold anything.
     fn note_columns_read(&mut self, _columns: &BTreeSet<usize>) {}
+
+    /// The measurements that a table's operator keeps. Other operators have none.
+    fn table_sketch(&self) -> Option<SharedSketch> {
+        None
+    }
 }
 
 /// How an operator's input may be divided into steps. A very wide time always comes in several.

@@ -2,14 +2,18 @@
 //!
 //! The input is in the order in which it was sent: a positive diff is an upsert, and a negative one a delete.
 
+use std::sync::Arc;
+
 use deltaflow_ir::Expiry;
 use deltaflow_model::{self as model, Chunk, CommitTime, Diff};
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use super::schedule::{self, Schedule};
 use super::{Intake, PhysicalOperator, Pieces, first_input, one};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
+use crate::table_sketch::{SharedSketch, TableSketch};
 
 /// The weight of the changes that are applied to a table's rows at once.
 const RUN_WEIGHT: usize = 4 * PIECE_WEIGHT;
@@ -19,6 +23,7 @@ pub(super) struct TableOperator {
     /// The table's rows. This is `None` if rows leave only by expiring, since `expiries` then holds each of them.
     rows: Option<Arrangement>,
     expiries: Option<(Expiry, Schedule)>,
+    sketch: SharedSketch,
 }
 
 pub(super) fn formats(table: &model::Table) -> Vec<RunFormat> {
@@ -46,7 +51,8 @@ fn is_only_a_schedule(table: &model::Table) -> bool {
 impl PhysicalOperator for TableOperator {
     fn step(&mut self, now: CommitTime, sent: Vec<Vec<Chunk>>) -> Pieces {
         let expired = self.expiries.as_mut().map(|(_, schedule)| schedule.release(now));
-        let expired = expired.into_iter().flatten();
+        let sketch = Arc::clone(&self.sketch);
+        let expired = expired.into_iter().flatten().inspect(move |expired| sketch.lock().record(expired));
         let sent = first_input(&sent);
         let mut changes = match &self.rows {
             Some(rows) if !self.table.key.is_empty() => upsert(rows, &sent),
@@ -59,6 +65,10 @@ impl PhysicalOperator for TableOperator {
             changes = expiry.unexpired(&changes, now);
             schedule.add(now, &changes.negate(), expiry.of_each(&changes).map(|time| time.0 as i64).collect());
         }
+        let mut sketch = self.sketch.lock();
+        sketch.advance_to(now);
+        sketch.record(&changes);
+        drop(sketch);
         let mut pieces = expired.chain([changes]);
         let Some(rows) = self.rows.clone() else { return Box::new(pieces) };
         // An ordinary tick makes one run. After a long outage the whole table may expire, and that makes many.
@@ -75,6 +85,10 @@ impl PhysicalOperator for TableOperator {
     fn intake(&self) -> Intake {
         Intake::InOrder
     }
+
+    fn table_sketch(&self) -> Option<SharedSketch> {
+        Some(Arc::clone(&self.sketch))
+    }
 }
 
 impl TableOperator {
@@ -83,7 +97,14 @@ impl TableOperator {
             let column = table.event_time.expect("a table with a retention has an event time");
             (Expiry { column, retention }, Schedule::new(&arrangements[arrangements.len() - 1], now))
         });
-        Self { table: table.clone(), rows: (!is_only_a_schedule(table)).then(|| arrangements[0].clone()), expiries }
+        let rows = (!is_only_a_schedule(table)).then(|| arrangements[0].clone());
+
+        // A schedule holds one retraction for each row, and none of them undoes another.
+        let size = arrangements[0].size();
+        let undone_rows = if rows.is_some() { size.undone_rows() } else { 0 };
+        let restored = content(table, &arrangements[0].latest(), now);
+        let sketch = TableSketch::new(table, now, size.rows.saturating_sub(undone_rows), restored);
+        Self { table: table.clone(), rows, expiries, sketch: Arc::new(Mutex::new(sketch)) }
     }
 }
 

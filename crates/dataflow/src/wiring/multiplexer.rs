@@ -69,7 +69,12 @@ impl Multiplexer {
     }
 
     pub(crate) fn has_peers(&self) -> bool {
-        self.channel.workers() > 1
+        self.workers() > 1
+    }
+
+    /// The number of workers in the replica.
+    pub(crate) fn workers(&self) -> usize {
+        self.channel.workers()
     }
 
     pub(crate) fn is_assigned(&self, assigned: AssignedWorker) -> bool {

@@ -79,9 +79,13 @@ impl Worker {
             }
         };
         inlets.extend(rescaling_route.map(|route| self.rescale(id, route, &meter)));
+        let sketch = operator.table_sketch();
         let running = self.scheduler.launch(Harness::new(operator, inlets, now, meter).writing(&arrangements));
         self.nodes.insert(id, InstalledNode { running, arrangements, opening: now });
-        if matches!(node, Node::Table(_)) && self.feed_table(id, sent) {
+        if let (Node::Table(table), Some(sketch)) = (node, sketch)
+            && self.feed_table(id, sent)
+        {
+            self.sketches.register(&sketch, table, self.place, self.index, self.multiplexer.workers());
             self.sink(SinkId { node: id, instance_width: 0, purpose: Purpose::Pacing });
         }
     }

@@ -33,7 +33,7 @@ use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::context::EngineContext;
 use crate::shard_exchange::Arrival;
 use crate::wiring::{BufferPool, Multiplexer, Network, Outlet, Running, Scheduler};
-use crate::{EngineReport, MemoryBudget, Opening, RescalingState, Run, TraceId, WorkerState};
+use crate::{EngineReport, MemoryBudget, Opening, RescalingState, Run, TableSketches, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
 const MAINTENANCE_EVERY: Duration = Duration::from_millis(800);
@@ -87,6 +87,7 @@ struct Worker {
     clock: Outlet,
     memory: Arc<MemoryBudget>,
     place: Place,
+    sketches: TableSketches,
     /// The nodes of all shards.
     graph: Graph,
     /// The nodes that run in this shard.
@@ -128,6 +129,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
     let mut mailbox = Mailbox::new(&mut network, links);
     let mut worker = Worker::new(index, &mut network, context, state);
     let mut next_maintenance = Instant::now();
+    let started = Instant::now();
 
     while !context.stopping.load(Ordering::Relaxed) {
         while let Some(command) = mailbox.next() {
@@ -136,7 +138,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
         let has_more = worker.work(&context.report);
         if Instant::now() >= next_maintenance {
             next_maintenance = Instant::now() + MAINTENANCE_EVERY;
-            context.publish(stats::gather(&worker));
+            context.publish(stats::gather(&worker, started.elapsed()));
             worker.nodes.values().flat_map(|node| &node.arrangements).for_each(Arrangement::tidy);
             worker.report_failures();
         }
@@ -155,6 +157,7 @@ impl Worker {
             clock: Outlet::default(),
             memory: Arc::clone(&context.memory),
             place: context.place,
+            sketches: context.sketches.clone(),
             graph: Graph::default(),
             nodes: BTreeMap::new(),
             tables: BTreeMap::new(),

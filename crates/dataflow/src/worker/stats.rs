@@ -1,5 +1,7 @@
 //! Lets other threads see what a worker is doing and holding.
 
+use std::time::Duration;
+
 use deltaflow_ir::NodeId;
 use deltaflow_model::CommitTime;
 use rustix::time::{ClockId, clock_gettime};
@@ -8,10 +10,11 @@ use super::{InstalledNode, Worker};
 use crate::arrangement::{Arrangement, Size, merge_thread_busy};
 use crate::{NodeStats, WorkerStats};
 
-pub(super) fn gather(worker: &Worker) -> WorkerStats {
+pub(super) fn gather(worker: &Worker, uptime: Duration) -> WorkerStats {
     let nodes: Vec<_> = worker.nodes.iter().map(|(&id, node)| node_stats(id, node, worker.now)).collect();
     WorkerStats {
         worker: worker.index,
+        uptime,
         busy: merge_thread_busy() + clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
         updates: worker.retired_updates + nodes.iter().map(|node| node.updates).sum::<u64>(),
         nodes,

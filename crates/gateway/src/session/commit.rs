@@ -13,14 +13,12 @@ use std::time::Duration;
 use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_log::TableLease;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_plan::choose_plans;
 use deltaflow_sql::Statement;
 
 use super::changes::find_again;
 use super::shadow_view::{ShadowViews, shadow_views_for};
 use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
-use crate::offload::offload;
 
 /// The length of the table lease for each attempt to run a transaction again. A lease ends with its commit, so the
 /// length matters only to slow statements, and if this node fails. The longest is shorter than the time for which a
@@ -59,12 +57,12 @@ impl SqlSession {
     async fn backfill_shadow_views(&mut self) -> Result<()> {
         while self.transaction.edits().iter().any(|edit| matches!(edit, Edit::Replace(view) if view.materialized)) {
             self.transaction.refresh().await?;
-            let mut draft = self.transaction.catalog().clone();
+            let draft = self.transaction.catalog().clone();
             let edits = self.transaction.edits();
             let Some(views) = shadow_views_for(edits, &draft) else { break };
             let version = draft.version();
             let ids = views.iter().map(|view| view.id).collect();
-            let plans = offload(move || choose_plans(&mut draft)).await;
+            let plans = self.transaction.choose_plans(draft).await;
             let edits = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view)))).chain(plans).collect();
             if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
                 let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };
@@ -97,8 +95,10 @@ impl SqlSession {
         let steps = std::mem::take(&mut self.transaction.steps);
         let mut last = None;
         let shadow_views = self.transaction.shadow_views.take();
+        let statistics = self.transaction.statistics.take();
         self.transaction.discard();
         self.transaction.shadow_views = shadow_views;
+        self.transaction.statistics = statistics;
         self.transaction.refresh().await?;
         for step in steps {
             match step {

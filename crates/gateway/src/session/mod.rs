@@ -24,11 +24,9 @@ use std::sync::Arc;
 use deltaflow_catalog::{Edit, Privilege};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, ViewId};
-use deltaflow_plan::explain;
 use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, WriteStatement};
 
 use self::transaction::Step;
-use crate::offload::offload;
 use crate::read::Answer;
 pub(crate) use deltaflow_sql::Settings;
 
@@ -117,10 +115,10 @@ impl SqlSession {
                 let rows = deltaflow_connectors::list(head, self.transaction.catalog(), kind, &fields);
                 Ok(StatementOutcome::Rows(Answer { time: head.time, fields, rows }))
             }
-            Statement::Explain { relation, verbose } => {
+            Statement::Explain { relation, verbose, analyze } => {
                 let catalog = self.transaction.catalog().clone();
-                let sharding = self.gateway.replicas.sharding();
-                let plan = offload(move || explain(&catalog, &relation, sharding, verbose)).await?;
+                let plan =
+                    self.interruptible(self.gateway.explain(catalog, relation, self.time(), verbose, analyze)).await?;
                 Ok(StatementOutcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
         }

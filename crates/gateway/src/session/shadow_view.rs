@@ -128,7 +128,7 @@ mod tests {
         let mut catalog = Catalog::default();
         let mut planner = Planner::default();
         let mut commit = |catalog: &mut Catalog, edits: Vec<Edit>, mut draft: Catalog| {
-            let edits = [edits, choose_plans(&mut draft)].concat();
+            let edits = [edits, choose_plans(&mut draft, &Default::default())].concat();
             catalog.apply(&CatalogChange { version: catalog.version(), edits }).unwrap();
             let running = planner.graph().clone();
             planner.follow(catalog).graph.iter().filter(|&(node, _)| !running.contains(node)).count()

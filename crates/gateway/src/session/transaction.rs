@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Privilege};
+use deltaflow_ir::Statistics;
 use deltaflow_log::{Position, Reading, TableLease, Write};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
-use deltaflow_plan::choose_plans;
+use deltaflow_plan::{choose_plans, tables_to_measure};
 use deltaflow_sql::Statement;
 
 use super::call::StatementCall;
@@ -44,6 +45,9 @@ pub(super) struct Transaction {
     /// Whether any statement has asked the replicas for rows.
     pub has_read: bool,
     pub shadow_views: Option<ShadowViews>,
+    /// The figures from which new views are planned. They are measured once, so that a view and its shadow view get the
+    /// same plan.
+    pub statistics: Option<Statistics>,
 }
 
 /// One statement, in the form that is needed to run it again.
@@ -80,6 +84,7 @@ impl Transaction {
             calls: 0,
             has_read: false,
             shadow_views: None,
+            statistics: None,
         }
     }
 
@@ -244,12 +249,24 @@ impl Transaction {
     }
 
     /// The definitions' edits, with the plans of the views that they create.
-    async fn planned_change(&self) -> Result<CatalogChange> {
+    async fn planned_change(&mut self) -> Result<CatalogChange> {
         let mut draft = self.catalog.clone();
         let drop_edits = self.shadow_views.as_ref().map(|it| it.drop_edits(&draft)).unwrap_or_default();
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
-        let plans = offload(move || choose_plans(&mut draft)).await;
+        let plans = self.choose_plans(draft).await;
         Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), drop_edits, plans].concat() })
+    }
+
+    /// Returns the edits that record the plans of the new views in `draft`.
+    pub(super) async fn choose_plans(&mut self, mut draft: Catalog) -> Vec<Edit> {
+        if self.statistics.is_none() {
+            let tables: BTreeSet<_> =
+                draft.unplanned_views().flat_map(|view| tables_to_measure(&draft, &view.relation)).collect();
+            let committed = tables.into_iter().filter(|&table| self.head.catalog.table(table).is_some()).collect();
+            self.statistics = Some(self.gateway.replicas.statistics(committed, self.head.time).await);
+        }
+        let measured = self.statistics.clone().unwrap_or_default();
+        offload(move || choose_plans(&mut draft, &measured)).await
     }
 
     async fn commit_rows(

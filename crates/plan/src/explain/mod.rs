@@ -4,17 +4,19 @@
 
 mod columns;
 mod label;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit, Item, View};
-use deltaflow_ir::{Graph, Node, NodeId, QueryTemplate, Relation, Selection, Sharding, ViewPlan};
+use deltaflow_ir::{Graph, Node, NodeId, QueryTemplate, Relation, Selection, Sharding, Statistics, ViewPlan};
 use deltaflow_model::{Code, Error, Result, ViewId};
 use itertools::Itertools;
 
 pub use self::label::NodeLabels;
 use self::label::stored;
+pub use self::usage::OperatorUsage;
 use crate::parameterized::template_of;
 use crate::prepare::prepare;
 use crate::{Planner, choose_plans, shard_graph};
@@ -32,25 +34,44 @@ struct Drawing<'a> {
     /// The nodes that have been given a number, in the order of their numbers.
     numbered: Vec<NodeId>,
     labels: NodeLabels<'a>,
-    shows_ids: bool,
+    options: &'a ExplainOptions,
     text: String,
 }
 
-/// Prints the plan that `relation` has, or would have, as a materialized view under `sharding`, and which other views
-/// share its nodes. With `verbose`, each node shows its id, by which the metrics know it.
-pub fn explain(catalog: &Catalog, relation: &Relation, sharding: Sharding, verbose: bool) -> Result<String> {
+/// How to plan and print a query.
+#[derive(Default)]
+pub struct ExplainOptions {
+    /// The cluster's shards.
+    pub sharding: Sharding,
+    /// The figures from which a new view would be planned.
+    pub measured: Statistics,
+    /// Whether each node shows its id, by which the metrics know it.
+    pub verbose: bool,
+    /// For `EXPLAIN ANALYZE`, what each running node uses.
+    pub usage: Option<BTreeMap<NodeId, OperatorUsage>>,
+}
+
+/// Prints the plan that `relation` has, or would have, as a materialized view, and which other views share its nodes.
+pub fn explain(catalog: &Catalog, relation: &Relation, options: &ExplainOptions) -> Result<String> {
     // The query is planned as a view in a copy of the catalog, so that it shares what such a view would share.
     let mut draft = catalog.clone();
     let mut planner = Planner::default();
     let id = find_or_create(&mut draft, relation)?;
-    choose_plans(&mut draft);
+    if options.usage.is_some() && catalog.view(id).is_none() {
+        return Err(Error::new(Code::NotSupported, "EXPLAIN ANALYZE needs a materialized view that is running")
+            .with_hint("Create the view first, or leave out ANALYZE."));
+    }
+    choose_plans(&mut draft, &options.measured);
     planner.follow(&draft);
     let mut plan = planner.plan(id).cloned().ok_or_else(|| Error::new(Code::ViewSuspended, "the view is suspended"))?;
     let others = catalog.materialized_views().filter(|view| view.id != id);
     let mut others = others.filter_map(|view| Some((view.name.as_str(), planner.plan(view.id)?.clone()))).collect_vec();
-    let graph =
-        shard_graph(sharding, planner.graph().clone(), others.iter_mut().map(|(_, plan)| plan).chain([&mut plan]));
-    Ok(draw(&graph, &plan, others.iter().map(|(name, plan)| (*name, plan)), verbose))
+    let graph = shard_graph(
+        options.sharding,
+        planner.graph().clone(),
+        others.iter_mut().map(|(_, plan)| plan).chain([&mut plan]),
+    );
+    Ok(draw(&graph, &plan, others.iter().map(|(name, plan)| (*name, plan)), options))
 }
 
 /// Finds the materialized view that computes `relation`, or else creates one in `draft`.
@@ -80,7 +101,7 @@ fn draw<'a>(
     graph: &'a Graph,
     plan: &ViewPlan,
     others: impl Iterator<Item = (&'a str, &'a ViewPlan)>,
-    shows_ids: bool,
+    options: &'a ExplainOptions,
 ) -> String {
     let mut drawing = Drawing {
         graph,
@@ -88,7 +109,7 @@ fn draw<'a>(
         mentions: BTreeMap::new(),
         numbered: Vec::new(),
         labels: NodeLabels::new(graph, plan.nodes()),
-        shows_ids,
+        options,
         text: String::new(),
     };
     for (name, other) in others {
@@ -99,6 +120,14 @@ fn draw<'a>(
 
     drawing.selection("Rows", &plan.rows);
     plan.errors.iter().for_each(|errors| drawing.selection("Errors", errors));
+    if let Some(usage) = &options.usage {
+        let nodes = graph.reachable(plan.nodes());
+        let own =
+            nodes.iter().filter(|&&node| !drawing.users.contains_key(&node) && !graph.node(node).inputs().is_empty());
+        let own: OperatorUsage = own.filter_map(|node| usage.get(node)).copied().sum();
+        let all: OperatorUsage = nodes.iter().filter_map(|node| usage.get(node)).copied().sum();
+        drawing.text += &format!("This view alone: {own}\nWith its tables and what it shares: {all}\n");
+    }
     drawing.text
 }
 
@@ -125,10 +154,13 @@ impl Drawing<'_> {
             self.numbered.push(id);
             self.text += &format!("[{}] ", self.numbered.len());
         }
-        if self.shows_ids {
+        if self.options.verbose {
             self.text += &format!("{id} ");
         }
         self.text += &self.labels.label(id);
+        if let Some(usage) = &self.options.usage {
+            self.text += &format!("  ({})", usage.get(&id).copied().unwrap_or_default());
+        }
         let users = self.users.get(&id).map_or(&[][..], Vec::as_slice);
         if users.len() > users_above && !matches!(node, Node::Table(_)) {
             self.text += &format!("  -- shared with {}", names(users));

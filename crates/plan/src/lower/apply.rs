@@ -5,6 +5,7 @@ use deltaflow_scalar::{Expr, Map};
 
 use super::context::Lowering;
 use super::stream::Stream;
+use crate::estimate::Estimate;
 use crate::exprs::{as_column, conjuncts, inline, is_never_true, simplify};
 use crate::facts::Facts;
 
@@ -12,6 +13,11 @@ impl Lowering<'_> {
     /// The facts of the stream's node, before the stream's own filter and projection.
     pub(super) fn facts(&self, stream: &Stream) -> &Facts {
         &self.facts[&stream.node]
+    }
+
+    /// The estimate for the stream's own rows and columns, after its filter and projection.
+    pub(super) fn estimate(&self, stream: &Stream) -> Estimate {
+        self.facts(stream).estimate.mapped(&stream.map)
     }
 
     /// Whether no two rows of `stream` agree on all of `exprs`.

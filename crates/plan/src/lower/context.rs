@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use deltaflow_ir::{AssignedWorker, Graph, Node, NodeId, Relation, SharingCandidates, ViewPlan};
+use deltaflow_ir::{AssignedWorker, Graph, Node, NodeId, Relation, SharingCandidates, Statistics, ViewPlan};
 use deltaflow_model::{Type, Value, ViewId};
 use deltaflow_scalar::Expr;
 
@@ -23,6 +23,8 @@ pub(crate) struct LoweringContext<'a> {
     pub(crate) is_survey: bool,
     /// Whether each grouping runs on one assigned worker. See `placement.rs`.
     pub(crate) places_per_query: bool,
+    /// The figures from which sizes and rates are estimated.
+    pub(crate) statistics: &'a Statistics,
 }
 
 /// The state of lowering one query.
@@ -51,7 +53,7 @@ impl Lowering<'_> {
     pub(super) fn add(&mut self, node: Node) -> NodeId {
         let id = self.graph.add(node);
         if !self.facts.contains_key(&id) {
-            let facts = Facts::of(id, &self.graph, |input| &self.facts[&input]);
+            let facts = Facts::of(id, &self.graph, self.context.statistics, |input| &self.facts[&input]);
             self.facts.insert(id, facts);
         }
         id

@@ -53,6 +53,7 @@ pub(crate) struct Lowered {
 
 /// Plans a relation that has been [prepared](crate::prepare).
 pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
+    let relation = &join::regroup_joins(relation);
     let mut lowering = Lowering {
         context,
         graph: Graph::default(),

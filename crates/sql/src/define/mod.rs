@@ -20,7 +20,7 @@ pub(crate) use self::alter::alter_table;
 pub(crate) use self::connector::connector;
 pub(crate) use self::drop::drop;
 pub(crate) use self::recovery::{cancel_query, purge};
-pub(crate) use self::suspension::{resume_view, suspend_view};
+pub(crate) use self::suspension::{replan_view, resume_view, suspend_view};
 pub(crate) use self::table::create_table;
 pub(crate) use self::view::create_view;
 use crate::{Statement, names, system};

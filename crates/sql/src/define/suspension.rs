@@ -1,9 +1,10 @@
-//! `ALTER MATERIALIZED VIEW ... SUSPEND` and `RESUME`. Both are idempotent, so they are safe to send again.
+//! `ALTER MATERIALIZED VIEW ... SUSPEND`, `RESUME` and `REPLAN`. Each is safe to send again.
 
 use deltaflow_catalog::{Catalog, Edit, Item, View};
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Result, ViewId};
 use sqlparser::ast;
 
+use super::replace::replace;
 use crate::{Statement, names};
 
 const TAG: &str = "ALTER MATERIALIZED VIEW";
@@ -25,6 +26,13 @@ pub(crate) fn resume_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<S
     }
     let is_suspended = catalog.suspension(view.id).is_some();
     Ok(Statement::Define { tag: TAG, edits: Vec::from_iter(is_suspended.then_some(Edit::Resume(view.id))) })
+}
+
+/// Replaces the view by itself, so that it and every view that reads it are planned from the tables as they are now.
+pub(crate) fn replan_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<Statement> {
+    let view = materialized_view(catalog, name)?;
+    let renewed = catalog.on_whole_tables(View { id: ViewId(catalog.next_id()), ..view.clone() });
+    Ok(Statement::Define { tag: TAG, edits: replace(catalog, renewed)? })
 }
 
 fn materialized_view<'a>(catalog: &'a Catalog, name: &ast::ObjectName) -> Result<&'a View> {

@@ -53,10 +53,12 @@ pub(crate) enum Syntax {
     ExplainQuery {
         query: Box<ast::Query>,
         verbose: bool,
+        analyze: bool,
     },
     ExplainView {
         name: ast::ObjectName,
         verbose: bool,
+        analyze: bool,
     },
     Access(AccessSyntax),
     Connector(ConnectorStatement),
@@ -74,6 +76,8 @@ pub(crate) enum Syntax {
     SuspendView(ast::ObjectName),
     /// `ALTER MATERIALIZED VIEW name RESUME`.
     ResumeView(ast::ObjectName),
+    /// `ALTER MATERIALIZED VIEW name REPLAN`.
+    ReplanView(ast::ObjectName),
     List(Listing),
     Session(Control),
 }
@@ -234,8 +238,10 @@ fn alter_view(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
         Ok(Syntax::SuspendView(name))
     } else if take_words(parser, &["resume"]) {
         Ok(Syntax::ResumeView(name))
+    } else if take_words(parser, &["replan"]) {
+        Ok(Syntax::ReplanView(name))
     } else {
-        parser.expected("SUSPEND or RESUME", parser.peek_token())
+        parser.expected("SUSPEND, RESUME or REPLAN", parser.peek_token())
     }
 }
 
@@ -251,12 +257,15 @@ fn subscribe(parser: &mut Parser<'_>, copy: bool) -> Result<Syntax, ParserError>
 }
 
 fn explain(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
+    // A view may itself be called `analyze`.
+    let has_more = parser.peek_nth_token_ref(1).token != Token::EOF;
+    let analyze = has_more && (take_words(parser, &["analyze"]) || take_words(parser, &["analyse"]));
     let verbose = take_words(parser, &["verbose"]);
     let says_view = take_words(parser, &["materialized", "view"]) || take_words(parser, &["view"]);
     if says_view || parser.peek_nth_token_ref(1).token == Token::EOF {
-        parser.parse_object_name(false).map(|name| Syntax::ExplainView { name, verbose })
+        parser.parse_object_name(false).map(|name| Syntax::ExplainView { name, verbose, analyze })
     } else {
-        parser.parse_query().map(|query| Syntax::ExplainQuery { query, verbose })
+        parser.parse_query().map(|query| Syntax::ExplainQuery { query, verbose, analyze })
     }
 }
 

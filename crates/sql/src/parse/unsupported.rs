@@ -59,15 +59,12 @@ pub(super) fn check_kind(parser: &Parser<'_>) -> Result<()> {
     }
 }
 
-/// Refuses the forms of `EXPLAIN`, `SHOW` and `ALTER` that other databases have, which our own parsers would misread.
+/// Refuses the forms of `SHOW` and `ALTER` that other databases have, which our own parsers would misread.
 pub(super) fn check_variant(parser: &Parser<'_>) -> Result<()> {
     let is = |at: usize, word: &str| is_word(&parser.peek_nth_token_ref(at).token, word);
-    let has_more = parser.peek_nth_token_ref(2).token != Token::EOF;
     // The action follows the view's name, which may have several parts and come after `IF EXISTS`.
-    let names_our_action = || (4..11).any(|at| is(at, "suspend") || is(at, "resume"));
-    if is(0, "explain") && (is(1, "analyze") || is(1, "analyse")) && has_more {
-        Err(unsupported("EXPLAIN ANALYZE").with_hint("Use EXPLAIN. The console shows what a running view costs."))
-    } else if is(0, "show") && is(1, "create") {
+    let names_our_action = || (4..11).any(|at| is(at, "suspend") || is(at, "resume") || is(at, "replan"));
+    if is(0, "show") && is(1, "create") {
         Err(unsupported("SHOW CREATE").with_hint("Read the definition from pg_views or pg_matviews."))
     } else if is(0, "alter") && is(1, "materialized") && !names_our_action() {
         Err(unsupported("this form of ALTER MATERIALIZED VIEW").with_hint("Use CREATE OR REPLACE to change a view."))

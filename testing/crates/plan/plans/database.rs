@@ -1,9 +1,9 @@
 //! A catalog and a planner that follows it, driven by SQL.
 
 use deltaflow_catalog::{Catalog, CatalogChange};
-use deltaflow_ir::Sharding;
+use deltaflow_ir::{Sharding, Statistics};
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_plan::{Migration, Planner, choose_plans, choose_plans_with_threshold, explain};
+use deltaflow_plan::{ExplainOptions, Migration, Planner, choose_plans, choose_plans_with_threshold, explain};
 use deltaflow_sql::{Statement, parse};
 
 /// The planning half of a database, without any engine.
@@ -13,6 +13,7 @@ pub(crate) struct Database {
     pub(crate) planner: Planner,
     pub(crate) sharding: Sharding,
     pub(crate) places_per_query: bool,
+    pub(crate) measured: Statistics,
 }
 
 impl Database {
@@ -35,9 +36,9 @@ impl Database {
             all.extend(edits);
         }
         all.extend(if self.places_per_query {
-            choose_plans_with_threshold(0, &mut draft)
+            choose_plans_with_threshold(0, &mut draft, &self.measured)
         } else {
-            choose_plans(&mut draft)
+            choose_plans(&mut draft, &self.measured)
         });
         self.catalog.apply(&CatalogChange { version: self.catalog.version(), edits: all })?;
         Ok(self.planner.follow(&self.catalog))
@@ -45,7 +46,11 @@ impl Database {
 
     pub(crate) fn explain(&self, statement: &str) -> Result<String> {
         match parse(statement)?[0].bind(&self.catalog, &[], CommitTime(0))? {
-            Statement::Explain { relation, verbose } => explain(&self.catalog, &relation, self.sharding, verbose),
+            Statement::Explain { relation, verbose, .. } => {
+                let options =
+                    ExplainOptions { sharding: self.sharding, measured: self.measured.clone(), verbose, usage: None };
+                explain(&self.catalog, &relation, &options)
+            }
             other => panic!("not an EXPLAIN: {other:?}"),
         }
     }

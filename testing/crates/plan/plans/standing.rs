@@ -185,7 +185,7 @@ impl Run {
     }
 
     fn ask(&mut self, relation: &Relation) -> ViewId {
-        let (graph, plan) = self.database.planner.query(relation, Some(self.time)).unwrap();
+        let (graph, plan) = self.database.planner.query(relation, Some(self.time), Default::default()).unwrap();
         self.next_query += 1;
         let id = ViewId(self.next_query);
         self.engine.send(Command::Install { graph, tables: Vec::new(), views: vec![(id, plan, Opening::Content)] });

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Item};
 use deltaflow_dataflow::{Changes, Engine, EngineReport, WorkerStats};
-use deltaflow_ir::{Node, Place, Sharding};
+use deltaflow_ir::{Node, Place, Sharding, Statistics, TableStatistics};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
 use deltaflow_plan::{Migration, Planner, choose_plans, choose_plans_with_threshold};
 use deltaflow_scalar::text;
@@ -46,6 +46,8 @@ pub struct Rig {
     due_checkpoints: Vec<usize>,
     /// How many queries it takes for per-query placement to be used, in place of the usual hundreds.
     pub per_query_threshold: Option<usize>,
+    /// If this is set, queries are planned from statistics that are made up from it.
+    pub statistics_seed: Option<u64>,
 }
 
 /// Every view's changes at each time that it has completed.
@@ -110,6 +112,7 @@ impl Rig {
             due_drops,
             due_checkpoints,
             per_query_threshold,
+            statistics_seed: None,
         };
         rig.tick(time, &[]);
         rig
@@ -136,9 +139,10 @@ impl Rig {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             change.edits.extend(edits);
         }
+        let statistics = self.statistics();
         change.edits.extend(match self.per_query_threshold {
-            Some(per_query_threshold) => choose_plans_with_threshold(per_query_threshold, &mut draft),
-            None => choose_plans(&mut draft),
+            Some(per_query_threshold) => choose_plans_with_threshold(per_query_threshold, &mut draft, &statistics),
+            None => choose_plans(&mut draft, &statistics),
         });
         self.position.catalog.apply(&change)?;
         let migration = self.position.planner.follow(&self.position.catalog);
@@ -152,7 +156,8 @@ impl Rig {
         let Statement::Select { source: SelectSource::Query { relation, .. }, fields, .. } = statement else {
             return Ok(None);
         };
-        let (graph, plan) = self.position.planner.query(&relation, self.is_whole().then_some(self.time()))?;
+        let (graph, plan) =
+            self.position.planner.query(&relation, self.is_whole().then_some(self.time()), self.statistics())?;
         self.migrate(Migration { graph, views: vec![(id, plan)], ..Migration::default() });
         self.wait_until(|rig| rig.history.contains_key(&id));
         self.migrate(Migration { dropped_views: vec![id], ..Migration::default() });
@@ -202,6 +207,18 @@ impl Rig {
     /// Returns the table called `name`, which must exist.
     pub fn table(&self, name: &str) -> &Table {
         self.catalog().get(name).and_then(Item::as_table).expect("the table exists")
+    }
+
+    /// Made-up statistics, which change with the catalog. No statistics, however wrong, may change an answer.
+    fn statistics(&self) -> Statistics {
+        let Some(seed) = self.statistics_seed else { return Statistics::new() };
+        let dice = Dice::new(seed ^ self.catalog().version());
+        let figures = |table: &Table| {
+            let rows = dice.pick(&[0, 3, 1000, 40_000, 5_000_000]);
+            let distinct = table.fields.iter().map(|_| rows.min(dice.pick(&[1, 10, 10_000, u64::MAX]))).collect();
+            TableStatistics { rows, changes_per_minute: dice.pick(&[0, 1000, 20_000_000]), distinct }
+        };
+        self.catalog().tables().map(|table| (table.id, figures(table))).collect()
     }
 
     fn is_whole(&self) -> bool {

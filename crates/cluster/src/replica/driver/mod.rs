@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{AdHocQuery, Build};
-use deltaflow_dataflow::{Command, Opening};
+use deltaflow_dataflow::{Command, Opening, statistics_of};
 use deltaflow_log::flow_control::{BackpressureDecision, ViewBackpressure};
 use deltaflow_log::{LogReader, Position, Progress, Tick, Writer};
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
-use deltaflow_plan::{Migration, Planner};
+use deltaflow_plan::{Migration, Planner, tables_to_measure};
 use deltaflow_scalar::meter;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
@@ -188,7 +188,14 @@ impl Driver {
         let now = self.host.place.is_whole().then_some(self.position.time);
         let room_bytes = max_bytes.map_or(usize::MAX, |_| MAX_CONSTANT_BYTES);
         let too_large = || Err(Error::new(Code::TooLarge, "the query's constants come to more than a role's may"));
-        let plan = move || meter::within(room_bytes, || planner.query(&relation, now)).unwrap_or_else(too_large);
+
+        // The plan is made once, here, so this process's own partitions may stand for the tables.
+        let tables = Vec::from_iter(tables_to_measure(&self.position.catalog, &relation));
+        let sketches = self.health.lock().sketches.clone().unwrap_or_default();
+        let plan = move || {
+            let measured = statistics_of(sketches.read(&tables));
+            meter::within(room_bytes, || planner.query(&relation, now, measured)).unwrap_or_else(too_large)
+        };
         let (graph, plan) = match blocking(plan).await {
             Ok(planned) => planned,
             Err(error) => return drop(answer.send(Err(error))),

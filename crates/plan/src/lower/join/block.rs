@@ -107,8 +107,10 @@ impl Lowering<'_> {
         let project = kept.iter().map(|&column| rows.column(columns.position(column))).collect();
         let rows =
             self.apply(rows, Map { filter: filter.iter().map(|term| columns.relocate(term)).collect(), project });
-        block.parts[step.left] = JoinPart { rows, columns: Needed::new(kept) };
-        block.parts.remove(step.right);
+
+        // The result takes the earlier of the two positions, so that the parts stay in the order that was written.
+        block.parts[step.left.min(step.right)] = JoinPart { rows, columns: Needed::new(kept) };
+        block.parts.remove(step.left.max(step.right));
     }
 
     /// Applies the remaining filters and the projection to the block's last part.

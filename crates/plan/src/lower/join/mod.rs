@@ -5,8 +5,10 @@ mod key;
 mod order;
 mod pair;
 mod partial;
+mod regroup;
 mod window;
 
 pub(super) use self::block::{JoinBlock, JoinPart, JoinStep};
 pub(super) use self::key::{Key, take_right_terms};
 pub(super) use self::partial::tighten;
+pub(super) use self::regroup::regroup_joins;

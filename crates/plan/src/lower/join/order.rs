@@ -4,14 +4,17 @@
 //! joins the outermost dimensions first: `scans JOIN (manifests JOIN routes)`. The fast stream then needs a single
 //! probe, and is never stored under another key. The choice looks at nodes and not at filters, so queries over the same
 //! tables get the same joins, and can share them.
+//!
+//! A lookup never adds rows, so lookups come first. Any other join may multiply them, and among those the one with the
+//! smallest estimated output comes first. Where the estimates are equal, the order is the one that was written.
 
 use std::collections::{BTreeSet, HashMap};
 
-use deltaflow_ir::NodeId;
+use deltaflow_ir::{JoinKind, NodeId};
 use deltaflow_scalar::Expr;
 
-use super::block::{JoinBlock, JoinPart, JoinStep};
-use crate::exprs::selectivity;
+use super::block::{JoinBlock, JoinStep};
+use crate::estimate::{Estimate, JoinSide};
 use crate::lower::context::Lowering;
 
 /// The kinds of join step, from the most to the least preferred.
@@ -33,9 +36,11 @@ enum StepKind {
 #[derive(PartialEq, PartialOrd)]
 struct Rank {
     kind: StepKind,
+    /// For a step that is not a lookup, its estimated rows and then the positions of its parts, the later one first.
+    output: Option<(f64, [usize; 2])>,
     must_move: bool,
     rate: f64,
-    /// A tie-break that does not depend on the order in which the query names its tables.
+    /// A tie-break between lookups that does not depend on the order in which the query names its tables.
     nodes: [NodeId; 2],
     left_key: Vec<usize>,
 }
@@ -43,14 +48,14 @@ struct Rank {
 impl Lowering<'_> {
     /// The best step to take next, or `None` if only one part is left.
     pub(in crate::lower) fn next_step(&self, block: &JoinBlock) -> Option<JoinStep> {
-        // Consider each pair of parts that a condition connects. If there is none, multiply the two slowest parts.
+        // Consider each pair of parts that a condition connects. If there is none, multiply the two smallest parts.
         let mut steps: Vec<(JoinStep, StepKind)> =
             connections(block).into_iter().map(|pair| self.step(block, pair)).collect();
         if steps.is_empty() {
-            let mut slowest: Vec<usize> = (0..block.parts.len()).collect();
-            slowest
-                .sort_by(|&a, &b| self.filtered_rate(&block.parts[a]).total_cmp(&self.filtered_rate(&block.parts[b])));
-            steps.push((self.step(block, (*slowest.get(1)?, slowest[0])).0, StepKind::Product));
+            let rows: Vec<f64> = block.parts.iter().map(|part| self.estimate(&part.rows).rows).collect();
+            let mut smallest: Vec<usize> = (0..block.parts.len()).collect();
+            smallest.sort_by(|&a, &b| rows[a].total_cmp(&rows[b]));
+            steps.push((self.step(block, (*smallest.get(1)?, smallest[0])).0, StepKind::Product));
         }
 
         // A lookup is preferred if its right side makes no lookup itself.
@@ -77,7 +82,7 @@ impl Lowering<'_> {
             let right_key: Vec<Expr> = step.keys.iter().map(|key| key.right.clone()).collect();
             let is_lookup = self.is_unique_on(&block.parts[right].rows, &right_key);
             let rows = &block.parts[left].rows;
-            ((is_lookup, self.facts(rows).rate, rows.node), step)
+            ((is_lookup, self.facts(rows).estimate.rate, rows.node), step)
         });
         let ((is_lookup, ..), step) = if back.0 > forth.0 { back } else { forth };
         let kind = match (is_lookup, step.keys.is_empty()) {
@@ -91,17 +96,27 @@ impl Lowering<'_> {
     fn rank(&self, block: &JoinBlock, step: &JoinStep, kind: StepKind) -> Rank {
         let left = &block.parts[step.left];
         let right = &block.parts[step.right];
-        let rate = match kind {
-            StepKind::LeafLookup | StepKind::Lookup => self.facts(&left.rows).rate + self.facts(&right.rows).rate,
-            _ => self.filtered_rate(left) * self.filtered_rate(right),
-        };
+        let written = [step.left.max(step.right), step.left.min(step.right)];
+        let output = (kind > StepKind::Lookup).then(|| (self.estimate_step(block, step).rows, written));
+        let rate = self.facts(&left.rows).estimate.rate + self.facts(&right.rows).estimate.rate;
         let nodes = [left.rows.node, right.rows.node];
         let left_key = left.rows.node_columns(&step.left_key());
-        Rank { kind, must_move: self.must_move(block, step), rate, nodes, left_key }
+        Rank { kind, output, must_move: self.must_move(block, step), rate, nodes, left_key }
     }
 
-    fn filtered_rate(&self, part: &JoinPart) -> f64 {
-        self.facts(&part.rows).rate * selectivity(&part.rows.map.filter)
+    /// The estimated output of an inner join of the step's parts, with their filters applied.
+    pub(in crate::lower) fn estimate_step(&self, block: &JoinBlock, step: &JoinStep) -> Estimate {
+        let right_key = step.keys.iter().map(|key| key.right.clone()).collect();
+        let sides = [(step.left, step.left_key()), (step.right, right_key)].map(|(part, key)| {
+            let rows = &block.parts[part].rows;
+            (self.estimate(rows), self.is_unique_on(rows, &key), key)
+        });
+        let [left, right] = sides.each_ref().map(|(estimate, is_unique, key)| JoinSide {
+            estimate,
+            key: key.iter().map(|part| estimate.values_of(part)).collect(),
+            is_unique: *is_unique,
+        });
+        Estimate::of_join(&left, &right, JoinKind::Inner)
     }
 }
 

@@ -6,6 +6,7 @@ use deltaflow_ir::{JoinKind, Node, NodeId, Route, RoutedInput};
 use deltaflow_scalar::{Expr, Map};
 
 use super::key::Key;
+use crate::estimate::{Estimate, JoinSide};
 use crate::exprs::{as_column, conjuncts, inline, inline_map, selectivity};
 use crate::facts::Placement;
 use crate::lower::context::Lowering;
@@ -14,9 +15,13 @@ use crate::lower::stream::Stream;
 /// A filter that passes a smaller fraction of rows than this saves more in probes than a narrow copy costs.
 const SELECTIVE: f64 = 0.5;
 
-/// The estimated rate from which a join side is guarded against hot keys. It is half the rate that `facts.rs` assumes
-/// for a keyed table, so such a table counts as busy if at least half of its rows pass the filter.
+/// The changes per second from which a join side is guarded against hot keys. It is half the rate that `estimate.rs`
+/// assumes for a keyed table, so such a table counts as busy if at least half of its rows pass the filter.
 const BUSY_RATE: f64 = 50.0;
+
+/// A join multiplies rows if its output is this many times as large as both of its inputs together. The factor leaves
+/// room for the error of distinct counts, so that a join on a column that happens to be unique does not count.
+const MULTIPLYING: f64 = 2.0;
 
 /// One input of a join.
 struct Side {
@@ -133,7 +138,13 @@ impl Lowering<'_> {
     /// Returns each side as a stream over a node that is arranged by the join key, either whole or narrow.
     fn arrange_both(&mut self, sides: [Side; 2], kind: JoinKind) -> [Stream; 2] {
         let routes = self.routes(&sides, kind);
-        let wholes = [0, 1].map(|at| self.whole(&sides[at], &routes[at], at == 1));
+
+        // A whole arrangement defers the side's filter, which must not wait until the join has multiplied the rows.
+        let multiplies = kind == JoinKind::Inner && self.multiplies(&sides);
+        let wholes = [0, 1].map(|at| {
+            let must_filter_first = multiplies && !sides[at].rows.map.filter.is_empty();
+            if must_filter_first { None } else { self.whole(&sides[at], &routes[at], at == 1) }
+        });
         let join_is_shared = match &wholes {
             [Some(left), Some(right)] => {
                 let join = self.add(Node::Join { left: left.arranged, right: right.arranged, kind });
@@ -145,6 +156,18 @@ impl Lowering<'_> {
             Some(whole) if join_is_shared || whole.is_preferred => sides[at].rows.on(whole.arranged),
             _ => self.narrow(&sides[at], &routes[at]),
         })
+    }
+
+    /// Whether an inner join of the sides' nodes, without their filters, would have many more rows than they do.
+    fn multiplies(&self, sides: &[Side; 2]) -> bool {
+        let [left, right] = sides.each_ref().map(|Side { rows, key, .. }| {
+            let facts = self.facts(rows);
+            let is_unique = facts.is_unique_on(&key.iter().filter_map(as_column).collect::<Vec<_>>());
+            let key = key.iter().map(|part| facts.estimate.values_of(part)).collect();
+            JoinSide { estimate: &facts.estimate, key, is_unique }
+        });
+        Estimate::of_join(&left, &right, JoinKind::Inner).rows
+            > MULTIPLYING * (left.estimate.rows + right.estimate.rows)
     }
 
     /// Chooses a route for each side that moves as few rows as possible. The routes name positions in the key.
@@ -179,7 +202,7 @@ impl Lowering<'_> {
     /// Whether to spread each key of a side over several workers. That costs a few copies of the other side, so it is
     /// done only for a busy side that is not unique on the key. See `journal/hot-keys-in-joins.md`.
     fn may_have_hot_keys(&self, Side { rows, key, .. }: &Side) -> bool {
-        let is_busy = self.facts(rows).rate * selectivity(&rows.map.filter) >= BUSY_RATE;
+        let is_busy = self.estimate(rows).rate >= BUSY_RATE;
         is_busy && !self.facts(rows).is_unique_on(&key.iter().filter_map(as_column).collect::<Vec<_>>())
     }
 

@@ -1,0 +1,288 @@
+//! Measures each table for the planner: its rows, its rate of change, and the distinct values of its columns.
+//!
+//! Each worker keeps a [`TableSketch`] of its partition of each table. Distinct values are counted by HyperLogLog, whose
+//! sketches can be merged, so [`statistics_of`] can combine those of any number of workers, shards and replicas.
+//!
+//! Invariant: a sketch takes a bounded amount of memory, is never saved, and has no effect on what the engine reports.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use deltaflow_ir::{Place, Statistics, TableStatistics};
+use deltaflow_model::{Chunk, CommitTime, Table, TableId};
+use hyperloglockless::HyperLogLog;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// A HyperLogLog of this precision takes 1 KiB and has a standard error of 3%, which is ample for comparing plans.
+const PRECISION: u8 = 10;
+/// Only this many leading columns are measured, which bounds the memory and the work per row of a wide table.
+const MAX_COLUMNS: usize = 64;
+/// The rate of change is an exponential moving average with this time constant.
+const RATE_WINDOW_MS: f64 = 60_000.0;
+/// A generation takes in at least this many rows, so that a tiny table's sketches are not replaced at every tick.
+const MIN_GENERATION_ROWS: u64 = 10_000;
+/// Rows are routed by their plain hash, so a worker's rows agree on some of its bits. This seed gives unrelated bits.
+const SEED: u64 = 0x5851_f42d_4c95_7f2d;
+
+/// One worker's measurements of its partition of one table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableSketch {
+    table: TableId,
+    partition: TablePartition,
+    /// The last tick that the sketch includes.
+    as_of: CommitTime,
+    rows: i64,
+    /// The number of changes, each weighted by how recent it is. At a steady rate it is the changes of one window.
+    recent_changes: f64,
+    /// The table's primary key, which may be empty.
+    key: Vec<usize>,
+    /// A HyperLogLog cannot forget a value. So that deleted and expired rows stop counting, a new generation begins
+    /// whenever twice as many rows as the partition holds have been inserted, and only two generations are kept.
+    current: Generation,
+    previous: Option<Generation>,
+}
+
+/// The part of a table that one worker holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct TablePartition {
+    shard: usize,
+    /// The number of shards among which the table is divided.
+    shards: usize,
+    worker: usize,
+    /// The number of workers in the worker's replica.
+    workers: usize,
+}
+
+/// The distinct values among the rows that were inserted during some period.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Generation {
+    inserted: u64,
+    keys: HyperLogLog,
+    columns: Vec<HyperLogLog>,
+}
+
+/// A sketch that a table's operator updates and other threads read.
+pub(crate) type SharedSketch = Arc<Mutex<TableSketch>>;
+
+/// The sketches of the tables that the workers of one process are running.
+#[derive(Clone, Default)]
+pub struct TableSketches(Arc<Mutex<SketchesByTableAndWorker>>);
+
+type SketchesByTableAndWorker = BTreeMap<(TableId, usize), Weak<Mutex<TableSketch>>>;
+
+impl TableSketches {
+    /// Copies the sketches of `tables`.
+    pub fn read(&self, tables: &[TableId]) -> Vec<TableSketch> {
+        let all = self.0.lock();
+        let wanted = tables.iter().flat_map(|&table| all.range((table, 0)..=(table, usize::MAX)));
+        wanted.filter_map(|(_, sketch)| Some(sketch.upgrade()?.lock().clone())).collect()
+    }
+
+    /// Lists a worker's sketch of `table` for as long as its operator runs, in place of any earlier one.
+    pub(crate) fn register(&self, sketch: &SharedSketch, table: &Table, place: Place, worker: usize, workers: usize) {
+        sketch.lock().partition = match table.replicated {
+            true => TablePartition { shard: 0, shards: 1, worker, workers },
+            false => TablePartition { shard: place.shard, shards: place.sharding.leaves, worker, workers },
+        };
+        let mut all = self.0.lock();
+        all.retain(|_, sketch| sketch.strong_count() > 0);
+        all.insert((table.id, worker), Arc::downgrade(sketch));
+    }
+}
+
+impl TableSketch {
+    /// The table that was measured.
+    pub fn table(&self) -> TableId {
+        self.table
+    }
+
+    /// The last tick that the sketch includes.
+    pub fn as_of(&self) -> CommitTime {
+        self.as_of
+    }
+
+    /// Starts the sketch of a partition that has about `estimated_rows`, from the first pieces of its `content`.
+    pub(crate) fn new(
+        table: &Table,
+        now: CommitTime,
+        estimated_rows: usize,
+        content: impl Iterator<Item = Chunk>,
+    ) -> Self {
+        /// This many rows take about a millisecond to read, and cover the whole of a table of reference data.
+        const MAX_SAMPLED_ROWS: i64 = 20_000;
+        let mut sketch = Self {
+            table: table.id,
+            partition: TablePartition::default(),
+            as_of: now,
+            rows: 0,
+            recent_changes: 0.0,
+            key: table.key.clone(),
+            current: Generation::new(table.fields.len().min(MAX_COLUMNS)),
+            previous: None,
+        };
+        for piece in content {
+            sketch.record(&piece);
+            if sketch.rows >= MAX_SAMPLED_ROWS {
+                sketch.rows = sketch.rows.max(estimated_rows as i64);
+                break;
+            }
+        }
+        Self { recent_changes: 0.0, ..sketch }
+    }
+
+    /// Moves on to the tick at `now`.
+    pub(crate) fn advance_to(&mut self, now: CommitTime) {
+        let elapsed_ms = now.since(self.as_of).as_millis() as f64;
+        self.recent_changes *= RATE_WINDOW_MS / (RATE_WINDOW_MS + elapsed_ms);
+        self.as_of = now;
+    }
+
+    /// Takes in some changes to the table.
+    pub(crate) fn record(&mut self, changes: &Chunk) {
+        let inserted: i64 = changes.diffs().iter().filter(|&&diff| diff > 0).sum();
+        let net: i64 = changes.diffs().iter().sum();
+        self.rows += net;
+        self.recent_changes += (2 * inserted - net) as f64;
+        if inserted == 0 {
+            return;
+        }
+        if self.current.inserted >= MIN_GENERATION_ROWS.max(2 * self.rows.max(0) as u64) {
+            let next = Generation::new(self.current.columns.len());
+            self.previous = Some(std::mem::replace(&mut self.current, next));
+        }
+
+        // The values of retracted rows are added too. They were in the table until now, and skipping them costs more.
+        self.current.inserted += inserted as u64;
+        let mut hashes = vec![SEED; changes.len()];
+        let mut add = |counter: &mut HyperLogLog, columns: &[usize]| {
+            hashes.fill(SEED);
+            columns.iter().for_each(|&column| changes.column(column).mix_into(&mut hashes));
+            hashes.iter().for_each(|&hash| counter.insert_hash(hash));
+        };
+        self.current.columns.iter_mut().enumerate().for_each(|(column, counter)| add(counter, &[column]));
+        if !self.key.is_empty() {
+            add(&mut self.current.keys, &self.key);
+        }
+    }
+}
+
+impl Generation {
+    fn new(columns: usize) -> Self {
+        let counter = HyperLogLog::seeded(PRECISION, 0);
+        Self { inserted: 0, columns: vec![counter.clone(); columns], keys: counter }
+    }
+
+    /// Adds the rows of `other`. A column that only one of the two has is dropped.
+    fn merge(mut self, other: Self) -> Self {
+        self.inserted += other.inserted;
+        self.columns.truncate(other.columns.len());
+        let counters = self.columns.iter_mut().zip(&other.columns).chain([(&mut self.keys, &other.keys)]);
+        counters.for_each(|(own, other)| own.union(other).expect("all sketches have the same precision"));
+        self
+    }
+}
+
+/// Estimates the statistics of whole tables from the `sketches` of some of their partitions. Sketches of the same
+/// partition from several replicas count once.
+pub fn statistics_of(sketches: Vec<TableSketch>) -> Statistics {
+    let by_table = sketches.into_iter().into_group_map_by(|sketch| sketch.table);
+    by_table.into_iter().map(|(table, sketches)| (table, combine(sketches))).collect()
+}
+
+/// Combines at least one sketch of one table.
+fn combine(mut sketches: Vec<TableSketch>) -> TableStatistics {
+    /// A column with more values than this fraction of the rows seen is taken to gain values as the table gains rows.
+    /// Any other is taken to have shown all its values.
+    const GROWING_FRACTION: f64 = 0.1;
+
+    // Keep the latest sketch of each partition. Replicas of different sizes divide a shard differently, so only the
+    // division of the replica with the latest sketch counts.
+    sketches.sort_by_key(|sketch| std::cmp::Reverse(sketch.as_of));
+    let mut workers_of_shard = BTreeMap::new();
+    let is_same_division = |&TableSketch { partition, .. }: &TableSketch| {
+        *workers_of_shard.entry(partition.shard).or_insert(partition.workers) == partition.workers
+    };
+    let sketches =
+        sketches.into_iter().filter(is_same_division).unique_by(|it| (it.partition.shard, it.partition.worker));
+    let sketches = Vec::from_iter(sketches);
+
+    // Scale the counts from the partitions that were heard from to the whole table.
+    let share: f64 = sketches.iter().map(|it| 1.0 / (it.partition.shards * it.partition.workers).max(1) as f64).sum();
+    let rows = (sketches.iter().map(|sketch| sketch.rows.max(0) as f64).sum::<f64>() / share).round();
+    let changes = sketches.iter().map(|sketch| sketch.recent_changes).sum::<f64>() / share;
+    let has_key = !sketches[0].key.is_empty();
+    let generations = sketches.into_iter().flat_map(|sketch| sketch.previous.into_iter().chain([sketch.current]));
+    let seen = generations.reduce(Generation::merge).expect("there is a sketch");
+    let rows_seen = if has_key { seen.keys.count() as f64 } else { seen.inserted as f64 }.max(1.0);
+    let distinct = |counter: &HyperLogLog| {
+        let values = counter.count() as f64;
+        let scaled = if values > GROWING_FRACTION * rows_seen { values * rows / rows_seen } else { values };
+        scaled.min(rows).round() as u64
+    };
+    TableStatistics {
+        rows: rows as u64,
+        changes_per_minute: (changes * 60_000.0 / RATE_WINDOW_MS) as u64,
+        distinct: seen.columns.iter().map(distinct).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_ir::Sharding;
+    use deltaflow_model::{Field, Layout, Type, Value};
+
+    use super::*;
+
+    /// A table of `(id, id / 50, id % 100)`, of whose rows each of 2 shards has half.
+    fn sketch(shard: usize) -> TableSketch {
+        let field = Field { name: String::new(), ty: Type::Int8, nullable: false };
+        let table = Table::new(TableId(1), "", vec![field; 3]);
+        let sketch = Arc::new(Mutex::new(TableSketch::new(&table, CommitTime(0), 0, std::iter::empty())));
+        let place = Place { sharding: Sharding { leaves: 2, root_shards: 0 }, shard };
+        TableSketches::default().register(&sketch, &table, place, 0, 1);
+        sketch.lock().clone()
+    }
+
+    fn rows(ids: impl Iterator<Item = i64>, diff: i64) -> Chunk {
+        Chunk::from_rows(&[Layout::Word; 3], ids.map(|id| ([id, id / 50, id % 100].map(Value::Word), diff)))
+    }
+
+    #[track_caller]
+    fn assert_within(factor: f64, measured: u64, expected: u64) {
+        let ratio = measured as f64 / expected as f64;
+        assert!(ratio <= factor && ratio >= 1.0 / factor, "{measured} is far from {expected}");
+    }
+
+    #[test]
+    fn replicas_count_once_and_missing_shards_are_extrapolated() {
+        let [first, second] = [0, 1].map(|shard| {
+            let mut sketch = sketch(shard);
+            sketch.record(&rows((0..50_000).map(|id| id + 50_000 * shard as i64), 1));
+            sketch
+        });
+        for heard in [vec![first.clone(), second, first.clone()], vec![first]] {
+            let measured = combine(heard);
+            assert_eq!(measured.rows, 100_000);
+            assert_within(1.15, measured.distinct[0], 100_000);
+            assert_within(1.15, measured.distinct[2], 100);
+        }
+    }
+
+    #[test]
+    fn expired_rows_stop_counting() {
+        let mut sketch = sketch(0);
+        sketch.partition.shards = 1;
+        for second in 0..600 {
+            sketch.advance_to(CommitTime(1000 * second as u64));
+            sketch.record(&rows(second * 1000..(second + 1) * 1000, 1));
+            sketch.record(&rows((second - 10).max(0) * 1000..(second - 9).max(0) * 1000, -1));
+        }
+        let measured = combine(vec![sketch]);
+        assert_eq!(measured.rows, 10_000);
+        assert_within(1.1, measured.changes_per_minute, 120_000);
+        assert_within(1.15, measured.distinct[0], 10_000);
+        assert_within(5.0, measured.distinct[1], 200);
+    }
+}
