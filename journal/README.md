@@ -8,7 +8,7 @@ the project has since replaced: [this table](words.md) translates them.
 
 | | |
 | --- | --- |
-| **Start here** | [the model](the-model.md) · [the baseline](baseline.md) · [the benchmark](benchmark.md) · [old words and new](words.md) · [every measured run](measurements.md) |
+| **Start here** | [the model](the-model.md) · [the baseline](baseline.md) · [the benchmark](benchmark.md) · [a long run](a-long-run.md) · [old words and new](words.md) · [every measured run](measurements.md) |
 | **SQL** | [a binder of our own](a-binder-of-our-own.md) · [no DataFusion](no-datafusion.md) · [scalars](scalars.md) · [subqueries](decorrelating-subqueries.md) · [the order of a subquery](inner-order.md) · [window functions](windows.md) · [recursion](recursion.md) · [a catalog in SQL](a-catalog-in-sql.md) |
 | **Plans** | [families](families.md) · [sharing and narrowing](sharing-and-narrowing.md) · [`now()`](planning-now.md) · [hot keys in joins](hot-keys-in-joins.md) · [a crowd of queries](a-crowd-of-queries.md) · [unread columns](unread-columns.md) · [plans follow from the catalog](plans-follow-from-the-catalog.md) · [adding a column](adding-a-column.md) · [replacing a view](replacing-a-view.md) · [splitting the planner](splitting-the-planner.md) · [everyday numerics](everyday-numerics.md) |
 | **The dataflow** | [arrangements](arrangements.md) · [keys in order](keys-in-order.md) · [hot state](hot-state.md) · [top-k](top-k.md) · [spilling](spilling.md) · [merging aside](merging-aside.md) · [runs by age](runs-by-age.md) · [bounded work](bounded-work.md) · [tracking progress](progress-tracking.md) · [the length of a tick](tick-length.md) · [where a row waits](where-a-row-waits.md) |

@@ -31,7 +31,7 @@ pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slo
 pub use protocol::{WorkerAddress, WorkerStatus};
 pub use reading::{no_replica, visible_changes};
 pub use recompute::recompute;
-pub use replicas::Replicas;
+pub use replicas::{LOCAL_NODE, Replicas};
 pub use stats::ProcessStats;
 pub use topology::Topology;
 

@@ -16,7 +16,7 @@ use crate::threads::BackgroundTask;
 use crate::{Content, Feed, Host, ProcessStats, Topology, ViewFeed};
 
 /// The node name that metrics give to a replica in the gateway's own process.
-const LOCAL: &str = "local";
+pub const LOCAL_NODE: &str = "local";
 
 /// A handle through which a gateway reads views and runs ad-hoc queries. The tasks that it started stop when its last
 /// clone is dropped.
@@ -104,7 +104,7 @@ impl Replicas {
     /// The names of each shard's workers, by rank.
     pub fn shards(&self) -> Vec<Vec<String>> {
         match &*self.0 {
-            ReplicaLocation::Local(..) => vec![vec![LOCAL.into()]],
+            ReplicaLocation::Local(..) => vec![vec![LOCAL_NODE.into()]],
             ReplicaLocation::Remote(mirror) => mirror.shards(),
         }
     }
@@ -112,7 +112,7 @@ impl Replicas {
     /// The latest statistics of each worker that answers.
     pub async fn stats(&self) -> Vec<ProcessStats> {
         match &*self.0 {
-            ReplicaLocation::Local(replica, _) => vec![replica.health.lock().stats(LOCAL, vec![0])],
+            ReplicaLocation::Local(replica, _) => vec![replica.health.lock().stats(LOCAL_NODE, vec![0])],
             ReplicaLocation::Remote(mirror) => mirror.stats().await,
         }
     }

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use deltaflow_cluster::{Replicas, no_replica};
+use deltaflow_cluster::{LOCAL_NODE, Replicas, no_replica};
 use deltaflow_connectors::RowCounters;
 use deltaflow_log::Writer;
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, ProcessResources, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
@@ -48,6 +48,9 @@ pub trait Neighbours: Send + Sync {
     /// Returns the name of each node that is not a worker, with `Ok` if the node has caught up and the reason if it has
     /// not.
     async fn check_nodes(&self) -> Vec<(String, Result<(), String>)>;
+
+    /// Returns the name of each node that answers, this one included, with the resources that it has used.
+    async fn resources(&self) -> Vec<(String, ProcessResources)>;
 }
 
 /// The counts behind this gateway's metrics.
@@ -88,6 +91,14 @@ impl Gateway {
         match &self.neighbours {
             Some(neighbours) => neighbours.check_nodes().await,
             None => Vec::new(),
+        }
+    }
+
+    /// Returns the resources that each process of the engine has used, by the name of its node.
+    pub(crate) async fn resources(&self) -> Vec<(String, ProcessResources)> {
+        match &self.neighbours {
+            Some(neighbours) => neighbours.resources().await,
+            None => Vec::from_iter(ProcessResources::measure().map(|resources| (LOCAL_NODE.into(), resources))),
         }
     }
 

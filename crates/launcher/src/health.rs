@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_model::ProcessResources;
 use deltaflow_quorum::{ClusterLayout, Witnesses};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies};
 use futures::stream::FuturesUnordered;
@@ -33,7 +34,7 @@ const LAYOUT_TIMEOUT: Duration = Duration::from_secs(1);
 struct HealthProtocol;
 
 impl Protocol for HealthProtocol {
-    const FORMAT: Format = Format::new("health protocol", 3);
+    const FORMAT: Format = Format::new("health protocol", 4);
     type Request = HealthRequest;
     type Response = HealthResponse;
 }
@@ -42,6 +43,7 @@ impl Protocol for HealthProtocol {
 enum HealthRequest {
     CaughtUp,
     Layout,
+    Resources,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +53,7 @@ enum HealthResponse {
     Layout(Option<ClusterLayout>),
     /// How far the node has got. Any number of these may come before the answer.
     Progress(String),
+    Resources(Option<ProcessResources>),
 }
 
 /// Serves the health protocol for `node` until dropped, answering with the results of `check` and `layout`.
@@ -71,6 +74,9 @@ pub async fn serve<F>(
         let response = match request {
             HealthRequest::CaughtUp => check().map(HealthResponse::CaughtUp).left_future(),
             HealthRequest::Layout => std::future::ready(HealthResponse::Layout(layout())).right_future(),
+            HealthRequest::Resources => {
+                std::future::ready(HealthResponse::Resources(ProcessResources::measure())).right_future()
+            }
         };
         let progress = progress.clone();
         async move {
@@ -99,6 +105,17 @@ pub async fn ask_for_layout(config: &ClusterConfig) -> Option<ClusterLayout> {
         }
     }
     None
+}
+
+/// The resources that `node` has used, if it answers within `limit`. An etcd member does not report them.
+pub async fn ask_for_resources(config: &ClusterConfig, node: NodeName, limit: Duration) -> Option<ProcessResources> {
+    if node.role == NodeRole::Etcd {
+        return None;
+    }
+    match timeout(limit, call(config, node, HealthRequest::Resources, drop)).await {
+        Ok(Ok(HealthResponse::Resources(resources))) => resources,
+        _ => None,
+    }
 }
 
 /// Asks whether `node` has caught up, and waits for the answer however long that takes.
@@ -143,7 +160,7 @@ async fn ask_noting_progress(config: &ClusterConfig, node: NodeName, progress: &
     }
     match call(config, node, HealthRequest::CaughtUp, |latest| _ = progress.send_replace(latest)).await? {
         HealthResponse::CaughtUp(caught_up) => caught_up,
-        HealthResponse::Layout(_) | HealthResponse::Progress(_) => Err("it answered a different request".into()),
+        _ => Err("it answered a different request".into()),
     }
 }
 

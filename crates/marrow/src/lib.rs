@@ -13,6 +13,7 @@ mod clock;
 pub mod demo;
 mod figures;
 mod network;
+mod parcel_id;
 pub mod rehearsal;
 mod rows;
 mod schema;

@@ -22,12 +22,15 @@ pub struct RehearsalBatch {
 /// Returns the initial rows, all due at `start_ms`, and then `rate` scans a second for `length_ms`, in order of due
 /// time.
 pub fn batches(schema: MarrowSchema, rate: u64, start_ms: u64, length_ms: u64) -> impl Iterator<Item = RehearsalBatch> {
-    let traffic = ParcelTraffic { seed: 1, rate, schema, trucks: 1, steady: false };
+    let traffic = ParcelTraffic::new(rate, schema);
     let batch = move |dispatch: Dispatch| {
         let rows = traffic.rows(&dispatch);
         let deletes = matches!(rows, GeneratedRows::Cancellations(_));
-        let (table, rows) = rows.to_arrow();
+        let (table, rows) = rows.to_arrow(schema.barcodes);
         RehearsalBatch { due_ms: dispatch.due_ms(), table: table.into(), deletes, body: arrow_stream(&rows) }
     };
-    traffic.opening(start_ms).chain(traffic.stream(start_ms, 0..length_ms, TrafficLane::ONLY)).map(batch)
+    traffic
+        .opening(start_ms, TrafficLane::ONLY)
+        .chain(traffic.stream(start_ms, 0..length_ms, TrafficLane::ONLY))
+        .map(batch)
 }

@@ -7,8 +7,9 @@ use deltaflow_client::BatchUpload;
 
 use crate::clock::Micros;
 use crate::network::ScanKind;
+use crate::parcel_id::Barcode;
 
-/// One batch for one table.
+/// One batch for one table. A `parcel_id` here is the parcel's number, even if it is sent as a barcode.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum GeneratedRows {
     Hubs(Vec<HubRow>),
@@ -66,8 +67,8 @@ impl GeneratedRows {
         }
     }
 
-    pub(crate) fn encode(&self) -> BatchUpload {
-        let (table, rows) = self.to_arrow();
+    pub(crate) fn encode(&self, barcodes: bool) -> BatchUpload {
+        let (table, rows) = self.to_arrow(barcodes);
         if let Self::Cancellations(_) = self {
             BatchUpload::delete(table, &rows)
         } else {
@@ -76,13 +77,13 @@ impl GeneratedRows {
     }
 
     /// Returns the name of the rows' table, and the rows as Arrow.
-    pub(crate) fn to_arrow(&self) -> (&'static str, RecordBatch) {
+    pub(crate) fn to_arrow(&self, barcodes: bool) -> (&'static str, RecordBatch) {
         match self {
             Self::Hubs(hubs) => ("hubs", hub_columns(hubs)),
             Self::Routes(routes) => ("routes", route_columns(routes)),
-            Self::Manifests(manifests) => ("manifests", manifest_columns(manifests)),
-            Self::Cancellations(ids) => ("manifests", batch([("parcel_id", bigints(ids, |id| *id))])),
-            Self::Scans(scans) => ("scans", scan_columns(scans)),
+            Self::Manifests(manifests) => ("manifests", manifest_columns(manifests, barcodes)),
+            Self::Cancellations(ids) => ("manifests", batch([("parcel_id", parcel_ids(ids, barcodes, |id| *id))])),
+            Self::Scans(scans) => ("scans", scan_columns(scans, barcodes)),
         }
     }
 }
@@ -105,9 +106,9 @@ fn route_columns(routes: &[RouteRow]) -> RecordBatch {
     ])
 }
 
-fn manifest_columns(manifests: &[ManifestRow]) -> RecordBatch {
+fn manifest_columns(manifests: &[ManifestRow], barcodes: bool) -> RecordBatch {
     batch([
-        ("parcel_id", bigints(manifests, |manifest| manifest.parcel_id)),
+        ("parcel_id", parcel_ids(manifests, barcodes, |manifest| manifest.parcel_id)),
         ("route_id", ints(manifests, |manifest| manifest.route_id)),
         ("customer_id", ints(manifests, |manifest| manifest.customer_id)),
         ("service", texts(manifests, |manifest| manifest.service)),
@@ -117,9 +118,9 @@ fn manifest_columns(manifests: &[ManifestRow]) -> RecordBatch {
     ])
 }
 
-fn scan_columns(scans: &[ScanRow]) -> RecordBatch {
+fn scan_columns(scans: &[ScanRow], barcodes: bool) -> RecordBatch {
     batch([
-        ("parcel_id", bigints(scans, |scan| scan.parcel_id)),
+        ("parcel_id", parcel_ids(scans, barcodes, |scan| scan.parcel_id)),
         ("device_id", ints(scans, |scan| scan.device_id)),
         ("hub_id", ints(scans, |scan| scan.hub_id)),
         ("kind", texts(scans, |scan| scan.kind.name())),
@@ -135,8 +136,13 @@ fn ints<R>(rows: &[R], field: impl Fn(&R) -> i32) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(rows.iter().map(field)))
 }
 
-fn bigints<R>(rows: &[R], field: impl Fn(&R) -> i64) -> ArrayRef {
-    Arc::new(Int64Array::from_iter_values(rows.iter().map(field)))
+fn parcel_ids<R>(rows: &[R], barcodes: bool, field: impl Fn(&R) -> i64) -> ArrayRef {
+    let numbers = rows.iter().map(field);
+    if barcodes {
+        Arc::new(StringArray::from_iter_values(numbers.map(Barcode::of)))
+    } else {
+        Arc::new(Int64Array::from_iter_values(numbers))
+    }
 }
 
 fn texts<R>(rows: &[R], field: impl Fn(&R) -> &str) -> ArrayRef {

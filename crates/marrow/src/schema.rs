@@ -13,9 +13,12 @@ const AFTERTHOUGHT: &str = include_str!("../sql/afterthought.sql");
 const HINTS: [&str; 2] = ["\n  WITH (replicated = true)", " partition_by = 'parcel_id',"];
 const CREATE_STANDING: &str = "CREATE MATERIALIZED VIEW";
 
-/// How much longer manifests are kept than scans. A parcel is scanned for a minute, and its manifest must outlive those
-/// scans.
-const MANIFEST_GRACE_S: u32 = 90;
+/// What changes in the SQL when parcels are known by barcodes.
+const FOR_BARCODES: [(&str, &str); 2] =
+    [("parcel_id bigint", "parcel_id text"), ("parcel_id % 1000 = 7", "parcel_id LIKE '%07'")];
+
+/// How long a manifest outlives the last scan of its parcel.
+const MANIFEST_GRACE_S: u32 = 30;
 
 /// The parameters of Marrow's SQL.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +27,10 @@ pub struct MarrowSchema {
     pub lateness_s: u32,
     /// How long a scan is held.
     pub retention_s: u32,
+    /// For how long after its booking a parcel is scanned. Manifests are held this much longer than scans.
+    pub journey_s: u32,
+    /// Whether `parcel_id` is a barcode, which is text in no order, rather than a serial number.
+    pub barcodes: bool,
     /// How many standing queries there are. Views of hubs and customers make up the number.
     pub views: usize,
     /// Whether the tables say how they are best partitioned or replicated.
@@ -32,7 +39,7 @@ pub struct MarrowSchema {
 
 impl Default for MarrowSchema {
     fn default() -> Self {
-        Self { lateness_s: 6 * 3600, retention_s: 8 * 3600, views: 600, hints: true }
+        Self { lateness_s: 6 * 3600, retention_s: 8 * 3600, journey_s: 60, barcodes: false, views: 600, hints: true }
     }
 }
 
@@ -45,7 +52,8 @@ impl MarrowSchema {
         script.extend((0..self.watched_hubs()).map(|hub| hub_activity(hub) + &hub_overdue(hub)));
         let so_far = script.matches(CREATE_STANDING).count();
         script.extend((0..self.views.saturating_sub(so_far)).map(customer_status));
-        script
+        let changes: &[_] = if self.barcodes { &FOR_BARCODES } else { &[] };
+        changes.iter().fold(script, |script, (serial, barcode)| script.replace(serial, barcode))
     }
 
     /// Returns the script for the views that are created under load: two more instances of existing templates, and one
@@ -57,12 +65,16 @@ impl MarrowSchema {
 
     /// The names of the standing queries in [`Self::sql`].
     pub(crate) fn view_names(&self) -> Vec<String> {
-        let name = |rest: &str| rest.split_whitespace().next().map(String::from);
-        self.sql().split(CREATE_STANDING).skip(1).filter_map(name).collect()
+        view_names_in(&self.sql())
+    }
+
+    /// The names of the standing queries in [`Self::late_sql`].
+    pub(crate) fn late_view_names(&self) -> Vec<String> {
+        view_names_in(&self.late_sql())
     }
 
     pub(crate) fn manifest_retention_s(&self) -> u32 {
-        self.retention_s + MANIFEST_GRACE_S
+        self.retention_s + self.journey_s + MANIFEST_GRACE_S
     }
 
     /// The hubs below this number have two views each. One hub is always left for [`Self::late_sql`].
@@ -79,6 +91,11 @@ impl MarrowSchema {
             .replace("{retention}", &self.retention_s.to_string())
             .replace("{manifest_retention}", &self.manifest_retention_s().to_string())
     }
+}
+
+fn view_names_in(script: &str) -> Vec<String> {
+    let name = |rest: &str| rest.split_whitespace().next().map(String::from);
+    script.split(CREATE_STANDING).skip(1).filter_map(name).collect()
 }
 
 fn regional_views(region: &str) -> String {

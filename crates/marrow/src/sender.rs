@@ -97,7 +97,7 @@ fn make_ahead(
     std::thread::spawn(move || {
         for dispatch in dispatches {
             let rows = traffic.rows(&dispatch);
-            if rows.len() > 0 && made.blocking_send((dispatch, rows.encode())).is_err() {
+            if rows.len() > 0 && made.blocking_send((dispatch, rows.encode(traffic.schema.barcodes))).is_err() {
                 return;
             }
         }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use deltaflow_gateway::Neighbours;
 use deltaflow_launcher::{Address, ClusterConfig, NodeRole, health};
+use deltaflow_model::ProcessResources;
 use futures::future::join_all;
 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -22,5 +23,13 @@ impl Neighbours for ConfiguredNeighbours {
             .into_iter()
             .map(async |name| (name.to_string(), health::ask_within(&self.0, name, HEALTH_TIMEOUT).await));
         join_all(answers).await
+    }
+
+    async fn resources(&self) -> Vec<(String, ProcessResources)> {
+        let names = Vec::from_iter(self.0.nodes().map(|(name, _)| name));
+        let answers = names.into_iter().map(async |name| {
+            Some((name.to_string(), health::ask_for_resources(&self.0, name, HEALTH_TIMEOUT).await?))
+        });
+        join_all(answers).await.into_iter().flatten().collect()
     }
 }

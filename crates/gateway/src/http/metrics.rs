@@ -12,6 +12,7 @@ use deltaflow_catalog::{Catalog, ConnectorKind, View};
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
 use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::{Clock, Position, SystemClock};
+use deltaflow_model::ProcessResources;
 
 use crate::Gateway;
 
@@ -20,7 +21,8 @@ const MAX_NODES_BY_OPERATOR: usize = 32;
 
 pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse {
     let mut page = MetricsPage::default();
-    let processes = gateway.replicas.stats().await;
+    let (processes, used) = tokio::join!(gateway.replicas.stats(), gateway.resources());
+    resources(&mut page, &used);
     workers(&mut page, &processes);
     operators(&mut page, &processes);
     replicas(&mut page, &processes, &gateway.writer.latest().catalog);
@@ -29,6 +31,16 @@ pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse 
     clients(&mut page, &gateway);
     connectors(&mut page, &gateway.writer.latest());
     ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0)
+}
+
+fn resources(page: &mut MetricsPage, used: &[(String, ProcessResources)]) {
+    let mut family = |name, help, value: fn(&ProcessResources) -> f64| {
+        page.family(name, help, used.iter().map(|(node, resources)| (labels([("node", node)]), value(resources))));
+    };
+    family("process_cpu_seconds_total", "CPU time that a node has used.", |it| it.cpu_seconds);
+    family("process_resident_bytes", "Memory that a node occupies.", |it| it.resident_bytes as f64);
+    family("process_disk_read_bytes_total", "What a node has read from storage.", |it| it.disk_read_bytes as f64);
+    family("process_disk_written_bytes_total", "What it has written to storage.", |it| it.disk_written_bytes as f64);
 }
 
 fn workers(page: &mut MetricsPage, processes: &[ProcessStats]) {

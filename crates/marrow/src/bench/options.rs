@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use clap::value_parser;
 
 use crate::MarrowSchema;
-use crate::traffic::{ParcelTraffic, TrafficLane};
+use crate::traffic::{ParcelTraffic, Replanning, TrafficLane};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(after_help = "\
@@ -14,9 +14,9 @@ Examples:
   deltaflow bench --rate 50000                        one process, for a minute
   deltaflow bench --nodes 12 --find-max               the highest rate that a cluster holds
   deltaflow bench --rate 50000 --hold 50000000 --kill-after 30     recovery from kill -9
-  deltaflow bench --hold 50000000 --steady --start-at $(($(date +%s) + 90)) -- --memory 1GiB     cold state
+  deltaflow bench --hold 50000000 --steady --barcodes --seconds 600 --csv run.csv -- --memory 1GiB     a long run
   deltaflow bench --producers 39000 --dashboards 2000 --processes 3 --nodes 14 -- --gateways 4     many clients
-  deltaflow bench --http HOST:7070 --lane 1/4 --start-at TIME      one of four machines' share")]
+  deltaflow bench --http HOST:7070 --lane 1/4      one of four machines' share")]
 /// The arguments of `deltaflow bench`.
 pub struct BenchOptions {
     /// Prints Marrow's tables and views, and does nothing else.
@@ -55,6 +55,15 @@ pub(super) struct TrafficOptions {
     /// How many standing queries to create.
     #[arg(long, value_name = "N", default_value_t = 600, value_parser = value_parser!(u32).range(300..))]
     pub views: u32,
+    /// Identifies parcels by barcodes, which are 14 characters of text in no order, in place of serial numbers.
+    #[arg(long)]
+    pub barcodes: bool,
+    /// How many parcels each scan picks among, if not five seconds' worth of scans. Their manifests are loaded first.
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1000..=MAX_LIVE_PARCELS))]
+    pub live_parcels: Option<u64>,
+    /// Moves routes to other regions, and all their parcels with them.
+    #[arg(long, value_name = "ROUTES")]
+    pub replan: Option<Replanning>,
     /// Creates the tables without `partition_by` or `replicated`.
     #[arg(long)]
     pub no_hints: bool,
@@ -79,9 +88,9 @@ pub(super) struct TrafficOptions {
     /// First loads this many scans, as fast as they are accepted.
     #[arg(long, value_name = "SCANS", default_value_t = 0)]
     pub hold: u64,
-    /// Makes those scans the whole retention, up to --start-at. So they expire as fast as new ones come, and backlogs
-    /// are for parcels from their oldest tenth. If loading takes longer, that much has expired before the stream begins.
-    #[arg(long, requires_all = ["hold", "start_at"], conflicts_with_all = ["lateness", "retention", "processes", "lane"])]
+    /// Makes those scans the whole retention, so that they expire as fast as new ones come, and backlogs are for the
+    /// oldest tenth of the parcels. The load goes on until it has caught up with the clock.
+    #[arg(long, requires = "hold", conflicts_with_all = ["lateness", "retention"])]
     pub steady: bool,
     /// Creates three more views halfway through.
     #[arg(long, conflicts_with = "kill_after")]
@@ -89,12 +98,17 @@ pub(super) struct TrafficOptions {
     /// Divides the load among this many processes on this machine, since one may open only so many files.
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u64).range(1..), conflicts_with = "lane")]
     pub processes: u64,
-    /// This machine's share. Give all the same load options. Lane 0 creates the views, measures and checks.
-    #[arg(long, value_name = "I/N", default_value_t = TrafficLane::ONLY, hide_default_value = true, requires = "start_at")]
+    /// This machine's share. Give all the same load options, and keep their clocks in step. Lane 0 creates the views,
+    /// measures and checks.
+    #[arg(long, value_name = "I/N", default_value_t = TrafficLane::ONLY, hide_default_value = true)]
     pub lane: TrafficLane,
-    /// When all lanes begin, in Unix seconds. Leave lane 0 time to set up, and keep the machines' clocks in step.
+    /// The stream begins no earlier than this, in Unix seconds. With --steady, give the time at which the load should
+    /// be done, so that little of it expires meanwhile.
     #[arg(long, value_name = "TIME")]
     pub start_at: Option<u64>,
+    /// Writes the figures of each minute to this file, as they come.
+    #[arg(long, value_name = "FILE")]
+    pub csv: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -133,13 +147,25 @@ pub(super) struct EngineOptions {
 
 /// The highest rate, at which one slot's scans fill the largest batch that the API takes.
 pub(super) const MAX_RATE: u64 = 5_000_000;
+/// Even at the lowest rate, the journey of one among this many parcels is a number of seconds that a table can retain.
+const MAX_LIVE_PARCELS: u64 = 10_000_000_000;
 
 impl TrafficOptions {
     pub(super) fn traffic(&self) -> ParcelTraffic {
         let held_s = (self.history_ms() / 1000) as u32;
         let (lateness_s, retention_s) = if self.steady { (held_s, held_s) } else { (self.lateness, self.retention) };
-        let schema = MarrowSchema { lateness_s, retention_s, views: self.views as usize, hints: !self.no_hints };
-        ParcelTraffic { seed: self.seed, rate: self.rate, schema, trucks: self.trucks, steady: self.steady }
+        let views = self.views as usize;
+        let schema = MarrowSchema {
+            lateness_s,
+            retention_s,
+            views,
+            hints: !self.no_hints,
+            barcodes: self.barcodes,
+            ..MarrowSchema::default()
+        };
+        let usual = ParcelTraffic::new(self.rate, schema);
+        let traffic = usual.with_live_parcels(self.live_parcels.unwrap_or(usual.live_parcels));
+        ParcelTraffic { seed: self.seed, trucks: self.trucks, steady: self.steady, replanning: self.replan, ..traffic }
     }
 
     /// The options that another lane needs, to send its share of the same stream.
@@ -150,15 +176,18 @@ impl TrafficOptions {
             ("warmup", self.warmup),
             ("seed", self.seed),
             ("views", self.views.into()),
-            ("lateness", self.lateness.into()),
-            ("retention", self.retention.into()),
             ("trucks", self.trucks),
             ("dashboards", self.dashboards),
             ("hold", self.hold),
         ];
-        let clients = [("producers", self.producers), ("requests", self.requests)];
-        let clients = clients.into_iter().filter_map(|(name, value)| Some((name, value?)));
-        always.into_iter().chain(clients).map(|(name, value)| format!("--{name}={value}"))
+        let limits = [("lateness", self.lateness), ("retention", self.retention)];
+        let limits = limits.map(|(name, seconds)| (name, (!self.steady).then_some(seconds.into())));
+        let optional =
+            [("producers", self.producers), ("requests", self.requests), ("live-parcels", self.live_parcels)];
+        let given = optional.into_iter().chain(limits).filter_map(|(name, value)| Some((name, value?)));
+        let switches = [("--barcodes", self.barcodes), ("--steady", self.steady)];
+        let switches = switches.into_iter().filter(|(_, is_on)| *is_on).map(|(name, _)| name.into());
+        always.into_iter().chain(given).map(|(name, value)| format!("--{name}={value}")).chain(switches)
     }
 
     /// Returns the span that is measured, for a stream whose first batch is due at `begin_ms`.

@@ -7,6 +7,7 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use super::disk::DiskUsage;
+use super::minutes::{self, MinuteFigures};
 use super::options::TrafficOptions;
 use super::usage::ResourceUsage;
 use super::watcher::Sightings;
@@ -28,6 +29,7 @@ pub(super) struct TrialRecord {
     /// How stale a dashboard's data was just before each update.
     pub dashboards: Option<Delays>,
     pub killed_at_ms: Option<u64>,
+    pub minutes: Vec<MinuteFigures>,
     pub answers: CheckVerdict,
 }
 
@@ -55,6 +57,7 @@ pub(super) struct TrialReport {
     pub own_delay: Option<Delays>,
     pub usage: Option<ResourceUsage>,
     pub disk: Option<DiskUsage>,
+    pub minutes: Vec<MinuteFigures>,
     pub answers: CheckVerdict,
 }
 
@@ -94,6 +97,7 @@ impl TrialReport {
             own_delay: Delays::of(record.measured(|_| true).map(|sent| (sent.own_delay_ms, 1))),
             usage,
             disk,
+            minutes: record.minutes,
             answers: record.answers,
         }
     }
@@ -143,6 +147,7 @@ impl TrialRecord {
 impl fmt::Display for TrialReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "\nMarrow, {} views, seed {}, measured for {} s", self.views, self.seed, self.seconds)?;
+        writeln!(f, "{}\n{}\n", minutes::TABLE_HEADER, self.minutes.iter().map(MinuteFigures::line).join("\n"))?;
         writeln!(f, "  scans a second   {} of {}", grouped(self.accepted_rate), grouped(self.offered_rate))?;
         writeln!(f, "  batches a second {}", grouped(self.batch_rate))?;
         let labels = ["live rows", "  of it, receipt", "backlogs", "dashboards", "own delay"];
@@ -164,13 +169,19 @@ impl fmt::Display for TrialReport {
         if let Some(disk) = &self.disk {
             write_disk(f, disk)?;
         }
-        writeln!(f, "  scans held       {}", grouped(self.answers.held_scans as u64))?;
+        writeln!(f, "  scans held       {}", grouped(self.answers.held_scans))?;
         if self.fell_behind_itself() {
             writeln!(f, "  WARNING          the benchmark sent late, so the engine may be better than this")?;
         }
-        let CheckVerdict { views, rows, wrong, .. } = &self.answers;
+        let CheckVerdict { views, rows, unread_views, wrong, .. } = &self.answers;
+        if *unread_views > 0 {
+            writeln!(
+                f,
+                "  WARNING          {unread_views} views were read too late, so only their changes were checked"
+            )?;
+        }
         match &wrong[..] {
-            [] => write!(f, "  answers          right, in {views} views of {} rows", grouped(*rows as u64)),
+            [] => write!(f, "  answers          right, in {views} views of {} rows", grouped(*rows)),
             _ => write!(f, "  answers          WRONG\n    {}", wrong.join("\n    ")),
         }
     }

@@ -1,48 +1,94 @@
 //! One lane's share of the load: the batches that it sends, and the dashboards that it keeps open.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use deltaflow_client::{ApiClient, BatchProducer};
 use serde::{Deserialize, Serialize};
 
 use super::dashboards::{self, Watched};
 use super::options::TrafficOptions;
-use crate::sender::{self, STREAMING, SentBatch};
+use crate::sender::{self, LOADING, STREAMING, SentBatch};
 use crate::traffic::{BatchContent, Dispatch};
 
-/// What one lane sent, and what its dashboards saw.
+/// A part of the run that all lanes do together.
 #[derive(Serialize, Deserialize)]
+pub(super) enum RunStep {
+    /// Load the bookings of a stretch of the history that began at `start_ms`. If `is_first`, the network and the
+    /// initial manifests come before them.
+    LoadBookings { start_ms: u64, ms: Range<u64>, is_first: bool },
+    /// Load the rest of that stretch. It waits for the bookings, so that a lane that is ahead sends no scans without
+    /// manifests.
+    LoadScans { start_ms: u64, ms: Range<u64>, is_first: bool },
+    /// Send the live traffic that follows `history_ms` of history, with the first batch due at `begin_ms`.
+    Stream { begin_ms: u64, history_ms: u64 },
+}
+
+/// What one lane sent, and what its dashboards saw.
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct ProcessShare {
-    pub streamed: Vec<SentBatch>,
+    pub sent: Vec<SentBatch>,
     pub watched: Watched,
 }
 
 impl ProcessShare {
     pub(super) fn add(&mut self, other: Self) {
-        self.streamed.extend(other.streamed);
+        self.sent.extend(other.sent);
         self.watched.add(other.watched);
     }
 }
 
-/// Sends this lane's batches and runs its dashboards. The first batch is due at `begin_ms`.
-pub(super) async fn perform(client: &ApiClient, load: &TrafficOptions, begin_ms: u64) -> Result<ProcessShare> {
-    let (streamed, watched) =
-        tokio::try_join!(stream(client, load, begin_ms), dashboards::watch(client, load, begin_ms))?;
-    Ok(ProcessShare { streamed, watched })
+/// Does this lane's share of a step, and tells `observe` of each batch as soon as it has been applied.
+pub(super) async fn perform(
+    client: &ApiClient,
+    load: &TrafficOptions,
+    step: &RunStep,
+    observe: &dyn Fn(&SentBatch),
+) -> Result<ProcessShare> {
+    let traffic = load.traffic();
+    let lane = load.lane;
+    let is_scans = |dispatch: &Dispatch| matches!(dispatch.content, BatchContent::FirstScans(_));
+    let dispatches: Vec<Dispatch> = match *step {
+        RunStep::LoadBookings { start_ms, ref ms, is_first } => {
+            let opening = traffic.opening(start_ms, lane).filter(|dispatch| is_first && !is_scans(dispatch));
+            opening.chain(traffic.history(start_ms, ms.clone(), BatchContent::Bookings, lane)).collect()
+        }
+        RunStep::LoadScans { start_ms, ref ms, is_first } => {
+            let opening = traffic.opening(start_ms, lane).filter(|dispatch| is_first && is_scans(dispatch));
+            let history = |content| traffic.history(start_ms, ms.clone(), content, lane);
+            opening.chain(history(BatchContent::Cancellations)).chain(history(BatchContent::Scans)).collect()
+        }
+        RunStep::Stream { begin_ms, history_ms } => {
+            let streaming = stream(client, load, begin_ms, history_ms, observe);
+            let (sent, watched) = tokio::try_join!(streaming, dashboards::watch(client, load, begin_ms))?;
+            return Ok(ProcessShare { sent, watched });
+        }
+    };
+    // A producer with a connection of its own waits longer before it resends, which suits an engine that is kept full.
+    let producers = (0..LOADING).map(|_| Ok(sender::producer(&client.apart()?))).collect::<Result<_>>()?;
+    let sent = send(producers, load, dispatches.into_iter(), observe).await?;
+    Ok(ProcessShare { sent, watched: Watched::default() })
 }
 
-async fn stream(client: &ApiClient, load: &TrafficOptions, begin_ms: u64) -> Result<Vec<SentBatch>> {
-    let history_ms = load.history_ms();
+async fn stream(
+    client: &ApiClient,
+    load: &TrafficOptions,
+    begin_ms: u64,
+    history_ms: u64,
+    observe: &dyn Fn(&SentBatch),
+) -> Result<Vec<SentBatch>> {
     let stretch = history_ms..history_ms + (load.warmup + load.seconds) * 1000;
     let dispatches = || load.traffic().stream(begin_ms - history_ms, stretch.clone(), load.lane);
     let pool = sender::pool(client, STREAMING);
-    let Some(producers) = load.producers else { return send(pool, load, dispatches()).await };
+    let Some(producers) = load.producers else { return send(pool, load, dispatches(), observe).await };
 
     let devices = load.lane.share(0..producers).map(|_| Ok(sender::producer(&client.apart()?)));
+    let devices = devices.collect::<Result<_>>()?;
     let is_live = |dispatch: &Dispatch| dispatch.content == BatchContent::Scans;
     let requests = load.requests.unwrap_or(producers);
     let live = dispatches().filter(is_live).flat_map(move |dispatch| dispatch.in_pieces(requests));
     let rest = dispatches().filter(move |dispatch| !is_live(dispatch));
-    let (mut sent, rest) = tokio::try_join!(send(devices.collect::<Result<_>>()?, load, live), send(pool, load, rest))?;
+    let (mut sent, rest) = tokio::try_join!(send(devices, load, live, observe), send(pool, load, rest, observe))?;
     sent.extend(rest);
     Ok(sent)
 }
@@ -51,8 +97,13 @@ async fn send(
     producers: Vec<BatchProducer>,
     load: &TrafficOptions,
     dispatches: impl Iterator<Item = Dispatch> + Send + 'static,
+    observe: &dyn Fn(&SentBatch),
 ) -> Result<Vec<SentBatch>> {
     let mut ledger = Vec::new();
-    sender::send(producers, load.traffic(), dispatches, |sent| ledger.push(sent)).await?;
+    let record = |sent| {
+        observe(&sent);
+        ledger.push(sent);
+    };
+    sender::send(producers, load.traffic(), dispatches, record).await?;
     Ok(ledger)
 }

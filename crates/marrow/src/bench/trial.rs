@@ -1,31 +1,34 @@
 //! One run of the benchmark: set up, send, wait for the last stamp, check.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use deltaflow_client::ApiClient;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::disk::DiskUsage;
 use super::engine::BenchEngine;
-use super::lanes;
+use super::history;
+use super::lanes::{self, LeadingLane};
+use super::minutes::{self, EngineReading, TimedBatch};
 use super::options::{EngineOptions, TrafficOptions};
 use super::report::{TrialRecord, TrialReport};
-use super::share::{self, ProcessShare};
+use super::share::{self, ProcessShare, RunStep};
 use super::usage::UsageMeter;
 use super::watcher::Watcher;
 use crate::check;
 use crate::clock::{now_ms, sleep_until};
 use crate::figures::{Delays, grouped};
-use crate::sender::{self, LOADING, SentBatch};
+use crate::sender::SentBatch;
 
 pub(super) const LONG_GRACE: Duration = Duration::from_secs(120);
 /// The delay before the stream begins, in which the first batches are generated.
 const HEAD_START_MS: u64 = 300;
-/// The delay before the stream begins when other lanes must start and set up their producers.
-const LANES_HEAD_START_S: u64 = 3;
+/// The delay before the stream begins when other lanes must learn of it and set up their producers.
+const LANES_HEAD_START_MS: u64 = 3000;
 
 /// Runs one trial. Returns `None` if the engine is still behind at `grace` after the last row was due.
 pub(super) async fn run(load: &TrafficOptions, target: &EngineOptions, grace: Duration) -> Result<Option<TrialReport>> {
@@ -57,81 +60,81 @@ struct Trial<'a> {
     kill: Notify,
 }
 
+/// What was observed while the stream ran.
+struct StreamOutcome {
+    share: ProcessShare,
+    readings: Vec<EngineReading>,
+    killed_at_ms: Option<u64>,
+}
+
 impl Trial<'_> {
     async fn drive(&self) -> Result<Option<TrialRecord>> {
+        tokio::select! {
+            record = self.lead() => record,
+            Err(failure) = lanes::run_others(&self.client, self.load) => Err(failure),
+        }
+    }
+
+    async fn lead(&self) -> Result<Option<TrialRecord>> {
         let load = self.load;
         let traffic = self.load.traffic();
-        let loaded = self.set_up().await?;
-        let mut watcher = Watcher::start(self.client.clone());
-        watcher.catch_up().await?;
+        let began_ms = now_ms();
+        self.client.sql(&traffic.schema.sql()).await?;
+        eprintln!("created {} views in {} ms", traffic.schema.views, now_ms().saturating_sub(began_ms));
+        let mut leader = LeadingLane::new(&self.client, load.lane).await?;
+        let (history, mut watcher) = history::load(&self.client, load, &mut leader).await?;
 
-        let start_at = load.start_at.or((load.processes > 1).then(|| now_ms() / 1000 + LANES_HEAD_START_S));
-        let begin_ms = start_at.map_or(now_ms() + HEAD_START_MS, |seconds| seconds * 1000);
-        // A history that lasts until --start-at can't have been loaded before then.
-        let begin_ms = if load.steady { now_ms() + HEAD_START_MS } else { begin_ms };
-        ensure!(begin_ms > now_ms(), "setting up took until after --start-at: choose a later time");
+        let head_start_ms = if load.lane.count > 1 { LANES_HEAD_START_MS } else { HEAD_START_MS };
+        let begin_ms = (now_ms() + head_start_ms).max(1000 * load.start_at.unwrap_or(0));
         let measured_ms = load.measured_ms(begin_ms);
+        let step = RunStep::Stream { begin_ms, history_ms: history.length_ms };
         eprintln!("sending {} scans a second for {} + {} s", grouped(load.rate), load.warmup, load.seconds);
 
         let limit = Duration::from_millis(measured_ms.end.saturating_sub(now_ms())) + self.grace;
-        let Ok(outcome) = timeout(limit, self.measure(begin_ms, &measured_ms, &mut watcher)).await else {
+        let Ok(outcome) = timeout(limit, self.measure(&mut leader, step, &measured_ms, &mut watcher)).await else {
             return Ok(None);
         };
-        let (ProcessShare { streamed, watched }, killed_at_ms) = outcome?;
-        let (sightings, sums) = watcher.finish().await?;
+        let StreamOutcome { share: ProcessShare { sent: streamed, watched }, readings, killed_at_ms } = outcome?;
+        let sightings = watcher.sightings.clone();
+        let sums = watcher.finish().await?;
+        let minutes = minutes::summarise(&measured_ms, &streamed, &sightings, &readings);
+        load.csv.as_ref().map(|path| minutes::write_csv(path, &minutes)).transpose()?;
 
         eprintln!("checking the answers");
-        let ledger = loaded.iter().chain(&streamed).map(|sent| sent.applied.clone()).collect();
+        let began_ms = now_ms();
+        let mut ledger = history.ledger;
+        ledger.extend(streamed.iter().map(|sent| sent.applied.clone()));
         let mut answers = check::judge(&self.client, traffic, ledger, sums, load.late_views).await?;
         answers.wrong.extend(watched.wrong);
-        Ok(Some(TrialRecord {
-            measured_ms,
-            streamed,
-            sightings,
-            dashboards: Delays::of(watched.ages_ms),
-            killed_at_ms,
-            answers,
-        }))
+        eprintln!("checked them in {} ms", grouped(now_ms().saturating_sub(began_ms)));
+        let dashboards = Delays::of(watched.ages_ms);
+        Ok(Some(TrialRecord { measured_ms, streamed, sightings, dashboards, killed_at_ms, minutes, answers }))
     }
 
-    async fn set_up(&self) -> Result<Vec<SentBatch>> {
-        let traffic = self.load.traffic();
-        let history_ms = self.load.history_ms();
-        let began_ms = now_ms();
-        self.client.sql(&traffic.schema.sql()).await?;
-        lanes::prepare(&self.client, self.load.lane).await?;
-        let created_ms = now_ms();
-        eprintln!("created {} views in {} ms", traffic.schema.views, created_ms.saturating_sub(began_ms));
-
-        let end_ms = self.load.start_at.filter(|_| self.load.steady).map_or(created_ms, |seconds| seconds * 1000);
-        let start_ms = end_ms - history_ms;
-        let mut ledger = Vec::new();
-        let dispatches = traffic.opening(start_ms).chain(traffic.history(start_ms, history_ms));
-        sender::send(sender::pool(&self.client, LOADING), traffic, dispatches, |sent| ledger.push(sent)).await?;
-        let rows = ledger.iter().map(|sent| sent.applied.receipt.accepted).sum();
-        eprintln!("loaded {} rows in {} ms", grouped(rows), grouped(now_ms().saturating_sub(created_ms)));
-        Ok(ledger)
-    }
-
-    /// Returns once the watcher has seen every lane's last stamp complete.
+    /// Runs the stream, and returns once the watcher has seen every lane's last stamp complete.
     async fn measure(
         &self,
-        begin_ms: u64,
+        leader: &mut LeadingLane<'_>,
+        step: RunStep,
         measured_ms: &Range<u64>,
         watcher: &mut Watcher,
-    ) -> Result<(ProcessShare, Option<u64>)> {
-        let streaming = share::perform(&self.client, self.load, begin_ms);
-        let others = lanes::run_others(&self.client, self.load, begin_ms);
+    ) -> Result<StreamOutcome> {
+        leader.announce(&step).await?;
+        let batches = RefCell::new(Vec::new());
+        let observe = |sent: &SentBatch| batches.borrow_mut().push(TimedBatch::of(sent));
+        let streaming = share::perform(&self.client, self.load, &step, &observe);
+        let sightings = watcher.sightings.clone();
+        let minutes = minutes::follow(&self.client, measured_ms, &batches, &sightings, self.load.csv.as_deref());
         let everything =
-            async { tokio::try_join!(streaming, others, self.ask_late(measured_ms), self.strike(measured_ms)) };
-        let (mut share, (), late_views_at, killed_at_ms) = tokio::select! {
+            async { tokio::try_join!(streaming, minutes, self.ask_late(measured_ms), self.strike(measured_ms)) };
+        let (mut share, readings, late_views_at, killed_at_ms) = tokio::select! {
             outcome = everything => outcome?,
             Err(failure) = watcher.reach(u64::MAX) => return Err(failure),
         };
-        lanes::collect(&self.client, self.load.lane, &mut share).await?;
-        let stamps = share.streamed.iter().map(|sent| sent.applied.receipt.stamp);
+        leader.collect(&mut share).await?;
+        let stamps = share.sent.iter().map(|sent| sent.applied.receipt.stamp);
         watcher.reach(stamps.chain(late_views_at).max().unwrap_or(0)).await?;
-        Ok((share, killed_at_ms))
+        Ok(StreamOutcome { share, readings, killed_at_ms })
     }
 
     /// Creates the late views, if they were asked for, and returns a time at which they can be read.

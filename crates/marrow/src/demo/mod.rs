@@ -46,13 +46,8 @@ impl Demo {
     /// Runs the demo. If a cluster's `nodes` are given, the board's buttons can kill them.
     pub async fn run(&self, nodes: Option<&impl Nodes>) -> Result<()> {
         let client = ApiClient::new(self.http.clone(), None)?;
-        let traffic = ParcelTraffic {
-            seed: 1,
-            rate: self.rate,
-            schema: MarrowSchema::default(),
-            trucks: OTHER_BACKLOGS,
-            steady: false,
-        };
+        let traffic =
+            ParcelTraffic { trucks: OTHER_BACKLOGS, ..ParcelTraffic::new(self.rate, MarrowSchema::default()) };
         set_up(&client, traffic).await?;
 
         let board = RefCell::new(Board::default());
@@ -85,7 +80,10 @@ async fn set_up(client: &ApiClient, traffic: ParcelTraffic) -> Result<()> {
     println!("Created Marrow's tables and {} views in {} ms.", traffic.schema.views, now_ms().saturating_sub(began_ms));
     let mut rows = 0;
     let producers = sender::pool(client, LOADING);
-    sender::send(producers, traffic, traffic.opening(now_ms()), |sent| rows += sent.applied.receipt.accepted).await?;
+    sender::send(producers, traffic, traffic.opening(now_ms(), TrafficLane::ONLY), |sent| {
+        rows += sent.applied.receipt.accepted
+    })
+    .await?;
     println!("Loaded {} rows: the hubs, the routes, and the parcels that are under way.", grouped(rows));
     // The traffic would otherwise begin by queueing behind the load.
     client.read(board::DELAYED_ROUTES, None).await.map(drop)

@@ -14,7 +14,7 @@ use crate::clock::{HOUR, Micros, SECOND, micros, now_ms, sleep_until, truncate};
 use crate::figures::grouped;
 use crate::network::{SCANNERS, ScanKind};
 use crate::rows::{GeneratedRows, ManifestRow, ScanRow};
-use crate::sender;
+use crate::{MarrowSchema, sender};
 
 /// The routes of the demo's trucks. They are busy enough to stay among the delayed routes, so that they are seen to
 /// fall in the ranking.
@@ -138,7 +138,10 @@ impl Truck {
 /// Sends rows, and returns how many milliseconds passed until the board showed their effect.
 async fn publish(producer: &mut BatchProducer, board: &RefCell<Board>, rows: GeneratedRows) -> Result<u64> {
     let sent_ms = now_ms();
-    let receipt = producer.send(&rows.encode()).await?.context("the truck's scans were refused as too late")?;
+    let receipt = producer
+        .send(&rows.encode(MarrowSchema::default().barcodes))
+        .await?
+        .context("the truck's scans were refused as too late")?;
     Ok(visible(board, receipt.stamp).await.saturating_sub(sent_ms))
 }
 

@@ -3,6 +3,8 @@
 //! A batch is generated twice, perhaps by different builds: once to be sent, and once to check the answers. Libraries
 //! may change their random sequences between versions, so the generator is written here.
 
+use std::ops::Range;
+
 /// A sequence of random numbers (SplitMix64), determined by the numbers that it was made from.
 pub(super) struct Dice(u64);
 
@@ -21,6 +23,15 @@ impl Dice {
     /// Returns a number that is at least 0 and less than `end`.
     pub(super) fn below(&mut self, end: i64) -> i64 {
         ((u128::from(self.roll()) * end as u128) >> 64) as i64
+    }
+
+    pub(super) fn one_of(&mut self, numbers: &Range<u64>) -> u64 {
+        numbers.start + self.below((numbers.end - numbers.start) as i64) as u64
+    }
+
+    /// Returns another sequence, which is determined by how far this one has got and does not advance it.
+    pub(super) fn branch(&self) -> Self {
+        Self::new(&[!self.0])
     }
 
     /// Returns a number that is at least 0 and less than 1.

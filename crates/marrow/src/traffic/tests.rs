@@ -9,7 +9,7 @@ use crate::rows::{ManifestRow, ScanRow};
 const START_MS: u64 = 1_798_761_600_000;
 
 fn traffic() -> ParcelTraffic {
-    ParcelTraffic { seed: 1, rate: 12_345, schema: MarrowSchema::default(), trucks: 1, steady: false }
+    ParcelTraffic::new(12_345, MarrowSchema::default())
 }
 
 fn cycle(traffic: ParcelTraffic, lanes: u64) -> impl Iterator<Item = Dispatch> {
@@ -87,4 +87,26 @@ fn a_storm_of_backlogs_lands_within_one_second() {
     let due = storm.map(|dispatch| dispatch.due_ms()).sorted().collect_vec();
     assert_eq!(due.len(), 70);
     assert!(due[69] - due[0] < 1000);
+}
+
+#[test]
+fn every_plan_moves_the_busiest_route_and_one_moves_them_all() {
+    let traffic = ParcelTraffic { replanning: Some(Replanning::All), ..traffic() };
+    let stream = traffic.stream(START_MS, 0..4 * CYCLE_MS, TrafficLane::ONLY);
+    let plans = stream.filter(|dispatch| matches!(dispatch.content, BatchContent::Replan { .. })).map(|dispatch| {
+        let GeneratedRows::Routes(routes) = traffic.rows(&dispatch) else { panic!("a plan is a batch of routes") };
+        (dispatch.slot.start / 1000, routes.len(), routes[0].region)
+    });
+    let expected = [(17, 1, "cedar"), (37, 1, "elm"), (57, 1, "fir"), (60, ROUTES, "hazel"), (77, 1, "juniper")];
+    assert_eq!(plans.collect_vec(), expected);
+}
+
+#[test]
+fn scans_pick_among_as_many_parcels_as_are_asked_for() {
+    let traffic = traffic().with_live_parcels(300_000_000);
+    let dispatch = cycle(traffic, 1).find(|dispatch| dispatch.content == BatchContent::Scans).unwrap();
+    let GeneratedRows::Scans(all) = traffic.rows(&dispatch) else { panic!("the batch holds scans") };
+    let older = traffic.scans_of(&dispatch, &(0..150_000_000));
+    assert!((all.len() / 3..all.len() * 2 / 3).contains(&older.len()));
+    assert_eq!(older, all.into_iter().filter(|scan| scan.parcel_id < 150_000_000).collect_vec());
 }

@@ -12,7 +12,7 @@ use crate::clock::{HOUR, Micros, SECOND, micros};
 use crate::network::{CUSTOMERS, HUBS, REGIONS, ROUTES, SCANNERS, SERVICES, ScanKind, TRUCKS};
 use crate::rows::{GeneratedRows, HubRow, ManifestRow, RouteRow, ScanRow};
 
-const SCANS_PER_PARCEL: u64 = 12;
+pub(super) const SCANS_PER_PARCEL: u64 = 12;
 /// Hours from booking to the promised delivery, for each of `SERVICES`.
 const PROMISED_HOURS: [i64; 4] = [12, 24, 48, 96];
 const MANIFEST_DELAY_MS: u64 = 3_000;
@@ -76,7 +76,7 @@ impl<'a> World<'a> {
             dispatch,
             odds: &ODDS,
             dice: Dice::new(&[traffic.seed, slot.start, lane.index, purpose, number]),
-            live: booked - traffic.live_parcels()..booked,
+            live: booked - traffic.live_parcels..booked,
             silent_convoy: (slot.start / CYCLE_MS % CONVOYS as u64) as i32,
         }
     }
@@ -84,7 +84,7 @@ impl<'a> World<'a> {
     pub(super) fn rows(mut self) -> GeneratedRows {
         match self.dispatch.content {
             BatchContent::Hubs => GeneratedRows::Hubs((0..HUBS).map(hub).collect()),
-            BatchContent::Routes => GeneratedRows::Routes((0..ROUTES).map(|route| self.route(route, false)).collect()),
+            BatchContent::Routes => GeneratedRows::Routes((0..ROUTES).map(|route| self.route(route, 0)).collect()),
             BatchContent::FirstManifests(first) => {
                 GeneratedRows::Manifests(self.bulk(first).map(|p| self.manifest(p)).collect())
             }
@@ -95,23 +95,45 @@ impl<'a> World<'a> {
             BatchContent::Cancellations => {
                 GeneratedRows::Cancellations(self.changing(Fate::Cancelled).map(|p| p as i64).collect())
             }
-            BatchContent::Scans => GeneratedRows::Scans(self.fresh_scans()),
+            BatchContent::Scans => GeneratedRows::Scans(self.fresh_scans(&self.live.clone())),
             BatchContent::RouteChange => GeneratedRows::Routes(vec![self.route_change()]),
+            BatchContent::Replan { routes, edition } => {
+                // An ordinary change moves a route by at most one region, so every plan moves it further.
+                let shift = 2 + edition as usize % (REGIONS.len() - 2);
+                GeneratedRows::Routes((0..routes as usize).map(|route| self.route(route, shift)).collect())
+            }
             BatchContent::Backlog(_) => GeneratedRows::Scans(self.backlog()),
             BatchContent::TooLate => GeneratedRows::Scans(self.scans_past_the_limit(6..16)),
             BatchContent::PartlyTooLate => GeneratedRows::Scans(self.scans_past_the_limit(-10..10)),
         }
     }
 
+    /// Returns a range that includes the number of every parcel in [`Self::rows`].
+    pub(super) fn parcels(&self) -> Range<u64> {
+        use BatchContent::*;
+        let slot = &self.dispatch.slot;
+        match self.dispatch.content {
+            Hubs | Routes | RouteChange | Replan { .. } => 0..0,
+            FirstManifests(first) | FirstScans(first) => self.bulk(first),
+            Bookings | Cancellations => {
+                booked_by(self.traffic, slot.start.saturating_sub(MANIFEST_CHANGE_MS))
+                    ..booked_by(self.traffic, slot.end)
+            }
+            Backlog(_) if self.traffic.steady => self.oldest_tenth(),
+            Scans | Backlog(_) | TooLate | PartlyTooLate => self.live.clone(),
+        }
+    }
+
     // Routes
 
-    fn route(&mut self, route: usize, moved: bool) -> RouteRow {
+    /// Generates a route whose region is `shift` places after its first one.
+    fn route(&mut self, route: usize, shift: usize) -> RouteRow {
         let mut ends = self.fact(Fact::Ends, route as u64);
         RouteRow {
             route_id: route as i32,
             origin_hub: ends.below(HUBS as i64) as i32,
             dest_hub: ends.below(HUBS as i64) as i32,
-            region: REGIONS[(route + usize::from(moved)) % REGIONS.len()],
+            region: REGIONS[(route + shift) % REGIONS.len()],
             planned_minutes: 30 + self.dice.below(870) as i32,
         }
     }
@@ -119,7 +141,7 @@ impl<'a> World<'a> {
     fn route_change(&mut self) -> RouteRow {
         let route = self.dice.below(ROUTES as i64);
         let moved = self.dice.below(10) == 0;
-        self.route(route as usize, moved)
+        self.route(route as usize, moved.into())
     }
 
     // Manifests
@@ -157,7 +179,7 @@ impl<'a> World<'a> {
     /// Returns when a parcel was booked. The parcels that are live at the start are spread evenly over the scans'
     /// retention, unless loaded history fills that span.
     fn created_at(&self, parcel: u64) -> Micros {
-        let at_start = self.traffic.live_parcels();
+        let at_start = self.traffic.live_parcels;
         let seconds_apart = if parcel < at_start && !self.traffic.steady {
             f64::from(self.traffic.schema.retention_s) / at_start as f64
         } else {
@@ -186,29 +208,35 @@ impl<'a> World<'a> {
 
     // Scans
 
-    fn fresh_scans(&mut self) -> Vec<ScanRow> {
+    /// Generates the live scans, leaving out those that are not of the `wanted` parcels.
+    pub(super) fn fresh_scans(&mut self, wanted: &Range<u64>) -> Vec<ScanRow> {
         let Dispatch { slot, lane, .. } = self.dispatch;
         let now = self.now();
         let by = |ms| self.traffic.rate * ms / 1000;
-        let scan = |_| {
-            let parcel = self.live_parcel();
-            let age = self.dice.below(2 * SECOND);
-            self.scan(parcel, now - age)
-        };
-        lane.share(by(slot.start)..by(slot.end)).map(scan).collect()
+        let mut scans = Vec::new();
+        for _ in 0..lane.share(by(slot.start)..by(slot.end)).count() {
+            // Each scan takes one roll, which picks its parcel and seeds the rest. So skipping it changes no other.
+            let parcel = self.dice.one_of(&self.live);
+            if parcel.wrapping_sub(wanted.start) < wanted.end - wanted.start {
+                let mut dice = self.dice.branch();
+                let age = dice.below(2 * SECOND);
+                scans.push(self.scan(parcel, now - age, dice));
+            }
+        }
+        scans
     }
 
     fn first_scan(&mut self, parcel: u64) -> ScanRow {
         let earliest = self.created_at(parcel).max(self.now() - self.lateness() / 2);
         let scanned_at = earliest + self.dice.below(self.now() - earliest + 1);
-        self.scan(parcel, scanned_at)
+        self.next_scan(parcel, scanned_at)
     }
 
     /// Generates a reconnected truck's scans: the parcels on three routes, during ten minutes that were five hours ago.
     fn backlog(&mut self) -> Vec<ScanRow> {
         let count = (self.traffic.rate / 5).clamp(10, LARGEST_BACKLOG);
-        let parcels = if self.traffic.steady { self.oldest_tenth() } else { self.live.clone() };
-        let mut load: Vec<u64> = (0..2 * count).map(|_| self.one_of(&parcels)).collect();
+        let parcels = self.parcels();
+        let mut load: Vec<u64> = (0..2 * count).map(|_| self.dice.one_of(&parcels)).collect();
         let routes = [load[0], load[1], load[2]].map(|parcel| self.route_of(parcel, Fact::Route));
         load.retain(|&parcel| routes.contains(&self.route_of(parcel, Fact::Route)));
 
@@ -218,7 +246,7 @@ impl<'a> World<'a> {
         let scan = |_| {
             let parcel = load[self.dice.below(load.len() as i64) as usize];
             let scanned_at = from + self.dice.below(span);
-            ScanRow { device_id, ..self.scan(parcel, scanned_at) }
+            ScanRow { device_id, ..self.next_scan(parcel, scanned_at) }
         };
         (0..count).map(scan).collect()
     }
@@ -226,39 +254,37 @@ impl<'a> World<'a> {
     fn scans_past_the_limit(&mut self, seconds_over: Range<i64>) -> Vec<ScanRow> {
         let limit = self.now() - self.lateness();
         let scan = |seconds| {
-            let parcel = self.live_parcel();
-            self.scan(parcel, limit - seconds * SECOND)
+            let parcel = self.dice.one_of(&self.live);
+            self.next_scan(parcel, limit - seconds * SECOND)
         };
         seconds_over.map(scan).collect()
     }
 
+    fn next_scan(&mut self, parcel: u64, scanned_at: Micros) -> ScanRow {
+        self.dice.roll();
+        self.scan(parcel, scanned_at, self.dice.branch())
+    }
+
     /// Generates one scan of `parcel`. A parcel is delivered in the last twelfth of its life.
-    fn scan(&mut self, parcel: u64, scanned_at: Micros) -> ScanRow {
+    fn scan(&self, parcel: u64, scanned_at: Micros, mut dice: Dice) -> ScanRow {
         let leaving = parcel < self.live.start + (self.live.end - self.live.start) / SCANS_PER_PARCEL;
-        let device = self.dice.below((SCANNERS + TRUCKS).into()) as i32;
+        let device = dice.below((SCANNERS + TRUCKS).into()) as i32;
         let silent = device >= SCANNERS && device % CONVOYS == self.silent_convoy;
         ScanRow {
             parcel_id: parcel as i64,
             device_id: if silent { device - TRUCKS } else { device },
-            hub_id: self.odds.hubs.draw(&mut self.dice).into(),
-            kind: if leaving { ScanKind::Delivered } else { self.odds.kinds.draw(&mut self.dice) },
+            hub_id: self.odds.hubs.draw(&mut dice).into(),
+            kind: if leaving { ScanKind::Delivered } else { self.odds.kinds.draw(&mut dice) },
             scanned_at,
         }
     }
 
-    fn live_parcel(&mut self) -> u64 {
-        self.one_of(&self.live.clone())
-    }
-
-    fn one_of(&mut self, parcels: &Range<u64>) -> u64 {
-        parcels.start + self.dice.below((parcels.end - parcels.start) as i64) as u64
-    }
-
-    /// The parcels that were booked in the first tenth of the time for which scans are now held.
+    /// The oldest tenth of the parcels whose scans are now held.
     fn oldest_tenth(&self) -> Range<u64> {
         let retention_ms = u64::from(self.traffic.schema.retention_s) * 1000;
-        let from_ms = self.dispatch.slot.start.saturating_sub(retention_ms);
-        booked_by(self.traffic, from_ms)..booked_by(self.traffic, from_ms + retention_ms / 10) + 1
+        let held_since_ms = self.dispatch.slot.start.saturating_sub(retention_ms);
+        let oldest = booked_by(self.traffic, held_since_ms) - self.traffic.live_parcels;
+        oldest..oldest + (self.live.end - oldest).div_ceil(10)
     }
 
     fn bulk(&self, first: u64) -> Range<u64> {
@@ -304,7 +330,7 @@ impl Odds {
 
 /// Returns how many parcels have been booked after `ms` of traffic.
 fn booked_by(traffic: &ParcelTraffic, ms: u64) -> u64 {
-    traffic.live_parcels() + ms * traffic.rate / (1000 * SCANS_PER_PARCEL)
+    traffic.live_parcels + ms * traffic.rate / (1000 * SCANS_PER_PARCEL)
 }
 
 fn hub(hub: usize) -> HubRow {

@@ -1,0 +1,43 @@
+//! What this process has used of its machine, as Linux reports it.
+
+use std::fs::read_to_string;
+
+use serde::{Deserialize, Serialize};
+
+/// The unit of CPU time in `/proc`, which Linux fixes on every architecture that we run on.
+const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
+
+/// The resources that one process has used since it started, for `/metrics`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ProcessResources {
+    /// The CPU time of all its threads, in user and in kernel mode.
+    pub cpu_seconds: f64,
+    /// The memory that it occupies now, without the system's page cache.
+    pub resident_bytes: u64,
+    /// What it has caused to be read from storage. Reads that the page cache served do not count.
+    pub disk_read_bytes: u64,
+    /// What it has caused to be written to storage.
+    pub disk_written_bytes: u64,
+}
+
+impl ProcessResources {
+    /// Measures this process. Returns `None` on a system without `/proc`.
+    pub fn measure() -> Option<Self> {
+        // After the program's name, which may contain anything, the 12th and 13th fields are the two CPU times.
+        let stat = read_to_string("/proc/self/stat").ok()?;
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: u64 = times.map(|field| field.parse::<u64>().ok()).sum::<Option<_>>()?;
+        // A kernel may be built without accounting for I/O.
+        let io = read_to_string("/proc/self/io").unwrap_or_default();
+        Some(Self {
+            cpu_seconds: ticks as f64 / CLOCK_TICKS_PER_SECOND,
+            resident_bytes: number_after("VmRSS:", &read_to_string("/proc/self/status").ok()?)? << 10,
+            disk_read_bytes: number_after("read_bytes:", &io).unwrap_or(0),
+            disk_written_bytes: number_after("write_bytes:", &io).unwrap_or(0),
+        })
+    }
+}
+
+fn number_after(label: &str, text: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+}

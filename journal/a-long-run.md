@@ -1,0 +1,26 @@
+# Checking a run that holds billions of scans
+
+**Problem.** The benchmark's check rebuilt the tables whole, at 32 bytes for each scan and more for each parcel. For 519 million scans it took six minutes and
+25 GB, so for a whole day of 11.5 billion it would need over 500 GB. It also covered only 22 of the 600 views.
+
+**Options.**
+
+| option | memory | what it costs |
+| --- | --- | --- |
+| Go through the ledger once, and keep each parcel while it is live. | It grows with the live parcels, of which there may be hundreds of millions. | It runs on one thread, and backlogs for old parcels need a second mechanism. |
+| Write the rows to files by parcel, and read each file back. | It is bounded. | It needs as much disk as the engine. |
+| Generate the rows again for one range of parcels at a time. | It is bounded. | Each range goes through every batch that was sent while its parcels were live. |
+
+Only the third was built. Every view either lists rows that concern one parcel, or follows from totals that add up over ranges of parcels.
+
+**Keeping the repeated work small.** With 100 million live parcels, a batch is visited for about 200 ranges. So each scan now takes exactly one number from its
+batch's random sequence. That number picks the parcel and seeds the other columns, and a scan of another range is skipped after one multiplication and
+one comparison. As a guard against a range that misses a batch, the rows generated over all ranges must equal the rows that the receipts count.
+
+**Comparing large views.** Several views list parcels, and so grow with the history. A view is therefore compared by its number of rows and the sum of
+their hashes, which can be added up over ranges and over a subscription's changes alike. The hash is of the row's JSON text, so that the subscriber need not parse
+values. The price is that the check must write a timestamp as the API does.
+
+**Loading a history that is already expiring.** The load used to need a guess of how long it would take, and a guess that was too short left a hole in the history.
+Now it goes on until it reaches the clock. Several lanes load each stretch together, manifests first and then scans. Without that wait, a lane that ran ahead would send scans
+whose manifests another lane had yet to send, and `scans_without_manifest` would grow with the drift between lanes.
