@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Build;
+use deltaflow_log::{ABSENCE_TIMEOUT, RESTART_TIMEOUT};
 use deltaflow_model::CommitTime;
 use deltaflow_wire::{Replies, WireError};
 use futures::StreamExt;
@@ -30,8 +31,6 @@ use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use crate::replica::Replica;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
-/// How long messages are kept for a replica that has stopped reporting, which is long enough for it to restart.
-const KEPT_FOR: Duration = Duration::from_secs(30);
 /// How long to look for a shard's other replica, once one replica has released the messages that this one needs.
 const SEEK_OTHER_REPLICA_FOR: Duration = Duration::from_secs(10);
 
@@ -144,7 +143,11 @@ impl ShardFetcher {
     fn note_saved(&self, leader: &ReplicaLeader, through: CommitTime) {
         let mut saved = self.saved.lock();
         saved.insert(leader.name.clone(), (through, Instant::now()));
-        saved.retain(|_, (_, at)| at.elapsed() < KEPT_FOR);
+        saved.retain(|name, (_, at)| at.elapsed() < if name.is_empty() { RESTART_TIMEOUT } else { ABSENCE_TIMEOUT });
+        // A replica that has been away for longer than a restart takes is given up once two others are reporting.
+        if saved.iter().filter(|(name, (_, at))| !name.is_empty() && at.elapsed() < 2 * REPORT_EVERY).count() >= 2 {
+            saved.retain(|_, (_, at)| at.elapsed() < RESTART_TIMEOUT);
+        }
         self.exchange.release(self.shard, saved.values().map(|&(through, _)| through).min().unwrap_or_default());
     }
 

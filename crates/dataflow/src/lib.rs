@@ -9,6 +9,7 @@
 //! however they are scheduled. Start reading at [`Engine`], then `worker`, then any of the `operators`.
 
 mod arrangement;
+mod buffer;
 mod collector;
 mod context;
 mod engine;
@@ -23,6 +24,7 @@ mod worker;
 mod worker_commands;
 
 pub use arrangement::{BlockContents, Lease, MemoryBudget, Page, PageBlock, Run};
+pub use buffer::{Buffer, BufferPool, Spillable};
 pub use engine::{Engine, Shape};
 pub use inbox::Inbox;
 pub use protocol::{

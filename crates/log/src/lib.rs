@@ -50,7 +50,7 @@ pub use link::SequencerLink;
 pub use log::Log;
 pub use plain::PlainTables;
 pub use position::Position;
-pub use progress::{AppliedTicks, Progress};
+pub use progress::{ABSENCE_TIMEOUT, AppliedTicks, Progress, RESTART_TIMEOUT};
 pub use reader::{LogReader, Tick};
 pub use replay::Replay;
 pub use segment::{Origin, Shares, Write};

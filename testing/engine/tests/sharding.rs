@@ -44,6 +44,14 @@ fn large_joins_off_the_key_are_shared_evenly_and_survive_doubling_and_halving() 
     }
 }
 
+#[test]
+fn tables_far_larger_than_memory_cross_in_parts_from_two_replicas_that_divide_them_differently() {
+    let mut alone = loaded(Rig::start(Size::one_process(1), CommitTime(1)));
+    let small = |threads| Size { memory_bytes: 4 << 20, ..Size::one_process(threads) };
+    let mut sharded = loaded(Rig::layered(&vec![vec![small(1), small(3)]; 2], 0, Dice::new(1), CommitTime(1)));
+    assert!(alone.settle() == sharded.settle());
+}
+
 /// The views come second, so that whole tables cross at one time.
 fn loaded(mut rig: Rig) -> Rig {
     rig.define(TABLES).unwrap();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{MemoryBudget, PageBlock, Run, STATE_VERSION, WorkerState};
+use deltaflow_dataflow::{BufferPool, MemoryBudget, PageBlock, Run, STATE_VERSION, WorkerState};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use super::folder::{CheckpointFolder, PieceStream};
 use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, PIECE, Stored, StoredHead, StoredView};
 use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
-use crate::exchange::{OutboxChunk, OutboxSnapshot};
+use crate::exchange::{ChunkMessages, OutboxChunk, OutboxSnapshot};
 use crate::feed::{History, Update};
 use crate::threads::{blocking, spawn_critical};
 
@@ -108,12 +108,14 @@ impl Assembly {
         StoredHead { place, build, position, views, released, messages }: StoredHead,
     ) -> io::Result<CheckpointHead> {
         let views = views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
-        let chunks = messages.iter().map(|stored| self.messages(stored)).collect::<io::Result<_>>()?;
+        let pool = BufferPool::for_shard_exchange(&self.memory);
+        let chunks = messages.iter().map(|stored| self.messages(stored, &pool)).collect::<io::Result<_>>()?;
         Ok(CheckpointHead { place, build, position, views, messages: OutboxSnapshot { released, chunks } })
     }
 
-    fn messages(&mut self, stored: &Stored) -> io::Result<Arc<OutboxChunk>> {
-        let CheckpointPiece::Messages(chunk) = self.piece()? else { return Err(cut_short()) };
+    fn messages(&mut self, stored: &Stored, pool: &Arc<BufferPool<ChunkMessages>>) -> io::Result<Arc<OutboxChunk>> {
+        let CheckpointPiece::Messages(messages) = self.piece()? else { return Err(cut_short()) };
+        let chunk = OutboxChunk::new(messages, pool);
         self.ledger.note(&chunk, stored);
         Ok(chunk)
     }

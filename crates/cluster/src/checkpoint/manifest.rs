@@ -12,10 +12,10 @@ use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
 use super::{CheckpointId, Incarnation, PartId};
-use crate::exchange::OutboxChunk;
+use crate::exchange::ChunkMessages;
 use crate::feed::{Outline, Update};
 
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 5);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 6);
 pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 10);
 
 /// Describes one process's part of a checkpoint, and says where in the data files each piece of it lies.
@@ -70,7 +70,7 @@ pub(super) struct FileId(pub(super) u64);
 pub(crate) enum CheckpointPiece {
     Pages(PageBlock),
     Updates(Vec<Arc<Update>>),
-    Messages(Arc<OutboxChunk>),
+    Messages(ChunkMessages),
 }
 
 impl CheckpointManifest {

@@ -18,6 +18,7 @@ use itertools::Itertools;
 use super::folder::{CheckpointFolder, DataFile};
 use super::manifest::{CheckpointManifest, CheckpointPiece, Extent, FileId, PIECE, Stored, StoredHead, StoredView};
 use super::{CheckpointHead, CheckpointPart, PartId};
+use crate::exchange::OutboxChunk;
 use crate::feed::{History, Update};
 
 const LARGE_BYTES: usize = 4 << 20;
@@ -140,7 +141,9 @@ impl Saving<'_> {
         CheckpointHead { place, build, position, views, messages }: CheckpointHead,
     ) -> io::Result<StoredHead> {
         let views = views.into_iter().map(|(id, history)| self.view(id, history)).collect::<io::Result<_>>()?;
-        let store = |chunk| self.store(chunk, FileClass::Messages, || CheckpointPiece::Messages(Arc::clone(chunk)));
+        let store = |chunk: &Arc<OutboxChunk>| {
+            self.store(chunk, FileClass::Messages, || CheckpointPiece::Messages(chunk.read()))
+        };
         let stored = messages.chunks.iter().map(store).collect::<io::Result<_>>()?;
         Ok(StoredHead { place, build, position, views, released: messages.released, messages: stored })
     }

@@ -47,6 +47,11 @@ pub(super) struct Fragment {
 pub(super) struct Reassembly(HashMap<(CommitTime, u64), BTreeMap<usize, Bytes>>);
 
 impl OutboxMessage {
+    /// The memory that the message takes.
+    pub(super) fn size(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+
     pub(super) fn heartbeat(from: usize, time: CommitTime, punctual_views: usize) -> Self {
         Self { from, time, kind: MessageKind::Heartbeat { punctual_views }, bytes: Bytes::new() }
     }

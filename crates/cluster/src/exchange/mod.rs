@@ -11,20 +11,25 @@ mod message;
 mod outbox;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{ExchangeMessage, Inbox};
+use deltaflow_dataflow::{ExchangeMessage, Inbox, MemoryBudget};
 use deltaflow_ir::Place;
 use deltaflow_log::flow_control::OtherShards;
 use deltaflow_model::CommitTime;
-use futures::Stream;
+use deltaflow_model::containment::escalate;
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::message::OutboxMessage;
 use self::message::{MessageKind, Reassembly};
-use self::outbox::ExchangeOutbox;
-pub(crate) use self::outbox::{OutboxChunk, OutboxSnapshot};
+pub(crate) use self::outbox::{ChunkMessages, OutboxChunk, OutboxSnapshot};
+use self::outbox::{ExchangeOutbox, UnreadMessages};
+
+/// How often a shard tells the owner shards how far it has got, in commit time.
+pub(crate) const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 
 /// One replica's outbox and inbox for exchange with other shards. Clones refer to the same endpoint.
 #[derive(Clone)]
@@ -71,17 +76,24 @@ impl ExchangeEndpoint {
     ) -> Result<impl Stream<Item = OutboxMessage> + use<>, TooOld> {
         self.progress(|_| true).await;
         let cursor = self.0.outbox.lock().cursor(to, after)?;
-        Ok(futures::stream::unfold((self.0.clone(), cursor), move |(state, mut cursor)| async move {
-            let message = loop {
+        let batches = futures::stream::unfold((self.0.clone(), cursor), move |(state, mut cursor)| async move {
+            let unread = loop {
                 let queued = state.queued[to].notified();
                 let next = state.outbox.lock().next(&mut cursor).ok()?;
                 match next {
-                    Some(message) => break message,
+                    Some(unread) => break unread,
                     None => queued.await,
                 }
             };
-            Some((message, (state, cursor)))
-        }))
+            let messages = match unread {
+                UnreadMessages::Open(_) => unread.read(after),
+                // If the disk has lost the messages, the stream ends, and the receiver gets them from the other
+                // replica.
+                UnreadMessages::Sealed { .. } => tokio::task::spawn_blocking(move || unread.read(after)).await.ok()?,
+            };
+            Some((futures::stream::iter(messages), (state, cursor)))
+        });
+        Ok(batches.flatten())
     }
 
     /// Waits for the replica to open, and returns its build. Messages may pass only between shards of the same build.
@@ -124,11 +136,11 @@ impl ExchangeEndpoint {
 
 /// The methods that the replica calls.
 impl ExchangeEndpoint {
-    pub(crate) fn new(place: Place) -> Self {
+    pub(crate) fn new(place: Place, memory: &Arc<MemoryBudget>) -> Self {
         let shards = place.sharding.shards();
         Self(Arc::new(EndpointState {
             place,
-            outbox: Mutex::new(ExchangeOutbox::new(shards)),
+            outbox: Mutex::new(ExchangeOutbox::new(shards, memory)),
             queued: std::iter::repeat_with(Notify::new).take(shards).collect(),
             inbox: Mutex::default(),
             reassembly: Mutex::default(),
@@ -153,8 +165,12 @@ impl ExchangeEndpoint {
         }));
     }
 
+    /// Queues a message for the shard `to`. If there is no room, the engine fails, and the other replica carries on.
     pub(crate) fn send(&self, to: usize, message: &ExchangeMessage) {
         self.enqueue(to, message::write(message));
+        if self.0.outbox.lock().is_overdrawn() {
+            escalate("the messages that other shards have yet to checkpoint fit neither in memory nor on disk");
+        }
     }
 
     /// Reports this shard's progress to the owner shards, so that they can tell a slow view from an outage or an
@@ -175,13 +191,15 @@ impl ExchangeEndpoint {
         others.map(|(_, &(time, _))| time).min().unwrap_or(CommitTime::END)
     }
 
-    /// What the heartbeats say of the other shards. Views count only if their heartbeat is of the time `since` or later.
-    pub(crate) fn other_shards(&self, since: CommitTime) -> OtherShards {
+    /// What the heartbeats say of the other shards. This shard's tables are complete at `now`.
+    pub(crate) fn other_shards(&self, now: CommitTime) -> OtherShards {
         let Place { sharding, shard } = self.0.place;
         if !sharding.owners().contains(&shard) {
             return OtherShards::NONE;
         }
-        let applied = self.applied_elsewhere();
+        // A shard that is merely between two heartbeats is not behind, and one that has missed two has no fresh views.
+        let applied = self.applied_elsewhere().saturating_add(2 * HEARTBEAT_EVERY);
+        let since = now.saturating_sub(3 * HEARTBEAT_EVERY);
         let heartbeats = self.0.heartbeats.lock();
         let fresh_views = heartbeats.iter().filter(|(time, _)| *time >= since).map(|(_, views)| views).sum();
         OtherShards { applied, fresh_views }

@@ -5,7 +5,8 @@ use super::*;
 
 fn times(outbox: &ExchangeOutbox, after: u64) -> Result<Vec<u64>, TooOld> {
     let mut cursor = outbox.cursor(1, CommitTime(after))?;
-    Ok(std::iter::from_fn(|| outbox.next(&mut cursor).unwrap()).map(|message| message.time.0).collect())
+    let unread = std::iter::from_fn(|| outbox.next(&mut cursor).unwrap());
+    Ok(unread.flat_map(|unread| unread.read(CommitTime(after))).map(|message| message.time.0).collect())
 }
 
 #[test]
@@ -21,13 +22,13 @@ fn two_replicas_fragments_are_never_mixed_in_whatever_order_they_come() {
 
 #[test]
 fn a_restored_outbox_has_all_that_was_not_released_and_says_so_of_the_rest() {
-    let mut outbox = ExchangeOutbox::new(2);
+    let mut outbox = ExchangeOutbox::new(2, &MemoryBudget::unbounded());
     outbox.extend(1, [10, 30, 20].map(|time| OutboxMessage::heartbeat(0, CommitTime(time), 0)).into());
     outbox.kept();
     outbox.extend(1, vec![OutboxMessage::heartbeat(0, CommitTime(40), 0)]);
     outbox.release(1, CommitTime(20));
 
-    let mut restored = ExchangeOutbox::new(2);
+    let mut restored = ExchangeOutbox::new(2, &MemoryBudget::unbounded());
     restored.restore(outbox.kept());
     for outbox in [&outbox, &restored] {
         assert_eq!(times(outbox, 20).unwrap(), [30, 40]);
@@ -39,12 +40,31 @@ fn a_restored_outbox_has_all_that_was_not_released_and_says_so_of_the_rest() {
 }
 
 #[test]
+fn an_outbox_larger_than_its_memory_spills_and_a_reader_that_falls_behind_its_release_is_told() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut outbox = ExchangeOutbox::new(2, &MemoryBudget::new(64 << 20, folder.path().into()));
+    let mut slow = outbox.cursor(1, CommitTime(0)).unwrap();
+    for time in 1..=100 {
+        (0..2).for_each(|to| outbox.extend(to, split(0, CommitTime(time), &Bytes::from(vec![1; 100_000]))));
+    }
+    assert!(!outbox.is_overdrawn());
+    assert_eq!(times(&outbox, 7).unwrap(), Vec::from_iter(8..=100));
+
+    (0..2).for_each(|to| outbox.release(to, CommitTime(50)));
+    assert!(outbox.kept().chunks.len() < 12);
+    assert_eq!(times(&outbox, 50).unwrap(), Vec::from_iter(51..=100));
+    assert!(outbox.next(&mut slow).is_err());
+}
+
+#[test]
 fn an_owner_knows_of_an_outage_and_counts_only_recent_word_of_the_others_views() {
-    let exchange =
-        ExchangeEndpoint::new(Place { sharding: deltaflow_ir::Sharding { leaves: 3, root_shards: 0 }, shard: 0 });
+    let exchange = ExchangeEndpoint::new(
+        Place { sharding: deltaflow_ir::Sharding { leaves: 3, root_shards: 0 }, shard: 0 },
+        &MemoryBudget::unbounded(),
+    );
     for (from, time, views) in [(1, 9000, 5), (2, 2000, 7), (1, 8000, 1)] {
         exchange.deliver(OutboxMessage::heartbeat(from, CommitTime(time), views));
     }
     assert_eq!(exchange.applied_elsewhere(), CommitTime(2000));
-    assert_eq!(exchange.other_shards(CommitTime(6000)).fresh_views, 5);
+    assert_eq!(exchange.other_shards(CommitTime(9000)).fresh_views, 5);
 }

@@ -72,8 +72,13 @@ impl Replica {
     pub(crate) fn new(host: &Host, health: SharedHealth) -> (Self, ReplicaRunner) {
         let (requests, inbox) = mpsc::channel(QUERIES_AT_ONCE);
         let query_turns = Arc::new(Semaphore::new(QUERIES_AT_ONCE));
-        let replica =
-            Self { feed: Feed::new(), exchange: ExchangeEndpoint::new(host.place), health, requests, query_turns };
+        let replica = Self {
+            feed: Feed::new(),
+            exchange: ExchangeEndpoint::new(host.place, &host.memory),
+            health,
+            requests,
+            query_turns,
+        };
         (replica.clone(), ReplicaRunner { replica, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
     }
 

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use deltaflow_catalog::Catalog;
 use deltaflow_dataflow::{Changes, Command, EngineReport, Opening};
@@ -11,13 +10,10 @@ use deltaflow_plan::Migration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-use crate::exchange::ExchangeEndpoint;
+use crate::exchange::{ExchangeEndpoint, HEARTBEAT_EVERY};
 use crate::feed::{Content, Feed, ViewFeed};
 
 const MAX_ANSWER_BYTES: usize = 256 << 20;
-/// The interval between a shard's heartbeats to the owner shards, in commit time.
-pub(super) const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
-
 /// Knows where the reports of each view and query go.
 pub(super) struct Publisher {
     pub(super) feed: Feed,

@@ -50,6 +50,11 @@ pub(crate) enum CollectorEvent {
         worker: usize,
         marker: u64,
     },
+    /// One worker has room for more of a node's input from other shards, after this batch of it.
+    ImportHasRoom {
+        node: NodeId,
+        batch: u64,
+    },
     /// A message from another shard.
     Message(ExchangeMessage),
 }

@@ -84,7 +84,7 @@ pub(crate) fn run(
 ) {
     /// Events come in bursts, and one report serves for a whole burst.
     const BURST: usize = 64;
-    let router = Router::new(shared.place, workers, commands.clone());
+    let router = Router::new(shared.place, workers, commands.clone(), &shared.memory);
     let max_bytes = (shared.memory.budget_bytes() / 16).max(256 << 20);
     let mut collector = Collector {
         workers,
@@ -145,6 +145,7 @@ impl Collector {
                 sinks.iter().for_each(|sink| drop(self.sinks.remove(sink)));
                 exchanges.into_iter().for_each(|node| self.router.remove(ExchangeChannel::Node(node)));
             }
+            CollectorEvent::ImportHasRoom { node, batch } => self.router.acknowledge(node, batch),
             CollectorEvent::Message(message) => self.router.take(message),
             CollectorEvent::Rows { sink, time, rows } => {
                 self.work_for(sink, |collector| collector.hold(sink, time, rows))
@@ -222,7 +223,7 @@ impl Collector {
         if id.purpose == Purpose::Export {
             // A new view's large join sends a whole table to other shards at one time, so an export gets a higher
             // limit.
-            if self.router.export(id.node).add(time, rows).is_some_and(|bytes| bytes / 4 > self.max_bytes) {
+            if self.router.add_to_export(id.node, time, rows) / 4 > self.max_bytes {
                 containment::fail(TOO_WIDE);
             }
             return;

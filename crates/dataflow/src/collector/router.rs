@@ -4,18 +4,21 @@
 //! its partial changes are the whole, and nothing is exchanged.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_ir::{NodeId, Place, Route};
-use deltaflow_model::containment::contain;
+use deltaflow_model::containment::{contain, escalate};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId, diffs};
 use foldhash::HashMap;
 
 use super::InstalledView;
-use crate::shard_exchange::{ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, unpack};
+use crate::shard_exchange::{
+    ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, ReceivedPayload, unpack_batch,
+};
 use crate::worker::WorkerCommand;
 use crate::worker_commands::WorkerCommands;
-use crate::{Changes, EngineReport, ExchangeMessage};
+use crate::{Changes, EngineReport, ExchangeMessage, MemoryBudget};
 
 /// For each time, the views that are complete then.
 pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, Changes)>>;
@@ -29,7 +32,7 @@ pub(super) struct Router {
     outgoing: Outgoing,
     exports: HashMap<NodeId, Export>,
     imports: HashMap<NodeId, Import>,
-    /// The nodes whose imports have rows that have yet to be delivered to the workers.
+    /// The nodes whose imports may have a batch that can be delivered to the workers.
     delivering: BTreeSet<NodeId>,
     /// The views that this shard owns.
     owned: HashMap<ViewId, OwnedView>,
@@ -56,13 +59,13 @@ struct OwnedView {
 }
 
 impl Router {
-    pub(super) fn new(place: Place, workers: usize, commands: WorkerCommands) -> Self {
+    pub(super) fn new(place: Place, workers: usize, commands: WorkerCommands, memory: &Arc<MemoryBudget>) -> Self {
         let outgoing = Outgoing::new(place.shard);
         Self {
             place,
             workers,
             commands,
-            incoming: Incoming::default(),
+            incoming: Incoming::new(memory),
             outgoing,
             exports: HashMap::default(),
             imports: HashMap::default(),
@@ -81,6 +84,17 @@ impl Router {
 
     pub(super) fn take(&mut self, message: ExchangeMessage) {
         self.incoming.take(message);
+        if self.incoming.is_overdrawn() {
+            escalate("the rows from other shards that are waiting here fit neither in memory nor on disk");
+        }
+    }
+
+    /// Notes that one worker has room for more of `node`'s input, after this `batch` of it.
+    pub(super) fn acknowledge(&mut self, node: NodeId, batch: u64) {
+        if let Some(import) = self.imports.get_mut(&node) {
+            import.acknowledge(batch);
+            self.delivering.extend(import.can_deliver().then_some(node));
+        }
     }
 
     /// The earliest tick that some channel has yet to send or receive.
@@ -131,6 +145,15 @@ impl Router {
         self.exports.get_mut(&node).expect("an export is announced before it is used")
     }
 
+    /// Adds `rows` to the export for `node`, and sends them ahead if there are many. Returns how many bytes the export
+    /// has sent of times that are unfinished.
+    pub(super) fn add_to_export(&mut self, node: NodeId, time: CommitTime, rows: Chunk) -> usize {
+        for share in self.export(node).add(time, rows) {
+            self.outgoing.send_part(ExchangeChannel::Node(node), time, share, &mut self.incoming);
+        }
+        self.export(node).unfinished_bytes()
+    }
+
     /// Sends what has been added to the export for `node`, at each tick before `frontier`.
     pub(super) fn send_export(&mut self, node: NodeId, frontier: CommitTime, ticks: &BTreeSet<CommitTime>) {
         let first = self.outgoing.next(ExchangeChannel::Node(node));
@@ -153,18 +176,18 @@ impl Router {
         }
         let [rows, errors] =
             [share.rows.as_slice(), &share.errors].map(|parts| parts.iter().map(Packed::new).collect());
-        let payload = (self.place.sharding.owner_of(view), ChannelPayload { rows, errors });
+        let payload = (self.place.sharding.owner_of(view), ChannelPayload::new(rows, errors));
         self.outgoing.send(ExchangeChannel::View(view), time, [payload], &mut self.incoming);
     }
 
     /// Delivers the times for which every sender's payload has arrived: to `completed` for a view, and to the workers,
     /// one batch per call, for a node.
     pub(super) fn deliver_arrivals(&mut self, ticks: &BTreeSet<CommitTime>, completed: &mut Completed) {
-        for (channel, time, ChannelPayload { rows, errors }) in self.incoming.take_complete(ticks) {
+        for (channel, time, ReceivedPayload { mut rows, errors }) in self.incoming.take_complete(ticks) {
             match channel {
                 ExchangeChannel::View(view) => {
                     let sum = || PartialChanges {
-                        rows: unpack(&rows).map(|rows| rows.consolidate()),
+                        rows: unpack_batch(&mut rows, &mut usize::MAX.clone()).map(|rows| rows.consolidate()),
                         errors: errors.iter().map(Packed::unpack).collect(),
                     };
                     self.complete(view, time, sum, completed);
@@ -177,8 +200,11 @@ impl Router {
         }
         if !self.delivering.is_empty() {
             let mut arrivals = vec![Vec::new(); self.workers];
-            self.delivering
-                .retain(|node| self.imports.get_mut(node).is_some_and(|import| import.deliver_batch(&mut arrivals)));
+            for node in std::mem::take(&mut self.delivering) {
+                if let Some(import) = self.imports.get_mut(&node).filter(|import| import.can_deliver()) {
+                    import.deliver_batch(&mut arrivals);
+                }
+            }
             self.commands.send(arrivals.into_iter().map(WorkerCommand::Arrived).collect());
         }
     }
@@ -214,7 +240,7 @@ impl Router {
         if exchanged != std::mem::replace(&mut self.exchanged, exchanged) && !self.place.is_whole() {
             report(EngineReport::Exchanged { sent_before, received_before });
         }
-        if self.delivering.is_empty() { soon } else { Some(Duration::ZERO) }
+        soon
     }
 }
 

@@ -1,12 +1,13 @@
 //! Divides a node's input among the shards that run it, and packs it.
 //!
 //! An ordinary tick's rows are divided all at once. A new view may send a whole table at one time, and those rows are
-//! divided in batches as they arrive, so that other channels are not kept waiting.
+//! divided and sent in batches as they arrive.
 
 use std::collections::BTreeMap;
 
 use deltaflow_ir::{Route, Sharding, Tier};
 use deltaflow_model::{Chunk, CommitTime, Packed};
+use itertools::Itertools;
 
 use super::message::{BATCH_WEIGHT, ChannelPayload};
 
@@ -23,9 +24,8 @@ pub(crate) struct Export {
 struct ExportBuffer {
     undivided: Vec<Chunk>,
     undivided_weight: usize,
-    /// The rows that have been divided and packed, by destination shard.
-    payloads: BTreeMap<usize, ChannelPayload>,
-    bytes: usize,
+    /// The packed size of the rows that have been sent ahead.
+    sent_bytes: usize,
 }
 
 impl Export {
@@ -34,40 +34,43 @@ impl Export {
         Self { sharding, route, to, times: BTreeMap::new() }
     }
 
-    /// Buffers `rows`. If that completes a batch, returns how many packed bytes the export now holds.
-    pub(crate) fn add(&mut self, time: CommitTime, rows: Chunk) -> Option<usize> {
+    /// Buffers `rows`. If that completes a batch, returns each destination shard with its share of the batch.
+    pub(crate) fn add(&mut self, time: CommitTime, rows: Chunk) -> Vec<(usize, Packed)> {
         let mut buffer = self.times.remove(&time).unwrap_or_default();
         buffer.undivided_weight += rows.heap_weight();
         buffer.undivided.push(rows);
-        let is_enough = buffer.undivided_weight >= BATCH_WEIGHT;
-        if is_enough {
-            self.divide(&mut buffer);
-        }
+        let shares = if buffer.undivided_weight >= BATCH_WEIGHT { self.divide(&mut buffer) } else { Vec::new() };
         self.times.insert(time, buffer);
-        is_enough.then(|| self.times.values().map(|buffer| buffer.bytes).sum())
+        shares
     }
 
-    /// Returns a payload for each destination shard, once all the rows of `time` have been added. Earlier times are
-    /// dropped.
+    /// The packed size of the batches that have been returned for unfinished times.
+    pub(crate) fn unfinished_bytes(&self) -> usize {
+        self.times.values().map(|buffer| buffer.sent_bytes).sum()
+    }
+
+    /// Returns the rest of the payload for each destination shard, once all the rows of `time` have been added. Earlier
+    /// times are dropped.
     pub(crate) fn finish(&mut self, time: CommitTime) -> impl Iterator<Item = (usize, ChannelPayload)> + use<> {
         self.times = self.times.split_off(&time);
         let mut buffer = self.times.remove(&time).unwrap_or_default();
-        self.divide(&mut buffer);
-        self.sharding.shards_of(self.to).map(move |shard| (shard, buffer.payloads.remove(&shard).unwrap_or_default()))
+        let mut shares = self.divide(&mut buffer).into_iter().into_group_map();
+        let rest = move |shard| (shard, ChannelPayload::new(shares.remove(&shard).unwrap_or_default(), Vec::new()));
+        self.sharding.shards_of(self.to).map(rest)
     }
 
     pub(crate) fn clear(&mut self) {
         self.times.clear();
     }
 
-    fn divide(&self, buffer: &mut ExportBuffer) {
-        if std::mem::take(&mut buffer.undivided_weight) > 0 {
-            let rows = Chunk::concat(&std::mem::take(&mut buffer.undivided));
-            for (shard, share) in self.sharding.divide(&rows, &self.route, self.to) {
-                let packed = Packed::new(&share);
-                buffer.bytes += packed.heap_bytes();
-                buffer.payloads.entry(shard).or_default().rows.push(packed);
-            }
+    fn divide(&self, buffer: &mut ExportBuffer) -> Vec<(usize, Packed)> {
+        if std::mem::take(&mut buffer.undivided_weight) == 0 {
+            return Vec::new();
         }
+        let rows = Chunk::concat(&std::mem::take(&mut buffer.undivided));
+        let shares = self.sharding.divide(&rows, &self.route, self.to).into_iter();
+        let shares = Vec::from_iter(shares.map(|(shard, share)| (shard, Packed::new(&share))));
+        buffer.sent_bytes += shares.iter().map(|(_, packed)| packed.heap_bytes()).sum::<usize>();
+        shares
     }
 }

@@ -1,15 +1,17 @@
 //! Gathers the payloads of each channel, and releases a time once every sender's payload has arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, Packed};
 use foldhash::{HashMap, HashSet};
 
-use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage};
+use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage, PayloadPart, ReceivedPayload};
+use crate::{BufferPool, MemoryBudget};
 
 /// The payloads that this shard has received and not yet released.
-#[derive(Default)]
 pub(crate) struct Incoming {
+    pool: Arc<BufferPool<Arc<Packed>>>,
     /// The time of the last tick.
     now: CommitTime,
     channels: HashMap<ExchangeChannel, Arrivals>,
@@ -35,10 +37,29 @@ struct Expected {
 struct PartialInput {
     /// The shards whose payloads have arrived, in ascending order.
     senders: Vec<usize>,
-    payload: ChannelPayload,
+    payload: ReceivedPayload,
+    /// The large payloads of which only some parts have arrived, by shard and by the id of the sending end.
+    unfinished: BTreeMap<(usize, u64), UnfinishedPayload>,
+}
+
+#[derive(Default)]
+struct UnfinishedPayload {
+    parts: BTreeMap<usize, ReceivedPayload>,
+    /// The number of parts, once the last has arrived.
+    count: Option<usize>,
 }
 
 impl Incoming {
+    pub(crate) fn new(memory: &Arc<MemoryBudget>) -> Self {
+        let pool = BufferPool::for_shard_exchange(memory);
+        Self { pool, now: CommitTime::default(), channels: HashMap::default(), dirty: HashSet::default() }
+    }
+
+    /// Whether the payloads that are waiting fit neither in memory nor on disk.
+    pub(crate) fn is_overdrawn(&self) -> bool {
+        self.pool.is_overdrawn()
+    }
+
     pub(crate) fn tick(&mut self, now: CommitTime) {
         self.now = now;
         self.channels.retain(|&channel, arrivals| {
@@ -67,7 +88,8 @@ impl Incoming {
         payloads.into_iter().for_each(|(channel, payload)| self.take_payload(from, time, channel, payload));
     }
 
-    /// Adds one payload, unless its time has been released or the same shard's payload has already arrived.
+    /// Adds a payload or a part of one, unless its time has been released or the same shard's payload has already
+    /// arrived.
     pub(super) fn take_payload(
         &mut self,
         from: usize,
@@ -80,10 +102,17 @@ impl Incoming {
             return;
         }
         let partial = arrivals.times.entry(time).or_default();
-        if let Err(at) = partial.senders.binary_search(&from) {
+        let Err(at) = partial.senders.binary_search(&from) else { return };
+        let rows = payload.rows.into_iter().map(|rows| self.pool.hold(Arc::new(rows))).collect();
+        let received = ReceivedPayload { rows, errors: payload.errors };
+        let whole = match payload.part {
+            Some(part) => partial.assemble(from, part, received),
+            None => Some(received),
+        };
+        if let Some(whole) = whole {
             partial.senders.insert(at, from);
-            partial.payload.rows.extend(payload.rows);
-            partial.payload.errors.extend(payload.errors);
+            partial.payload.extend(whole);
+            partial.unfinished.retain(|&(shard, _), _| shard != from);
             self.dirty.insert(channel);
         }
     }
@@ -93,7 +122,7 @@ impl Incoming {
     pub(crate) fn take_complete(
         &mut self,
         ticks: &BTreeSet<CommitTime>,
-    ) -> Vec<(ExchangeChannel, CommitTime, ChannelPayload)> {
+    ) -> Vec<(ExchangeChannel, CommitTime, ReceivedPayload)> {
         let mut complete = Vec::new();
         for channel in self.dirty.drain() {
             let Some(Arrivals { expected: Some(expected), times }) = self.channels.get_mut(&channel) else { continue };
@@ -111,6 +140,21 @@ impl Incoming {
     /// The earliest time that some channel is waiting for.
     pub(crate) fn oldest(&self) -> Option<CommitTime> {
         self.channels.values().filter_map(|arrivals| Some(arrivals.expected.as_ref()?.next)).min()
+    }
+}
+
+impl PartialInput {
+    /// Adds one `part` of a payload from the shard `from`, and returns the whole payload if it was the only one
+    /// missing.
+    fn assemble(&mut self, from: usize, part: PayloadPart, rows: ReceivedPayload) -> Option<ReceivedPayload> {
+        let unfinished = self.unfinished.entry((from, part.sender_id)).or_default();
+        unfinished.parts.insert(part.number, rows);
+        unfinished.count = unfinished.count.or(part.is_last.then_some(part.number + 1));
+        (unfinished.count? == unfinished.parts.len()).then(|| {
+            let mut whole = ReceivedPayload::default();
+            std::mem::take(&mut unfinished.parts).into_values().for_each(|part| whole.extend(part));
+            whole
+        })
     }
 }
 

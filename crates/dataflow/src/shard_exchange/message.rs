@@ -1,10 +1,12 @@
 //! The messages that shards exchange, and the payloads in them.
 
+use std::sync::Arc;
+
 use deltaflow_ir::NodeId;
 use deltaflow_model::{Chunk, CommitTime, Packed, Unpacker, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::PIECE_WEIGHT;
+use crate::{Buffer, PIECE_WEIGHT};
 
 /// The weight of the rows that one channel processes before the other channels get a turn.
 pub(super) const BATCH_WEIGHT: usize = 4 * PIECE_WEIGHT;
@@ -35,11 +37,53 @@ pub(crate) struct ChannelPayload {
     pub(crate) rows: Vec<Packed>,
     /// The rows that encode errors. Only a view's channel has any.
     pub(crate) errors: Vec<Packed>,
+    /// `None` unless this is one part of a payload that was too large to send at once.
+    pub(super) part: Option<PayloadPart>,
 }
 
-/// Unpacks all `parts` into one chunk, or returns `None` if there are no parts.
-pub(crate) fn unpack(parts: &[Packed]) -> Option<Chunk> {
-    let mut rows = Unpacker::new(parts.first()?.layouts().into_iter().enumerate(), parts.iter().map(Packed::len).sum());
-    parts.iter().for_each(|part| rows.push(part, 0..part.len()));
-    Some(rows.finish())
+/// Identifies one part of a large payload.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct PayloadPart {
+    /// A random id of the sending end. Two replicas divide a payload differently, so their parts must not be mixed.
+    pub(super) sender_id: u64,
+    pub(super) number: usize,
+    pub(super) is_last: bool,
+}
+
+/// Packed rows that have arrived, and are in memory or on disk.
+pub(crate) type ReceivedRows = Arc<Buffer<Arc<Packed>>>;
+
+/// The rows of whole payloads that have arrived.
+#[derive(Default)]
+pub(crate) struct ReceivedPayload {
+    pub(crate) rows: Vec<ReceivedRows>,
+    pub(crate) errors: Vec<Packed>,
+}
+
+impl ChannelPayload {
+    pub(crate) fn new(rows: Vec<Packed>, errors: Vec<Packed>) -> Self {
+        Self { rows, errors, part: None }
+    }
+}
+
+impl ReceivedPayload {
+    pub(super) fn extend(&mut self, other: Self) {
+        self.rows.extend(other.rows);
+        self.errors.extend(other.errors);
+    }
+}
+
+/// Takes about one batch from the end of `rows`, at most `room` in weight, and unpacks it into one chunk. Returns
+/// `None` if there are no rows or no room.
+pub(crate) fn unpack_batch(rows: &mut Vec<ReceivedRows>, room: &mut usize) -> Option<Chunk> {
+    let mut parts = Vec::new();
+    while let Some(part) = rows.pop_if(|_| *room > 0) {
+        *room = room.saturating_sub(part.weight());
+        parts.push(part.read());
+    }
+    rows.last().inspect(|next| next.prefetch());
+    let len = parts.iter().map(|part| part.len()).sum();
+    let mut unpacker = Unpacker::new(parts.first()?.layouts().into_iter().enumerate(), len);
+    parts.iter().for_each(|part| unpacker.push(part, 0..part.len()));
+    Some(unpacker.finish())
 }

@@ -10,6 +10,10 @@
 //!
 //! Invariant: a payload is determined by the log, its sender, its channel and its time. Two replicas may list a
 //! payload's rows in different orders, so each payload is taken whole from one of them.
+//!
+//! A new view may send a whole table at one time. Such a payload is sent in numbered parts as its rows are produced.
+//! The receiver keeps them in a pool that spills to disk until it has all the parts from one replica, and then feeds
+//! them to the workers as fast as they have room. See `journal/bounding-the-shard-exchange.md`.
 
 mod export;
 mod import;
@@ -21,5 +25,5 @@ pub(crate) use self::export::Export;
 pub(crate) use self::import::{Arrival, Import};
 pub(crate) use self::incoming::Incoming;
 pub use self::message::ExchangeMessage;
-pub(crate) use self::message::{ChannelPayload, ExchangeChannel, unpack};
+pub(crate) use self::message::{ChannelPayload, ExchangeChannel, ReceivedPayload, unpack_batch};
 pub(crate) use self::outgoing::Outgoing;

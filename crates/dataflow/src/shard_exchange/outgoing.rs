@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, Packed};
 use foldhash::HashMap;
 
 use super::incoming::Incoming;
-use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage};
+use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage, PayloadPart};
 use crate::EngineReport;
 
 /// The longest that a payload waits for the others of its round. A slow channel causes this delay only once: after that
@@ -24,12 +24,17 @@ pub(crate) struct Outgoing {
     channels: HashMap<ExchangeChannel, Sending>,
     /// The payloads that are waiting to be batched, by time and round.
     held: BTreeMap<(CommitTime, usize), PendingMessages>,
+    /// The parts of large payloads, with their destinations. They wait for nothing.
+    ready: Vec<(usize, ExchangeMessage)>,
 }
 
 struct Sending {
     round: usize,
     /// The times before this have been sent.
     next: CommitTime,
+    sender_id: u64,
+    /// How many parts have been sent of each unfinished payload, by time and destination.
+    parts_sent: BTreeMap<(CommitTime, usize), usize>,
 }
 
 struct PendingMessages {
@@ -45,15 +50,40 @@ impl Outgoing {
     }
 
     pub(crate) fn open(&mut self, channel: ExchangeChannel, round: usize, next: CommitTime) {
-        self.channels.insert(channel, Sending { round, next });
+        self.channels
+            .insert(channel, Sending { round, next, sender_id: fastrand::u64(..), parts_sent: BTreeMap::new() });
     }
 
     pub(crate) fn close(&mut self, channel: ExchangeChannel) {
         self.channels.remove(&channel);
     }
 
-    /// Takes all of a channel's `payloads` for its next `time`, each with its destination shard. The payload for this
-    /// shard goes straight into `own`.
+    /// Sends some `rows` of the payload for the shard `to` at `time`, ahead of the rest.
+    pub(crate) fn send_part(
+        &mut self,
+        channel: ExchangeChannel,
+        time: CommitTime,
+        (to, rows): (usize, Packed),
+        own: &mut Incoming,
+    ) {
+        let sending = self.channels.get_mut(&channel).expect("a channel is opened before it is used");
+        // A sink that was dropped may still deliver rows of the times before its successor began.
+        if time < sending.next {
+            return;
+        }
+        let sent = sending.parts_sent.entry((time, to)).or_default();
+        let part = PayloadPart { sender_id: sending.sender_id, number: *sent, is_last: false };
+        *sent += 1;
+        let payload = ChannelPayload { rows: vec![rows], errors: Vec::new(), part: Some(part) };
+        if to == self.shard {
+            own.take_payload(to, time, channel, payload);
+        } else {
+            self.ready.push((to, ExchangeMessage { from: self.shard, time, payloads: vec![(channel, payload)] }));
+        }
+    }
+
+    /// Takes the rest of a channel's `payloads` for its next `time`, each with its destination shard. The payload for
+    /// this shard goes straight into `own`.
     pub(crate) fn send(
         &mut self,
         channel: ExchangeChannel,
@@ -63,7 +93,9 @@ impl Outgoing {
     ) {
         let sending = self.channels.get_mut(&channel).expect("a channel is opened before it is used");
         let previous = std::mem::replace(&mut sending.next, time.next());
-        for (shard, payload) in payloads {
+        for (shard, mut payload) in payloads {
+            let parts_sent = sending.parts_sent.remove(&(time, shard));
+            payload.part = parts_sent.map(|number| PayloadPart { sender_id: sending.sender_id, number, is_last: true });
             if shard == self.shard {
                 own.take_payload(shard, time, channel, payload);
                 continue;
@@ -76,6 +108,7 @@ impl Outgoing {
 
     /// Reports the messages that are ready, and returns the longest that the caller may wait before calling again.
     pub(crate) fn dispatch(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
+        self.ready.drain(..).for_each(|(to, message)| report(EngineReport::Message { to, message }));
         let is_ready = |&(time, round): &(CommitTime, usize), held: &mut PendingMessages| {
             let is_awaited = |other: &Sending| other.round == round && (held.previous..=time).contains(&other.next);
             held.since.elapsed() >= LINGER || !self.channels.values().any(is_awaited)

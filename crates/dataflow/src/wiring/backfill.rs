@@ -5,10 +5,12 @@
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use super::{BufferPool, Harness, Inlet, Meter, Outlet, Scheduler, Subscription};
+use super::{Harness, Inlet, Meter, Outlet, Scheduler, Subscription};
+use crate::buffer::BufferPool;
 use crate::operators::{Intake, PhysicalOperator, Pieces};
 
 /// The right to supply the rows of a backfill. If it is dropped unused, the reader's first time never completes.
@@ -17,7 +19,7 @@ pub(crate) struct Backfill {
     rows: Weak<Cell<Option<Pieces>>>,
     /// Triggers the background operator, which takes its only step when one empty chunk is sent here.
     trigger: Outlet,
-    pool: Rc<BufferPool>,
+    pool: Arc<BufferPool>,
 }
 
 struct Scan(Rc<Cell<Option<Pieces>>>);
@@ -29,7 +31,7 @@ impl Backfill {
         let rows = Rc::new(Cell::new(None));
         let trigger = Outlet::default();
         let inlet = Inlet::new(0, trigger.subscribe(time), None);
-        let backfill = Self { time, rows: Rc::downgrade(&rows), trigger, pool: Rc::clone(scheduler.pool()) };
+        let backfill = Self { time, rows: Rc::downgrade(&rows), trigger, pool: Arc::clone(scheduler.pool()) };
         let harness = Harness::on_behalf(Box::new(Scan(rows)), vec![inlet], Rc::clone(meter));
         let running = scheduler.launch_in_background(harness);
         (backfill, running.outlet.subscribe(time).owning(running))

@@ -13,8 +13,9 @@ use deltaflow_ir::{Among, Route};
 use deltaflow_model::{Chunk, CommitTime};
 use serde::{Deserialize, Serialize};
 
-use super::{BufferPool, Credit, Outlet};
+use super::{Credit, Outlet};
 use crate::PIECE_WEIGHT;
+use crate::buffer::BufferPool;
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
 /// The largest weight of one message. It is 32 MiB of wide rows, or more narrow ones than a worker has in a usual tick.
@@ -39,7 +40,7 @@ pub(super) struct Receiver {
     held: Vec<(CommitTime, SharedRows)>,
     held_rows: usize,
     held_bytes: usize,
-    pool: Rc<BufferPool>,
+    pool: Arc<BufferPool>,
     pub(super) outlet: Outlet,
 }
 
@@ -105,13 +106,13 @@ impl Sender {
 }
 
 impl Receiver {
-    pub(super) fn new(workers: usize, pool: &Rc<BufferPool>) -> Self {
+    pub(super) fn new(workers: usize, pool: &Arc<BufferPool>) -> Self {
         Self {
             frontiers: vec![CommitTime::default(); workers],
             held: Vec::new(),
             held_rows: 0,
             held_bytes: 0,
-            pool: Rc::clone(pool),
+            pool: Arc::clone(pool),
             outlet: Outlet::default(),
         }
     }

@@ -7,17 +7,18 @@
 //! Invariant: an operator that fails never completes another time, so nothing that it left half done is ever declared.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES};
 
-use super::buffer::BufferPool;
 use super::outlet::ReaderDemand;
 use super::queue::{InputQueue, PartSize};
 use super::{Meter, Outlet, Subscription};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::Arrangement;
+use crate::buffer::BufferPool;
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
 /// The weight that an operator takes in one step, which then lasts a few milliseconds.
@@ -65,7 +66,7 @@ pub(super) struct TimeSlice<'a> {
     pub(super) now: CommitTime,
     /// For how long the operator may work. With zero, the harness only queues the input that has arrived.
     pub(super) slice: Duration,
-    pub(super) pool: &'a Rc<BufferPool>,
+    pub(super) pool: &'a Arc<BufferPool>,
 }
 
 impl Inlet {
@@ -187,7 +188,7 @@ impl Harness {
     }
 
     /// Hands the operator the next part of the changes at `time`.
-    fn step(&mut self, time: CommitTime, pool: &Rc<BufferPool>) {
+    fn step(&mut self, time: CommitTime, pool: &Arc<BufferPool>) {
         let intake = self.operator.intake();
         let is_complete = time < self.input_frontier();
         let weight = match intake {
@@ -214,7 +215,7 @@ impl Harness {
     }
 
     /// Sends on some of the earliest step's output.
-    fn emit(&mut self, deadline: Instant, pool: &Rc<BufferPool>) {
+    fn emit(&mut self, deadline: Instant, pool: &Arc<BufferPool>) {
         let (time, pieces) = self.emitting.last_mut().expect("a step has begun");
         let time = *time;
         let mut gathered = Vec::new();

@@ -14,7 +14,7 @@
 //! view waits long for its turn. Three things see to that.
 //!
 //! - **Backpressure.** An operator's output is drawn a piece at a time, and only while some reader has room (`outlet`).
-//! - **Spilling.** What must be queued all the same goes to disk once the worker's pool is full (`buffer`).
+//! - **Spilling.** What must be queued all the same goes to disk once the worker's pool is full ([`crate::buffer`]).
 //! - **Scheduling.** Operators that keep up run first, and the others share what is left (`scheduler`).
 //!
 //! Backpressure cannot deadlock, because a full queue still takes the changes that its operator needs in order to go
@@ -23,7 +23,6 @@
 //! its readers has work at that time or before, so each of them takes what it sends, and it can run.
 
 mod backfill;
-mod buffer;
 mod channel;
 mod credit;
 mod exchange;
@@ -37,7 +36,6 @@ use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 pub(crate) use self::backfill::Backfill;
-pub(crate) use self::buffer::BufferPool;
 pub(crate) use self::channel::{Channel, Network};
 pub(crate) use self::credit::Credit;
 pub(crate) use self::harness::{Harness, Inlet};

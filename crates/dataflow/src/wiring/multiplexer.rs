@@ -18,14 +18,15 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::exchange::{ExchangeId, Receiver, Sender, SharedRows, WorkerOutbox};
-use super::{BufferPool, Channel, Harness, Inlet, Meter, Scheduler, Subscription};
+use super::{Channel, Harness, Inlet, Meter, Scheduler, Subscription};
+use crate::buffer::BufferPool;
 use crate::operators::Preparation;
 
 /// One worker's end of all exchanges.
 pub(crate) struct Multiplexer {
     worker: usize,
     channel: Channel<ExchangeBatch>,
-    pool: Rc<BufferPool>,
+    pool: Arc<BufferPool>,
     outbox: Rc<RefCell<WorkerOutbox>>,
     receivers: HashMap<ExchangeId, Weak<RefCell<Receiver>>>,
     /// The receivers that have just been sent rows or are full, each with what the senders were last told of it.
@@ -51,14 +52,14 @@ pub(crate) struct ExchangeBatch {
 }
 
 impl Multiplexer {
-    pub(crate) fn new(worker: usize, channel: Channel<ExchangeBatch>, pool: &Rc<BufferPool>) -> Self {
+    pub(crate) fn new(worker: usize, channel: Channel<ExchangeBatch>, pool: &Arc<BufferPool>) -> Self {
         let workers = channel.workers();
         // What a worker has in flight to all the others together is at most a quarter as much as its queues hold.
         let window_bytes = pool.queue_bytes().min(pool.limit_bytes() / 4 / workers);
         Self {
             worker,
             channel,
-            pool: Rc::clone(pool),
+            pool: Arc::clone(pool),
             outbox: Rc::new(RefCell::new(WorkerOutbox::new(workers, window_bytes))),
             receivers: HashMap::default(),
             watched: BTreeMap::new(),

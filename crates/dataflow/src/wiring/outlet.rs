@@ -6,11 +6,12 @@
 use std::any::Any;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use deltaflow_model::CommitTime;
 
-use super::buffer::Buffer;
 use super::scheduler::ScheduledTask;
+use crate::buffer::Buffer;
 
 /// The writing end of a stream of changes.
 #[derive(Default)]
@@ -24,7 +25,7 @@ pub(crate) struct Outlet {
 pub(crate) struct Subscription {
     from: CommitTime,
     frontier: Cell<CommitTime>,
-    changes: RefCell<Vec<(CommitTime, Rc<Buffer>)>>,
+    changes: RefCell<Vec<(CommitTime, Arc<Buffer>)>>,
     /// The reader's demand, less what has been sent since the reader stated it.
     demand: Cell<ReaderDemand>,
     reader: OnceCell<Weak<ScheduledTask>>,
@@ -48,11 +49,11 @@ impl Outlet {
     }
 
     /// Gives `changes` to every reader, full or not. A writer that can wait asks [`full_from`](Self::full_from) first.
-    pub(crate) fn send(&self, time: CommitTime, changes: &Rc<Buffer>) {
+    pub(crate) fn send(&self, time: CommitTime, changes: &Arc<Buffer>) {
         assert!(time >= self.frontier(), "changes at {time} came after the frontier {}", self.frontier());
         self.notify(|subscription| {
             if time >= subscription.from {
-                subscription.changes.borrow_mut().push((time, Rc::clone(changes)));
+                subscription.changes.borrow_mut().push((time, Arc::clone(changes)));
                 let less = |demand: ReaderDemand| demand.room_bytes.saturating_sub(changes.bytes());
                 subscription.demand.update(|demand| ReaderDemand { room_bytes: less(demand), ..demand });
             }
@@ -68,7 +69,7 @@ impl Outlet {
     }
 
     /// The earliest time for which no reader has room, or [`CommitTime::END`] if there is none.
-    pub(super) fn full_from(&self) -> CommitTime {
+    pub(crate) fn full_from(&self) -> CommitTime {
         let mut latest = None;
         for subscription in self.subscriptions.borrow().iter().filter_map(Weak::upgrade) {
             match subscription.demand.get() {
@@ -127,7 +128,7 @@ impl Subscription {
     }
 
     /// Passes on the changes that have come since the last call.
-    pub(super) fn drain(&self, mut take: impl FnMut(CommitTime, Rc<Buffer>)) {
+    pub(super) fn drain(&self, mut take: impl FnMut(CommitTime, Arc<Buffer>)) {
         self.changes.borrow_mut().drain(..).for_each(|(time, changes)| take(time, changes));
     }
 

@@ -12,11 +12,11 @@
 //! ```
 
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use super::buffer::{Buffer, BufferPool};
+use crate::buffer::{Buffer, BufferPool};
 
 /// An operator's input, by time.
 #[derive(Default)]
@@ -28,10 +28,10 @@ pub(super) struct InputQueue {
 /// The changes at one time. Each is paired with the index of the inlet that it came by.
 #[derive(Default)]
 struct QueuedTime {
-    arrived: VecDeque<(usize, Rc<Buffer>)>,
+    arrived: VecDeque<(usize, Arc<Buffer>)>,
     arrived_weight: usize,
     /// The retractions that were set aside. They have been prepared already.
-    retractions: VecDeque<(usize, Rc<Buffer>)>,
+    retractions: VecDeque<(usize, Arc<Buffer>)>,
 }
 
 /// How to make the next part of the earliest time.
@@ -46,7 +46,7 @@ pub(super) struct PartSize {
 }
 
 impl InputQueue {
-    pub(super) fn push(&mut self, time: CommitTime, inlet: usize, buffer: Rc<Buffer>) {
+    pub(super) fn push(&mut self, time: CommitTime, inlet: usize, buffer: Arc<Buffer>) {
         let pending = self.times.entry(time).or_default();
         self.bytes += buffer.bytes();
         pending.arrived_weight += buffer.weight();
@@ -72,7 +72,7 @@ impl InputQueue {
         &mut self,
         size: PartSize,
         prepare: impl Fn(usize, Chunk) -> Chunk,
-        pool: &Rc<BufferPool>,
+        pool: &Arc<BufferPool>,
     ) -> Vec<(usize, Chunk)> {
         let mut earliest = self.times.first_entry().expect("some changes are waiting");
         let pending = earliest.get_mut();

@@ -10,12 +10,14 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::CommitTime;
 
 use super::harness::TimeSlice;
-use super::{BufferPool, Harness, Meter, Outlet};
+use super::{Harness, Meter, Outlet};
+use crate::buffer::BufferPool;
 use crate::operators::PhysicalOperator;
 
 /// A tick needs a sweep for each exchange on its way, which is a dozen or two, so slices of this length delay it by a
@@ -29,7 +31,7 @@ pub(crate) struct Scheduler {
     woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
     backlogged: Vec<Weak<ScheduledTask>>,
     launched: u64,
-    pool: Rc<BufferPool>,
+    pool: Arc<BufferPool>,
 }
 
 /// Keeps an operator running. Dropping it frees the operator's state at once.
@@ -55,12 +57,12 @@ pub(super) struct ScheduledTask {
 struct Wakeup(u64, Weak<ScheduledTask>);
 
 impl Scheduler {
-    pub(crate) fn new(pool: Rc<BufferPool>) -> Self {
+    pub(crate) fn new(pool: Arc<BufferPool>) -> Self {
         Self { woken: Rc::default(), backlogged: Vec::new(), launched: 0, pool }
     }
 
     /// The memory for the queues between this worker's operators.
-    pub(crate) fn pool(&self) -> &Rc<BufferPool> {
+    pub(crate) fn pool(&self) -> &Arc<BufferPool> {
         &self.pool
     }
 

@@ -29,10 +29,11 @@ use self::sink::{SinkOutbox, WorkerSink};
 use self::snapshots::PendingSnapshots;
 use self::table_versions::Relay;
 use crate::arrangement::Arrangement;
+use crate::buffer::BufferPool;
 use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::context::EngineContext;
 use crate::shard_exchange::Arrival;
-use crate::wiring::{BufferPool, Multiplexer, Network, Outlet, Running, Scheduler};
+use crate::wiring::{Multiplexer, Network, Outlet, Running, Scheduler};
 use crate::{EngineReport, MemoryBudget, Opening, RescalingState, Run, TableSketches, TraceId, WorkerState};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
@@ -98,6 +99,8 @@ struct Worker {
     relays: BTreeMap<NodeId, Relay>,
     /// The outlets through which the rows from other shards reach each node.
     imports: BTreeMap<NodeId, Outlet>,
+    /// The batches from other shards that the collector is waiting to hear of.
+    unacknowledged_imports: Vec<(NodeId, u64)>,
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
     /// The nodes that run although no view reads them. See [`HeldNodes`](crate::HeldNodes).
     held: Vec<NodeId>,
@@ -149,7 +152,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
 
 impl Worker {
     fn new(index: usize, network: &mut Network, context: &EngineContext, state: WorkerState) -> Self {
-        let pool = BufferPool::new(&context.memory, context.threads);
+        let pool = BufferPool::for_worker(&context.memory, context.threads);
         Self {
             index,
             multiplexer: Multiplexer::new(index, network.channel(), &pool),
@@ -163,6 +166,7 @@ impl Worker {
             tables: BTreeMap::new(),
             relays: BTreeMap::new(),
             imports: BTreeMap::new(),
+            unacknowledged_imports: Vec::new(),
             views: BTreeMap::new(),
             held: Vec::new(),
             sinks: BTreeMap::new(),
@@ -181,6 +185,7 @@ impl Worker {
         self.multiplexer.receive();
         self.scheduler.sweep(self.now);
         self.multiplexer.send();
+        self.acknowledge_imports();
         self.snapshots.advance(&self.graph, self.index, report);
         self.scheduler.has_work(self.now)
     }

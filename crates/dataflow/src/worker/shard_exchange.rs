@@ -49,10 +49,23 @@ impl Worker {
 
     /// Passes rows from other shards to their node. They are ignored if the node has since been dropped, even if it has
     /// been installed again.
-    pub(super) fn arrive(&self, Arrival { node, time, rows, is_last }: Arrival) {
+    pub(super) fn arrive(&mut self, Arrival { node, time, rows, is_last, batch }: Arrival) {
         if let Some(outlet) = self.imports.get(&node) {
             rows.into_iter().for_each(|rows| outlet.send(time, &self.scheduler.pool().hold(rows)));
             outlet.advance_to(if is_last { time.next() } else { time });
+            self.unacknowledged_imports.extend(batch.map(|batch| (node, batch)));
         }
+    }
+
+    /// Asks the collector for more rows for each node that has worked off its last batch.
+    pub(super) fn acknowledge_imports(&mut self) {
+        self.unacknowledged_imports.retain(|&(node, batch)| {
+            let Some(outlet) = self.imports.get(&node) else { return false };
+            let has_room = outlet.frontier() < outlet.full_from();
+            if has_room {
+                self.events.borrow_mut().push(CollectorEvent::ImportHasRoom { node, batch });
+            }
+            !has_room
+        });
     }
 }

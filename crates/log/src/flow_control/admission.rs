@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::TickIndex;
 use crate::entry::TickEntry;
-use crate::progress::{AppliedTicks, Report};
+use crate::progress::{ABSENCE_TIMEOUT, AppliedTicks, RESTART_TIMEOUT, Report};
 use crate::segment::Header;
 
 /// Input is stopped while the replicas lag by this much time, this many ticks, or this much weight per shard.
@@ -52,16 +52,13 @@ const BULK_ROWS_TO_ONE_LIVE: usize = 5;
 const BULK_LAG_TICKS: u64 = 8;
 /// A replica that has not reported for this long no longer counts towards the lag.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A replica that has not reported for this long no longer pins the log. It is long enough for a restart.
-const PIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a new sequencer waits for reports before it lets any of the log be trimmed.
 const STARTUP_GRACE: Duration = Duration::from_secs(10);
 
 /// The sequencer's view of the replicas' progress, and the limits that follow from it.
 pub(crate) struct AdmissionControl {
     started: Instant,
-    /// Each replica's latest report, and when that arrived.
-    replicas: BTreeMap<u64, (Report, Instant)>,
+    replicas: BTreeMap<u64, Reporter>,
     /// The latest ticks, oldest first.
     loads: VecDeque<TickLoad>,
     /// The weight of backlog in each tick that has any, until the slow views have applied it too.
@@ -72,6 +69,13 @@ pub(crate) struct AdmissionControl {
     accumulated_lag: Duration,
     /// The number of shards that report. The limits on weights are multiplied by it.
     shards: usize,
+}
+
+/// A replica, or some other reader that pins the log.
+struct Reporter {
+    report: Report,
+    first_heard: Instant,
+    last_heard: Instant,
 }
 
 /// What one tick admitted.
@@ -106,14 +110,16 @@ impl AdmissionControl {
 
     /// Records a replica's progress report.
     pub(crate) fn receive(&mut self, report: Report, now: Instant) {
-        self.replicas.insert(report.replica, (report, now));
+        let first_heard = self.replicas.get(&report.replica).map_or(now, |known| known.first_heard);
+        self.replicas.insert(report.replica, Reporter { report, first_heard, last_heard: now });
     }
 
     /// Records a tick, and adjusts the backlog window and the tick backoff. `headers` has one header for each of the
     /// tick's segments.
     pub(crate) fn record(&mut self, entry: &TickEntry, headers: &[Arc<Header>], now: Instant) {
         let index = entry.index;
-        self.shards = self.replicas.values().map(|(report, _)| report.shard + 1).max().unwrap_or(1);
+        let recent = self.replicas.values().filter(|it| now - it.last_heard < RESTART_TIMEOUT);
+        self.shards = recent.map(|it| it.report.shard + 1).max().unwrap_or(1);
         self.backlog_window = self
             .next_backlog_window(index, now)
             .clamp(MIN_BACKLOG_WINDOW * self.shards, MAX_BACKLOG_WINDOW * self.shards);
@@ -129,7 +135,29 @@ impl AdmissionControl {
         self.backlogs.retain(|&(tick, _)| applied_by_slow_views.is_some_and(|next| tick >= next));
         self.loads.push_back(load);
         self.loads.pop_front_if(|oldest| oldest.index + MAX_LAG_TICKS < index);
-        self.replicas.retain(|_, (_, heard_at)| now - *heard_at < PIN_TIMEOUT);
+        self.forget_silent_reporters(now);
+    }
+
+    fn forget_silent_reporters(&mut self, now: Instant) {
+        let expired = self.replicas.iter().filter(|(_, it)| !self.still_pins(it, now)).map(|(&id, _)| id);
+        expired.collect_vec().iter().for_each(|id| drop(self.replicas.remove(id)));
+    }
+
+    /// Whether the log is still kept for `reporter`. It is kept for longer for one of a pair of replicas, for as long
+    /// as its shard is short of a replica.
+    fn still_pins(&self, reporter: &Reporter, now: Instant) -> bool {
+        let silent_for = now - reporter.last_heard;
+        if silent_for < RESTART_TIMEOUT || silent_for >= ABSENCE_TIMEOUT || reporter.report.applied.is_none() {
+            return silent_for < RESTART_TIMEOUT;
+        }
+        let is_peer = |other: &&Reporter| {
+            let Report { replica, shard, applied, .. } = other.report;
+            shard == reporter.report.shard && replica != reporter.report.replica && applied.is_some()
+        };
+        let peers = || self.replicas.values().filter(is_peer);
+        // A lone replica that restarts has a new id, and must not be taken for the peer of its former self.
+        let had_peer = peers().any(|peer| peer.first_heard + REPORT_TIMEOUT < reporter.last_heard);
+        had_peer && peers().filter(|peer| now - peer.last_heard < REPORT_TIMEOUT).count() < 2
     }
 
     /// How many of the ticks before `next` are still to be applied by the slowest shard, taking the fastest replica of
@@ -147,8 +175,8 @@ impl AdmissionControl {
 
     /// The first tick that some shard has not applied on any of its replicas, by one `measure` of their progress.
     fn applied_by(&self, now: Instant, measure: fn(AppliedTicks) -> TickIndex) -> Option<TickIndex> {
-        let living = self.replicas.values().filter(|(_, heard_at)| now - *heard_at < REPORT_TIMEOUT);
-        let by_shard = living.filter_map(|(report, _)| Some((report.shard, measure(report.applied?))));
+        let living = self.replicas.values().filter(|it| now - it.last_heard < REPORT_TIMEOUT);
+        let by_shard = living.filter_map(|Reporter { report, .. }| Some((report.shard, measure(report.applied?))));
         by_shard.into_grouping_map().max().into_values().min()
     }
 
@@ -173,7 +201,8 @@ impl AdmissionControl {
         }
     }
 
-    /// What tick `next` may admit. While the views are past a limit on lag that is only light input, and while the tables are it is nothing.
+    /// What tick `next` may admit. While the views are past a limit on lag that is only light input, and while the
+    /// tables are it is nothing.
     pub(crate) fn budget(&self, next: TickIndex, now: Instant) -> AdmissionBudget {
         let lag = self.lag(next, now);
         let unapplied = || self.unapplied(next, lag);
@@ -231,7 +260,7 @@ impl AdmissionControl {
         if now - self.started < STARTUP_GRACE {
             return Some(0);
         }
-        self.replicas.values().filter_map(|(report, _)| report.keep_from).min()
+        self.replicas.values().filter_map(|it| it.report.keep_from).min()
     }
 }
 
@@ -245,5 +274,35 @@ impl AdmissionBudget {
     /// The remaining budget for segments of the same kind as this one, live or backlog.
     pub(crate) fn left_for(&mut self, header: &Header) -> &mut usize {
         if header.is_backlog() { &mut self.backlog_weight } else { &mut self.live_weight }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first tick that is pinned after `seconds`. Each of the `replicas` reports during its own range of seconds,
+    /// and pins the tick with its own number.
+    fn pinned_after(seconds: u64, replicas: &[std::ops::Range<u64>]) -> Option<TickIndex> {
+        let started = Instant::now();
+        let at = |second| started + Duration::from_secs(second);
+        let mut control = AdmissionControl::new(started);
+        for second in 0..=seconds {
+            for (replica, _) in (0..).zip(replicas).filter(|(_, alive)| alive.contains(&second)) {
+                let applied = Some(AppliedTicks::before(second));
+                control.receive(Report { replica, shard: 0, applied, keep_from: Some(replica) }, at(second));
+            }
+            control.forget_silent_reporters(at(second));
+        }
+        control.pinned_from(at(seconds))
+    }
+
+    #[test]
+    fn the_log_is_kept_for_an_absent_replica_until_it_is_replaced_or_has_been_away_too_long() {
+        assert_eq!(pinned_after(300, &[0..20, 0..999]), Some(0));
+        assert_eq!(pinned_after(300, &[0..20, 0..200]), Some(0), "its peer has died too");
+        assert_eq!(pinned_after(300, &[0..20, 0..999, 100..999]), Some(1), "it has been replaced");
+        assert_eq!(pinned_after(700, &[0..20, 0..999]), Some(1));
+        assert_eq!(pinned_after(60, &[0..20, 20..999]), Some(1), "a lone replica has restarted");
     }
 }

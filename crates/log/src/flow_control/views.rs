@@ -83,8 +83,8 @@ struct LagWindow {
 /// What a replica has heard from the other shards.
 #[derive(Clone, Copy)]
 pub struct OtherShards {
-    /// The latest time that all their tables have reached. A shard that is down reports nothing to the sequencers, so
-    /// this is how it comes to hold back input.
+    /// The latest time that all their tables may have reached. A shard that is down reports nothing to the sequencers,
+    /// so this is how it comes to hold back input.
     pub applied: CommitTime,
     /// How many of the views that they own are keeping up.
     pub fresh_views: usize,
@@ -113,7 +113,8 @@ impl ViewBackpressure {
         Self { sent, views: HashMap::new(), stragglers: HashMap::new() }
     }
 
-    /// Records that the tick at `time`, which precedes tick `next`, was sent to the dataflow with rows of this `weight`.
+    /// Records that the tick at `time`, which precedes tick `next`, was sent to the dataflow with rows of this
+    /// `weight`.
     pub fn note_sent(&mut self, now: Duration, time: CommitTime, next: TickIndex, weight: usize) {
         debug_assert!(time > self.last().time, "ticks are sent in order");
         self.sent.push_back(SentTick { time, next, weight_so_far: self.last().weight_so_far + weight, at: now });
@@ -146,7 +147,8 @@ impl ViewBackpressure {
         };
         let count = self.views.len() + others.fresh_views;
         let keeping_up = nth_slowest(count.div_ceil(LONE_IN), &|view| !view.is_left_behind);
-        let done = self.at(keeping_up.min(nth_slowest(count / 2, &|_| true)));
+        let tables = self.at(applied.min(others.applied));
+        let done = self.at(keeping_up.min(nth_slowest(count / 2, &|_| true)).min(tables.time));
         let slow = self.at(nth_slowest(0, &|view| view.complete >= overdue).min(done.time));
 
         // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
@@ -155,11 +157,7 @@ impl ViewBackpressure {
         while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
             self.sent.pop_front();
         }
-        let applied = AppliedTicks {
-            by_tables: self.at(applied.min(others.applied)).next,
-            by_most_views: done.next,
-            by_slow_views: slow.next,
-        };
+        let applied = AppliedTicks { by_tables: tables.next, by_most_views: done.next, by_slow_views: slow.next };
         BackpressureDecision { has_room, done: done.time, applied }
     }
 

@@ -20,7 +20,7 @@ use super::footprint::Footprint;
 use super::lookahead::Lookahead;
 use super::opening::Opened;
 use super::process::{Process, STATS_EVERY};
-use super::publisher::{HEARTBEAT_EVERY, Publisher};
+use super::publisher::Publisher;
 use super::queries::{Queries, QueryRequest};
 use super::stall::BackfillProgress;
 use super::superseded;
@@ -141,7 +141,7 @@ impl Driver {
         let views = self.publisher.feed.listing().views;
         let views = views.iter().filter_map(|(&id, view)| Some((id, view.complete()?)));
         // Whether a slow view is an exception or in the majority depends on the views of all owner shards.
-        let others = self.publisher.exchange.other_shards(applied.saturating_sub(3 * HEARTBEAT_EVERY));
+        let others = self.publisher.exchange.other_shards(applied);
         self.backpressure.review(self.running, applied, views, others)
     }
 

@@ -1,0 +1,240 @@
+//! Holds data that is on its way from one place to another, within a fixed amount of memory.
+//!
+//! Backpressure keeps most queues short, but it cannot keep them all short. An operator must not wait for the slowest
+//! of the views that share it, a join cannot begin on a time until it has all of it, and a shard must keep its messages
+//! until their receiver has checkpointed them. So each item in such a queue is a [`Buffer`] of a [`BufferPool`], which
+//! writes the oldest buffers to disk to make room for new ones. Fresh views take their changes at once, so the oldest
+//! buffers are those that will be needed last.
+//!
+//! Invariant: as long as writes to disk succeed, a pool holds no more than its limit and one item.
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use deltaflow_model::{Chunk, Packed};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::MemoryBudget;
+use crate::arrangement::Spilled;
+
+/// The pools of a process's workers share this fraction of its budget. Most of the rest is for arrangements.
+const WORKERS_FRACTION: usize = 8;
+/// The messages to other shards, and those from them, each get this fraction of the budget.
+const SHARD_EXCHANGE_FRACTION: usize = 32;
+/// A queue is full at this fraction of the pool, so that several wide changes can flow at once without spilling.
+const QUEUE_FRACTION: usize = 8;
+/// A queue of this size holds two of the parts that an operator takes at once, so a longer one would gain no speed.
+const MAX_QUEUE_BYTES: usize = 4 << 20;
+
+/// Data that a [`Buffer`] can hold. Cloning it should be cheap.
+pub trait Spillable: Clone + Serialize + DeserializeOwned {
+    /// The size of the data in memory.
+    fn bytes(&self) -> usize;
+
+    /// The [weight](deltaflow_model::weight) of the rows in the data, if it has any.
+    fn weight(&self) -> usize {
+        0
+    }
+}
+
+/// The memory that some queues share.
+pub struct BufferPool<T = Chunk> {
+    memory: Arc<MemoryBudget>,
+    limit_bytes: usize,
+    resident_bytes: AtomicUsize,
+    resident_buffers: AtomicUsize,
+    /// Every buffer that is in memory, oldest first, mixed with stale entries for buffers that have been dropped.
+    by_age: Mutex<VecDeque<Weak<Buffer<T>>>>,
+}
+
+/// An item that is in memory or on disk. All the readers of an item share one buffer, so it is spilled only once.
+pub struct Buffer<T = Chunk> {
+    /// The item's size in memory, wherever it is now.
+    bytes: usize,
+    weight: usize,
+    storage: Mutex<Storage<T>>,
+    pool: Arc<BufferPool<T>>,
+}
+
+enum Storage<T> {
+    Resident(T),
+    Spilled(Arc<Spilled>),
+}
+
+impl Spillable for Chunk {
+    fn bytes(&self) -> usize {
+        self.heap_bytes()
+    }
+
+    fn weight(&self) -> usize {
+        self.heap_weight()
+    }
+}
+
+impl Spillable for Arc<Packed> {
+    fn bytes(&self) -> usize {
+        self.heap_bytes()
+    }
+
+    fn weight(&self) -> usize {
+        Packed::weight(self)
+    }
+}
+
+impl<T: Spillable> BufferPool<T> {
+    /// Creates the pool for the queues of one of a process's worker `threads`.
+    pub(crate) fn for_worker(memory: &Arc<MemoryBudget>, threads: usize) -> Arc<Self> {
+        Self::new(memory, memory.budget_bytes() / WORKERS_FRACTION / threads)
+    }
+
+    /// Creates the pool for one direction of the exchange between shards.
+    pub fn for_shard_exchange(memory: &Arc<MemoryBudget>) -> Arc<Self> {
+        Self::new(memory, memory.budget_bytes() / SHARD_EXCHANGE_FRACTION)
+    }
+
+    fn new(memory: &Arc<MemoryBudget>, limit_bytes: usize) -> Arc<Self> {
+        Arc::new(Self {
+            memory: Arc::clone(memory),
+            limit_bytes,
+            resident_bytes: AtomicUsize::new(0),
+            resident_buffers: AtomicUsize::new(0),
+            by_age: Mutex::default(),
+        })
+    }
+
+    /// Takes charge of `item`, after making room for it.
+    pub fn hold(self: &Arc<Self>, item: T) -> Arc<Buffer<T>> {
+        let bytes = item.bytes();
+        self.spill_down_to(self.limit_bytes.saturating_sub(bytes));
+        self.resident_bytes.fetch_add(bytes, Relaxed);
+        let resident_buffers = self.resident_buffers.fetch_add(1, Relaxed);
+        let weight = item.weight();
+        let storage = Mutex::new(Storage::Resident(item));
+        let buffer = Arc::new(Buffer { bytes, weight, storage, pool: Arc::clone(self) });
+
+        let mut by_age = self.by_age.lock();
+        if by_age.len() > 2 * resident_buffers + 64 {
+            by_age.retain(|buffer| buffer.strong_count() > 0);
+        }
+        if bytes > 0 {
+            by_age.push_back(Arc::downgrade(&buffer));
+        }
+        buffer
+    }
+
+    /// The most that the pool keeps in memory.
+    pub(crate) fn limit_bytes(&self) -> usize {
+        self.limit_bytes
+    }
+
+    /// The size at which a queue is full, and asks its writers to wait.
+    pub(crate) fn queue_bytes(&self) -> usize {
+        MAX_QUEUE_BYTES.min(self.limit_bytes / QUEUE_FRACTION)
+    }
+
+    /// Whether the pool has passed its limit because writes to disk have failed.
+    pub fn is_overdrawn(&self) -> bool {
+        let is_over = || self.resident_bytes.load(Relaxed) > self.limit_bytes;
+        is_over() && self.resident_buffers.load(Relaxed) > 1 && {
+            self.spill_down_to(self.limit_bytes);
+            is_over()
+        }
+    }
+
+    fn spill_down_to(&self, target_bytes: usize) {
+        let mut by_age = self.by_age.lock();
+        while let Some(oldest) = by_age.front().filter(|_| self.resident_bytes.load(Relaxed) > target_bytes) {
+            if oldest.upgrade().is_some_and(|buffer| !buffer.spill()) {
+                return;
+            }
+            by_age.pop_front();
+        }
+    }
+}
+
+impl<T> BufferPool<T> {
+    fn release(&self, bytes: usize) {
+        self.resident_bytes.fetch_sub(bytes, Relaxed);
+        self.resident_buffers.fetch_sub(1, Relaxed);
+    }
+}
+
+impl<T: Spillable> Buffer<T> {
+    /// The item, which is read from disk if it was spilled.
+    pub fn read(&self) -> T {
+        let spilled = match &*self.storage.lock() {
+            Storage::Resident(item) => return item.clone(),
+            Storage::Spilled(spilled) => Arc::clone(spilled),
+        };
+        postcard::from_bytes(&self.pool.memory.read_spilled(&spilled)).expect("a spilled item is as it was written")
+    }
+
+    /// Has the disk begin to read the item, if it was spilled.
+    pub(crate) fn prefetch(&self) {
+        if let Storage::Spilled(spilled) = &*self.storage.lock() {
+            spilled.prefetch();
+        }
+    }
+
+    /// The size of the item when it is in memory.
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The [weight](deltaflow_model::weight) of the item.
+    pub(crate) fn weight(&self) -> usize {
+        self.weight
+    }
+
+    /// Moves the item to disk, and returns whether the write succeeded.
+    fn spill(&self) -> bool {
+        let encoded = postcard::to_stdvec(&self.read()).expect("an item is plain data");
+        let Some(spilled) = self.pool.memory.spill(encoded) else { return false };
+        *self.storage.lock() = Storage::Spilled(Arc::new(spilled));
+        self.pool.release(self.bytes);
+        true
+    }
+}
+
+impl<T> Drop for Buffer<T> {
+    fn drop(&mut self) {
+        if let Storage::Resident(_) = self.storage.get_mut() {
+            self.pool.release(self.bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn numbers(first: i64) -> Chunk {
+        Chunk::new(vec![Vec::from_iter(first..first + 1000).into()], vec![1; 1000])
+    }
+
+    #[test]
+    fn the_oldest_buffers_go_to_disk_and_come_back_as_they_were() {
+        let folder = tempfile::tempdir().unwrap();
+        let pool = BufferPool::for_worker(&MemoryBudget::new(1 << 20, folder.path().into()), 1);
+        let buffers = Vec::from_iter((0..100).map(|first| pool.hold(numbers(first))));
+        assert!(pool.resident_bytes.load(Relaxed) <= pool.limit_bytes() && !pool.is_overdrawn());
+        assert!(matches!(*buffers[0].storage.lock(), Storage::Spilled(_)));
+        assert!(matches!(*buffers[99].storage.lock(), Storage::Resident(_)));
+        assert!((0..).zip(&buffers).all(|(first, buffer)| buffer.read() == numbers(first)));
+        drop(buffers);
+        assert_eq!(pool.resident_bytes.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn a_pool_without_a_disk_says_when_it_is_overdrawn() {
+        let pool = BufferPool::for_worker(&MemoryBudget::new(1 << 20, "/no/such/folder".into()), 1);
+        let buffers = Vec::from_iter((0..100).map(|first| pool.hold(numbers(first))));
+        assert!(pool.is_overdrawn());
+        drop(buffers);
+        assert!(!pool.is_overdrawn());
+    }
+}
