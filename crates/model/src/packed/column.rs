@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bits::{BitField, BitPacker, BitRows};
 use super::dictionary;
+use super::symbols::{self, Symbols};
 use super::texts::Texts;
 use crate::column::Values;
 use crate::{Column, ColumnBuilder, Layout, Strings, Value};
@@ -24,10 +25,12 @@ enum Encoding {
     Words(BitField),
     /// Positions in a dictionary of the distinct strings, which are all short.
     Listed(BitField, Box<Strings>),
-    /// Short strings that seldom repeat, as the two halves of their [inline views](Strings::inline).
+    /// A few short strings that seldom repeat, as the two halves of their [inline views](Strings::inline).
     Halves(Box<[BitField; 2]>),
     /// Positions in a dictionary of strings, some of which are long.
     Long(BitField, Box<Texts>),
+    /// Many short strings that seldom repeat, other than in neighbouring rows.
+    Symbols(Box<Symbols>),
 }
 
 impl PackedColumn {
@@ -50,6 +53,9 @@ impl PackedColumn {
             }
             (Values::Strings(strings), _) => match dictionary::of_short(strings, rows.clone()) {
                 Some((distinct, positions)) => Encoding::Listed(packer.add(positions), Box::new(distinct)),
+                None if rows.len() >= symbols::MIN_ROWS => {
+                    Encoding::Symbols(Symbols::new(strings, rows, packer).into())
+                }
                 None => Encoding::Halves(Box::new([64, 0].map(|shift| {
                     let half = |row| (strings.inline(row).expect("the strings are short") >> shift) as i64;
                     packer.add(rows.clone().map(half).collect::<Vec<_>>())
@@ -70,10 +76,8 @@ impl PackedColumn {
             Encoding::Words(words) => Value::Word(packed.get(*words, row)),
             Encoding::Listed(positions, list) => Value::Bytes(list.get(packed.get(*positions, row) as usize).into()),
             Encoding::Long(positions, texts) => Value::Bytes(texts.get(packed.get(*positions, row) as usize).concat()),
-            Encoding::Halves(halves) => {
-                let view = join(packed, **halves, row).to_be_bytes();
-                Value::Bytes(view[..usize::from(view[15])].into())
-            }
+            Encoding::Halves(halves) => value_of(join(packed, **halves, row)),
+            Encoding::Symbols(symbols) => value_of(symbols.reader(packed)(row)),
         }
     }
 
@@ -88,6 +92,9 @@ impl PackedColumn {
             (Values::Strings(strings), Encoding::Halves(halves)) => {
                 let halves = **halves;
                 strings.extend_inline(rows.clone().map(move |row| join(packed, halves, row)));
+            }
+            (Values::Strings(strings), Encoding::Symbols(symbols)) => {
+                strings.extend_inline(rows.clone().map(symbols.reader(packed)));
             }
             (Values::Strings(strings), &Encoding::Long(field, ref texts)) => {
                 let mut positions = Vec::new();
@@ -108,6 +115,7 @@ impl PackedColumn {
             Encoding::Words(_) => 0,
             Encoding::Listed(_, list) => size_of::<Strings>() + list.heap_bytes(),
             Encoding::Halves(halves) => size_of_val(&**halves),
+            Encoding::Symbols(symbols) => size_of::<Symbols>() + symbols.heap_bytes(),
             Encoding::Long(_, texts) => size_of::<Texts>() + texts.heap_bytes(),
         };
         size_of::<Self>() + values + self.nulls.as_deref().map_or(0, size_of_val)
@@ -128,6 +136,7 @@ impl PackedColumn {
                 Encoding::Words(words) => is_held(words),
                 Encoding::Listed(positions, list) => is_below(positions, list.len()),
                 Encoding::Long(positions, texts) => texts.is_valid() && is_below(positions, texts.len()),
+                Encoding::Symbols(symbols) => symbols.is_valid(packed, len),
                 Encoding::Halves(halves) => {
                     halves.iter().all(is_held) && (0..len).all(|row| Strings::is_inline(join(packed, **halves, row)))
                 }
@@ -139,4 +148,10 @@ impl PackedColumn {
 #[inline]
 fn join(packed: &BitRows, [high, low]: [BitField; 2], row: usize) -> u128 {
     u128::from(packed.get(high, row) as u64) << 64 | u128::from(packed.get(low, row) as u64)
+}
+
+/// The string that an inline view holds.
+fn value_of(view: u128) -> Value {
+    let view = view.to_be_bytes();
+    Value::Bytes(view[..usize::from(view[15])].into())
 }

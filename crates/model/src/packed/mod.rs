@@ -8,6 +8,7 @@ mod bits;
 mod column;
 mod dictionary;
 mod stride;
+mod symbols;
 mod texts;
 
 use std::ops::Range;
