@@ -13,7 +13,7 @@ use crate::stats::{Resource, Usage};
 
 /// The interval between checkpoints. A restart replays about this much of the log, which is most of its cost.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
-/// Page indexes never spill, so they can exceed the memory budget. An excess is tolerated up to half of the budget or
+/// Pages' filters never spill, so they can exceed the memory budget. An excess is tolerated up to half of the budget or
 /// this many bytes, whichever is more.
 const MIN_GRACE_BYTES: usize = 256 << 20;
 

@@ -10,6 +10,7 @@ use deltaflow_model::{CommitTime, Result, TableId};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol};
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::manifest::Extent;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
 use crate::exchange::OutboxMessage;
 use crate::feed::{Content, Positions};
@@ -20,7 +21,7 @@ use crate::stats::{ProcessStats, Usage};
 pub(crate) struct WorkerProtocol;
 
 impl Protocol for WorkerProtocol {
-    const FORMAT: Format = Format::new("worker conversation", 10);
+    const FORMAT: Format = Format::new("worker conversation", 11);
     /// The timeout is generous, since giving up on a member restarts its whole replica, and the other replica serves
     /// meanwhile.
     const SILENCE: Duration = Duration::from_secs(3);
@@ -50,8 +51,8 @@ pub(crate) enum WorkerRequest {
     Stats,
     /// Asks which checkpoint parts the worker holds.
     Parts,
-    /// Asks for a stream of the pieces of one checkpoint part.
-    Fetch(PartId),
+    /// Asks for a stream of the pieces of one checkpoint part, other than those that are `held` already.
+    Fetch { part: PartId, held: Vec<Extent> },
     /// Invites the worker to run `process` of a replica. It streams [`MemberReport`]s for as long as it does so.
     Join { config: ReplicaConfig, process: usize },
     /// Asks for a stream of feed messages, for a feed whose views have reached these times.
@@ -132,7 +133,7 @@ pub(crate) struct ReplicaConfig {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum MemberReport {
     /// The member cannot restore its part of the chosen checkpoint, for this reason.
-    CannotRestore(String),
+    CannotRestore(RestoreFailure),
     /// The member has finished with its part of the latest checkpoint, whether or not it was saved.
     PartSaved,
     Usage(Usage),
@@ -150,4 +151,12 @@ impl ReplicaConfig {
     pub(crate) fn member(&self, process: usize) -> &WorkerAddress {
         &self.shard[self.members[process]]
     }
+}
+
+/// Why a process could not start from a checkpoint.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RestoreFailure {
+    pub(crate) reason: String,
+    /// Whether the process's own disk would not take the checkpoint, in which case no other could be fetched either.
+    pub(crate) lacks_disk: bool,
 }

@@ -42,10 +42,14 @@ impl Replicas {
                 let incarnation = Incarnation::new(1, threads);
                 health.lock().checkpoint_taken = None;
                 health.lock().condition = Default::default();
+                let damaged_reads = host.memory.damaged_reads();
                 let restored = restore_best(&host, incarnation, &health).await;
                 let shape = Shape { place: host.place, memory: host.memory.clone(), ..Shape::alone(threads) };
                 let ending = runner.lead(&host, incarnation, shape, restored, None).await;
-                if ending != superseded() {
+                if host.memory.damaged_reads() > damaged_reads {
+                    // The damaged file has been deleted, so the next start uses another checkpoint or the log.
+                    tracing::warn!("starting again, since {ending}");
+                } else if ending != superseded() {
                     return ending;
                 }
             }
@@ -149,7 +153,7 @@ async fn restore_best(host: &Host, incarnation: Incarnation, health: &SharedHeal
     let held: Vec<_> = host.folder.parts().await.into_iter().map(|part| (0, part)).collect();
     let mut skipped = HashSet::new();
     while let Some(choice) = choose(incarnation, &[0], &held, &skipped) {
-        match restore(host, choice.checkpoint, incarnation, 0, health, |part| host.folder.read(part)).await {
+        match restore(host, choice.checkpoint, incarnation, 0, health, async |_| Ok(None)).await {
             Ok(restored) => return restored,
             Err(error) => tracing::warn!("skipping {}: {error}", choice.checkpoint),
         }

@@ -13,6 +13,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use deltaflow_model::containment::escalate;
 use deltaflow_model::{Chunk, Packed};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -170,7 +171,8 @@ impl<T: Spillable> Buffer<T> {
             Storage::Resident(item) => return item.clone(),
             Storage::Spilled(spilled) => Arc::clone(spilled),
         };
-        postcard::from_bytes(&self.pool.memory.read_spilled(&spilled)).expect("a spilled item is as it was written")
+        let encoded = self.pool.memory.read_spilled(&spilled).unwrap_or_else(|error| escalate(error.to_string()));
+        postcard::from_bytes(&encoded).expect("a spilled item is as it was written")
     }
 
     /// Has the disk begin to read the item, if it was spilled.

@@ -23,7 +23,7 @@ mod wiring;
 mod worker;
 mod worker_commands;
 
-pub use arrangement::{BlockContents, Lease, MemoryBudget, Page, PageBlock, Run};
+pub use arrangement::{BlockContents, Lease, MemoryBudget, Page, PageBlock, PageDirectory, PageFile, Run};
 pub use buffer::{Buffer, BufferPool, Spillable};
 pub use engine::{Engine, Shape};
 pub use inbox::Inbox;

@@ -28,8 +28,9 @@ const STUCK_FOR: Duration = Duration::from_secs(30);
 const IDLE_BEFORE_PROBING: Duration = Duration::from_secs(60);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 
-/// How many of the process's file descriptors are kept from clients, or a quarter of them if that is less.
-const RESERVED_FILES: usize = 1024;
+/// How many of the process's file descriptors are kept from clients, or a quarter of them if that is less. A
+/// checkpoint may have 8,192 files, which are open twice while it is being loaded.
+const RESERVED_FILES: usize = 20_000;
 
 /// How many of a listener's clients may be connected without having shown a token. Each can make us hold its headers
 /// and the buffers of TLS, which is a little over 100 kB.

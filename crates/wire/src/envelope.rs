@@ -47,7 +47,7 @@ pub enum FormatError {
 
 impl Format {
     /// The number of bytes of an envelope that follow its payload.
-    pub const TRAILER_BYTES: usize = size_of::<u64>();
+    const TRAILER_BYTES: usize = size_of::<u64>();
 
     /// Defines a format. `kind` appears in error messages, and has at most 255 bytes.
     pub const fn new(kind: &'static str, version: u16) -> Self {

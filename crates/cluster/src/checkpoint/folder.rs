@@ -5,16 +5,17 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_dataflow::Lease;
+use deltaflow_dataflow::{Lease, PageFile};
 use futures::stream::{self, BoxStream, StreamExt};
+use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
-use rustix::fs::{Advice, fadvise};
 use tokio::sync::mpsc;
 
 use super::PartId;
@@ -25,20 +26,23 @@ use crate::threads::blocking;
 /// A data file is synced after this many bytes, so that no long sync delays the log's own syncs on the same disk.
 const SYNC_EVERY_BYTES: u64 = 8 << 20;
 const PIECES_READ_AHEAD: usize = 16;
+/// How many pieces ahead the disk is asked to read while a part is loaded. They are small and scattered, so the time of
+/// a restart depends on having many in flight.
+const READS_IN_FLIGHT: usize = 64;
 
-/// The manifest of a checkpoint part, followed by each piece that it points to, all still encoded and checksummed.
+/// The manifest of a checkpoint part, followed by pieces that it points to, all still encoded and checksummed.
 pub(crate) type PieceStream = BoxStream<'static, io::Result<Bytes>>;
 
 /// A checkpoint part whose files are open, so that it can be read to the end even if a sweep deletes them.
-struct OpenPart {
-    manifest: Bytes,
-    extents: Vec<(Arc<File>, Extent)>,
+pub(super) struct OpenPart {
+    pub(super) manifest: Bytes,
+    pub(super) extents: Vec<(Arc<PageFile>, Extent)>,
     _leases: Vec<Arc<Lease>>,
 }
 
 /// Reads, writes and deletes the manifests and data files in one node's checkpoint folder.
 pub(crate) struct CheckpointFolder {
-    path: PathBuf,
+    pub(super) path: PathBuf,
     /// Allows one save at a time. A replica's last save may outlive it, and overlap with the next replica's first.
     writer: Mutex<()>,
     pub(super) leases: Leases,
@@ -48,9 +52,10 @@ pub(crate) struct CheckpointFolder {
 pub(super) struct DataFile {
     id: FileId,
     folder: PathBuf,
-    pub(super) file: Arc<File>,
-    bytes: u64,
-    synced_bytes: u64,
+    pub(super) file: Arc<PageFile>,
+    /// Where the last piece that was written ends.
+    end: u64,
+    unsynced_bytes: u64,
 }
 
 impl CheckpointFolder {
@@ -64,34 +69,53 @@ impl CheckpointFolder {
         blocking(move || folder.names().filter_map(|name| PartId::from_name(&name)).collect()).await
     }
 
-    /// Streams the manifest and the pieces of `part`, which a background thread reads ahead.
-    pub(crate) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<PieceStream> {
+    /// Streams what loading `part` needs: its manifest, and its pieces without the bodies of their pages.
+    pub(super) async fn read(self: &Arc<Self>, part: PartId) -> io::Result<PieceStream> {
         let folder = self.clone();
         let part = blocking(move || folder.open(part)).await?;
-        let (pass_on, mut pieces) = mpsc::channel(PIECES_READ_AHEAD);
-        tokio::task::spawn_blocking(move || part.pieces().try_for_each(|piece| pass_on.blocking_send(piece)));
-        Ok(stream::poll_fn(move |context| pieces.poll_recv(context)).boxed())
+        Ok(part.stream(|extents, at| {
+            let ahead = if at == 0 { 0..READS_IN_FLIGHT + 1 } else { at + READS_IN_FLIGHT..at + READS_IN_FLIGHT + 1 };
+            ahead.filter_map(|at| extents.get(at)).for_each(|(file, extent)| file.prefetch(extent.envelope()));
+            let (file, extent) = &extents[at];
+            let piece = read_range(file, extent.envelope())?;
+            // A damaged file must go, or a transfer would take its pieces for sound, and leave them out.
+            deltaflow_wire::verify(&piece).map(|()| piece).map_err(|_| file.discard("a checksum does not match"))
+        }))
     }
 
-    fn open(&self, part: PartId) -> io::Result<OpenPart> {
-        let sealed = fs::read(self.path.join(part.name()))?;
-        let manifest: CheckpointManifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
-        let files = self.open_files(manifest.extents(), Arc::new)?;
-        let leased = self.open_files(manifest.page_extents(), for_pages)?;
+    /// Opens the files of `part`. It fails if one of them is missing or too short.
+    pub(super) fn open(&self, part: PartId) -> io::Result<OpenPart> {
+        let (sealed, manifest) = self.manifest(part)?;
+        let mut ends = HashMap::<FileId, u64>::new();
+        for extent in manifest.extents() {
+            let end = ends.entry(extent.file).or_default();
+            *end = extent.whole().end.max(*end);
+        }
+        let mut files = HashMap::new();
+        for (id, end) in ends {
+            let path = self.path.join(id.name());
+            let name_the_file = |error: io::Error| io::Error::new(error.kind(), format!("{}: {error}", id.name()));
+            let file = File::options().read(true).write(true).open(&path).map_err(name_the_file)?;
+            let file = PageFile::new(file, path);
+            if file.handle.metadata()?.len() < end {
+                return Err(file.discard("it has been cut short"));
+            }
+            files.insert(id, file);
+        }
+        self.leases.forget_deleted_files();
+        let page_extents = manifest.extents().filter(|extent| extent.body_bytes > 0);
         Ok(OpenPart {
-            manifest: sealed.into(),
+            manifest: sealed,
             extents: manifest.extents().map(|&extent| (files[&extent.file].clone(), extent)).collect(),
-            _leases: manifest.page_extents().map(|&extent| self.leases.grant(&leased[&extent.file], extent)).collect(),
+            _leases: page_extents.map(|&extent| self.leases.grant(&files[&extent.file], extent)).collect(),
         })
     }
 
-    fn open_files<'a>(
-        &self,
-        extents: impl Iterator<Item = &'a Extent>,
-        prepare: fn(File) -> Arc<File>,
-    ) -> io::Result<HashMap<FileId, Arc<File>>> {
-        let ids: HashSet<FileId> = extents.map(|extent| extent.file).collect();
-        ids.into_iter().map(|id| Ok((id, prepare(File::open(self.path.join(id.name()))?)))).collect()
+    /// Reads the manifest of `part`, and returns it both encoded and decoded.
+    pub(super) fn manifest(&self, part: PartId) -> io::Result<(Bytes, CheckpointManifest)> {
+        let sealed = fs::read(self.path.join(part.name()))?;
+        let manifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
+        Ok((sealed.into(), manifest))
     }
 
     pub(super) fn lock(&self) -> MutexGuard<'_, ()> {
@@ -106,16 +130,21 @@ impl CheckpointFolder {
     }
 
     pub(super) fn create(&self) -> io::Result<DataFile> {
+        self.open_for_writing(FileId(super::nonce()))
+    }
+
+    /// Opens a data file, creating it if need be, and keeps what it holds.
+    pub(super) fn open_for_writing(&self, id: FileId) -> io::Result<DataFile> {
         fs::create_dir_all(&self.path)?;
-        let id = FileId(super::nonce());
-        let file = for_pages(File::create_new(self.path.join(id.name()))?);
-        Ok(DataFile { id, folder: self.path.clone(), file, bytes: 0, synced_bytes: 0 })
+        let path = self.path.join(id.name());
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        Ok(DataFile { id, folder: self.path.clone(), file: PageFile::new(file, path), end: 0, unsynced_bytes: 0 })
     }
 
     /// Writes and syncs the manifest, which makes its part visible. The part's data files must have been finished.
     pub(super) fn commit(&self, manifest: &CheckpointManifest) -> io::Result<()> {
         let mut draft = self.create()?;
-        draft.append(&MANIFEST.encode(manifest))?;
+        draft.append(&MANIFEST.encode(manifest), &[])?;
         let draft_path = self.path.join(draft.id.name());
         draft.finish()?;
         let folder = File::open(&self.path)?;
@@ -124,9 +153,15 @@ impl CheckpointFolder {
         folder.sync_all()
     }
 
+    /// Deletes all checkpoint files that are not in `kept`, and frees the parts of the others that no one may read.
+    pub(super) fn sweep(&self, kept: &HashSet<&String>) {
+        self.delete_all_but(kept);
+        self.leases.reclaim();
+    }
+
     /// Deletes all checkpoint files that are not in `kept`, manifests first. A failed deletion is retried by the next
     /// sweep.
-    pub(super) fn sweep(&self, kept: &HashSet<&String>) {
+    pub(super) fn delete_all_but(&self, kept: &HashSet<&String>) {
         let manifests = self.names().filter(|name| PartId::from_name(name).is_some());
         let data = self.names().filter(|name| FileId::from_name(name).is_some());
         for name in manifests.chain(data).filter(|name| !kept.contains(name)) {
@@ -134,11 +169,11 @@ impl CheckpointFolder {
                 tracing::warn!("cannot delete {name}, of an old checkpoint: {error}");
             }
         }
-        self.leases.reclaim(&self.path, |file| kept.contains(&file.name()));
+        self.leases.forget_deleted_files();
     }
 
     /// The names of the files in the folder. A folder that cannot be listed counts as empty.
-    fn names(&self) -> impl Iterator<Item = String> {
+    pub(super) fn names(&self) -> impl Iterator<Item = String> {
         fs::read_dir(&self.path)
             .into_iter()
             .flatten()
@@ -148,36 +183,60 @@ impl CheckpointFolder {
 }
 
 impl OpenPart {
-    fn pieces(&self) -> impl Iterator<Item = io::Result<Bytes>> {
-        let read = |(file, extent): &(Arc<File>, Extent)| {
-            let mut bytes = vec![0; extent.bytes];
-            file.read_exact_at(&mut bytes, extent.offset).map(|()| bytes.into())
-        };
-        [Ok(self.manifest.clone())].into_iter().chain(self.extents.iter().map(read))
+    /// Streams the manifest, and then what `read` gives for each position in the extents. A background thread reads
+    /// ahead, and stops at the first error.
+    pub(super) fn stream(self, read: fn(&[(Arc<PageFile>, Extent)], usize) -> io::Result<Bytes>) -> PieceStream {
+        let (pass_on, mut pieces) = mpsc::channel(PIECES_READ_AHEAD);
+        tokio::task::spawn_blocking(move || {
+            // The whole part is moved here, so that its leases last until the reading ends.
+            let part = self;
+            let pieces = (0..part.extents.len()).map(|at| read(&part.extents, at));
+            let mut pieces = [Ok(part.manifest.clone())].into_iter().chain(pieces).take_while_inclusive(Result::is_ok);
+            pieces.try_for_each(|piece| pass_on.blocking_send(piece))
+        });
+        stream::poll_fn(move |context| pieces.poll_recv(context)).boxed()
     }
 }
 
 impl DataFile {
-    pub(super) fn append(&mut self, bytes: &[u8]) -> io::Result<Extent> {
-        let extent = Extent { file: self.id, offset: self.bytes, bytes: bytes.len() };
-        // Checkpoints can be recomputed and the log cannot, so the last free space on the disk is left to the log.
-        deltaflow_log::local::check_room(&self.folder, bytes.len() as u64)?;
-        self.file.write_all(bytes)?;
-        self.bytes += bytes.len() as u64;
-        if self.bytes - self.synced_bytes >= SYNC_EVERY_BYTES {
-            self.file.sync_data()?;
-            self.synced_bytes = self.bytes;
-        }
+    /// Writes a piece after the last one: its `envelope`, and then the `bodies` of its pages.
+    pub(super) fn append(&mut self, envelope: &[u8], bodies: &[u8]) -> io::Result<Extent> {
+        let bytes = envelope.len() + bodies.len();
+        let extent = Extent { file: self.id, offset: self.end, bytes, body_bytes: bodies.len() };
+        self.write_at(self.end, envelope)?;
+        self.write_at(self.end, bodies)?;
         Ok(extent)
     }
 
-    pub(super) fn finish(self) -> io::Result<()> {
-        self.file.sync_data()
+    pub(super) fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        // Checkpoints can be recomputed and the log cannot, so the last free space on the disk is left to the log.
+        deltaflow_log::local::check_room(&self.folder, bytes.len() as u64)?;
+        self.file.handle.write_all_at(bytes, offset)?;
+        self.end = offset + bytes.len() as u64;
+        self.unsynced_bytes += bytes.len() as u64;
+        if self.unsynced_bytes >= SYNC_EVERY_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    pub(super) fn finish(mut self) -> io::Result<()> {
+        self.sync()
+    }
+
+    /// Syncs the file and drops it from the system's cache. What is worth having in memory is kept within the budget.
+    fn sync(&mut self) -> io::Result<()> {
+        self.file.handle.sync_data()?;
+        self.file.uncache(0..self.end);
+        self.unsynced_bytes = 0;
+        Ok(())
     }
 }
 
-/// Turns off the kernel's read-ahead for a file from which single pages will be read.
-fn for_pages(file: File) -> Arc<File> {
-    let _ = fadvise(&file, 0, None, Advice::Random);
-    Arc::new(file)
+/// Reads a `range` of a data file, and leaves none of it in the system's cache.
+pub(super) fn read_range(file: &PageFile, range: Range<u64>) -> io::Result<Bytes> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.handle.read_exact_at(&mut bytes, range.start).map_err(|error| file.discard(&error.to_string()))?;
+    file.uncache(range);
+    Ok(bytes.into())
 }

@@ -1,17 +1,14 @@
 //! Keeps track of who may still read each stretch of pages in a data file, and punches out those that no one may.
 //!
 //! The last two parts hold leases, and so do whoever is reading a part, and the pages themselves, whose rows may be
-//! nowhere else. Invariant: a stretch that has been punched out is never leased again, short of reading it anew, which
-//! checks it.
+//! nowhere else. Invariant: a stretch that has been punched out is never leased again, unless it has been
+//! fetched anew.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::{Arc, Weak};
 
-use deltaflow_dataflow::Lease;
-use deltaflow_wire::Format;
+use deltaflow_dataflow::{Lease, PageFile};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
@@ -25,16 +22,16 @@ const SMALLEST_HOLE_BYTES: u64 = 256 << 10;
 pub(super) struct Leases(Mutex<HashMap<FileId, Leased>>);
 
 struct Leased {
-    file: Arc<File>,
+    file: Arc<PageFile>,
     /// Each stretch's end and lease, by its start.
     stretches: BTreeMap<u64, (u64, Weak<Lease>)>,
 }
 
 impl Leases {
-    pub(super) fn grant(&self, file: &Arc<File>, extent: Extent) -> Arc<Lease> {
+    pub(super) fn grant(&self, file: &Arc<PageFile>, extent: Extent) -> Arc<Lease> {
         let mut files = self.0.lock();
         let leased = files.entry(extent.file).or_insert_with(|| Leased { file: file.clone(), stretches: [].into() });
-        leased.stretches.entry(extent.offset).or_insert((extent.offset + extent.bytes as u64, Weak::new()));
+        leased.stretches.entry(extent.offset).or_insert((extent.whole().end, Weak::new()));
         leased.share(extent).expect("it has just been entered")
     }
 
@@ -43,18 +40,22 @@ impl Leases {
         self.0.lock().get_mut(&extent.file)?.share(extent)
     }
 
-    /// Gives back the blocks that are under no lease, in those files that are `kept`, and forgets the other files.
-    pub(super) fn reclaim(&self, folder: &Path, is_kept: impl Fn(FileId) -> bool) {
-        let mut files = self.0.lock();
-        let deleted: Vec<_> = files.extract_if(|&id, _| !is_kept(id)).collect();
-        let holes: Vec<_> = files.iter_mut().map(|(&id, leased)| (id, leased.take_holes())).collect();
-        drop(files);
+    /// Forgets the files that have been deleted, so that their space is freed and a new copy can take their name.
+    pub(super) fn forget_deleted_files(&self) {
+        let deleted: Vec<_> = self.0.lock().extract_if(|_, leased| !leased.file.is_in_folder()).collect();
+        // Closing a large file takes a while, so that is done outside the lock.
         drop(deleted);
-        for (id, holes) in holes.into_iter().filter(|(_, holes)| !holes.is_empty()) {
-            // Where this can't be done, the file is written again once half of it is dead.
-            let Ok(file) = File::options().write(true).open(folder.join(id.name())) else { continue };
+    }
+
+    /// Gives back the blocks that are under no lease.
+    pub(super) fn reclaim(&self) {
+        let holes: Vec<_> =
+            self.0.lock().values_mut().map(|leased| (leased.file.clone(), leased.take_holes())).collect();
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        for (file, holes) in holes {
             for Range { start, end } in holes {
-                let _ = fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, end - start);
+                // Where this can't be done, the file is written again once half of it is dead.
+                let _ = fallocate(&file.handle, flags, start, end - start);
             }
         }
     }
@@ -62,8 +63,8 @@ impl Leases {
 
 impl Leased {
     fn share(&mut self, extent: Extent) -> Option<Arc<Lease>> {
-        let (end, granted) = self.stretches.get_mut(&extent.offset)?;
-        let new = || Arc::new(Lease { file: self.file.clone(), end: *end - Format::TRAILER_BYTES as u64 });
+        let (_, granted) = self.stretches.get_mut(&extent.offset)?;
+        let new = || Arc::new(Lease { file: self.file.clone(), start: extent.envelope().end });
         let lease = granted.upgrade().unwrap_or_else(new);
         *granted = Arc::downgrade(&lease);
         Some(lease)

@@ -1,4 +1,7 @@
-//! Loads a checkpoint part from this node's disk or another's, checking and decoding its pieces on several threads.
+//! Loads a checkpoint part, checking and decoding its pieces on several threads.
+//!
+//! Of a run, only the directories of its pages are read, which are a few hundredths of its size. A part that is on
+//! another node is first copied to this one's folder.
 
 use std::collections::VecDeque;
 use std::io;
@@ -6,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{BufferPool, MemoryBudget, PageBlock, Run, STATE_VERSION, WorkerState};
+use deltaflow_dataflow::{BufferPool, MemoryBudget, Run, STATE_VERSION, WorkerState};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
@@ -15,6 +18,7 @@ use tokio::sync::mpsc;
 
 use super::folder::{CheckpointFolder, PieceStream};
 use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, PIECE, Stored, StoredHead, StoredView};
+use super::transfer::Download;
 use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
 use crate::exchange::{ChunkMessages, OutboxChunk, OutboxSnapshot};
 use crate::feed::{History, Update};
@@ -30,8 +34,15 @@ type DecoderLane = mpsc::Receiver<io::Result<CheckpointPiece>>;
 
 /// A checkpoint part whose manifest has been read and checked, and whose pieces have yet to be loaded.
 pub(crate) struct PartLoader {
+    folder: Arc<CheckpointFolder>,
     manifest: CheckpointManifest,
-    pieces: PieceStream,
+    source: PieceSource,
+}
+
+/// Where the pieces of a part come from.
+enum PieceSource {
+    Folder(PieceStream),
+    OtherNode(Download),
 }
 
 /// Builds a checkpoint part from its decoded pieces, which arrive in the order of [`CheckpointManifest::extents`].
@@ -44,8 +55,18 @@ struct Assembly {
 }
 
 impl PartLoader {
-    /// Reads the manifest from `pieces`, and checks that it describes `part` in the current state version.
-    pub(crate) async fn begin(mut pieces: PieceStream, part: PartId) -> io::Result<Self> {
+    /// Reads the manifest from the `download`, or without one from the `folder`, and checks that it describes `part` in
+    /// the current state version.
+    pub(crate) async fn begin(
+        folder: &Arc<CheckpointFolder>,
+        part: PartId,
+        download: Option<Download>,
+    ) -> io::Result<Self> {
+        let mut source = match download {
+            Some(download) => PieceSource::OtherNode(download),
+            None => PieceSource::Folder(folder.read(part).await?),
+        };
+        let (PieceSource::Folder(pieces) | PieceSource::OtherNode(Download { pieces, .. })) = &mut source;
         let sealed = pieces.try_next().await?.ok_or_else(cut_short)?;
         let manifest: CheckpointManifest =
             blocking(move || MANIFEST.decode(&sealed)).await.map_err(io::Error::other)?;
@@ -56,7 +77,7 @@ impl PartLoader {
         if manifest.part != part {
             return Err(io::Error::other("it is not what its name says"));
         }
-        Ok(Self { manifest, pieces })
+        Ok(Self { folder: folder.clone(), manifest, source })
     }
 
     /// The shard and build that took the checkpoint, and its position in the log. Only the first process's part has
@@ -66,16 +87,16 @@ impl PartLoader {
     }
 
     /// Loads the rest of the part, and returns it with a record of where its pieces are stored.
-    ///
-    /// Pieces are added to their runs as they are decoded, so state that exceeds `memory` spills as it arrives. Pages
-    /// that came from this node's own `folder` are not written again when they spill: they refer to the checkpoint's
-    /// files.
-    pub(crate) async fn finish(
-        self,
-        memory: Arc<MemoryBudget>,
-        folder: Arc<CheckpointFolder>,
-    ) -> io::Result<(CheckpointPart, CheckpointLedger)> {
-        let Self { manifest, mut pieces } = self;
+    pub(crate) async fn finish(self, memory: Arc<MemoryBudget>) -> io::Result<(CheckpointPart, CheckpointLedger)> {
+        let Self { folder, manifest, source } = self;
+        let (manifest, mut pieces) = match source {
+            PieceSource::Folder(pieces) => (manifest, pieces),
+            PieceSource::OtherNode(download) => {
+                let manifest = folder.receive(manifest, download).await?;
+                let pieces = folder.read(manifest.part).await?.skip(1).boxed();
+                (manifest, pieces)
+            }
+        };
         let (inlets, lanes): (Vec<_>, _) = (0..LANES).map(|_| open_lane()).unzip();
         let dealing = async move {
             for inlet in inlets.iter().cycle() {
@@ -123,14 +144,11 @@ impl Assembly {
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
         let mut run = Run::new(&self.memory);
         for &extent in stored {
-            let CheckpointPiece::Pages(PageBlock { pages, contents, .. }) = self.piece()? else {
-                return Err(cut_short());
-            };
+            let CheckpointPiece::Pages(directory) = self.piece()? else { return Err(cut_short()) };
+            let lease = self.folder.leases.renew(extent).ok_or_else(cut_short)?;
+            let pages = directory.open(&lease);
             pages.iter().for_each(|page| run.push_page(Arc::clone(page)));
-            if let Some(lease) = self.folder.leases.renew(extent) {
-                contents.refer_to(&lease);
-                self.ledger.note_pages(&pages, extent, lease);
-            }
+            self.ledger.note_pages(&pages, extent, lease);
         }
         Ok(Arc::new(run))
     }

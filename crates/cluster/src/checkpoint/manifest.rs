@@ -1,10 +1,12 @@
 //! The format of a checkpoint on disk.
 
+use std::collections::HashSet;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{PageBlock, TraceId};
+use deltaflow_dataflow::{PageDirectory, TraceId};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
@@ -16,7 +18,7 @@ use crate::exchange::ChunkMessages;
 use crate::feed::{Outline, Update};
 
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 6);
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 10);
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 11);
 
 /// Describes one process's part of a checkpoint, and says where in the data files each piece of it lies.
 #[derive(Serialize, Deserialize)]
@@ -54,11 +56,14 @@ pub(super) struct StoredView {
 pub(super) type Stored = Vec<Extent>;
 
 /// The range of bytes that one piece takes in a data file.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Extent {
+/// Bytes are written once, so on any node an equal extent holds the same piece.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Extent {
     pub(super) file: FileId,
     pub(super) offset: u64,
     pub(super) bytes: usize,
+    /// How many of those bytes, at their end, are the bodies of pages. Loading a part does not read them.
+    pub(super) body_bytes: usize,
 }
 
 /// The random number after which a data file is named.
@@ -68,7 +73,8 @@ pub(super) struct FileId(pub(super) u64);
 /// The unit in which a checkpoint is checksummed, sent to another node, and decoded.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CheckpointPiece {
-    Pages(PageBlock),
+    /// The directory of a block of pages. Their bodies follow it in the file, outside its envelope.
+    Pages(PageDirectory),
     Updates(Vec<Arc<Update>>),
     Messages(ChunkMessages),
 }
@@ -81,11 +87,39 @@ impl CheckpointManifest {
             .iter()
             .flat_map(|head| &head.views)
             .flat_map(|view| std::iter::once(&view.base).chain(&view.stretches));
-        self.page_extents().chain(views.chain(self.head.iter().flat_map(|head| &head.messages)).flatten())
+        let pages = self.workers.iter().flatten().flat_map(|(_, runs)| runs);
+        pages.chain(views).chain(self.head.iter().flat_map(|head| &head.messages)).flatten()
     }
 
-    pub(super) fn page_extents(&self) -> impl Iterator<Item = &Extent> {
-        self.workers.iter().flatten().flat_map(|(_, runs)| runs).flatten()
+    /// The names of the manifest and of the data files that it points into.
+    pub(super) fn file_names(&self) -> Vec<String> {
+        let files: HashSet<FileId> = self.extents().map(|extent| extent.file).collect();
+        files.into_iter().map(FileId::name).chain([self.part.name()]).collect()
+    }
+}
+
+impl Extent {
+    /// The range of the whole piece.
+    pub(super) fn whole(self) -> Range<u64> {
+        self.offset..self.offset + self.bytes as u64
+    }
+
+    /// The range of the piece without the bodies of its pages.
+    pub(super) fn envelope(self) -> Range<u64> {
+        self.offset..self.offset + (self.bytes - self.body_bytes) as u64
+    }
+
+    /// Whether `piece`, which is all the bytes of this extent, passes every checksum.
+    pub(super) fn is_intact(self, piece: &[u8]) -> bool {
+        if piece.len() != self.bytes {
+            return false;
+        }
+        match piece.split_at(self.bytes - self.body_bytes) {
+            (envelope, []) => PIECE.open(envelope).is_ok(),
+            (envelope, bodies) => {
+                matches!(PIECE.decode(envelope), Ok(CheckpointPiece::Pages(directory)) if directory.matches(bodies))
+            }
+        }
     }
 }
 

@@ -1,11 +1,13 @@
 //! Saves a replica's state as it runs, so that a restart replays seconds of the log and recomputes nothing.
 //!
 //! A checkpoint has one part for each process. A part is a manifest that points into data files, which it shares with
-//! earlier parts. State consists of immutable runs and updates, so only the new ones are written. When memory is short,
-//! workers read their cold pages from these same files.
+//! earlier parts. State consists of immutable runs and updates, so only the new ones are written. Workers read their cold
+//! pages from these same files, and after a restart every page is cold.
 //!
 //! Invariant: a checkpoint only saves time, and is never the only copy of anything. Every byte is checked when it is
-//! read, and a checkpoint with any defect is skipped. See `journal/checkpoints.md`.
+//! read. A checkpoint with a defect that shows when it is opened is skipped. A page that proves damaged later ends the
+//! replica, and its file is deleted, so that no checkpoint that needs it is opened again. See `journal/checkpoints.md`
+//! and `journal/state-in-files.md`.
 
 mod choice;
 mod folder;
@@ -13,6 +15,7 @@ mod leases;
 mod load;
 pub(crate) mod manifest;
 mod save;
+mod transfer;
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -24,9 +27,10 @@ use deltaflow_model::{CommitTime, ViewId};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::choice::{CheckpointChoice, choose};
-pub(crate) use self::folder::{CheckpointFolder, PieceStream};
+pub(crate) use self::folder::CheckpointFolder;
 pub(crate) use self::load::PartLoader;
 pub(crate) use self::save::CheckpointLedger;
+pub(crate) use self::transfer::Download;
 use crate::exchange::OutboxSnapshot;
 use crate::feed::History;
 

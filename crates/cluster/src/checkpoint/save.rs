@@ -14,6 +14,7 @@ use std::sync::{Arc, Weak};
 use deltaflow_dataflow::{BlockContents, Lease, Page, PageBlock, Run, STATE_VERSION, TraceId, WorkerState};
 use deltaflow_model::{ViewId, ranges_within};
 use itertools::Itertools;
+use rustix::process::{Resource, getrlimit};
 
 use super::folder::{CheckpointFolder, DataFile};
 use super::manifest::{CheckpointManifest, CheckpointPiece, Extent, FileId, PIECE, Stored, StoredHead, StoredView};
@@ -22,8 +23,6 @@ use crate::exchange::OutboxChunk;
 use crate::feed::{History, Update};
 
 const LARGE_BYTES: usize = 4 << 20;
-/// A part is read with all its files open, so their number is limited. The smallest files beyond it are rewritten.
-const MAX_FILES: usize = 500;
 const PAGES_IN_PIECE: usize = 64;
 /// A piece is encoded, sent and decoded whole, and dozens are read ahead, so it ends at this size unless it is a single
 /// page or update. `PAGES_IN_PIECE` pages of narrow rows usually take less.
@@ -103,12 +102,10 @@ impl CheckpointLedger {
     }
 
     pub(super) fn note_files(&mut self, manifest: &CheckpointManifest) {
-        let files: HashSet<FileId> = manifest.extents().map(|extent| extent.file).collect();
-        self.file_names = files.into_iter().map(FileId::name).chain([manifest.part.name()]).collect();
+        self.file_names = manifest.file_names();
     }
 
-    /// The data files that the next part may refer to: those that are on this disk and at least half live. The files of
-    /// a part that was fetched from another node are not on this disk.
+    /// The data files that the next part may refer to: those that are on this disk and at least half live.
     fn files_worth_keeping(&self, folder: &CheckpointFolder) -> HashSet<FileId> {
         let mut live_bytes = HashMap::<FileId, u64>::new();
         let pages = self.stretches.values().map(|stretch| &stretch.extent);
@@ -117,7 +114,7 @@ impl CheckpointLedger {
         }
         let worth_keeping = |(file, bytes): &(FileId, u64)| live_bytes.get(file).is_some_and(|live| 2 * live >= *bytes);
         let files = folder.data_file_bytes().into_iter().filter(worth_keeping);
-        files.k_largest_by_key(MAX_FILES, |&(_, bytes)| bytes).map(|(file, _)| file).collect()
+        files.k_largest_by_key(max_files(), |&(_, bytes)| bytes).map(|(file, _)| file).collect()
     }
 }
 
@@ -167,7 +164,7 @@ impl Saving<'_> {
                 (stretch.pages.len(), stretch.extent)
             } else {
                 // A new piece ends at the size limit, or just before the next range that can be reused.
-                let sizes = rest.iter().take(PAGES_IN_PIECE).map(|page| page.row_bytes());
+                let sizes = rest.iter().take(PAGES_IN_PIECE).map(|page| page.body_bytes());
                 let most = ranges_within(PIECE_BYTES, sizes)[0].end;
                 let pages = &rest[..(1..most).find(|&at| self.written_already(&rest[at..]).is_some()).unwrap_or(most)];
                 (pages.len(), self.pages(pages, FileClass::for_size(run.bytes()))?)
@@ -180,9 +177,9 @@ impl Saving<'_> {
     }
 
     fn pages(&mut self, pages: &[Arc<Page>], class: FileClass) -> io::Result<Extent> {
-        let block = PageBlock::new(pages.to_vec());
-        let contents = block.contents.clone();
-        let extent = self.append(class, &CheckpointPiece::Pages(block))?;
+        let PageBlock { directory, bodies } = PageBlock::new(pages)?;
+        let contents = directory.contents();
+        let extent = self.append(class, &CheckpointPiece::Pages(directory), &bodies)?;
         let lease = self.folder.leases.grant(&self.open_files[&class].file, extent);
         self.new.note_pages(pages, extent, Arc::clone(&lease));
         self.page_blocks.push((contents, lease));
@@ -226,18 +223,18 @@ impl Saving<'_> {
     ) -> io::Result<Stored> {
         let stored = match self.old.stored.get(&address(anchor)) {
             Some((_, stored)) if stored.iter().all(|extent| self.reusable.contains(&extent.file)) => stored.clone(),
-            _ => vec![self.append(class, &piece())?],
+            _ => vec![self.append(class, &piece(), &[])?],
         };
         self.new.note(anchor, &stored);
         Ok(stored)
     }
 
-    fn append(&mut self, class: FileClass, piece: &CheckpointPiece) -> io::Result<Extent> {
+    fn append(&mut self, class: FileClass, piece: &CheckpointPiece, bodies: &[u8]) -> io::Result<Extent> {
         let file = match self.open_files.entry(class) {
             Entry::Occupied(open) => open.into_mut(),
             Entry::Vacant(none) => none.insert(self.folder.create()?),
         };
-        file.append(&PIECE.encode(piece))
+        file.append(&PIECE.encode(piece), bodies)
     }
 }
 
@@ -245,6 +242,12 @@ impl FileClass {
     fn for_size(bytes: usize) -> Self {
         if bytes < LARGE_BYTES { Self::Small } else { Self::Large }
     }
+}
+
+/// The most data files that a part may refer to. They are all held open, so they get an eighth of what the process may
+/// open. The smallest files beyond that are rewritten. Eight hours of checkpoints make about 6,000 files of large runs.
+fn max_files() -> usize {
+    (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 8).clamp(500, 8192) as usize
 }
 
 fn address<T>(anchor: &Arc<T>) -> usize {

@@ -2,6 +2,7 @@
 //! checkpoints of a running replica.
 
 use std::collections::HashSet;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -9,6 +10,7 @@ use std::{fs, io};
 use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Page, PageBlock, Run, Shape, TraceId};
 use deltaflow_ir::{Graph, Node};
 use deltaflow_model::{Chunk, Field, Op, Table, TableId, Type};
+use futures::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 
 use super::manifest::{CheckpointManifest, MANIFEST};
@@ -49,8 +51,29 @@ impl Bench {
     }
 
     async fn load(&self, id: PartId) -> io::Result<History> {
-        let loading = PartLoader::begin(self.folder.read(id).await?, id).await?;
-        Ok(loading.finish(MemoryBudget::unbounded(), self.folder.clone()).await?.0.head.unwrap().views.remove(0).1)
+        let loading = PartLoader::begin(&self.folder, id, None).await?;
+        Ok(loading.finish(MemoryBudget::unbounded()).await?.0.head.unwrap().views.remove(0).1)
+    }
+
+    /// Loads a part that [`save_pages`](Self::save_pages) wrote, and continues from it as a restarted replica would.
+    async fn load_run(
+        &mut self,
+        id: PartId,
+        download: Option<Download>,
+        memory: &Arc<MemoryBudget>,
+    ) -> io::Result<Arc<Run>> {
+        let (part, ledger) = PartLoader::begin(&self.folder, id, download).await?.finish(memory.clone()).await?;
+        self.ledger = ledger;
+        Ok(part.workers[0].traces[0].1[0].clone())
+    }
+
+    /// Copies a part from `sender`, and returns its run and the bytes that were sent.
+    async fn fetch(&mut self, sender: &Self, id: PartId) -> io::Result<(Arc<Run>, u64)> {
+        let held = self.folder.held_extents().await;
+        let pieces: Vec<_> = sender.folder.upload(id, held.clone()).await?.try_collect().await?;
+        let sent_bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
+        let download = Download { pieces: stream::iter(pieces).map(Ok).boxed(), held };
+        Ok((self.load_run(id, Some(download), &MemoryBudget::unbounded()).await?, sent_bytes))
     }
 
     fn save_pages(&mut self, time: u64, trace: TraceId, pages: &[Arc<Page>]) -> PartId {
@@ -72,6 +95,19 @@ impl Bench {
 
     fn files(&self) -> HashSet<PathBuf> {
         fs::read_dir(self.path()).unwrap().map(|entry| entry.unwrap().path()).collect()
+    }
+}
+
+impl CheckpointFolder {
+    /// Overwrites the bodies of all pages, and leaves sound whatever loading reads. Returns `false` if the folder has no
+    /// part, or one that lacks a file.
+    pub(crate) fn damage_every_page(&self) -> bool {
+        let parts = self.names().filter_map(|name| PartId::from_name(&name));
+        let Ok(parts) = parts.map(|part| self.open(part)).collect::<io::Result<Vec<_>>>() else { return false };
+        for (file, extent) in parts.iter().flat_map(|part| &part.extents) {
+            file.handle.write_all_at(&vec![7; extent.body_bytes], extent.envelope().end).unwrap();
+        }
+        !parts.is_empty()
     }
 }
 
@@ -127,7 +163,8 @@ fn pages() -> (TraceId, Vec<Arc<Page>>) {
 }
 
 fn encoded(pages: &[Arc<Page>]) -> Vec<u8> {
-    postcard::to_stdvec(&PageBlock::new(pages.to_vec())).unwrap()
+    let PageBlock { directory, bodies } = PageBlock::new(pages).unwrap();
+    [postcard::to_stdvec(&directory).unwrap(), bodies].concat()
 }
 
 #[tokio::test]
@@ -144,8 +181,8 @@ async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_agai
         assert!(time == 1 || written < first_bytes.unwrap() / 5, "{written} bytes of {first_bytes:?}");
         first_bytes.get_or_insert(written);
 
-        let loading = PartLoader::begin(bench.folder.read(id).await.unwrap(), id).await.unwrap();
-        let (loaded, ledger) = loading.finish(MemoryBudget::unbounded(), bench.folder.clone()).await.unwrap();
+        let loading = PartLoader::begin(&bench.folder, id, None).await.unwrap();
+        let (loaded, ledger) = loading.finish(MemoryBudget::unbounded()).await.unwrap();
         let loaded = loaded.workers[0].traces[0].1[0].pages().to_vec();
         assert!(encoded(&loaded) == encoded(&pages));
         if time == 2 {
@@ -162,15 +199,11 @@ async fn cold_pages_are_read_from_the_checkpoint_even_after_it_is_swept() {
     let (trace, pages) = pages();
     let saved = bench.save_pages(1, trace, &pages);
     let memory = MemoryBudget::new(100_000, "/no/such/folder".into());
-    let loading = PartLoader::begin(bench.folder.read(saved).await.unwrap(), saved).await.unwrap();
-    let (loaded, ledger) = loading.finish(memory.clone(), bench.folder.clone()).await.unwrap();
-    let run = loaded.workers[0].traces[0].1[0].clone();
-    assert!(memory.used_bytes() < run.bytes() / 2, "{} of {} bytes are in memory", memory.used_bytes(), run.bytes());
+    let run = bench.load_run(saved, None, &memory).await.unwrap();
 
     let expected = encoded(&pages);
     let few = run.pages()[..64].to_vec();
     drop(pages);
-    bench.ledger = ledger;
     for (time, pages) in [(2, &run.pages()[..1500]), (3, &run.pages()[..1500]), (4, &few), (5, &few)] {
         bench.save_pages(time, trace, pages);
         assert!(encoded(run.pages()) == expected);
@@ -184,20 +217,81 @@ async fn pages_that_nobody_needs_are_punched_out_but_not_from_under_a_reader() {
     let first = bench.save_pages(1, trace, &pages);
     let expected = encoded(&pages);
     let whole_bytes = bench.data_bytes();
-    let pieces = bench.folder.read(first).await.unwrap();
+    let pieces = bench.folder.upload(first, Vec::new()).await.unwrap();
     pages.truncate(pages.len() / 5 * 3);
     (2..5).for_each(|time| _ = bench.save_pages(time, trace, &pages));
-    let loading = PartLoader::begin(pieces, first).await.unwrap();
-    let (loaded, ledger) = loading.finish(MemoryBudget::unbounded(), bench.folder.clone()).await.unwrap();
-    assert!(encoded(loaded.workers[0].traces[0].1[0].pages()) == expected);
+    let mut receiver = Bench::new();
+    let download = Download { pieces, held: Vec::new() };
+    let copy = receiver.load_run(first, Some(download), &MemoryBudget::unbounded()).await.unwrap();
+    assert!(encoded(copy.pages()) == expected);
 
-    drop((loaded, ledger));
     // The reader drops its leases on another thread, so several saves may pass before the holes are punched.
     let is_punched = |time| {
         bench.save_pages(time, trace, &pages);
         bench.data_bytes() < whole_bytes / 4 * 3
     };
     assert!((5..1000).any(is_punched));
+}
+
+#[tokio::test]
+async fn loading_a_part_leaves_its_pages_and_their_indexes_on_disk() {
+    let mut bench = Bench::new();
+    let (trace, pages) = pages();
+    let id = bench.save_pages(1, trace, &pages);
+    let memory = MemoryBudget::unbounded();
+    let run = bench.load_run(id, None, &memory).await.unwrap();
+    assert!(memory.used_bytes() < run.bytes() / 20, "{} of {} bytes are in memory", memory.used_bytes(), run.bytes());
+    assert!(encoded(run.pages()) == encoded(&pages));
+}
+
+#[tokio::test]
+async fn a_fetched_part_is_a_checkpoint_of_the_same_size_and_is_not_fetched_twice() {
+    let mut sender = Bench::new();
+    let mut receiver = Bench::new();
+    let (trace, pages) = pages();
+    let first = sender.save_pages(1, trace, &pages[..1800]);
+    let (run, first_bytes) = receiver.fetch(&sender, first).await.unwrap();
+    assert!(encoded(run.pages()) == encoded(&pages[..1800]));
+    assert_eq!(receiver.folder.parts().await, [first]);
+    receiver.save_pages(2, trace, run.pages());
+    assert!(receiver.data_bytes() < sender.data_bytes() / 10 * 11);
+
+    let later = sender.save_pages(3, trace, &pages);
+    let (run, later_bytes) = receiver.fetch(&sender, later).await.unwrap();
+    assert!(encoded(run.pages()) == encoded(&pages));
+    assert!(later_bytes < first_bytes / 5, "{later_bytes} bytes were sent after {first_bytes}");
+}
+
+#[tokio::test]
+async fn a_page_found_damaged_after_loading_rules_out_its_checkpoint_until_it_is_fetched_again() {
+    let mut sender = Bench::new();
+    let mut receiver = Bench::new();
+    let (trace, pages) = pages();
+    let id = sender.save_pages(1, trace, &pages);
+    let (run, _) = receiver.fetch(&sender, id).await.unwrap();
+    assert!(receiver.folder.damage_every_page());
+    assert!(PageBlock::new(run.pages()).is_err_and(|error| error.kind() == io::ErrorKind::InvalidData));
+    assert!(receiver.load_run(id, None, &MemoryBudget::unbounded()).await.is_err());
+
+    // The old pages still have the damaged file open, and must not delete the new copy of it.
+    let (repaired, _) = receiver.fetch(&sender, id).await.unwrap();
+    assert!(PageBlock::new(run.pages()).is_err());
+    assert!(encoded(repaired.pages()) == encoded(&pages));
+    assert!(receiver.load_run(id, None, &MemoryBudget::unbounded()).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_sender_that_finds_damage_passes_none_on_and_saves_the_pages_again() {
+    let mut sender = Bench::new();
+    let mut receiver = Bench::new();
+    let (trace, pages) = pages();
+    let damaged = sender.save_pages(1, trace, &pages);
+    assert!(sender.folder.damage_every_page());
+    assert!(receiver.fetch(&sender, damaged).await.is_err());
+
+    let next = sender.save_pages(2, trace, &pages);
+    let (run, _) = receiver.fetch(&sender, next).await.unwrap();
+    assert!(encoded(run.pages()) == encoded(&pages));
 }
 
 #[tokio::test]
@@ -212,7 +306,9 @@ async fn a_file_that_is_altered_cut_short_or_missing_is_noticed() {
             fs::write(&file, damaged).unwrap();
             assert!(bench.load(id).await.is_err());
         }
-        fs::remove_file(&file).unwrap();
+        // A data file that was found damaged has been deleted already.
+        fs::remove_file(&file).ok();
+        assert!(!file.exists());
         assert!(bench.load(id).await.is_err());
         fs::write(&file, whole).unwrap();
     }

@@ -15,7 +15,7 @@ use super::{LeaderActions, WorkerNode, mesh};
 use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
 use crate::exchange_client::{self, MessagesLost};
-use crate::protocol::{MemberReport, ReplicaConfig, WorkerProtocol, WorkerRequest, WorkerResponse};
+use crate::protocol::{MemberReport, ReplicaConfig, RestoreFailure, WorkerProtocol, WorkerRequest, WorkerResponse};
 use crate::replica::{Condition, Process, Replica, Restored, STATS_EVERY, rebuild, restore};
 use crate::stats::Usage;
 
@@ -27,7 +27,7 @@ const CONDITION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The reason why a replica ended, or never started.
 enum Ending {
-    CannotRestore(String),
+    CannotRestore(RestoreFailure),
     Failed(Error),
 }
 
@@ -85,7 +85,8 @@ pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut S
             error
         }
         Ending::Failed(error) => error,
-        Ending::CannotRestore(reason) => {
+        Ending::CannotRestore(RestoreFailure { reason, lacks_disk }) => {
+            skipped.lacks_disk = lacks_disk;
             skipped.unusable.extend(config.start_from.as_ref().map(|choice| choice.checkpoint));
             Error::new(Code::Unavailable, format!("skipping a checkpoint: {reason}"))
         }
@@ -115,8 +116,8 @@ pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usiz
     let tell = async |reports| replies.send(&WorkerResponse::MemberReport(reports)).await.is_ok();
     let (shape, Restored { part, ledger, .. }) = match take_place(node, &config, process).await {
         Ok(place) => place,
-        Err(Ending::CannotRestore(reason)) => {
-            tell(MemberReport::CannotRestore(reason)).await;
+        Err(Ending::CannotRestore(failure)) => {
+            tell(MemberReport::CannotRestore(failure)).await;
             return;
         }
         Err(Ending::Failed(error)) => return tracing::warn!("cannot join the replica: {error}"),
@@ -150,8 +151,8 @@ async fn invite(node: &WorkerNode, config: &ReplicaConfig, process: usize, parts
             Ok(Some(WorkerResponse::MemberReport(MemberReport::Usage(usage)))) => {
                 drop(node.health.lock().members.insert(process, usage))
             }
-            Ok(Some(WorkerResponse::MemberReport(MemberReport::CannotRestore(reason)))) => {
-                return Ending::CannotRestore(reason);
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::CannotRestore(failure)))) => {
+                return Ending::CannotRestore(failure);
             }
             Ok(_) => return lost("it left, or is in another replica".into()),
             Err(error) => return lost(error.to_string()),
@@ -164,9 +165,14 @@ async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -
     let restored = match &config.start_from {
         None => Restored::default(),
         Some(CheckpointChoice { checkpoint, sources }) => {
-            let pieces = |part: PartId| recovery::pieces(node, &config.shard[sources[part.process]], part);
-            let restored = restore(&node.host, *checkpoint, config.incarnation, process, &node.health, pieces).await;
-            restored.map_err(|error| Ending::CannotRestore(format!("{checkpoint}, held by {sources:?}: {error}")))?
+            let download = |part: PartId| recovery::download(node, &config.shard[sources[part.process]], part);
+            let restored = restore(&node.host, *checkpoint, config.incarnation, process, &node.health, download).await;
+            restored.map_err(|error| {
+                Ending::CannotRestore(RestoreFailure {
+                    reason: format!("{checkpoint}, held by {sources:?}: {error}"),
+                    lacks_disk: error.kind() == std::io::ErrorKind::StorageFull,
+                })
+            })?
         }
     };
     let peers = mesh::connect(node, config, process).await.map_err(|error| {

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::WorkerNode;
 use crate::WorkerAddress;
-use crate::checkpoint::{CheckpointChoice, CheckpointId, Incarnation, PartId, PieceStream, choose};
+use crate::checkpoint::{CheckpointChoice, CheckpointId, Download, Incarnation, PartId, choose};
 use crate::protocol::{WorkerRequest, WorkerResponse};
 use deltaflow_model::CommitTime;
 
@@ -22,6 +22,8 @@ pub(super) struct SkippedCheckpoints {
     pub(super) unusable: HashSet<CheckpointId>,
     /// Other shards no longer have the exchange messages after this time, so no checkpoint at or before it can be used.
     pub(super) messages_lost_after: Option<CommitTime>,
+    /// Whether the last attempt failed because a member's disk would not take the checkpoint that it was fetching.
+    pub(super) lacks_disk: bool,
 }
 
 /// Chooses the checkpoint that a new replica starts from, or `None` if it is to start from the log's tables.
@@ -35,11 +37,14 @@ pub(super) async fn choose_start(
     members: &[usize],
     skipped: &mut SkippedCheckpoints,
 ) -> Option<CheckpointChoice> {
+    // A replica whose disk takes no checkpoint can still compute its views, if that disturbs no other shard.
+    let only_own_parts = std::mem::take(&mut skipped.lacks_disk) && node.host.place.is_whole();
     let mut has_waited = false;
     loop {
         let mut held = parts_held(node, shard).await;
         held.retain(|(_, part)| Some(part.checkpoint.time) > skipped.messages_lost_after);
         skipped.unusable.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
+        held.retain(|(holder, part)| !only_own_parts || members.get(part.process) == Some(holder));
         let choice = choose(replica, members, &held, &skipped.unusable);
         if choice.is_some() || node.host.place.is_whole() || !node.slot_assignment.has_senior(node).await {
             return choice;
@@ -51,18 +56,20 @@ pub(super) async fn choose_start(
     }
 }
 
-/// Streams `part` from `source`, which may be this worker itself.
-pub(super) async fn pieces(node: &WorkerNode, source: &WorkerAddress, part: PartId) -> io::Result<PieceStream> {
+/// Starts to fetch what this worker lacks of `part` from `source`, unless that is this worker itself.
+pub(super) async fn download(node: &WorkerNode, source: &WorkerAddress, part: PartId) -> io::Result<Option<Download>> {
     if source.name == node.name {
-        return node.host.folder.read(part).await;
+        return Ok(None);
     }
-    let responses = node.peer(source).stream(&WorkerRequest::Fetch(part)).await.map_err(io::Error::other)?;
+    let held = node.host.folder.held_extents().await;
+    let request = WorkerRequest::Fetch { part, held: held.clone() };
+    let responses = node.peer(source).stream(&request).await.map_err(io::Error::other)?;
     let pieces = stream::try_unfold(responses, async |mut responses| match responses.next().await {
         Ok(Some(WorkerResponse::Piece(piece))) => Ok(Some((piece, responses))),
         Ok(_) => Ok(None),
         Err(error) => Err(io::Error::other(error)),
     });
-    Ok(pieces.boxed())
+    Ok(Some(Download { pieces: pieces.boxed(), held }))
 }
 
 /// Asks every worker of the shard which parts it holds, and returns each part with the rank of its holder.

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{WorkerNode, formation};
 use crate::checkpoint::PartId;
+use crate::checkpoint::manifest::Extent;
 use crate::exchange_client;
 use crate::feed::{Follower, Positions};
 use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
@@ -43,7 +44,7 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
             WorkerStatus::Idle | WorkerStatus::Absent => Vec::new(),
         })),
         WorkerRequest::Parts => Some(WorkerResponse::Parts(node.host.folder.parts().await)),
-        WorkerRequest::Fetch(part) => return send_part(&node, part, &replies).await,
+        WorkerRequest::Fetch { part, held } => return send_part(&node, part, held, &replies).await,
         WorkerRequest::Join { config, process } => return formation::join(&node, config, process, replies).await,
         WorkerRequest::Follow(known) => {
             while_leading(&node, |replica| send_feed(replica, known, &replies)).await.and(None)
@@ -94,10 +95,13 @@ async fn send_feed(
 }
 
 /// Streams a checkpoint part, and stops at a piece that cannot be read. The receiver checks that it has every piece.
-async fn send_part(node: &WorkerNode, part: PartId, replies: &Replies<WorkerProtocol>) {
-    let Ok(mut pieces) = node.host.folder.read(part).await else { return };
+async fn send_part(node: &WorkerNode, part: PartId, held: Vec<Extent>, replies: &Replies<WorkerProtocol>) {
+    let Ok(mut pieces) = node.host.folder.upload(part, held).await else { return };
     let mut due = Instant::now();
-    while let Some(Ok(piece)) = pieces.next().await {
+    while let Some(piece) = pieces.next().await {
+        let Ok(piece) = piece.inspect_err(|error| tracing::warn!("cannot send {}: {error}", part.checkpoint)) else {
+            return;
+        };
         due += Duration::from_secs_f64(piece.len() as f64 / FETCH_BYTES_PER_SECOND);
         if replies.send(&WorkerResponse::Piece(piece)).await.is_err() {
             return;

@@ -16,7 +16,7 @@ use super::publisher::Publisher;
 use super::{Process, build};
 use crate::Host;
 use crate::checkpoint::{
-    CheckpointHead, CheckpointId, CheckpointLedger, CheckpointPart, Incarnation, PartId, PartLoader, PieceStream,
+    CheckpointHead, CheckpointId, CheckpointLedger, CheckpointPart, Download, Incarnation, PartId, PartLoader,
 };
 use crate::exchange::OutboxSnapshot;
 use crate::feed::ViewDelta;
@@ -45,14 +45,15 @@ pub(super) struct Opened {
 
 /// Loads what one `process` of a `replica` needs of a checkpoint. An error says why the checkpoint must be skipped.
 ///
-/// If the process's own disk holds all that it loaded, `health` records that it has a checkpoint.
-pub(crate) async fn restore<Fetch: Future<Output = io::Result<PieceStream>>>(
+/// `download` starts the transfer of a part that is on another node. Unless the state must be rescaled, the process's
+/// own disk then holds all that it loaded, and `health` records that it has a checkpoint.
+pub(crate) async fn restore<Fetch: Future<Output = io::Result<Option<Download>>>>(
     host: &Host,
     checkpoint: CheckpointId,
     replica: Incarnation,
     process: usize,
     health: &SharedHealth,
-    pieces: impl Fn(PartId) -> Fetch,
+    download: impl Fn(PartId) -> Fetch,
 ) -> io::Result<Restored> {
     let Incarnation { processes, threads, .. } = checkpoint.by;
     let mut parts = Vec::new();
@@ -60,13 +61,11 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<PieceStream>>>(
     // 1 and 3.
     for process in (process..processes).step_by(replica.processes) {
         let id = PartId { checkpoint, process };
-        parts.push((process, load(host, id, pieces(id).await?).await?));
+        parts.push((process, load(host, id, download(id).await?).await?));
     }
     if checkpoint.by.is_shaped_like(replica) {
-        if host.folder.parts().await.contains(&PartId { checkpoint, process }) {
-            let age = SystemClock.now().map(|now| now.since(checkpoint.time)).unwrap_or_default();
-            health.lock().checkpoint_taken = Instant::now().checked_sub(age);
-        }
+        let age = SystemClock.now().map(|now| now.since(checkpoint.time)).unwrap_or_default();
+        health.lock().checkpoint_taken = Instant::now().checked_sub(age);
         return Ok(parts.remove(0).1);
     }
     // The checkpoint has another shape, so the state is handed to the workers to redistribute.
@@ -76,14 +75,14 @@ pub(crate) async fn restore<Fetch: Future<Output = io::Result<PieceStream>>>(
     Ok(Restored { part: CheckpointPart { workers, ..part }, ledger: CheckpointLedger::default(), progress })
 }
 
-async fn load(host: &Host, id: PartId, pieces: PieceStream) -> io::Result<Restored> {
-    let loading = PartLoader::begin(pieces, id).await?;
+async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result<Restored> {
+    let loading = PartLoader::begin(&host.folder, id, download).await?;
     let progress = match loading.origin() {
         Some((place, ..)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
         Some((_, build, position)) => Some(hold_log(host, build, position.clone()).await?),
         None => None,
     };
-    let (part, ledger) = loading.finish(host.memory.clone(), host.folder.clone()).await?;
+    let (part, ledger) = loading.finish(host.memory.clone()).await?;
     Ok(Restored { part, ledger, progress })
 }
 

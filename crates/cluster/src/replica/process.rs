@@ -1,6 +1,7 @@
 //! What every process of a replica does: it runs its share of the engine, and saves its part of each checkpoint.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -29,6 +30,8 @@ pub(crate) struct Process {
 pub(crate) struct Saver {
     /// Each worker's index and state at a checkpoint, or `None` from a worker that has abandoned the checkpoint.
     states: mpsc::Receiver<(CommitTime, Option<(usize, WorkerState)>)>,
+    /// Ends the process, as a failure of its engine does.
+    fail: mpsc::WeakSender<String>,
     ledger: CheckpointLedger,
     folder: Arc<CheckpointFolder>,
     incarnation: Incarnation,
@@ -54,6 +57,7 @@ impl Process {
         let folder = host.folder.clone();
         let process = shape.process;
         let every = host.checkpoint_every;
+        let fail_saver = fail.downgrade();
         let engine = Engine::start(shape, restored, move |report| match report {
             EngineReport::Failed(reason) => drop(fail.try_send(reason)),
             EngineReport::Checkpoint { time, worker, state } => drop(hand_in.try_send((time, Some((worker, state))))),
@@ -61,7 +65,8 @@ impl Process {
             report => publish(report),
         });
         health.lock().sketches = Some(engine.table_sketches());
-        let saver = Saver { states, ledger, folder, incarnation, process, health: health.clone(), every };
+        let saver =
+            Saver { states, fail: fail_saver, ledger, folder, incarnation, process, health: health.clone(), every };
         (Self { engine: Some(engine), failure, health: health.clone() }, saver)
     }
 
@@ -153,6 +158,10 @@ impl Saver {
             Ok(()) => {
                 tracing::debug!("saved {} in {:.0?}", id.checkpoint, taken.elapsed());
                 self.health.lock().checkpoint_taken = Some(taken);
+            }
+            // The disk has lost a page that is nowhere else, so no later checkpoint could be saved either.
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                self.fail.upgrade().inspect(|fail| drop(fail.try_send(error.to_string())));
             }
             Err(error) => tracing::warn!("skipping {}: {error}", id.checkpoint),
         }

@@ -113,6 +113,32 @@ async fn a_replica_is_right_whatever_a_crash_or_a_bad_disk_has_left_of_its_check
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_finds_a_page_damaged_after_it_has_started_recovers_by_itself() {
+    let mut world = TestWorld::new().await;
+    let original = start(&world, "replica", 2);
+    let mut auditor = Auditor::open(&world, &original).await;
+    let stamp = auditor.audit(&mut world).await;
+    world.checkpointed("replica", stamp).await;
+
+    // Copying races with the next checkpoint, so it is repeated until the copy is whole.
+    let mut copies = 0;
+    let host = loop {
+        copies += 1;
+        let name = format!("copy-{copies}");
+        copy_folder(&world.checkpoints("replica"), &world.checkpoints(&name));
+        let host = world.host(&name);
+        if host.folder.damage_every_page() {
+            break host;
+        }
+    };
+    let replicas = Replicas::local(host.clone(), 2);
+    auditor.resume(&world, &replicas).await;
+    auditor.audit(&mut world).await;
+    assert!(host.memory.damaged_reads() > 0);
+    auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_from_another_log_is_passed_over() {
     let mut other = TestWorld::new().await;
     let replicas = start(&other, "replica", 1);

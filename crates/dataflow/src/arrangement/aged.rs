@@ -223,7 +223,7 @@ fn waste(size: Size) -> f64 {
 }
 
 impl Overlap {
-    /// Finds where the keys are that some of `run`'s retractions and replacements change. Of `older`, only indexes are
+    /// Finds where the keys are that some of `run`'s retractions and replacements change. Of `older`, only filters are
     /// read.
     fn sample(format: &Arc<RunFormat>, older: &[Arc<Run>], run: &Arc<Run>) -> Self {
         let step = run.len().div_ceil(SAMPLES);

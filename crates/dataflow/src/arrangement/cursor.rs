@@ -117,8 +117,9 @@ impl MergeCursor {
         let mut unpacker = Unpacker::new(self.format.layouts.iter().copied().enumerate(), self.passed_rows());
         for cursor in &mut self.cursors {
             for (page, rows) in cursor.run.extents(std::mem::replace(&mut cursor.start, cursor.passed)..cursor.passed) {
-                page.index.unpack(rows.clone(), &mut ranks);
-                unpacker.push(&page.rows(), rows);
+                let body = page.body();
+                body.index.unpack(rows.clone(), &mut ranks);
+                unpacker.push(&body.rows, rows);
             }
         }
         // Pages do not store a key that is its own rank, so it is restored from the ranks.

@@ -1,18 +1,20 @@
-//! Holds the rows of evicted pages that no checkpoint has saved yet, and reads back those and the others.
+//! Reads pages' bodies from a checkpoint's files, and provides scratch space for what must leave memory unsaved.
 //!
 //! The blocks of a page that is gone are used for another of its size, or punched out of their file once too many lie
-//! unused. Files have no names and die with the process: it is checkpoints that make state durable. The system is told
+//! unused. Scratch files have no names and die with the process: it is checkpoints that make state durable. The system is told
 //! not to cache either kind, since what is worth having in memory is kept there within the budget.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
+use std::io;
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
-use deltaflow_model::containment::escalate;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
@@ -28,12 +30,14 @@ pub(super) struct SpillDisk {
     /// The file that is being filled, and its end.
     open: Mutex<Option<(Arc<File>, u64)>>,
     cleanup: Arc<Mutex<PendingCleanup>>,
+    /// How many reads have found a checkpoint's file damaged.
+    pub(super) damaged_reads: AtomicU64,
 }
 
 /// What takes too long for a worker to do.
 #[derive(Debug, Default)]
 struct PendingCleanup {
-    /// Files that have been written to or read through, and so are in the system's cache.
+    /// Files that have been written to, and so are in the system's cache.
     unsynced: Vec<Arc<File>>,
     /// Likewise, the blocks of single pages.
     cached: Vec<(Arc<File>, Range<u64>)>,
@@ -41,7 +45,7 @@ struct PendingCleanup {
     unused: BTreeMap<u64, Vec<(Arc<File>, u64)>>,
 }
 
-/// One page's rows on disk.
+/// One page's body, or one chunk of a queue, on disk.
 #[derive(Debug)]
 pub(crate) struct Spilled {
     file: Arc<File>,
@@ -54,21 +58,67 @@ pub(crate) struct Spilled {
 #[derive(Debug)]
 enum Owner {
     Disk(Arc<Mutex<PendingCleanup>>),
-    Checkpoint { _lease: Arc<Lease> },
+    Checkpoint(Arc<Lease>),
 }
 
 /// The right to read a page block from a file. Whoever grants it leaves those bytes alone until it is dropped.
 #[derive(Debug)]
 pub struct Lease {
     /// The file that holds the block.
-    pub file: Arc<File>,
-    /// The offset in the file at which the block's encoding ends.
-    pub end: u64,
+    pub file: Arc<PageFile>,
+    /// The offset in the file at which the block's bodies begin.
+    pub start: u64,
+}
+
+/// An open file of a checkpoint, from which pages are read.
+#[derive(Debug)]
+pub struct PageFile {
+    /// The open file, which can still be read after it has been deleted.
+    pub handle: Arc<File>,
+    path: PathBuf,
+}
+
+impl PageFile {
+    /// Takes the file that was opened at `path`, and turns off the kernel's read-ahead, since pages are read singly.
+    pub fn new(handle: File, path: PathBuf) -> Arc<Self> {
+        let _ = fadvise(&handle, 0, None, Advice::Random);
+        Arc::new(Self { handle: Arc::new(handle), path })
+    }
+
+    /// Whether the file's name still refers to it. A copy that was fetched later may have the same name.
+    pub fn is_in_folder(&self) -> bool {
+        let identity = |metadata: io::Result<fs::Metadata>| metadata.map(|file| (file.dev(), file.ino())).ok();
+        identity(fs::metadata(&self.path)).is_some_and(|named| Some(named) == identity(self.handle.metadata()))
+    }
+
+    /// Deletes a file that has proved damaged, and returns the error to report. No checkpoint that needs the file can
+    /// be opened after this, by this process or a later one, so the same damage never stops a replica twice.
+    pub fn discard(&self, problem: &str) -> io::Error {
+        let outcome = match self.is_in_folder().then(|| fs::remove_file(&self.path)) {
+            Some(Err(error)) => format!("it must be deleted by hand ({error})"),
+            _ => "it has been deleted, and its state will be recovered from another replica or the log".into(),
+        };
+        io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!("{} is damaged ({problem}), so {outcome}", self.path.display()),
+        )
+    }
+
+    /// Has the system start to read a `range` of the file.
+    pub fn prefetch(&self, range: Range<u64>) {
+        let _ = fadvise(&self.handle, range.start, NonZero::new(range.end - range.start), Advice::WillNeed);
+    }
+
+    /// Drops a `range` of the file from the system's cache, except for what has yet to be synced.
+    pub fn uncache(&self, range: Range<u64>) {
+        let Range { start, end } = whole_blocks(range);
+        let _ = fadvise(&self.handle, start, NonZero::new(end - start), Advice::DontNeed);
+    }
 }
 
 impl SpillDisk {
     pub(super) fn new(folder: PathBuf) -> Self {
-        Self { folder, open: Mutex::new(None), cleanup: Arc::default() }
+        Self { folder, open: Mutex::new(None), cleanup: Arc::default(), damaged_reads: AtomicU64::new(0) }
     }
 
     pub(super) fn write(&self, mut rows: Vec<u8>) -> Option<Spilled> {
@@ -84,7 +134,7 @@ impl SpillDisk {
     }
 
     /// Sees that the system soon drops what it has cached of the file that holds `spilled`.
-    pub(super) fn uncache(&self, spilled: &Spilled) {
+    fn uncache(&self, spilled: &Spilled) {
         let unsynced = &mut self.cleanup.lock().unsynced;
         if !unsynced.iter().rev().any(|file| Arc::ptr_eq(file, &spilled.file)) {
             unsynced.push(Arc::clone(&spilled.file));
@@ -146,21 +196,29 @@ impl PendingCleanup {
 
 impl Spilled {
     pub(super) fn leased(lease: &Arc<Lease>, offset: u64, bytes: usize, checksum: u64) -> Self {
-        let owner = Owner::Checkpoint { _lease: Arc::clone(lease) };
-        Self { file: Arc::clone(&lease.file), offset, bytes, checksum, owner }
+        let owner = Owner::Checkpoint(Arc::clone(lease));
+        Self { file: Arc::clone(&lease.file.handle), offset, bytes, checksum, owner }
     }
 
-    /// If the disk has lost the rows, the worker fails, and its replica starts again from a checkpoint that is sound.
-    pub(super) fn read(&self, disk: &SpillDisk) -> Vec<u8> {
-        let mut rows = vec![0; self.bytes];
-        if let Err(error) = self.file.read_exact_at(&mut rows, self.offset) {
-            escalate(format!("spilled state cannot be read back: {error}"));
-        }
+    /// Reads and checks the bytes. Any failure is of the kind [`io::ErrorKind::InvalidData`].
+    pub(super) fn read(&self, disk: &SpillDisk) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.bytes];
+        let outcome = self.file.read_exact_at(&mut bytes, self.offset);
         disk.cleanup.lock().cached.push((Arc::clone(&self.file), self.blocks()));
-        if xxh3_64(&rows) != self.checksum {
-            escalate("spilled state was damaged on disk");
-        }
-        rows
+        let problem = match outcome {
+            Ok(()) if xxh3_64(&bytes) == self.checksum => return Ok(bytes),
+            Ok(()) => "a checksum does not match".into(),
+            Err(error) => error.to_string(),
+        };
+        Err(match &self.owner {
+            Owner::Checkpoint(lease) => {
+                disk.damaged_reads.fetch_add(1, Relaxed);
+                lease.file.discard(&problem)
+            }
+            Owner::Disk(_) => {
+                io::Error::new(io::ErrorKind::InvalidData, format!("spilled state is damaged: {problem}"))
+            }
+        })
     }
 
     pub(crate) fn prefetch(&self) {
@@ -168,7 +226,7 @@ impl Spilled {
     }
 
     fn blocks(&self) -> Range<u64> {
-        self.offset / BLOCK_BYTES * BLOCK_BYTES..(self.offset + self.bytes as u64).next_multiple_of(BLOCK_BYTES)
+        whole_blocks(self.offset..self.offset + self.bytes as u64)
     }
 }
 
@@ -178,4 +236,9 @@ impl Drop for Spilled {
             cleanup.lock().unused.entry(end - start).or_default().push((Arc::clone(&self.file), start));
         }
     }
+}
+
+/// Widens a range of a file to the blocks that it touches.
+fn whole_blocks(range: Range<u64>) -> Range<u64> {
+    range.start / BLOCK_BYTES * BLOCK_BYTES..range.end.next_multiple_of(BLOCK_BYTES)
 }

@@ -1,9 +1,8 @@
-//! Finds the rows of a rank within a page, using one to three bytes per key.
+//! Finds the rows of a rank within a page, using one to five bytes per key.
 //!
-//! A key is looked up in every run and is in few of them, so the usual answer is "not here". That answer takes one
-//! memory load: the page's span of ranks is divided into equal *slots*, most of them empty, and a bitmap says which are
-//! occupied. Slots are grouped into *blocks* of one word each. The index is exact, and stays in memory when the page's
-//! rows are spilled, so an absent key never costs a disk read.
+//! The page's span of ranks is divided into equal *slots*, most of them empty, and a bitmap says which are occupied.
+//! Slots are grouped into *blocks* of one word each. The index is exact. It leaves memory with the page's rows, and a
+//! search comes here only once the page's [filter](super::filter) has passed the rank.
 //!
 //! The *ordinal* of a rank is its position among the page's distinct ranks. For example, four rows with the ranks 100,
 //! 100, 103 and 160 get slots that are two ranks wide, all in block 0:
@@ -21,7 +20,6 @@
 //! 102 also falls in slot 1, but no offset matches it.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use deltaflow_model::PackedWords;
 use serde::{Deserialize, Serialize};
@@ -38,35 +36,35 @@ const SLOTS_PER_BLOCK: u64 = 48;
 /// Maps a rank to its rows in one page, and a row to its rank.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Index {
-    pub(super) filter: RankFilter,
+    /// The least rank in the page.
+    first: KeyRank,
+    /// A slot spans two to the power of this many ranks.
+    shift: u32,
+    /// Each block has a bit per occupied slot and, above those bits, the number of distinct ranks in earlier blocks. An
+    /// empty block follows the last one, and so holds the total.
+    blocks: Box<[u64]>,
     /// By ordinal, the distance of the rank from the start of its block. It is empty if a slot is one rank wide.
     offsets: PackedWords,
     /// By ordinal, and once more for the end, how many earlier rows repeat a rank. It is empty if no rank repeats.
     repeats: PackedWords,
 }
 
-/// The part of an index that rules out most absent ranks. It has false positives but no false negatives.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct RankFilter {
-    /// The least rank in the page.
-    pub(super) first: KeyRank,
-    /// The greatest rank in the page.
-    pub(super) last: KeyRank,
-    /// A slot spans two to the power of this many ranks.
-    shift: u32,
-    /// Each block has a bit per occupied slot and, above those bits, the number of distinct ranks in earlier blocks. An
-    /// empty block follows the last one, and so holds the total.
-    blocks: Arc<[u64]>,
+/// The distinct ranks of a page's rows.
+pub(super) struct DistinctRanks {
+    /// The ranks, in ascending order.
+    pub(super) ranks: Vec<KeyRank>,
+    /// The first row of each rank, and then the number of rows.
+    starts: Vec<i64>,
 }
 
-impl Index {
-    /// Builds the index from the ascending rank of each row. There must be at least one row, and fewer than 2^16.
+impl DistinctRanks {
+    /// Takes the ascending rank of each row. There must be at least one row, and fewer than 2^16.
     pub(super) fn new(ranks: &[KeyRank]) -> Self {
         debug_assert!((1..1 << 16).contains(&ranks.len()), "a block can count the rows");
         debug_assert!(ranks.is_sorted(), "a page's ranks ascend");
 
-        // Find the first row of each distinct rank. Every row is written to `starts`, but `distinct` advances only at
-        // a new rank, which avoids a branch that would be mispredicted.
+        // Every row is written to `starts`, but `distinct` advances only at a new rank, which avoids a branch that
+        // would be mispredicted.
         let mut starts = vec![0; ranks.len() + 1];
         let mut distinct = 1;
         for (row, pair) in (1..).zip(ranks.windows(2)) {
@@ -74,6 +72,15 @@ impl Index {
             distinct += usize::from(pair[0] != pair[1]);
         }
         starts[distinct] = ranks.len() as i64;
+        starts.truncate(distinct + 1);
+        Self { ranks: starts[..distinct].iter().map(|&row| ranks[row as usize]).collect(), starts }
+    }
+}
+
+impl Index {
+    pub(super) fn new(DistinctRanks { ranks, mut starts }: DistinctRanks) -> Self {
+        let distinct = ranks.len();
+        let has_repeats = starts[distinct] as usize > distinct;
 
         // Choose the width of a slot from the average gap between ranks.
         let first = ranks[0];
@@ -83,8 +90,8 @@ impl Index {
         // Mark each rank's slot, and for now count in the high bits of each block its own ranks.
         let mut blocks = vec![0; SlotAddress::new(last.abs_diff(first), shift).block + 2];
         let mut offsets = vec![0; distinct];
-        for (offset, &row) in offsets.iter_mut().zip(&starts) {
-            let address = SlotAddress::new(ranks[row as usize].wrapping_sub(first) as u64, shift);
+        for (offset, rank) in offsets.iter_mut().zip(&ranks) {
+            let address = SlotAddress::new(rank.wrapping_sub(first) as u64, shift);
             blocks[address.block] = (blocks[address.block] | address.bit) + (1 << SLOTS_PER_BLOCK);
             *offset = address.offset as i64;
         }
@@ -97,9 +104,11 @@ impl Index {
         // Subtracting the ordinal from each start leaves the number of repeats, which packs into fewer bits.
         starts.iter_mut().zip(0..).for_each(|(start, ordinal)| *start -= ordinal);
         Self {
-            filter: RankFilter { first, last, shift, blocks: blocks.into() },
+            first,
+            shift,
+            blocks: blocks.into(),
             offsets: PackedWords::new(if shift == 0 { &[] } else { &offsets }),
-            repeats: PackedWords::new(if distinct == ranks.len() { &[] } else { &starts[..=distinct] }),
+            repeats: PackedWords::new(if has_repeats { &starts } else { &[] }),
         }
     }
 
@@ -107,7 +116,7 @@ impl Index {
     /// overlap.
     #[inline]
     pub(super) fn warm(&self, rank: KeyRank) -> i64 {
-        let ordinal = self.filter.first_candidate(&self.filter.address(rank));
+        let ordinal = self.first_candidate(&self.address(rank));
         self.offsets.get(ordinal) ^ self.repeats.get(ordinal)
     }
 
@@ -115,18 +124,17 @@ impl Index {
     /// where they would be.
     #[inline]
     pub(super) fn find(&self, rank: KeyRank) -> Range<usize> {
-        debug_assert!(rank <= self.filter.last, "the rank is not past this page");
-        if rank < self.filter.first {
+        if rank < self.first {
             return 0..0;
         }
-        let address = self.filter.address(rank);
-        let mut ordinal = self.filter.first_candidate(&address);
-        let is_here = if self.filter.shift == 0 {
-            self.filter.blocks[address.block] & address.bit != 0
+        let address = self.address(rank);
+        let mut ordinal = self.first_candidate(&address);
+        let is_here = if self.shift == 0 {
+            self.blocks[address.block] & address.bit != 0
         } else {
             // Earlier slots may hold several ranks each, so `ordinal` is a lower bound. Search on through this block's
             // offsets.
-            let end = ranks_before(self.filter.blocks[address.block + 1]);
+            let end = ranks_before(self.blocks[address.block + 1]);
             let offset = |ordinal| self.offsets.get(ordinal) as u64;
             ordinal = gallop(ordinal..end, |ordinal| offset(ordinal) < address.offset);
             ordinal < end && offset(ordinal) == address.offset
@@ -148,7 +156,7 @@ impl Index {
             return self.unpack_distinct(rows, into);
         }
         // Find the ordinals that the rows span, which are `first - 1..end`, and unpack each of those ranks once.
-        let distinct = ranks_before(self.filter.blocks[self.filter.blocks.len() - 1]);
+        let distinct = ranks_before(self.blocks[self.blocks.len() - 1]);
         let [first, end] = [rows.start, rows.end - 1].map(|row| bisect(0..distinct, |at| self.start_of(at) <= row));
         let mut ranks = Vec::with_capacity(end - first + 1);
         self.unpack_distinct(first - 1..end, &mut ranks);
@@ -164,12 +172,12 @@ impl Index {
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
-        size_of_val(&*self.filter.blocks) + self.offsets.heap_bytes() + self.repeats.heap_bytes()
+        size_of_val(&*self.blocks) + self.offsets.heap_bytes() + self.repeats.heap_bytes()
     }
 
     /// Appends the rank of each of `ordinals`.
     fn unpack_distinct(&self, ordinals: Range<usize>, into: &mut Vec<KeyRank>) {
-        let RankFilter { first, shift, blocks, .. } = &self.filter;
+        let Self { first, shift, blocks, .. } = self;
         let first_block = blocks.partition_point(|&block| ranks_before(block) <= ordinals.start) - 1;
         // Append the offsets, and then turn them into ranks one block at a time.
         let start = into.len();
@@ -202,15 +210,6 @@ impl Index {
     #[inline]
     fn start_of(&self, ordinal: usize) -> usize {
         ordinal + self.repeats.get(ordinal) as usize
-    }
-}
-
-impl RankFilter {
-    /// Whether the page may hold `rank`, which must lie between its first and last ranks.
-    #[inline]
-    pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
-        let address = self.address(rank);
-        self.blocks[address.block] & address.bit != 0
     }
 
     #[inline]

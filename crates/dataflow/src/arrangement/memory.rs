@@ -4,9 +4,10 @@
 //! keep the budget too. The budget is for the whole process: the thread sees how much else is resident, and leaves the
 //! arrangements what remains. See `journal/spilling.md`.
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant};
 
@@ -29,12 +30,13 @@ pub struct MemoryBudget {
     /// The limit that the eviction thread holds the arrangements to.
     share_bytes: AtomicUsize,
     used_bytes: AtomicUsize,
-    /// The part of that which is the rows of pages that could be evicted.
+    /// The part of that which is the bodies of pages that could be evicted.
     loose_bytes: AtomicUsize,
-    has_run_short: AtomicBool,
+    /// The size of the bodies that are only on disk. Threads may report out of order, so for a moment it can be negative.
+    cold_bytes: AtomicIsize,
     /// Counts the pages that have joined `evictable`.
     clock: AtomicU64,
-    /// Pages whose rows are in memory, and some that are gone.
+    /// Pages whose bodies are in memory, and some that are gone.
     evictable: Mutex<Vec<Weak<Page>>>,
     disk: SpillDisk,
     eviction_thread: Once,
@@ -48,7 +50,7 @@ impl MemoryBudget {
             share_bytes: AtomicUsize::new(min_row_bytes(budget_bytes)),
             used_bytes: AtomicUsize::new(0),
             loose_bytes: AtomicUsize::new(0),
-            has_run_short: false.into(),
+            cold_bytes: AtomicIsize::new(0),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
             disk: SpillDisk::new(folder),
@@ -66,7 +68,7 @@ impl MemoryBudget {
         self.budget_bytes
     }
 
-    /// This can pass the budget, if the indexes alone do or the disk is full.
+    /// This can pass the budget, if the filters alone do or the disk is full.
     pub fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
     }
@@ -77,23 +79,31 @@ impl MemoryBudget {
         self.disk.write(bytes)
     }
 
-    /// Reads back what [`spill`](Self::spill) wrote.
-    pub(crate) fn read_spilled(&self, spilled: &Spilled) -> Vec<u8> {
+    /// Reads back a page's body, or what [`spill`](Self::spill) wrote.
+    pub(crate) fn read_spilled(self: &Arc<Self>, spilled: &Spilled) -> io::Result<Vec<u8>> {
+        // The eviction thread also clears what was read from the system's cache.
+        self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
         spilled.read(&self.disk)
     }
 
-    pub(super) fn disk(&self) -> &SpillDisk {
-        &self.disk
+    /// How many reads have found a checkpoint's file damaged. Each such file has been deleted.
+    pub fn damaged_reads(&self) -> u64 {
+        self.disk.damaged_reads.load(Relaxed)
     }
 
     /// Whether arrangements take so much of the budget that they should be laid out for when they outgrow it. Those
     /// that hold only what is in use must then still fit, with room for all else.
     pub(super) fn is_filling(&self) -> bool {
-        self.may_have_spilled() || self.used_bytes() > self.budget_bytes / 8
+        self.state_bytes() > self.budget_bytes / 8
     }
 
     pub(super) fn may_have_spilled(&self) -> bool {
-        self.has_run_short.load(Relaxed)
+        self.cold_bytes.load(Relaxed) > 0
+    }
+
+    /// The size of all arrangements, in memory and on disk together.
+    fn state_bytes(&self) -> usize {
+        self.used_bytes().saturating_add_signed(self.cold_bytes.load(Relaxed))
     }
 
     #[inline]
@@ -101,16 +111,22 @@ impl MemoryBudget {
         self.clock.load(Relaxed)
     }
 
-    /// Notes that `page` takes so many more `bytes`, its rows among them, and makes room for those.
-    pub(super) fn admit(self: &Arc<Self>, page: &Arc<Page>, bytes: usize) {
+    /// Notes a change in the size of the bodies that are only on disk.
+    pub(super) fn note_cold(&self, bytes: isize) {
+        self.cold_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    /// Notes that `page` takes so many more bytes of each kind, and makes room for them.
+    pub(super) fn admit(self: &Arc<Self>, page: &Arc<Page>, pinned_bytes: usize, body_bytes: usize) {
+        let bytes = pinned_bytes + body_bytes;
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
         let share = self.share_bytes.load(Relaxed);
         if used > share {
             self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
             self.evict_down_to(share + self.budget_bytes / SLACK, 2 * bytes);
         }
-        if self.is_worth_evicting(page.row_bytes()) {
-            self.loose_bytes.fetch_add(page.row_bytes(), Relaxed);
+        if self.is_worth_evicting(body_bytes) {
+            self.loose_bytes.fetch_add(body_bytes, Relaxed);
             self.clock.fetch_add(1, Relaxed);
             let mut evictable = self.evictable.lock();
             evictable.push(Arc::downgrade(page));
@@ -135,16 +151,16 @@ impl MemoryBudget {
     }
 
     /// The opposite of [`admit`](Self::admit).
-    pub(super) fn give_back(&self, index_bytes: usize, row_bytes: usize) {
-        self.used_bytes.fetch_sub(index_bytes + row_bytes, Relaxed);
-        if self.is_worth_evicting(row_bytes) {
-            self.loose_bytes.fetch_sub(row_bytes, Relaxed);
+    pub(super) fn give_back(&self, pinned_bytes: usize, body_bytes: usize) {
+        self.used_bytes.fetch_sub(pinned_bytes + body_bytes, Relaxed);
+        if self.is_worth_evicting(body_bytes) {
+            self.loose_bytes.fetch_sub(body_bytes, Relaxed);
         }
     }
 
     /// However full memory is, a few rows are not worth a block of the disk.
-    fn is_worth_evicting(&self, row_bytes: usize) -> bool {
-        row_bytes > (self.budget_bytes / 4096).min(1024)
+    fn is_worth_evicting(&self, body_bytes: usize) -> bool {
+        body_bytes > (self.budget_bytes / 4096).min(1024)
     }
 
     fn review_share(&self) {
@@ -174,9 +190,9 @@ impl MemoryBudget {
         let mut failures = 0;
         while self.used_bytes() > target_bytes && freed < max_bytes && failures < 3 {
             let Some(page) = self.take_coldest() else { break };
-            self.has_run_short.store(true, Relaxed);
             if let Some(bytes) = page.evict(&self.disk) {
                 self.give_back(0, bytes);
+                self.note_cold(bytes as isize);
                 freed += bytes;
             } else {
                 self.evictable.lock().push(Arc::downgrade(&page));

@@ -17,7 +17,7 @@ impl Snapshot {
         let mut firsts = Vec::new();
         let mut lasts = Vec::new();
         // Each run with more rows than were asked for proposes a bound on that side.
-        for run in &self.runs {
+        for run in self.runs.iter().filter(|run| run.may_hold(key.rank)) {
             let start = run.seek(&self.format, 0..run.len(), key, Ordering::is_lt);
             let end = run.seek(&self.format, start..run.len(), key, Ordering::is_le);
             let from = run.seek(&self.format, start..end, at, Ordering::is_lt);

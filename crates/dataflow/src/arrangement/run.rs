@@ -9,11 +9,12 @@ use std::sync::Arc;
 use deltaflow_model::Chunk;
 
 use super::Size;
+use super::filter::RankFilter;
 use super::format::{RunFormat, Sorted};
-use super::index::{RankFilter, bisect, gallop};
+use super::index::{bisect, gallop};
 use super::mark::RowMark;
 use super::memory::MemoryBudget;
-use super::page::{PAGE_ROWS, Page};
+use super::page::{PAGE_ROWS, Page, PageBody};
 use super::rank::KeyRank;
 
 /// One sorted part of an arrangement. Once built it never changes, so other threads may read it, and checkpoints save
@@ -40,9 +41,9 @@ impl Run {
     pub fn push_page(&mut self, page: Arc<Page>) {
         page.settle(&self.memory);
         let Page { len: rows, retractions, replacements, .. } = *page;
-        self.size += Size { rows, retractions, replacements, bytes: page.index_bytes() + page.row_bytes() };
+        self.size += Size { rows, retractions, replacements, bytes: page.pinned_bytes() + page.body_bytes() };
         self.weight += page.weight();
-        self.outlines.push((page.index.filter.clone(), self.size.rows));
+        self.outlines.push((page.filter.clone(), self.size.rows));
         self.pages.push(page);
     }
 
@@ -60,8 +61,8 @@ impl Run {
     pub(super) fn spilled_bytes(&self) -> usize {
         const SAMPLES: usize = 16;
         let sample = self.pages.iter().step_by(self.pages.len().div_ceil(SAMPLES).max(1));
-        let all: usize = sample.clone().map(|page| page.index_bytes() + page.row_bytes()).sum();
-        let spilled: usize = sample.filter(|page| !page.is_in_memory()).map(|page| page.row_bytes()).sum();
+        let all: usize = sample.clone().map(|page| page.pinned_bytes() + page.body_bytes()).sum();
+        let spilled: usize = sample.filter(|page| !page.is_in_memory()).map(|page| page.body_bytes()).sum();
         (self.size.bytes as f64 * spilled as f64 / all as f64) as usize
     }
 
@@ -139,8 +140,9 @@ impl Run {
         }
     }
 
-    /// Looks up the ascending `ranks`. For each one that is present, calls `found` with its index in `ranks`, its page,
-    /// and its rows in that page. A rank that spans several pages is reported once per page.
+    /// Looks up the ascending `ranks`, without reading the disk. For each one that is present, calls `found` with its
+    /// index in `ranks`, its page, and its rows in that page. A rank that spans several pages is reported once per page.
+    /// The rows are `None` if the page is on disk, in which case only its filter has said that it has the rank.
     ///
     /// Nearly all of the cost is cache misses, so each kind of load has a loop of its own, in which they overlap.
     #[inline]
@@ -148,26 +150,53 @@ impl Run {
         &'a self,
         ranks: &[KeyRank],
         scratch: &mut [(u32, u32)],
-        mut found: impl FnMut(usize, &'a Arc<Page>, Range<usize>),
+        mut found: impl FnMut(usize, &'a Arc<Page>, Option<Range<usize>>),
     ) {
-        let likely = self.filter_ranks(ranks, scratch).iter().map(|&(index, page)| (index as usize, page as usize));
-        black_box(likely.clone().fold(0, |sum, (index, page)| sum ^ self.pages[page].index.warm(ranks[index])));
-        for (index, first_page) in likely {
-            for page in &self.pages[first_page..] {
-                let rows = page.index.find(ranks[index]);
+        let mut by_page = Vec::new();
+        for likely in self.filter_ranks(ranks, scratch).chunk_by(|this, that| this.1 == that.1) {
+            let page = likely[0].1 as usize;
+            by_page.push((page, self.pages[page].body_if_in_memory(), likely.iter().map(|&(index, _)| index as usize)));
+        }
+        let mut warmed = 0;
+        for (_, body, indices) in &by_page {
+            if let Some(body) = body {
+                warmed = indices.clone().fold(warmed, |sum, index| sum ^ body.index.warm(ranks[index]));
+            }
+        }
+        black_box(warmed);
+
+        let mut report = |index: usize, page: &'a Arc<Page>, body: Option<&PageBody>| match body {
+            Some(body) => {
+                let rows = body.index.find(ranks[index]);
                 if !rows.is_empty() {
-                    found(index, page, rows);
+                    found(index, page, Some(rows));
                 }
-                if page.index.filter.last > ranks[index] {
-                    break;
+            }
+            // The inner pages of a key with very many rows are not read just to count them.
+            None => found(index, page, (page.filter.first == page.filter.last).then_some(0..page.len)),
+        };
+        for (first_page, body, indices) in by_page {
+            let last_rank = self.outlines[first_page].0.last;
+            for index in indices {
+                report(index, &self.pages[first_page], body.as_deref());
+                if ranks[index] == last_rank {
+                    for page in self.pages[first_page + 1..].iter().take_while(|page| page.filter.first == last_rank) {
+                        report(index, page, page.body_if_in_memory().as_deref());
+                    }
                 }
             }
         }
     }
 
-    /// Calls `held` with the index of each of the rising `ranks` that is here, once or more. This reads no row.
+    /// Calls `held` with the index of each of the ascending `ranks` that is here, and of a very few that are not. This
+    /// reads only filters.
     pub(super) fn for_each_held(&self, ranks: &[KeyRank], mut held: impl FnMut(usize)) {
-        self.locate(ranks, &mut vec![(0, 0); ranks.len()], |index, _, _| held(index));
+        self.filter_ranks(ranks, &mut vec![(0, 0); ranks.len()]).iter().for_each(|&(index, _)| held(index as usize));
+    }
+
+    /// Whether the run may hold `rank`. This reads only a filter.
+    pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
+        !self.filter_ranks(&[rank], &mut [(0, 0)]).is_empty()
     }
 
     /// Returns, for each of the ascending `ranks` that passes a page's filter, its index and the first page that could
@@ -212,13 +241,17 @@ impl Run {
         let may_hold = |page: usize| self.start_of(page) < positions.end;
         let index = gallop(self.page_of(positions.start)..self.pages.len(), |page| may_hold(page) && is_passed(page));
         let Some(page) = self.pages.get(index).filter(|_| may_hold(index)) else { return positions.end };
-        // The index narrows the search to one rank. Rows are read only if the mark has values to compare.
-        let rows = page.index.find(mark.rank);
-        let row = if rows.is_empty() || mark.values.is_empty() {
-            if before(Ordering::Equal) { rows.end } else { rows.start }
+        let row = if mark.rank < page.filter.first {
+            0
         } else {
-            let packed = page.rows();
-            bisect(rows, |row| before(mark.compare_row(format, &packed, row)))
+            // The index narrows the search to one rank. Rows are compared only if the mark has values.
+            let body = page.body();
+            let rows = body.index.find(mark.rank);
+            if mark.values.is_empty() {
+                if before(Ordering::Equal) { rows.end } else { rows.start }
+            } else {
+                bisect(rows, |row| before(mark.compare_row(format, &body.rows, row)))
+            }
         };
         (self.start_of(index) + row).clamp(positions.start, positions.end)
     }
@@ -231,13 +264,16 @@ impl Run {
         if row + 1 == page.len {
             return Cow::Borrowed(&page.last);
         }
-        Cow::Owned(RowMark::of_packed_row(format, page.index.rank_of(row), &page.rows(), row))
+        let body = page.body();
+        Cow::Owned(RowMark::of_packed_row(format, body.index.rank_of(row), &body.rows, row))
     }
 
-    /// The rank at `position`, or `None` at the end of the run. It reads only the index.
+    /// The rank at `position`, or `None` at the end of the run.
     pub(super) fn rank_at(&self, position: usize) -> Option<KeyRank> {
         let index = self.page_of(position);
-        Some(self.pages.get(index)?.index.rank_of(position - self.start_of(index)))
+        let page = self.pages.get(index)?;
+        let row = position - self.start_of(index);
+        Some(if row == 0 { page.filter.first } else { page.body().index.rank_of(row) })
     }
 
     /// The span of ranks of the page that holds `position`.

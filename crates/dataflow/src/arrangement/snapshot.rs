@@ -19,6 +19,8 @@ use crate::PIECE_WEIGHT;
 
 /// How many pages a lookup pins in memory at once.
 const PAGES_AT_ONCE: usize = 32;
+/// How many reads a lookup keeps in flight. This fills a disk's queue, and takes about 10 MB of the system's cache.
+const READS_IN_FLIGHT: usize = 256;
 
 /// The runs whose sum is an arrangement's content at one time. A snapshot keeps its runs alive, but delays no merge.
 #[derive(Clone)]
@@ -39,6 +41,7 @@ pub(crate) struct Found {
 struct Hit<'a> {
     group: u32,
     page: &'a Arc<Page>,
+    /// This is empty until the page has been read, if it is on disk.
     rows: Range<u32>,
 }
 
@@ -60,6 +63,9 @@ impl Snapshot {
     /// Reads the rows from `first` through `last`.
     pub(crate) fn between(&self, first: &RowMark, last: &RowMark) -> MergeCursor {
         MergeCursor::new(&self.format, &self.runs, |run| {
+            if first.rank == last.rank && !run.may_hold(first.rank) {
+                return 0..0;
+            }
             let start = run.seek(&self.format, 0..run.len(), first, Ordering::is_lt);
             start..run.seek(&self.format, start..run.len(), last, Ordering::is_le)
         })
@@ -95,7 +101,7 @@ impl Snapshot {
         counts
     }
 
-    /// An upper bound on the updates that a lookup of each key of `groups` would read. It reads only indexes.
+    /// An upper bound on the updates that a lookup of each key of `groups` would read. It unpacks no row.
     pub(crate) fn updates(&self, groups: &Groups) -> Vec<usize> {
         let mut updates = vec![0; groups.len()];
         let hits = self.locate(groups, (0..groups.len() as u32).collect(), false);
@@ -152,6 +158,8 @@ impl Snapshot {
 
     /// Finds where the rows with the ranks of the `wanted` groups are, searching from the newest run to the oldest.
     /// With `only_newest`, each rank is reported only from the newest run that has it.
+    ///
+    /// All runs are searched before any page is read from disk, so that the reads can be in flight together.
     fn locate(&self, groups: &Groups, mut wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
         let mut ranks: Vec<_> = wanted.iter().map(|&group| groups.ranks[group as usize]).collect();
         let mut hits = Vec::with_capacity(wanted.len());
@@ -159,10 +167,13 @@ impl Snapshot {
         // For each rank, the number of the newest run that has it, or zero if older runs must still be searched.
         let mut found_in = vec![0; wanted.len()];
         let mut weeded_hits = 0;
+        let mut has_cold_hits = false;
         for (number, run) in self.runs.iter().enumerate().rev() {
             run.locate(&ranks, &mut scratch, |index, page, rows| {
                 if found_in[index] <= number {
                     found_in[index] = if only_newest { number } else { 0 };
+                    has_cold_hits |= rows.is_none();
+                    let rows = rows.unwrap_or_default();
                     hits.push(Hit { group: wanted[index], page, rows: rows.start as u32..rows.end as u32 });
                 }
             });
@@ -177,6 +188,20 @@ impl Snapshot {
                 ranks.truncate(kept);
                 weeded_hits = hits.len();
             }
+        }
+        if !has_cold_hits {
+            return hits;
+        }
+
+        find_rows_on_disk(groups, &mut hits);
+        let misses = hits.extract_if(.., |hit| hit.rows.is_empty());
+        let missed = Vec::from_iter(misses.map(|hit| hit.group).sorted().dedup());
+        // Where a filter was wrong, the search of the older runs ended too soon, so it is done again in full.
+        if only_newest && !missed.is_empty() {
+            hits.retain(|hit| missed.binary_search(&hit.group).is_err());
+            // A group's first hit is from the newest run that has its rank. If another key with that rank pushes the
+            // wanted one on to the next page, `resolve` sees the collision.
+            hits.extend(self.locate(groups, missed, false).into_iter().unique_by(|hit| hit.group));
         }
         hits
     }
@@ -248,10 +273,10 @@ impl Snapshot {
         let mut held = Vec::new();
         for pages in pages.chunks(PAGES_AT_ONCE) {
             let rows_in = |range: &Range<usize>| rows[range.clone()].iter().map(|&row| row as usize);
-            held.extend(pages.iter().map(|(page, range)| (page.rows(), rows_in(range))));
-            let touched = held.iter().flat_map(|(packed, rows)| rows.clone().map(|row| packed.touch(row)));
+            held.extend(pages.iter().map(|(page, range)| (page.body(), rows_in(range))));
+            let touched = held.iter().flat_map(|(body, rows)| rows.clone().map(|row| body.rows.touch(row)));
             black_box(touched.fold(0, u8::wrapping_add));
-            held.drain(..).for_each(|(packed, rows)| unpacker.push(&packed, rows));
+            held.drain(..).for_each(|(body, rows)| unpacker.push(&body.rows, rows));
         }
         Found { rows: unpacker.finish(), groups: owners }
     }
@@ -265,6 +290,23 @@ impl Snapshot {
         let sorted =
             self.format.sort_by_group(&found.rows, &found.groups.iter().map(|&g| KeyRank::from(g)).collect_vec());
         Found { rows: sorted.rows, groups: sorted.ranks.iter().map(|&group| group as u32).collect() }
+    }
+}
+
+/// Fills in the rows of those `hits` whose pages were on disk. The rows stay empty where a page's filter was wrong.
+fn find_rows_on_disk(groups: &Groups, hits: &mut [Hit<'_>]) {
+    let cold_pages = hits.iter().filter(|hit| hit.rows.is_empty()).map(|hit| hit.page);
+    let mut to_prefetch = cold_pages.dedup_by(|this, that| Arc::ptr_eq(this, that)).collect_vec().into_iter();
+    to_prefetch.by_ref().take(READS_IN_FLIGHT).for_each(|page| page.prefetch());
+    for hits in hits.chunk_by_mut(|this, that| Arc::ptr_eq(this.page, that.page)) {
+        if hits.iter().any(|hit| hit.rows.is_empty()) {
+            to_prefetch.next().inspect(|page| page.prefetch());
+            let body = hits[0].page.body();
+            for hit in hits {
+                let rows = body.index.find(groups.ranks[hit.group as usize]);
+                hit.rows = rows.start as u32..rows.end as u32;
+            }
+        }
     }
 }
 

@@ -217,7 +217,7 @@ fn pages_and_pieces_of_wide_rows_are_bounded_in_bytes() {
     let snapshot = arrangement.latest();
     let merged = super::merge::Merge::new(snapshot.format(), &snapshot.runs, CommitTime(0)).finish().unwrap().unwrap();
     for run in snapshot.runs.iter().chain([&merged]) {
-        assert!(run.pages().iter().all(|page| page.rows().unpacked_bytes() <= MIB));
+        assert!(run.pages().iter().all(|page| page.body().rows.unpacked_bytes() <= MIB));
     }
 
     let all = wide_rows(0..ROWS, 20_000);

@@ -2,9 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
-use deltaflow_dataflow::{Command, Engine, EngineReport, MemoryBudget, Opening, PageBlock, Run, Shape, WorkerState};
+use deltaflow_dataflow::{
+    Command, Engine, EngineReport, Lease, MemoryBudget, Opening, PageBlock, PageDirectory, PageFile, Run, Shape,
+    WorkerState,
+};
 use deltaflow_ir::Place;
 use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::Migration;
@@ -126,13 +131,20 @@ fn mesh(processes: usize) -> Vec<Vec<Option<Duplex>>> {
     peers
 }
 
-/// A state as it would come back from a disk.
+/// A state as it would come back from a checkpoint: in a file, from which each page is read when it is first needed.
 fn through_bytes(mut state: WorkerState, memory: &Arc<MemoryBudget>) -> WorkerState {
+    let file = PageFile::new(tempfile::tempfile().expect("a temporary file"), PathBuf::new());
+    let mut start = 0;
     for run in state.traces.iter_mut().flat_map(|(_, runs)| runs) {
+        let PageBlock { directory, bodies } = PageBlock::new(run.pages()).expect("the pages can be read");
+        file.handle.write_all_at(&bodies, start).expect("the disk has room");
+        let lease = Arc::new(Lease { file: Arc::clone(&file), start });
+        start += bodies.len() as u64;
+
+        let encoded = postcard::to_stdvec(&directory).expect("it encodes");
+        let directory: PageDirectory = postcard::from_bytes(&encoded).expect("it decodes");
         let mut copy = Run::new(memory);
-        let bytes = postcard::to_stdvec(&PageBlock::new(run.pages().to_vec())).expect("it encodes");
-        let block: PageBlock = postcard::from_bytes(&bytes).expect("it decodes");
-        block.pages.into_iter().for_each(|page| copy.push_page(page));
+        directory.open(&lease).into_iter().for_each(|page| copy.push_page(page));
         *run = Arc::new(copy);
     }
     state

@@ -1,0 +1,146 @@
+//! Says whether a page may hold a rank, without reading the page.
+//!
+//! A key is looked up in every run and is in few of them, so the usual answer is "not here". A filter gives that answer,
+//! and it is the only part of a page whose size follows the number of keys and that stays in memory. It has no false
+//! negatives. There are two forms:
+//!
+//! - Ranks that lie close together, as serial numbers do, get a bitmap with a bit for each possible rank. It is exact.
+//! - Other ranks are hashed to a *bucket* and a 16-bit *fingerprint*. The fingerprints are listed bucket by bucket:
+//!
+//! ```text
+//! bucket           0                 1          2       end
+//! starts           0                 3          5        6
+//! fingerprints     9f3a 0c11 77d0    e402 5b5b  1a09
+//! ```
+//!
+//! That takes 18 bits for each distinct rank, and passes one absent rank in 8,000. A new key meets the filters of about
+//! 50 runs, so a Bloom filter of 10 bits, which passes one in 100, would send every other one to the disk. See
+//! `journal/state-in-files.md`.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::rank::KeyRank;
+
+/// If ranks are on average no further apart than this, a bitmap is smaller than fingerprints.
+const MAX_BITMAP_GAP: u64 = 16;
+/// The average number of fingerprints in a bucket. Half as many would cost two more bits for each rank, and halve the
+/// false positives.
+const RANKS_PER_BUCKET: usize = 8;
+/// How many fingerprints are compared at once, without a branch. One bucket in 270 has more.
+const WINDOW: usize = 16;
+
+/// The span of one page's ranks, and an approximate set of them. Clones share their memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct RankFilter {
+    /// The least rank in the page.
+    pub(super) first: KeyRank,
+    /// The greatest rank in the page.
+    pub(super) last: KeyRank,
+    /// The number of buckets, or zero for a bitmap.
+    buckets: u32,
+    /// The bitmap, or else 16-bit words: the starts, the fingerprints, and a window of padding.
+    #[serde(serialize_with = "serialize_bytes", deserialize_with = "deserialize_bytes")]
+    bytes: Arc<[u8]>,
+}
+
+impl RankFilter {
+    /// Builds the filter of some `distinct` ranks, which ascend. There must be at least one, and fewer than 2^16.
+    pub(super) fn new(distinct: &[KeyRank]) -> Self {
+        let first = distinct[0];
+        let last = distinct[distinct.len() - 1];
+        let span = last.abs_diff(first);
+        if span / distinct.len() as u64 <= MAX_BITMAP_GAP {
+            let mut bitmap = vec![0; span as usize / 8 + 1];
+            for distance in distinct.iter().map(|rank| rank.abs_diff(first) as usize) {
+                bitmap[distance / 8] |= 1 << (distance % 8);
+            }
+            return Self { first, last, buckets: 0, bytes: bitmap.into() };
+        }
+
+        // This is a counting sort. First each start is set to the end of its bucket.
+        let buckets = distinct.len().div_ceil(RANKS_PER_BUCKET);
+        let mut words = vec![0u16; buckets + 1 + distinct.len() + WINDOW];
+        let (starts, fingerprints) = words.split_at_mut(buckets + 1);
+        distinct.iter().for_each(|&rank| starts[hash(rank, buckets).0] += 1);
+        (0..buckets).for_each(|bucket| starts[bucket + 1] += starts[bucket]);
+        // Then each bucket is filled from its end, which leaves its start in place.
+        for &rank in distinct {
+            let (bucket, fingerprint) = hash(rank, buckets);
+            starts[bucket] -= 1;
+            fingerprints[usize::from(starts[bucket])] = fingerprint;
+        }
+        let bytes = Vec::from_iter(words.into_iter().map(u16::to_le_bytes));
+        Self { first, last, buckets: buckets as u32, bytes: bytes.as_flattened().into() }
+    }
+
+    /// Whether the page may hold `rank`, which must lie between its first and last ranks.
+    #[inline]
+    pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
+        if self.buckets == 0 {
+            let distance = rank.wrapping_sub(self.first) as usize;
+            return self.bytes[distance / 8] >> (distance % 8) & 1 != 0;
+        }
+        let (words, _) = self.bytes.as_chunks::<2>();
+        let (bucket, fingerprint) = hash(rank, self.buckets as usize);
+        let start = u16::from_le_bytes(words[bucket]);
+        let len = u16::from_le_bytes(words[bucket + 1]) - start;
+        let fingerprints = &words[self.buckets as usize + 1 + usize::from(start)..];
+        if usize::from(len) > WINDOW {
+            return fingerprints[..len.into()].contains(&fingerprint.to_le_bytes());
+        }
+        // The compiler turns this into a few vector instructions. With no branch, the misses of many probes overlap.
+        let mut is_found = false;
+        for (at, &word) in fingerprints[..WINDOW].iter().enumerate() {
+            is_found |= (u16::from_le_bytes(word) == fingerprint) & ((at as u16) < len);
+        }
+        is_found
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+}
+
+/// The bucket and the fingerprint of a rank. Checkpoints hold filters, so a change here needs a new `STATE_VERSION`.
+#[inline]
+fn hash(rank: KeyRank, buckets: usize) -> (usize, u16) {
+    let product = u128::from(rank as u64) * 0x9e37_79b9_7f4a_7c15;
+    let mixed = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let bucket = ((mixed >> 40) * buckets as u64) >> 24;
+    (bucket as usize, (mixed >> 24) as u16)
+}
+
+fn serialize_bytes<S: Serializer>(bytes: &Arc<[u8]>, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+fn deserialize_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<[u8]>, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(Arc::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    #[test]
+    fn every_rank_passes_and_few_others_do_however_the_ranks_are_spread() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let scattered = Vec::from_iter((0..2048).map(|_| random.i64(0..1 << 32)).sorted().dedup());
+        let evenly_spaced = Vec::from_iter((0..2048).map(|step| step << 20));
+        let clustered = Vec::from_iter([i64::MIN].into_iter().chain(0..2000).chain([i64::MAX]));
+        let dense = Vec::from_iter((-1000..1000).map(|step| step * 7));
+        for ranks in [scattered, evenly_spaced, clustered, dense, vec![5]] {
+            let filter = RankFilter::new(&ranks);
+            assert!(ranks.iter().all(|&rank| filter.may_hold(rank)));
+            assert!(8 * filter.heap_bytes() <= 19 * ranks.len());
+
+            let probes = (0..400_000).map(|_| random.i64(filter.first..=filter.last));
+            let false_positives = probes.filter(|rank| filter.may_hold(*rank) && ranks.binary_search(rank).is_err());
+            assert!(false_positives.count() < 100, "about 50 are expected");
+        }
+    }
+}
