@@ -327,11 +327,11 @@ fn with_slow_views(slow_views: usize, slow_view_speed: usize, scenario: FlowScen
 
 #[test]
 fn a_slow_view_holds_back_no_live_rows_at_any_load_and_becomes_a_runaway() {
-    for (speed, load) in [(5000, 10_000), (200_000, 400_000), (1000, 400_000)] {
+    for (speed, load, runaway_at) in [(5000, 10_000, 109), (200_000, 400_000, 109), (1000, 400_000, 100)] {
         let measured = with_slow_views(1, speed, live(125, load));
         assert_eq!((measured.rows_refused, measured.max_tick_interval), (0, TICK));
         assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
-        assert_eq!(measured.runaway.map(|(view, _)| view), Some(ViewId(0)));
+        assert_eq!(measured.runaway.map(|(view, at)| (view, at.as_secs())), Some((ViewId(0), runaway_at)));
     }
 }
 

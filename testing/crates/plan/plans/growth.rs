@@ -25,6 +25,13 @@ fn views_that_each_read_the_last_twice() {
     assert!(database.nodes() < 1000, "{} nodes", database.nodes());
 }
 
+/// Thirteen layers make 8,192 branches, and one more would pass the binder's limit on branches of `UNION ALL`.
+#[test]
+fn views_that_each_read_the_last_twice_and_keep_duplicates() {
+    let database = stack(13, |at| format!("SELECT * FROM $ WHERE a <> {at} UNION ALL SELECT * FROM $ WHERE b <> {at}"));
+    assert!(database.nodes() < 400, "{} nodes", database.nodes());
+}
+
 #[test]
 fn expressions_that_each_read_the_last_twice() {
     let database = stack(40, |_| "SELECT greatest(a, b) AS a, least(a, b) AS b FROM $".into());
