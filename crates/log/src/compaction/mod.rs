@@ -34,6 +34,7 @@ pub use self::backup::Inventory;
 pub use self::base::Base;
 pub(crate) use self::manifest::Manifest;
 pub use self::needed::NeededBlobs;
+pub(crate) use self::sweep::sweep;
 use self::tables::Tables;
 use crate::entry::CompactionState;
 use crate::ledger::Ledger;
@@ -126,7 +127,7 @@ impl CompactionTask {
             published.generation >= self.grant.generation,
             "the last snapshot is no older than a tick that was read"
         );
-        sweep::sweep(&self.log, &published, self.grant.epoch).await;
+        sweep(&self.log, &published, self.grant.epoch).await;
         let mut tables = Tables::new(self.log.clone(), &published, self.grant.epoch, self.status.borrow().head.clone());
         let outcome = self.build_on(published, ledger, &mut tables).await;
         tables.abandon().await;
@@ -151,7 +152,7 @@ impl CompactionTask {
                     break;
                 };
                 published = ours;
-                sweep::sweep(&self.log, &published, self.grant.epoch).await;
+                sweep(&self.log, &published, self.grant.epoch).await;
             }
             // Offer one snapshot at a time, and never between a transaction's catalog change and its rows.
             let is_due = ledger.position.running >= published.position.running + SNAPSHOT_EVERY;

@@ -20,7 +20,7 @@ use crate::{BlobName, Log, segment};
 
 /// Trims ticks and deletes garbage blobs. `published` must be no older than the last snapshot as of some tick whose
 /// lease has this `epoch`. Whatever is missed is found by the next sweep.
-pub(super) async fn sweep(log: &Log, published: &Manifest, epoch: u64) {
+pub(crate) async fn sweep(log: &Log, published: &Manifest, epoch: u64) {
     let oldest = published.oldest();
     let needed: BTreeSet<&BlobName> = published.needed_blobs().collect();
     let is_superseded = |generation| generation <= published.generation;

@@ -76,3 +76,17 @@ async fn a_snapshot_whose_files_were_deleted_as_abandoned_is_never_published() {
     sleep(Duration::from_secs(100)).await;
     assert_eq!(PlainTables::load(&mut stores.log().base().await.unwrap()).await.unwrap().rows(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_that_was_paused_spares_the_files_of_later_snapshots() {
+    let clock = RuntimeClock::from(START);
+    let stores = log_with_a_row(clock.clone()).await;
+    let manifest_before_pause = stores.log().last_manifest().await.unwrap();
+    let _sequencer = Sequencer::start(stores.log(), clock, 0);
+    while generation(&stores).await == 0 {
+        sleep(Duration::from_millis(100)).await;
+    }
+
+    crate::compaction::sweep(&stores.log(), &manifest_before_pause, 0).await;
+    assert_eq!(stores.names("tables").len(), 1);
+}
