@@ -2,10 +2,64 @@
 
 This entry records each campaign of [the fault suite](../docs/internals/faults.md). It uses [the words of its time](words.md).
 
-The last full check was of the engine at `79182f6`. **No answer was wrong, and nothing that had been acknowledged was lost.** But
-**one run failed, and its cause is not mended**: a Kafka sink stopped for good after its broker was killed.
+## The campaign at `9aabc99`
 
-**The campaign** above dealt 1,371 faults of all 60 kinds. It recomputed 2.59 million answers, over 349,000 batches and 125,000
+This check was made by someone who wrote none of the code. **No answer was wrong, and nothing that had been acknowledged was lost.** But
+**`lagging-view` fails in two ways that are not mended**, both of which delay `cluster up` until a slow view is suspended.
+
+The 25 runs dealt 1,648 faults of 66 kinds, and recomputed 4.57 million answers over 754,000 batches. Each had a virtual machine of 8 cores to
+itself, and lasted 480 s unless it was aimed at a few faults. Every seed but 1 was new.
+
+| seed | engine | faults | violations |
+| --- | --- | --- | --- |
+| 9101, 9103, 9105 | `cluster`: plain, `--secure`, and `--kafka` | 92, 84, 89 | none |
+| 9104, 9132, 9125 | the same three with `--isolate --drives` | 104, 113, 102 | none |
+| 9108, 9130 | `--isolate --drives`: spilling, and at 100,000 rows a second | 110, 101 | none |
+| 9102, 9107 | `shards`: plain, and with `--isolate --drives` | 81, 98 | none |
+| 9106, 9122, 9124 | `--isolate --drives`: `root-shards` (secured, with Kafka), `many-shards` and `wide-cluster` | 79, 73, 98 | none |
+| 9121, 9123 | `serve --drives`: with Kafka, and secured | 167, 122 | none |
+| 9126 | only `hostile-tokens`, `wrong-configuration` and `failed-reads` | 28 | none |
+| 9131 | only `wrong-configuration`, `failed-reads` and `resize`, on `shards` | 18 | none |
+| 9127, 9128 | only Kafka's faults; only exploding views and queries | 61, 16 | none |
+| 9112, 9113 | `slow-worker`; `full-worker` | 2, 2 | none |
+| 1, 9109, 9110 | `lagging-view`: on `cluster` twice, and on `serve` | 2, 2, 2 | none |
+| 9129 | `lagging-view` on `shards` | 2 | **one**: a slow view held back recovery for 102 s |
+
+The simulation passed the schedules `0..4000`, `700000..706000` and `800000..810000`, with 950,000 faults. No run used a bucket, and no fault was dealt to a whole machine.
+
+### What `lagging-view` found
+
+**With several shards, a slow view keeps every restarted replica from counting as caught up.** Clients are served meanwhile, but the gateways say that
+they are not ready, and `cluster up` returns only when the view is suspended. Seeds 9140 and 9141 failed alike, and so did both runs of `ca97f49`, so the
+defect is old. The fault had not been part of a campaign on that shape. `messages_current` in `crates/cluster/src/replica/caught_up.rs` waits until the messages of *every* view have been sent up to
+the log's head.
+
+**With one shard, the same happens to a worker that restores from the other replica's checkpoint.** It does not count as caught up until it has a checkpoint of its own,
+and `keep_saving` in `crates/cluster/src/replica/checkpoints.rs` waits for the slowest view. Recovery took 103 s. This needs workers of unequal speed, so that one has the later
+checkpoint. We pinned both workers to one core for the first 25 s of seed 1, and then freed `worker-0` and gave `worker-1` two busy loops for company.
+
+**The fault has a mistake of its own.** It sizes its work by trial. If a trial takes between 68 and 95 s, the subscriber stops listening as soon as it has seen that trial's
+stamp, and later resumes from a time that the view has rightly forgotten. Two of three runs with unequal workers ended in that 410. A run that printed its trials showed one of 78 s
+that left the subscriber 76 s behind. The subscriber should listen until it is near the present. The fault has not been changed.
+
+**An earlier failure of seed 1 on an overloaded machine** had one worker suspend the view before the crash, after which the fault doubled its rows until they were refused.
+With unequal workers `ca97f49` fails in just that way, because one slow worker could then suspend a view alone. None of the runs of `9aabc99` did.
+
+### The planted bugs
+
+All 30 were run, and 34 of their 37 checks failed as they should. The three that passed have been dealt with as follows.
+
+| planted bug | what missed it | what was done |
+| --- | --- | --- |
+| `sweep-takes-unpublished-snapshots` | The simulation in 4,000 schedules, and every test of the log. Under leases two sweeps seldom overlap, we think. | A new test resumes a sweep after a later snapshot. |
+| `overtaken-source-commits` | The Kafka test, in three runs of five, since it depends on a race. | The patch names the log's own test, which has no race. |
+| `store-is-not-repaired` | The fault suite, rightly: repair has gained a second path, which the patch left working. | The patch breaks both paths. |
+
+## The campaign at `79182f6`
+
+No answer was wrong, and nothing that had been acknowledged was lost. But one run failed: a Kafka sink stopped for good after its broker was killed. That has since been mended.
+
+**The campaign** dealt 1,371 faults of all 60 kinds. It recomputed 2.59 million answers, over 349,000 batches and 125,000
 transactions. The runs went up to four at a time on three virtual machines of 8 cores, which they saturated. The runs that
 passed had 1,245 of those faults, and the runs without Kafka 949. Three more without it followed, for 280 s each, and passed 206 faults:
 `--isolate` with seed 15, seed 16 on `root-shards` and seed 17 on `wide-cluster`. That makes **1,155 faults without Kafka, and no violation**.
@@ -41,6 +95,8 @@ schedule, it and the rest of `64000..80000` passed.
 88 ms late where it allows itself 50, on a machine whose host was taking its cores.
 
 **The fuzzer** ran all 15 targets for 7 minutes, together on 4 cores, and found nothing in 10.8 million inputs. So each had under two minutes of a core.
+
+## Earlier campaigns
 
 Here are the other campaigns. [The journal](faults-found.md) has each violation and its cause.
 
