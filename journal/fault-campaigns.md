@@ -39,8 +39,8 @@ and `keep_saving` in `crates/cluster/src/replica/checkpoints.rs` waits for the s
 checkpoint. We pinned both workers to one core for the first 25 s of seed 1, and then freed `worker-0` and gave `worker-1` two busy loops for company.
 
 **The fault has a mistake of its own.** It sizes its work by trial. If a trial takes between 68 and 95 s, the subscriber stops listening as soon as it has seen that trial's
-stamp, and later resumes from a time that the view has rightly forgotten. Two of three runs with unequal workers ended in that 410. A run that printed its trials showed one of 78 s
-that left the subscriber 76 s behind. The subscriber should listen until it is near the present. The fault has not been changed.
+stamp, and later resumes from a time that the view has rightly forgotten. Of five runs with unequal workers, two ended in a 410 and three in the slow recovery above. That this mistake
+caused the 410s is an inference: a run that printed its trials showed one of 78 s that left the subscriber 76 s behind, though that run resumed before the history was trimmed. The subscriber should listen until it is near the present. The fault has not been changed.
 
 **An earlier failure of seed 1 on an overloaded machine** had one worker suspend the view before the crash, after which the fault doubled its rows until they were refused.
 With unequal workers `ca97f49` fails in just that way, because one slow worker could then suspend a view alone. None of the runs of `9aabc99` did.
@@ -54,6 +54,10 @@ All 30 were run, and 34 of their 37 checks failed as they should. The three that
 | `sweep-takes-unpublished-snapshots` | The simulation in 4,000 schedules, and every test of the log. Under leases two sweeps seldom overlap, we think. | A new test resumes a sweep after a later snapshot. |
 | `overtaken-source-commits` | The Kafka test, in three runs of five, since it depends on a race. | The patch names the log's own test, which has no race. |
 | `store-is-not-repaired` | The fault suite, rightly: repair has gained a second path, which the patch left working. | The patch breaks both paths. |
+
+**One more was caught for the wrong reason, and that is not mended.** With `store-confirms-before-writing`, `stalled-syncs` no longer reports a batch that was acknowledged while syncs hung.
+In two runs only the check of disk use failed. The cause is not known. We guess that the stalled writes of the heavier load now take all of a store's turns to write, so that the
+probing batch waits too. The simulation still catches the bug.
 
 ## The campaign at `79182f6`
 
