@@ -6,6 +6,7 @@ use std::sync::Arc;
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Chunk, Op, Result, Table, TableId, ViewId};
 
+use crate::replan::with_new_ids;
 use crate::{Catalog, Item, Purge, View};
 
 impl Catalog {
@@ -100,10 +101,7 @@ impl Catalog {
             let id = ViewId(self.next_id);
             self.next_id += 1;
             new_ids.insert(old.id, id);
-            let relation = old.relation.rewrite(|_, operator| match operator {
-                Operator::View { id, types } => Operator::View { id: *new_ids.get(&id).unwrap_or(&id), types }.into(),
-                other => other.into(),
-            });
+            let relation = with_new_ids(&old.relation, &new_ids);
             let view = self.on_whole_tables(View { id, relation, ..View::clone(&old) });
             // A dependent that also reads another suspended view stays suspended.
             if let Some(reason) = self.inherited_suspension(&view) {

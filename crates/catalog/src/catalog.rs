@@ -37,6 +37,8 @@ pub struct Catalog {
     pub(crate) access: Arc<Access>,
     /// For each view that replaced another, the id of the first view in that chain of replacements.
     pub(crate) origins: Arc<BTreeMap<ViewId, ViewId>>,
+    /// The new id of each view that is being planned again. See `replan.rs`.
+    pub(crate) replanning: Arc<BTreeMap<ViewId, ViewId>>,
 }
 
 /// One start of all the shards from the log's table files. The first build starts from the beginning of the log.
@@ -213,6 +215,11 @@ impl Catalog {
             return Err(Error::new(Code::ViewSuspended, format!("cannot create \"{name}\": {reason}")));
         }
         assert_eq!(item.id(), self.next_id, "\"{name}\" was bound against another catalog");
+        let is_replanned =
+            |name: &String| self.get(name).is_some_and(|read| self.replanning.contains_key(&ViewId(read.id())));
+        if item.as_view().is_some_and(|view| view.dependencies.iter().any(is_replanned)) {
+            self.cancel_replan();
+        }
         Arc::make_mut(&mut self.ids).insert(name.into(), self.next_id);
         Arc::make_mut(&mut self.items).insert(self.next_id, item.clone());
         self.next_id += 1;
@@ -221,6 +228,9 @@ impl Catalog {
 
     /// Removes an item and everything that is recorded about its id. The caller removes the name.
     pub(crate) fn remove_item(&mut self, id: u64) {
+        if self.replanning.contains_key(&ViewId(id)) {
+            self.cancel_replan();
+        }
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
         Arc::make_mut(&mut self.origins).remove(&ViewId(id));

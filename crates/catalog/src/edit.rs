@@ -62,6 +62,13 @@ pub enum Edit {
     /// Recomputes a suspended view, and every view that reads it, from the start. Those views get new ids, as if each
     /// had been replaced by itself.
     Resume(ViewId),
+    /// Adds a shadow view for each of these views and of the views that read them, to be planned afresh. It has no
+    /// effect while [another replanning](Catalog::replanning) is under way.
+    BeginReplan(Vec<ViewId>),
+    /// Replaces the views that are being planned again by their shadow views, which keep their ids and their history.
+    FinishReplan,
+    /// Drops the shadow views of the replanning that is under way.
+    CancelReplan,
 }
 
 impl CatalogChange {
@@ -93,6 +100,9 @@ impl Catalog {
             Edit::Plan(choice) => Arc::make_mut(&mut self.choices).push(choice.clone()),
             Edit::Suspend { view, reason } => self.suspend(*view, reason),
             Edit::Resume(view) => self.resume(*view),
+            Edit::BeginReplan(views) => self.begin_replan(views),
+            Edit::FinishReplan => self.finish_replan(),
+            Edit::CancelReplan => self.cancel_replan(),
             Edit::StartQuery(id, query) if query.tables().all(|table| self.table(table).is_some()) => {
                 Arc::make_mut(&mut self.ad_hoc_queries).insert(*id, query.clone());
             }
@@ -136,6 +146,9 @@ impl Catalog {
             if let Some(reason) = reason {
                 Arc::make_mut(&mut self.suspensions).entry(view.id).or_insert(reason);
             }
+        }
+        if self.replanning.iter().flat_map(<[_; 2]>::from).any(|view| self.suspensions.contains_key(view)) {
+            self.cancel_replan();
         }
     }
 }

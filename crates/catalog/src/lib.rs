@@ -13,6 +13,7 @@ mod edit;
 mod inline;
 mod item;
 mod purge;
+mod replan;
 
 pub use access::{ADMIN, Access, AccessEdit, AccessToken, Limits, MONITOR, Privilege, Role, Verifier};
 pub use catalog::{Build, Catalog};

@@ -22,6 +22,7 @@ mod listener;
 mod offload;
 mod postgres;
 mod read;
+mod replan;
 mod serve;
 mod session;
 mod tls;

@@ -1,4 +1,5 @@
-//! Starts everything that a gateway node runs: both protocols, the connectors, and the watch for revocations.
+//! Starts everything that a gateway node runs: both protocols, the connectors, and the watches for revocations and for
+//! plans that have become too expensive.
 
 use std::convert::Infallible;
 
@@ -18,6 +19,13 @@ impl Gateway {
         };
         let http = http::serve(self.clone(), http);
         let postgres = postgres::serve(self.clone(), postgres);
-        tokio::join!(http, postgres, deltaflow_connectors::serve(context, address), self.watch_access()).0
+        tokio::join!(
+            http,
+            postgres,
+            deltaflow_connectors::serve(context, address),
+            self.watch_access(),
+            self.keep_plans_current()
+        )
+        .0
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use crate::client::{Client, Engine};
+use crate::client::{Client, Engine, NOON};
 
 const DEPOTS: &str = "CREATE TABLE parcels (id int, src int, dst int); CREATE TABLE depots (id int, region int)";
 const FILL_DEPOTS: &str = "INSERT INTO depots SELECT i, i % 10 FROM generate_series(1, 4000) i;
@@ -70,6 +70,39 @@ async fn a_view_is_planned_again_on_request_and_its_subscribers_carry_on() {
     assert_eq!(changes[0]["changes"], json!([[-1, [799]], [1, [800]]]));
     assert_eq!(changes[1]["changes"], json!([[-1, [800]], [1, [801]]]));
     engine.sql("ALTER MATERIALIZED VIEW parcels REPLAN").await.fails(400, "wrong_object_type");
+}
+
+#[tokio::test]
+async fn a_view_whose_tables_fill_later_gets_a_new_plan_and_keeps_its_history() {
+    let engine = Engine::with(&format!("{DEPOTS}; CREATE MATERIALIZED VIEW v AS {SAME_REGION}")).await;
+    let readers =
+        "CREATE VIEW plain AS SELECT count FROM v; CREATE MATERIALIZED VIEW reader AS SELECT -count FROM plain";
+    engine.sql(readers).await.expect(200);
+    let filled = engine.sql(FILL_DEPOTS).await.time();
+    let mut lines = engine.subscribe("views=*").await;
+    lines.changes_through(filled).await;
+    let first_plan = engine.rows("EXPLAIN v").await;
+
+    // Each second of commit time adds one to the count, and the subscriber must get just that change.
+    let mut stamps = Vec::new();
+    let mut count = 799;
+    let is_first_plan = async || engine.rows("EXPLAIN v").await == first_plan;
+    let has_shadow_views = async || engine.rows("SELECT count(*) FROM pg_matviews").await != json!([[2]]);
+    while stamps.len() < 5 || has_shadow_views().await || is_first_plan().await {
+        assert!(stamps.len() < 1000, "the view has kept its plan");
+        engine.clock.set(NOON.saturating_add(Duration::from_secs(stamps.len() as u64 + 1)));
+        stamps.push(engine.csv("parcels", "id,src,dst\n0,1,11").await.time());
+        let changes = lines.changes_through(stamps[stamps.len() - 1]).await;
+        assert_eq!(changes[0]["changes"], json!([[-1, [count]], [1, [count + 1]]]));
+        count += 1;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+
+    // A subscriber that left a minute before the switch can still resume.
+    let [left, next] = [61, 60].map(|ago| stamps[stamps.len() - ago]);
+    let changes = engine.subscribe(&format!("views=v&after={left}")).await.changes_through(next).await;
+    assert_eq!(changes[0]["changes"], json!([[-1, [count - 60]], [1, [count - 59]]]));
+    assert_eq!(engine.rows("SELECT * FROM plain, reader").await, json!([[count, -count]]));
 }
 
 #[tokio::test]

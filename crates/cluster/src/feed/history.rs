@@ -99,6 +99,11 @@ impl History {
         self.updates.range(self.count_through(after).min(end)..end)
     }
 
+    /// Whether the history is as long as it gets.
+    pub(super) fn is_full(&self) -> bool {
+        self.outline.marks.len() >= MARKS_KEPT
+    }
+
     pub(super) fn checksum_at(&self, time: CommitTime) -> u64 {
         let last = self.count_through(time).checked_sub(1);
         last.map_or(self.outline.checksum_since, |last| self.updates[last].checksum())

@@ -141,6 +141,20 @@ impl ViewFeed {
         self.with_history(CommitTime(u64::MAX), recent).unwrap_or(0)
     }
 
+    /// Whether the view has been running for long enough to have the whole minute of history that subscribers may ask for.
+    pub fn has_full_history(&self) -> bool {
+        self.with_history(CommitTime(u64::MAX), History::is_full).unwrap_or(false)
+    }
+
+    /// Whether this view and `other` have the same content at every time at which both can be read.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        let Some((this, that)) = self.history().zip(other.history()) else { return true };
+        let from = this.outline.since.max(that.outline.since);
+        let through = this.outline.complete.min(that.outline.complete);
+        let changes = this.between(from, through).chain(that.between(from, through)).map(|update| update.time());
+        from > through || changes.chain([from]).all(|time| this.checksum_at(time) == that.checksum_at(time))
+    }
+
     /// Calls `look` on the view's history, or fails if the view is not live or its history does not reach back to
     /// `from`.
     pub(super) fn with_history<T>(&self, from: CommitTime, look: impl FnOnce(&History) -> T) -> Result<T> {

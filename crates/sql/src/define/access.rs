@@ -100,7 +100,11 @@ fn regrant(
             listed.iter().map(|it| names::look_up(catalog, &names::relation(it)?)).try_collect()?
         }
         // In PostgreSQL `ALL TABLES` includes views, so revoking less would leave access that the user meant to remove.
-        Targets::AllTables => catalog.items().filter(|item| !applicable(item).is_empty()).collect(),
+        Targets::AllTables => catalog
+            .items()
+            .filter_map(|item| catalog.get(item.name()))
+            .filter(|item| !applicable(item).is_empty())
+            .collect(),
         Targets::AllMaterializedViews => catalog.materialized_views().filter_map(|it| catalog.get(&it.name)).collect(),
     };
     let asked = privileges.as_deref().unwrap_or(&Privilege::ALL);

@@ -2,5 +2,6 @@
 
 mod database;
 mod growth;
+mod replanning;
 mod standing;
 mod stories;

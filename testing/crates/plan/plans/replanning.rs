@@ -1,0 +1,99 @@
+//! When running views are planned again, and what other statements do to a replanning that is under way.
+
+use deltaflow_catalog::{CatalogChange, Edit, Item};
+use deltaflow_ir::TableStatistics;
+use deltaflow_plan::{Planner, propose_replan};
+
+use crate::database::Database;
+
+const SCHEMA: &str = "CREATE TABLE a (x int); CREATE TABLE b (x int, y int); CREATE TABLE c (y int)";
+const VIEWS: &str = "CREATE MATERIALIZED VIEW v AS SELECT x, y FROM a JOIN b USING (x) JOIN c USING (y);
+    CREATE VIEW plain AS SELECT x FROM v; CREATE MATERIALIZED VIEW reader AS SELECT max(x) FROM plain";
+/// The distinct counts of `x` and `y` under which the join by `x` multiplies rows, and those under which the other does.
+const FEW_X: [u64; 2] = [10, 100_000];
+const FEW_Y: [u64; 2] = [100_000, 10];
+
+/// Measures 100,000 rows in each table, except that the one which is joined by the column with many values has 10.
+fn measure(database: &mut Database, [x, y]: [u64; 2]) {
+    let tables = [("a", vec![x], y), ("b", vec![x, y], 100_000), ("c", vec![y], x)];
+    let figures = tables.map(|(name, distinct, rows)| {
+        let table = database.catalog.get(name).and_then(Item::as_table).unwrap().id;
+        (table, TableStatistics { rows, changes_per_minute: 0, distinct })
+    });
+    database.measured = figures.into();
+}
+
+fn commit(database: &mut Database, edits: Vec<Edit>) {
+    database.catalog.apply(&CatalogChange { version: database.catalog.version(), edits }).unwrap();
+    database.planner.follow(&database.catalog);
+    let mut restarted = Planner::default();
+    restarted.follow(&database.catalog);
+    assert!(restarted.graph() == database.planner.graph(), "a planner that starts now has other plans");
+}
+
+/// Begins a replanning if one is proposed, and says whether one was.
+fn begin(database: &mut Database) -> bool {
+    let edits = propose_replan(&database.catalog, &database.measured);
+    commit(database, edits);
+    !database.catalog.replanning().is_empty()
+}
+
+/// A database whose views were created on empty tables, and are now being planned again.
+fn replanning() -> Database {
+    let mut database = Database::with(&format!("{SCHEMA}; {VIEWS}"));
+    measure(&mut database, FEW_X);
+    assert!(begin(&mut database));
+    database
+}
+
+#[test]
+fn a_plan_that_suits_the_measurements_is_kept() {
+    let mut database = Database::with(&format!("{SCHEMA}; {VIEWS}"));
+    measure(&mut database, FEW_Y);
+    assert!(!begin(&mut database));
+}
+
+#[test]
+fn two_plans_never_take_turns() {
+    let mut database = replanning();
+    assert!(propose_replan(&database.catalog, &database.measured).is_empty(), "one replanning runs at a time");
+    commit(&mut database, vec![Edit::FinishReplan]);
+    for figures in [FEW_X, FEW_Y, FEW_X] {
+        measure(&mut database, figures);
+        assert!(!begin(&mut database));
+    }
+}
+
+#[test]
+fn the_switch_starts_no_node_and_leaves_the_views_as_they_were_defined() {
+    let mut database = replanning();
+    let running = database.planner.graph().clone();
+    commit(&mut database, vec![Edit::FinishReplan]);
+    assert!(database.planner.graph().iter().all(|(node, _)| running.contains(node)));
+    assert_eq!(Vec::from_iter(database.catalog.items().map(Item::name)), ["a", "b", "c", "v", "plain", "reader"]);
+    assert!(database.define("DROP MATERIALIZED VIEW v").is_err());
+    database.define("CREATE MATERIALIZED VIEW later AS SELECT x FROM plain; DROP TABLE a CASCADE").unwrap();
+}
+
+#[test]
+fn a_statement_that_concerns_the_views_cancels_their_replanning() {
+    for statement in [
+        "DROP MATERIALIZED VIEW reader",
+        "DROP TABLE a CASCADE",
+        "DROP MATERIALIZED VIEW v CASCADE; DROP TABLE a",
+        "CREATE VIEW later AS SELECT x FROM plain",
+        "CREATE OR REPLACE VIEW plain AS SELECT y AS x FROM v",
+        "ALTER MATERIALIZED VIEW reader SUSPEND",
+        "ALTER MATERIALIZED VIEW v REPLAN",
+    ] {
+        let mut database = replanning();
+        database.define(statement).unwrap();
+        assert!(database.catalog.replanning().is_empty(), "{statement}");
+        assert!(database.catalog.materialized_views().all(|view| !view.is_shadow()), "{statement}");
+    }
+
+    let mut database = replanning();
+    database.define("ALTER TABLE a ADD COLUMN z int; CREATE MATERIALIZED VIEW other AS SELECT z FROM a").unwrap();
+    assert_eq!(database.catalog.replanning().len(), 3);
+    commit(&mut database, vec![Edit::FinishReplan]);
+}
