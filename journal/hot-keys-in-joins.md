@@ -37,3 +37,7 @@ planner uses it only where a busy side has to be sent and isn't unique on the ke
 It buys balance, and not yet speed. At 30% the busiest worker's own time is no less than before (0.79 s and 0.89 s for the two halves, against 0.70 s
 and 0.87 s), and the join costs about 30% more CPU whether or not a key is hot. At 70% that worker gains 12 to 17%. Look again if cores matter more
 than balance for such joins: `may_have_hot_keys` is the one switch.
+
+**Later.** We looked again when a workload without hints joined its scans with a second stream, of bookings. The two salted copies of the bookings
+each held 1.7 to 2.0 million rows, more than any other arrangement, at a time when 0.6 million scans had arrived. A lookup into a second stream is no
+longer salted. A side counts as a stream if its rows expire, or if it changes at more than a quarter of the other side's rate.

@@ -58,8 +58,8 @@ async fn rows_are_removed_before_a_join_multiplies_them() {
 async fn a_view_is_planned_again_on_request_and_its_subscribers_carry_on() {
     let engine = Engine::with(&format!("{DEPOTS}; CREATE MATERIALIZED VIEW v AS {SAME_REGION}")).await;
     engine.sql("CREATE MATERIALIZED VIEW reader AS SELECT count + 1 FROM v").await.expect(200);
-    let filled = engine.sql(FILL_DEPOTS).await.time();
     let mut lines = engine.subscribe("views=v,reader").await;
+    let filled = engine.sql(FILL_DEPOTS).await.time();
     lines.changes_through(filled).await;
     let before = engine.rows("EXPLAIN v").await;
 
@@ -78,8 +78,8 @@ async fn a_view_whose_tables_fill_later_gets_a_new_plan_and_keeps_its_history() 
     let readers =
         "CREATE VIEW plain AS SELECT count FROM v; CREATE MATERIALIZED VIEW reader AS SELECT -count FROM plain";
     engine.sql(readers).await.expect(200);
-    let filled = engine.sql(FILL_DEPOTS).await.time();
     let mut lines = engine.subscribe("views=*").await;
+    let filled = engine.sql(FILL_DEPOTS).await.time();
     lines.changes_through(filled).await;
     let first_plan = engine.rows("EXPLAIN v").await;
 

@@ -189,7 +189,9 @@ impl Lowering<'_> {
             _ if self.facts(&left.rows).small && kind == JoinKind::Inner => [Route::All, Route::Stay],
             _ if whole_key.is_empty() => [Route::Stay, Route::All],
             (Some(by), _) if !by.is_empty() => [Route::Stay, Route::Hash(by)],
-            _ if self.may_have_hot_keys(left) => [Route::Scatter(whole_key.clone()), Route::Cover(whole_key)],
+            _ if self.may_have_hot_keys(left) && self.is_cheap_to_copy(right, left) => {
+                [Route::Scatter(whole_key.clone()), Route::Cover(whole_key)]
+            }
             // Follow the right side's placement only if it uses the whole key or is a table's own. Part of a key might
             // spread the faster left side unevenly.
             (_, Some(by)) if by.len() == whole_key.len() || self.is_table_by_key(right) => {
@@ -204,6 +206,18 @@ impl Lowering<'_> {
     fn may_have_hot_keys(&self, Side { rows, key, .. }: &Side) -> bool {
         let is_busy = self.estimate(rows).rate >= BUSY_RATE;
         is_busy && !self.facts(rows).is_unique_on(&key.iter().filter_map(as_column).collect::<Vec<_>>())
+    }
+
+    /// Whether a few copies of the `right` side cost little beside the `left` side's rows. They do not if the join looks
+    /// up rows of a second stream, which is a side whose rows expire or that changes nearly as fast as the left one.
+    fn is_cheap_to_copy(&self, right: &Side, left: &Side) -> bool {
+        /// Salting makes a few copies of each change, so below this ratio of rates they would outnumber the left side's changes.
+        const MIN_RATIO: f64 = 4.0;
+        let facts = self.facts(&right.rows);
+        let is_lookup = facts.is_unique_on(&right.key.iter().filter_map(as_column).collect::<Vec<_>>());
+        let is_stream =
+            facts.expiry.is_some() || facts.estimate.rate * MIN_RATIO > self.facts(&left.rows).estimate.rate;
+        !(is_lookup && is_stream)
     }
 
     fn is_table_by_key(&self, side: &Side) -> bool {
