@@ -36,6 +36,8 @@ pub enum AggregateFunction {
     BoolOr,
     /// Collects the values into a [list](deltaflow_scalar::list).
     List,
+    /// The sum of partial counts or partial sums of integers, as a `bigint`. Only the planner uses it.
+    Total,
 }
 
 impl Aggregate {
@@ -86,6 +88,7 @@ impl AggregateFunction {
             (Self::Avg, Float4 | Float8) => Some(Float8),
             (Self::BoolAnd | Self::BoolOr, Bool) => Some(Bool),
             (Self::Sum | Self::Avg | Self::BoolAnd | Self::BoolOr, _) | (Self::Min | Self::Max, Bool) => None,
+            (Self::Total, _) => (argument == Int8).then_some(Int8),
             (Self::List, _) => Some(Text),
             (Self::Min | Self::Max, Varchar(_)) => Some(Text),
             (Self::Min | Self::Max, _) => Some(argument),

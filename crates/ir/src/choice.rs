@@ -14,8 +14,12 @@ pub struct Choice {
     pub instances: Vec<(ViewId, QueryTemplate)>,
     /// Which of the views' literals became parameters.
     pub parameters: Parameters,
+    /// The thresholds for which the plan computes its answer at once, if it does that.
+    pub thresholds: Option<SharedThresholds>,
     /// The shared nodes that the plan uses where it could have built narrow copies of its own.
     pub shared: BTreeSet<NodeId>,
+    /// The plan's sliding windows, by the id that each has as a [`Node::Temporal`](crate::Node::Temporal).
+    pub windows: BTreeMap<NodeId, WindowChoice>,
     /// Whether each grouping runs on one assigned worker, instead of being partitioned among all workers.
     pub places_per_query: bool,
     /// The digest of the parameterized query. Later choices count equal queries once.
@@ -40,6 +44,26 @@ pub struct QueryTemplate {
 /// For each literal of a [`QueryTemplate`], the number of the parameter that replaces it, or `None` if it stays a literal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parameters(pub Vec<Option<usize>>);
+
+/// The values that some views have for one bound or one `LIMIT`, such as the 5, 15 and 30 of `WHERE delay > 5`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SharedThresholds {
+    /// The digest of the views' shape without the threshold.
+    pub outline: u128,
+    /// Which of the query's thresholds it is.
+    pub site: usize,
+    /// The distinct values, in ascending order.
+    pub values: Vec<Value>,
+}
+
+/// Which schedule a sliding window reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowChoice {
+    /// A digest that is equal for the windows that differ only in length.
+    pub family: NodeId,
+    /// The length of the window whose schedule is read. It is the window's own length if it keeps a schedule.
+    pub schedule_micros: i64,
+}
 
 /// The shared nodes that a query could use. Each maps to the cost of the narrow copy that the query would need without
 /// it, in thousandths of the shared node's cost.

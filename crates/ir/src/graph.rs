@@ -140,7 +140,7 @@ impl Graph {
             }
             Node::Broadcast { input } | Node::OnWorker { input, .. } => all_but(*input, 0),
             Node::Repeat { input } => all_but(*input, 1),
-            Node::Temporal { input } => all_but(*input, 2),
+            Node::Temporal { input } | Node::SharedTemporal { input, .. } => all_but(*input, 2),
             Node::Clock { input, .. } | Node::Series { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),
             Node::Union(inputs) => self.layouts(inputs[0]).to_vec(),
             Node::Join { left, right, kind: JoinKind::Inner } => [self.layouts(*left), self.layouts(*right)].concat(),

@@ -23,7 +23,7 @@ mod tier;
 mod top;
 
 pub use aggregate::{Aggregate, AggregateFunction};
-pub use choice::{Choice, Parameters, QueryTemplate, SharingCandidates};
+pub use choice::{Choice, Parameters, QueryTemplate, SharedThresholds, SharingCandidates, WindowChoice};
 pub use frames::{Edge, Fold, Framed, Framing};
 pub use graph::Graph;
 pub use node::{JoinKind, Node, NodeId, Recursion, RoutedInput, Selection, ViewPlan};

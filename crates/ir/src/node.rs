@@ -160,6 +160,15 @@ pub enum Node {
         /// How a row and an edge make the next row.
         recursion: Recursion,
     },
+    /// The same rows as a [`Node::Temporal`] of `input`. It has no state, and reads the schedule of a longer window.
+    SharedTemporal {
+        /// A node like the input of `longer`, except for the one end of each row's lifetime that is not open.
+        input: NodeId,
+        /// A [`Node::Temporal`].
+        longer: NodeId,
+        /// How much sooner that end comes here than in `longer`. It is positive.
+        sooner_ms: u64,
+    },
 }
 
 /// Follows edges from some seed rows until no new row can be reached.
@@ -238,6 +247,7 @@ impl Node {
             Self::Table(_) | Self::Constant { .. } => Vec::new(),
             Self::Map { input, .. } | Self::Failures { input, .. } => vec![*input],
             Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![*input],
+            Self::SharedTemporal { input, longer, .. } => vec![*input, *longer],
             Self::Union(inputs) => inputs.clone(),
             Self::Join { left, right, .. } => vec![*left, *right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![input.node],
@@ -274,6 +284,7 @@ impl Node {
             Self::Table(_) | Self::Constant { .. } => Vec::new(),
             Self::Map { input, .. } | Self::Failures { input, .. } => vec![input],
             Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![input],
+            Self::SharedTemporal { input, longer, .. } => vec![input, longer],
             Self::Union(inputs) => inputs.iter_mut().collect(),
             Self::Join { left, right, .. } => vec![left, right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],

@@ -13,23 +13,29 @@ use crate::{Graph, Node, NodeId};
 impl Graph {
     /// For each join, the columns that are read by other nodes, or by views that select from the `roots`.
     pub fn columns_read_of_joins(&self, roots: impl IntoIterator<Item = NodeId>) -> BTreeMap<NodeId, BTreeSet<usize>> {
-        let joins = self.iter().filter(|(_, node)| matches!(node, Node::Join { .. }));
-        let mut read: BTreeMap<_, _> = joins.map(|(id, _)| (id, BTreeSet::new())).collect();
-        let inputs = self.iter().flat_map(|(_, node)| node.inputs().into_iter().map(move |input| (input, Some(node))));
-        for (id, reader) in inputs.chain(roots.into_iter().map(|root| (root, None))) {
-            let Some(columns) = read.get_mut(&id) else { continue };
-            match reader {
-                Some(Node::Map { map, .. }) => columns.extend(columns_read(map)),
-                Some(Node::Failures { map, blame, .. }) => {
-                    columns.extend(columns_read(map).chain(blame.iter().copied()));
-                }
-                _ => columns.extend(0..self.layouts(id).len()),
+        let all = |id: NodeId| 0..self.layouts(id).len();
+        let mut read: BTreeMap<NodeId, BTreeSet<usize>> = self.iter().map(|(id, _)| (id, BTreeSet::new())).collect();
+        read.extend(roots.into_iter().filter(|&root| self.contains(root)).map(|root| (root, all(root).collect())));
+
+        // Visit each node after all its readers. A column that a map only copies is read if the copy is.
+        for id in self.reachable(self.iter().map(|(id, _)| id)).into_iter().rev() {
+            for input in self.node(id).inputs() {
+                let columns: Vec<usize> = match self.node(id) {
+                    Node::Map { map, .. } => columns_read(map, |copy| read[&id].contains(&copy)).collect(),
+                    Node::Failures { map, blame, .. } => columns_read(map, |_| true).chain(blame.clone()).collect(),
+                    _ => all(input).collect(),
+                };
+                read.entry(input).or_default().extend(columns);
             }
         }
+        read.retain(|&id, _| matches!(self.node(id), Node::Join { .. }));
         read
     }
 }
 
-fn columns_read(map: &Map) -> impl Iterator<Item = usize> {
-    map.filter.iter().chain(&map.project).flat_map(Expr::columns)
+/// The input columns that `map` reads, given which of the columns that it merely copies are wanted.
+fn columns_read(map: &Map, is_wanted: impl Fn(usize) -> bool) -> impl Iterator<Item = usize> {
+    let needed =
+        map.project.iter().enumerate().filter(move |&(at, expr)| !matches!(expr, Expr::Column(..)) || is_wanted(at));
+    map.filter.iter().chain(needed.map(|(_, expr)| expr)).flat_map(Expr::columns)
 }

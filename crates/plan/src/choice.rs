@@ -9,14 +9,15 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit, View};
 use deltaflow_ir::Relation;
-use deltaflow_ir::{Choice, Parameters, QueryTemplate, SharingCandidates, Statistics};
+use deltaflow_ir::{Choice, Parameters, QueryTemplate, SharedThresholds, SharingCandidates, Statistics};
 use deltaflow_model::ViewId;
 
 use crate::Planner;
 use crate::lower::{LoweringContext, Sharing, SharingDemand, lower};
-use crate::parameterized::{ParameterizedPlan, choose_parameters, template_of};
+use crate::parameterized::{ParameterizedPlan, choose_parameters, choose_thresholds, template_of, with_thresholds};
 use crate::prepare::prepare;
 use crate::statistics::{Margin, recorded_statistics, restricted, tables_to_measure};
+use crate::windows::{choose_schedules, windows_of};
 
 /// From this many different queries on, new plans use per-query placement. See `journal/a-crowd-of-queries.md`.
 const PLACEMENT_THRESHOLD: usize = 200;
@@ -30,6 +31,8 @@ struct NewView {
     id: ViewId,
     relation: Relation,
     template: QueryTemplate,
+    /// The thresholds that the query has been rewritten to share.
+    thresholds: Option<SharedThresholds>,
 }
 
 /// Makes a [`Choice`] for the views that were added to `draft`, and applies the resulting edits to it. `measured` has
@@ -51,7 +54,7 @@ pub fn choose_plans_with_threshold(threshold: usize, draft: &mut Catalog, measur
     while !waiting.is_empty() {
         let unplanned: BTreeSet<ViewId> = waiting.iter().map(|view| view.id).collect();
         let is_ready = |view: &mut NewView| view.relation.views().all(|read| !unplanned.contains(&read));
-        let ready: Vec<NewView> = waiting.extract_if(.., is_ready).collect();
+        let ready = share_thresholds(draft, waiting.extract_if(.., is_ready).collect());
         planner.add_views(draft, ready.iter().flat_map(|view| view.relation.views()));
         for choice in choose(draft, &planner, &ready, threshold, measured) {
             edits.push(Edit::Plan(Arc::new(choice)));
@@ -89,11 +92,15 @@ fn choose(
     // Lower each plan again, this time to decide what it shares. The shared nodes that one plan builds are free for those that follow.
     let decide = |(plan, choice): (ParameterizedPlan, Choice)| {
         let context = planner.context(Sharing::By(&demand), places_per_query, &choice.statistics);
-        let shared = lower(&plan.relation, context).whole_nodes();
+        let lowered = lower(&plan.relation, context);
+        let shared = lowered.whole_nodes();
         demand.fulfil(&shared);
-        Choice { shared, places_per_query, ..choice }
+        Choice { shared, windows: windows_of(&lowered.graph, lowered.root), places_per_query, ..choice }
     };
-    plans.into_iter().map(decide).collect()
+    let mut choices: Vec<Choice> = plans.into_iter().map(decide).collect();
+    let older = catalog.choices().flat_map(|choice| &choice.windows);
+    choose_schedules(older, choices.iter_mut().flat_map(|choice| &mut choice.windows).collect());
+    choices
 }
 
 /// Gives each plan of `views` the figures that it is to be made from.
@@ -140,14 +147,29 @@ fn demand_of(catalog: &Catalog, new: &[(ParameterizedPlan, Choice)]) -> SharingD
     demand
 }
 
+/// Rewrites those of `views` that differ from each other, or from older views, by a bound or a `LIMIT`.
+fn share_thresholds(catalog: &Catalog, views: Vec<NewView>) -> Vec<NewView> {
+    let older = Vec::from_iter(catalog.choices().filter_map(|choice| choice.thresholds.as_ref()));
+    let chosen = choose_thresholds(&Vec::from_iter(views.iter().map(|view| &view.relation)), &older);
+    let rewrite = |(view, thresholds): (NewView, Option<SharedThresholds>)| match thresholds
+        .as_ref()
+        .and_then(|thresholds| with_thresholds(&view.relation, thresholds))
+    {
+        Some(relation) => NewView { id: view.id, template: template_of(&relation), relation, thresholds },
+        None => view,
+    };
+    views.into_iter().zip(chosen).map(rewrite).collect()
+}
+
 /// Groups `views` into parameterized plans, many of which have a single instance.
 fn group_by_shape(catalog: &Catalog, views: &[NewView]) -> Vec<(ParameterizedPlan, Choice)> {
-    let mut by_shape: BTreeMap<u128, Vec<&NewView>> = BTreeMap::new();
+    // A choice records one rewrite for all its views, and a view that was not rewritten may have the same shape.
+    let mut by_shape: BTreeMap<(u128, Option<&SharedThresholds>), Vec<&NewView>> = BTreeMap::new();
     for view in views {
-        by_shape.entry(view.template.shape).or_default().push(view);
+        by_shape.entry((view.template.shape, view.thresholds.as_ref())).or_default().push(view);
     }
     let mut plans = Vec::new();
-    for (shape, views) in by_shape {
+    for ((shape, _), views) in by_shape {
         // Existing views of the same shape help to decide which literals vary, though their own plans stay as they are.
         let older = catalog.choices().flat_map(|choice| &choice.instances);
         let relatives = older.filter(|(id, other)| other.shape == shape && catalog.view(*id).is_some());
@@ -171,7 +193,9 @@ fn parameterize(views: &[&NewView], parameters: Parameters) -> Option<(Parameter
         Choice {
             instances,
             parameters,
+            thresholds: views[0].thresholds.clone(),
             shared: BTreeSet::new(),
+            windows: BTreeMap::new(),
             places_per_query: false,
             query,
             candidates: SharingCandidates::new(),
@@ -183,6 +207,6 @@ fn parameterize(views: &[&NewView], parameters: Parameters) -> Option<(Parameter
 impl NewView {
     fn new(view: &Arc<View>) -> Self {
         let relation = prepare(&view.relation, None);
-        Self { id: view.id, template: template_of(&relation), relation }
+        Self { id: view.id, template: template_of(&relation), relation, thresholds: None }
     }
 }

@@ -80,7 +80,9 @@ impl Facts {
                 Self { placement: Placement::Anywhere, worker: Some(*worker), ..facts(*input).clone() }
             }
             Node::Repeat { input } => Self { keys: Vec::new(), ..facts(*input).prefix(width) },
-            Node::Temporal { input } => facts(*input).prefix(width).windowed(sliding_window(graph.node(*input))),
+            Node::Temporal { input } | Node::SharedTemporal { input, .. } => {
+                facts(*input).prefix(width).windowed(sliding_window(graph.node(*input)))
+            }
             Node::Union(inputs) => Self::of_union(&inputs.iter().map(|&input| facts(input)).collect::<Vec<_>>()),
             Node::Arrange { input, .. } => routed(input),
             Node::Join { left, right, kind: JoinKind::Inner } => {

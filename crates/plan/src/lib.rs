@@ -26,6 +26,7 @@ mod replan;
 mod rescale;
 mod sharding;
 mod statistics;
+mod windows;
 
 pub use choice::{choose_plans, choose_plans_with_threshold};
 pub use cost::{check_cost, check_heights, check_union_branches};

@@ -14,6 +14,7 @@ use crate::failures;
 use crate::lower::{Lowered, LoweringContext, Sharing, lower};
 use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
+use crate::windows::share_schedules;
 
 /// The plans of all tables and materialized views. They depend only on the catalog that was last followed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -190,6 +191,7 @@ impl Planner {
         context: LoweringContext<'_>,
     ) -> (Graph, Vec<ViewPlan>) {
         let Lowered { mut graph, root, .. } = lower(&parameterized.relation, context);
+        let root = share_schedules(&mut graph, root, &parameterized.windows);
 
         // A view fails when a view that it reads does, so it takes over the error nodes of those views and adds its
         // own.

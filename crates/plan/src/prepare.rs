@@ -1,10 +1,10 @@
 //! Rewrites a bound query into the form that the rest of the planner expects.
 //!
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
-//! it, and a [`Operator::Number`] whose ranks are only wanted up to some bound reads a [`Operator::Top`].
+//! it, a costly select list is computed after its `LIMIT`, and a [`Operator::Number`] whose ranks are only wanted up to some bound reads a [`Operator::Top`].
 
-use deltaflow_ir::{JoinType, Operator, Relation};
-use deltaflow_model::{CommitTime, Value};
+use deltaflow_ir::{JoinType, Operator, Relation, Window};
+use deltaflow_model::{CommitTime, Type, Value};
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
@@ -26,6 +26,9 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
                 let right = cap_all(right, left.width(), &terms);
                 left.join(right, kind, Expr::and(terms))
             }
+            Operator::Top { input, window, offset, limit: Some(limit) } if window.group.is_empty() => {
+                limit_first(input, window, offset, limit)
+            }
             other => other.into(),
         }
     })
@@ -34,6 +37,43 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
 fn filter(input: Relation, predicate: Expr) -> Relation {
     let terms = conjuncts([predicate]);
     if terms.is_empty() { input } else { cap_all(input, 0, &terms).filter(Expr::and(terms)) }
+}
+
+/// A `LIMIT` over `input`, moved below the projections at the top of `input` as far as the last that is worth it.
+///
+/// `SELECT id, now() - at ... ORDER BY at LIMIT 10` then ranks `(id, at)`, and subtracts for ten rows.
+fn limit_first(mut input: Relation, mut window: Window, offset: u64, limit: u64) -> Relation {
+    let top = |input: &Relation, window: &Window| -> Relation {
+        Operator::Top { input: input.clone(), window: window.clone(), offset, limit: Some(limit) }.into()
+    };
+    let mut best = top(&input, &window);
+    let mut postponed: Vec<Vec<Expr>> = Vec::new();
+    while let Operator::Project { input: below, exprs } = input.operator().clone() {
+        // The sort keys stay below. So does what is taken out of a `jsonb`, as the whole value would have to be stored.
+        let mut kept = Vec::new();
+        let mut later = exprs;
+        for (column, expr) in later.iter_mut().enumerate().filter(|(_, expr)| as_column(expr).is_none()) {
+            let reads_json = expr.any(&|part| matches!(part, Expr::Column(_, Type::Jsonb))) && !expr.mentions_now();
+            if reads_json || window.order.iter().any(|key| key.column == column) {
+                let stored = Expr::Column(below.width() + kept.len(), expr.ty());
+                kept.push(std::mem::replace(expr, stored));
+            }
+        }
+        for key in &mut window.order {
+            key.column = as_column(&later[key.column]).expect("each sort key is computed below");
+        }
+        let is_worth_it = later.iter().any(|expr| expr.mentions_now() || expr.can_fail() || expr.is_costly());
+        let is_last = !kept.is_empty();
+        input = if is_last { below.extend(kept) } else { below };
+        postponed.push(later);
+        if is_worth_it {
+            best = postponed.iter().rev().cloned().fold(top(&input, &window), Relation::project);
+        }
+        if is_last {
+            break;
+        }
+    }
+    best
 }
 
 fn stop_clock(mut expr: Expr, now: Option<CommitTime>) -> Expr {

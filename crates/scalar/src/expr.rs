@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
-use deltaflow_model::{Code, Type, Value};
+use deltaflow_model::{Code, Layout, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::numeric::scale_of;
@@ -278,6 +278,18 @@ impl Expr {
     /// Whether `test` holds for this expression or any part of it.
     pub fn any(&self, test: &impl Fn(&Self) -> bool) -> bool {
         test(self) || self.children().any(|child| child.any(test))
+    }
+
+    /// Whether the expression computes with values that are stored as bytes, such as text, `jsonb` or numerics. Such a
+    /// step takes tens of nanoseconds for each row or more, where a step on words or a comparison takes about one.
+    pub fn is_costly(&self) -> bool {
+        use Function::*;
+        let is_bytes = |expr: &Self| expr.ty().layout() == Layout::Bytes;
+        self.any(&|part| match part {
+            Self::Call(Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least, ..) => false,
+            Self::Call(_, arguments, _) => is_bytes(part) || arguments.iter().any(is_bytes),
+            _ => false,
+        })
     }
 
     /// Whether `now()` occurs anywhere in the expression.

@@ -104,7 +104,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<RunFormat> {
         Node::Window { framing, .. } => vec![window::format(layouts, framing)],
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => Vec::new(),
-        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } => Vec::new(),
+        Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } | Node::SharedTemporal { .. } => Vec::new(),
         Node::Broadcast { .. } | Node::OnWorker { .. } => Vec::new(),
     }
 }
@@ -120,6 +120,9 @@ pub(crate) fn build<'a>(
     match graph.node(id) {
         Node::Table(table) => Box::new(table::TableOperator::new(table, own, now)),
         Node::Temporal { .. } => Box::new(temporal::TemporalOperator::new(&own[0], now)),
+        &Node::SharedTemporal { longer, sooner_ms, .. } => {
+            Box::new(temporal::SharedTemporalOperator::new(&arrangements(longer)[0], sooner_ms, now))
+        }
         Node::Clock { grain_ms, .. } => Box::new(clock::ClockOperator::new(&own[0], *grain_ms, now)),
         Node::Arrange { .. } => Box::new(arrange::ArrangeOperator(own[0].clone())),
         Node::Distinct { .. } => Box::new(distinct::DistinctOperator(sum::SumOperator(own[0].clone()))),
@@ -170,7 +173,9 @@ pub(crate) fn content(
             one(Chunk::from_rows(layouts, share.iter().map(|row| (row, 1))))
         }
         Node::Table(table) => table::content(table, &state(id), now),
-        Node::Temporal { input } => Box::new(of(*input).map(move |rows| temporal::visible(&rows, now))),
+        Node::Temporal { input } | Node::SharedTemporal { input, .. } => {
+            Box::new(of(*input).map(move |rows| temporal::visible(&rows, now)))
+        }
         &Node::Clock { grain_ms, .. } => {
             Box::new(state(id).scan().map(move |rows| clock::beside(&rows, clock::reading(now, grain_ms))))
         }

@@ -52,7 +52,7 @@ pub(super) fn outstanding(schedule: &Snapshot, now: CommitTime) -> Pieces {
 }
 
 /// The changes that are due from `first` through `last`, without their due times.
-fn due(schedule: &Snapshot, first: CommitTime, last: CommitTime) -> Pieces {
+pub(super) fn due(schedule: &Snapshot, first: CommitTime, last: CommitTime) -> Pieces {
     let changes = schedule.between(&RowMark::of_time(first), &RowMark::of_time(last));
     Box::new(changes.map(|changes| changes.project(0..changes.width() - 1)))
 }

@@ -2,9 +2,9 @@
 
 use deltaflow_model::{Chunk, CommitTime, EventTime};
 
-use super::schedule::Schedule;
+use super::schedule::{Schedule, due};
 use super::{PhysicalOperator, Pieces};
-use crate::arrangement::{Arrangement, Picks};
+use crate::arrangement::{Arrangement, ArrangementReader, Picks};
 
 /// The operator's second input is the clock, which makes it step at every tick.
 pub(super) struct TemporalOperator(Schedule);
@@ -35,6 +35,49 @@ impl PhysicalOperator for TemporalOperator {
         }
         self.0.add(now, &later.gather(&without_bounds(&changes)), times);
         Box::new(due.chain([visible(&changes, now)]))
+    }
+}
+
+/// A temporal filter that reads the schedule of a longer one ahead of time, instead of keeping its own.
+///
+/// The schedule of a 15-minute window holds the retraction of a row from 09:00 until 09:15. A 5-minute window, whose
+/// rows leave 10 minutes sooner, finds it there at 09:05.
+///
+/// The operator's second input is the clock and the longer filter, whose progress tells when its schedule can be read.
+pub(super) struct SharedTemporalOperator {
+    schedule: ArrangementReader,
+    sooner_ms: u64,
+    /// Changes that are due here by this time have been released.
+    released: CommitTime,
+}
+
+impl SharedTemporalOperator {
+    pub(super) fn new(schedule: &Arrangement, sooner_ms: u64, now: CommitTime) -> Self {
+        Self { schedule: schedule.reader(now), sooner_ms, released: now }
+    }
+}
+
+impl PhysicalOperator for SharedTemporalOperator {
+    fn step(&mut self, now: CommitTime, mut changes: Vec<Vec<Chunk>>) -> Pieces {
+        let arrived = changes.swap_remove(0).into_iter().map(move |rows| visible(&rows, now));
+        if now <= self.released {
+            return Box::new(arrived);
+        }
+        // The rows that arrive now are filtered as of now, so only the earlier rows' scheduled changes are wanted.
+        let later = |time: CommitTime| CommitTime(time.0.saturating_add(self.sooner_ms));
+        let due = due(&self.schedule.before(now), later(self.released.next()), later(now));
+        self.released = now;
+        Box::new(due.chain(arrived))
+    }
+
+    fn release_inputs(&mut self) {
+        self.schedule.detach();
+    }
+
+    fn advance_to(&mut self, frontier: CommitTime) {
+        // Merges drop the changes that were due before a reader's time. After a leap of the clock, those may include
+        // some that have yet to be released here.
+        self.schedule.advance_to(frontier.min(self.released.next()));
     }
 }
 

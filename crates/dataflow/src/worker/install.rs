@@ -109,7 +109,9 @@ impl Worker {
             inputs.extend(is_empty.then(|| (port, self.content(input, meter))));
         }
         match node {
-            Node::Temporal { .. } | Node::Clock { .. } => inputs.push((1, self.clock.subscribe(now.next()))),
+            Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Clock { .. } => {
+                inputs.push((1, self.clock.subscribe(now.next())))
+            }
             // A constant never changes, but its views complete tick by tick like any others.
             Node::Constant { .. } => inputs.push((0, self.clock.subscribe(now.next()))),
             Node::Table(table) => {

@@ -73,7 +73,7 @@ pub(super) fn negate(value: Expr) -> Expr {
 }
 
 /// Splits an instant into a base and a constant shift in microseconds, which may be zero.
-fn split_offset(value: &Expr) -> (&Expr, i64) {
+pub(crate) fn split_offset(value: &Expr) -> (&Expr, i64) {
     match value {
         Expr::Call(Function::Time(TimeFunction::Shift), operands, _) if let Some(micros) = operands[1].as_word() => {
             (&operands[0], micros)

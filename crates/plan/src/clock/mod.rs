@@ -10,5 +10,5 @@ mod micros;
 mod solve;
 
 pub(crate) use self::grain::read_clock;
-pub(crate) use self::micros::{instant, offset_from_column};
+pub(crate) use self::micros::{instant, offset_from_column, split_offset};
 pub(crate) use self::solve::{Bound, solve_for_now, turning_points};

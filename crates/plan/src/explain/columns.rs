@@ -77,7 +77,7 @@ impl ColumnNames {
             Node::Map { map, .. } => map.project.iter().map(|expr| name_of(expr, input)).collect(),
             Node::Failures { blame, .. } => blame.iter().map(|&column| input[column].clone()).chain(error()).collect(),
             Node::Repeat { .. } => input[..input.len() - 1].to_vec(),
-            Node::Temporal { .. } => input[..input.len() - 2].to_vec(),
+            Node::Temporal { .. } | Node::SharedTemporal { .. } => input[..input.len() - 2].to_vec(),
             Node::Clock { .. } => followed_by("now"),
             Node::Series { .. } => followed_by("ordinal"),
             Node::Number { ranking: Ranking::RowNumber, .. } => followed_by("row_number"),

@@ -50,6 +50,13 @@ impl<'a> NodeLabels<'a> {
                 "Union".to_owned()
             }
             Node::Union(_) => format!("Union into ({})", output.join(", ")),
+            Node::SharedTemporal { .. } => {
+                format!(
+                    "Temporal filter {} <= now() < {}, using the schedule of a longer one",
+                    from_end(2),
+                    from_end(1)
+                )
+            }
             Node::Temporal { .. } => format!("Temporal filter {} <= now() < {}", from_end(2), from_end(1)),
             Node::Clock { grain_ms: 1, .. } => format!("Clock into ({}), updating every row at every tick", added()),
             Node::Clock { grain_ms, .. } => {

@@ -59,7 +59,8 @@ impl Lowering<'_> {
         if stream.map.filter.is_empty() && stream.map.project.iter().map(as_column).eq(all) {
             return stream.node;
         }
-        self.add(Node::Map { input: stream.node, map: stream.map.clone() })
+        let Stream { node: input, map } = self.with_shared_expressions(stream).unwrap_or_else(|| stream.clone());
+        self.add(Node::Map { input, map })
     }
 
     /// An equivalent stream that only copies columns, from a node that holds each distinct column once, in order.

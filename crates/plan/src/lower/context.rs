@@ -41,6 +41,8 @@ pub(super) struct Lowering<'a> {
     /// The worker that groups the rows of a node that pass a filter, by that node and filter.
     pub(super) assigned_workers: HashMap<(NodeId, Vec<Expr>), AssignedWorker>,
     pub(super) candidates: SharingCandidates,
+    /// For each node that appends a shared expression, the sharing candidate that stands for it. See `computed.rs`.
+    pub(super) shared_expressions: HashMap<NodeId, NodeId>,
 }
 
 impl Lowering<'_> {

@@ -14,6 +14,7 @@
 mod aggregate;
 mod apply;
 mod barriers;
+mod computed;
 mod context;
 mod demand;
 mod frames;
@@ -49,6 +50,8 @@ pub(crate) struct Lowered {
     pub(crate) root: NodeId,
     /// The whole nodes that the query could share.
     pub(crate) candidates: SharingCandidates,
+    /// For each node that appends a shared expression, the candidate that stands for it.
+    shared_expressions: HashMap<NodeId, NodeId>,
 }
 
 /// Plans a relation that has been [prepared](crate::prepare).
@@ -63,10 +66,16 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
         lowered_barriers: HashMap::new(),
         assigned_workers: HashMap::new(),
         candidates: SharingCandidates::new(),
+        shared_expressions: HashMap::new(),
     };
     let stream = lowering.lower(relation, everything(relation));
     let root = lowering.materialize(&stream);
-    Lowered { graph: lowering.graph, root, candidates: lowering.candidates }
+    Lowered {
+        graph: lowering.graph,
+        root,
+        candidates: lowering.candidates,
+        shared_expressions: lowering.shared_expressions,
+    }
 }
 
 impl Lowering<'_> {
@@ -150,6 +159,8 @@ impl Lowering<'_> {
 impl Lowered {
     /// The sharing candidates that the plan actually uses.
     pub(crate) fn whole_nodes(&self) -> BTreeSet<NodeId> {
-        self.graph.reachable([self.root]).into_iter().filter(|node| self.candidates.contains_key(node)).collect()
+        let candidate = |node| self.shared_expressions.get(&node).copied().unwrap_or(node);
+        let used = self.graph.reachable([self.root]).into_iter().map(candidate);
+        used.filter(|node| self.candidates.contains_key(node)).collect()
     }
 }

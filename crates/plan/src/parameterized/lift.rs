@@ -230,6 +230,7 @@ fn rotate(relation: Relation, count: usize) -> Relation {
     relation.select((count..width).chain(0..count))
 }
 
-fn can_fail(relation: &Relation) -> bool {
+/// Whether any expression in `relation` or below it can fail.
+pub(super) fn can_fail(relation: &Relation) -> bool {
     relation.parts().into_iter().any(|part| part.operator().clone().exprs_mut().into_iter().any(|expr| expr.can_fail()))
 }

@@ -5,16 +5,18 @@
 
 mod lift;
 mod site;
+mod thresholds;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
-use deltaflow_ir::{Choice, Parameters, QueryTemplate};
+use deltaflow_ir::{Choice, NodeId, Parameters, QueryTemplate, WindowChoice};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Value, ViewId};
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 
 use self::site::{Site, as_site, sites};
+pub(crate) use self::thresholds::{choose_thresholds, with_thresholds};
 use crate::exprs::intern;
 
 /// A parameterized plan computes the answer for every value, wanted or not, which does not pay for fewer instances.
@@ -26,6 +28,8 @@ pub(crate) struct ParameterizedPlan {
     pub(crate) relation: Relation,
     /// The parameter values of each instance.
     pub(crate) instances: Vec<Vec<Value>>,
+    /// Which schedule each sliding window reads, once that has been chosen.
+    pub(crate) windows: BTreeMap<NodeId, WindowChoice>,
 }
 
 /// Splits a prepared query into its shape and the literals that other instances may have different values for.
@@ -69,15 +73,20 @@ pub(crate) fn choose_parameters(everyone: &[&QueryTemplate]) -> Option<Parameter
 impl ParameterizedPlan {
     /// A plan with one instance and no parameters.
     pub(crate) fn alone(relation: Relation) -> Self {
-        Self { relation, instances: vec![Vec::new()] }
+        Self { relation, instances: vec![Vec::new()], windows: BTreeMap::new() }
     }
 
     /// Rebuilds the plan that `choice` recorded, given one of its views. Returns `None` if the choice was made by a version
     /// of the planner that split the view into a different template.
     pub(crate) fn from_choice(choice: &Choice, id: ViewId, relation: &Relation) -> Option<Self> {
+        let relation = &match &choice.thresholds {
+            Some(thresholds) => with_thresholds(relation, thresholds)?,
+            None => relation.clone(),
+        };
         let is_understood = choice.instances.contains(&(id, template_of(relation)));
         let templates = choice.instances.iter().map(|(_, template)| template);
-        is_understood.then(|| Self::new(relation, &choice.parameters, templates))?
+        let plan = is_understood.then(|| Self::new(relation, &choice.parameters, templates))??;
+        Some(Self { windows: choice.windows.clone(), ..plan })
     }
 
     /// Builds the plan from the query of any one instance. Returns `None` if the parameters cannot be lifted out of it.
@@ -90,6 +99,6 @@ impl ParameterizedPlan {
         let lifted = sites(relation).zip(&parameters.0).filter_map(|(site, &parameter)| Some((site, parameter?)));
         let lifted: HashMap<Site, usize> = lifted.collect();
         let relation = if lifted.is_empty() { relation.clone() } else { lift::lift(relation, &lifted, &instances)? };
-        Some(Self { relation, instances })
+        Some(Self { relation, instances, windows: BTreeMap::new() })
     }
 }

@@ -15,6 +15,7 @@ use deltaflow_ir::{
     Expiry, Graph, JoinKind, Losers, Node, NodeId, Ranking, Route, RoutedInput, Selection, Top, ViewPlan,
 };
 use deltaflow_model::{Chunk, CommitTime, Field, Op, SortKey, Table, TableId, Type, Value, ViewId};
+use deltaflow_scalar::{Expr, Map};
 use fastrand::Rng;
 
 use self::recompute::{Rows, Tables, recompute};
@@ -46,6 +47,19 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     let arranged = graph.add(Node::Arrange { input: by(events, &[0]), key: vec![0] });
     let sums = graph.add(Node::Sum { input: by(timely, &[0]), keys: 1, widened: 0 });
     views.extend([timely, sums, graph.add(Node::Distinct { input: by(timely, &[0, 1]) })]);
+    for is_start in [false, true] {
+        let mut dated = |length_ms: i64| {
+            let end = Expr::Column(EVENT_TIME, Type::TimestampTz).shift(Expr::bigint(1000 * length_ms));
+            let [from, until] = if is_start { [end, Expr::bigint(i64::MAX)] } else { [Expr::bigint(i64::MIN), end] };
+            let project = vec![Expr::Column(0, Type::Text), Expr::Column(1, Type::Int8), from, until];
+            graph.add(Node::Map { input: multiset, map: Map { filter: Vec::new(), project } })
+        };
+        let [input, longest] = [299, 300].map(&mut dated);
+        let shortest = dated(50);
+        let longer = graph.add(Node::Temporal { input: longest });
+        views.push(graph.add(Node::SharedTemporal { input, longer, sooner_ms: 1 }));
+        views.push(graph.add(Node::SharedTemporal { input: shortest, longer, sooner_ms: 250 }));
+    }
     for kind in [JoinKind::Inner, JoinKind::Semi, JoinKind::Anti] {
         views.extend([keyed, sums].map(|right| graph.add(Node::Join { left: arranged, right, kind })));
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use deltaflow_ir::{Graph, JoinKind, Node, NodeId, Ranking, Route};
 use deltaflow_model::{CommitTime, Diff, Op, SortKey, Table, TableId, Value};
+use deltaflow_scalar::Expr;
 
 pub(crate) type Rows = BTreeMap<Vec<Value>, Diff>;
 
@@ -34,7 +35,12 @@ pub(crate) fn recompute(graph: &Graph, id: NodeId, tables: &Tables, now: CommitT
     let of = |input: NodeId| recompute(graph, input, tables, now);
     match graph.node(id) {
         Node::Table(table) => tables.0.get(&table.id).cloned().unwrap_or_default(),
-        Node::Temporal { input } => {
+        Node::Map { input, map } => sum(of(*input).into_iter().map(|(row, copies)| {
+            let literal = |column: usize, ty| Expr::Literal(row[column].clone(), ty);
+            let value = |expr: &Expr| expr.clone().substitute(literal).evaluate_constant().unwrap();
+            (map.project.iter().map(value).collect(), copies)
+        })),
+        Node::Temporal { input } | Node::SharedTemporal { input, .. } => {
             let is_visible = |row: &[Value]| (word(&row[2])..word(&row[3])).contains(&now.as_event_time().0);
             sum(of(*input).into_iter().filter(|(row, _)| is_visible(row)).map(|(row, n)| (row[..2].to_vec(), n)))
         }

@@ -22,9 +22,15 @@ pub(crate) struct Record<'a> {
 
 /// Without `faults`, it waits after each step, and never crashes.
 pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice>) -> Vec<Record<'a>> {
-    let mut player = Player { rig, records: BTreeMap::new() };
+    let mut player = Player { rig, records: BTreeMap::new(), waiting: Vec::new() };
     let mut crashes = 0;
     for (index, step) in script.iter().enumerate() {
+        if let (Step::CreateView { is_with_next: true, .. }, Some(Step::CreateView { .. })) =
+            (step, script.get(index + 1))
+        {
+            player.waiting.push(step);
+            continue;
+        }
         player.take(step, index);
         let rig = &mut player.rig;
         match faults.map(|dice| (dice.roll(20), dice)) {
@@ -58,18 +64,26 @@ pub(crate) fn any_size(dice: &Dice) -> Size {
 struct Player<'a> {
     rig: Rig,
     records: BTreeMap<ViewId, Record<'a>>,
+    /// The steps whose views are to be created together with the next one.
+    waiting: Vec<&'a Step>,
 }
 
 impl<'a> Player<'a> {
     fn take(&mut self, step: &'a Step, index: usize) {
         let record = |statement, types, changes| Record { statement, types, changes, lasted: false };
         match step {
-            Step::CreateTable(_) | Step::CreateView { materialized: false, .. } => self.define(&step.to_string()),
-            Step::CreateView { statement, .. } => {
-                self.define(&step.to_string());
-                let view = self.rig.catalog().get(&statement.name).and_then(Item::as_view).expect("it was just made");
-                let types = view.fields.iter().map(|field| field.ty).collect();
-                self.records.insert(view.id, record(statement, types, BTreeMap::new()));
+            Step::CreateTable(_) => self.define(&step.to_string()),
+            Step::CreateView { .. } => {
+                self.waiting.push(step);
+                let steps = std::mem::take(&mut self.waiting);
+                self.define(&steps.iter().map(ToString::to_string).collect::<Vec<_>>().join(";\n"));
+                for step in steps {
+                    let Step::CreateView { statement, materialized: true, .. } = step else { continue };
+                    let view =
+                        self.rig.catalog().get(&statement.name).and_then(Item::as_view).expect("it was just made");
+                    let types = view.fields.iter().map(|field| field.ty).collect();
+                    self.records.insert(view.id, record(statement, types, BTreeMap::new()));
+                }
             }
             Step::DropView(name) => {
                 let materialized = self.rig.catalog().materialized_views().any(|view| view.name == *name);

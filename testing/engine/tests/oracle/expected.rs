@@ -101,7 +101,7 @@ impl<'a> Session<'a> {
                 let indexes = indexed.iter().map(|column| format!("CREATE INDEX ON {name} ({column});")).join("");
                 self.run(&format!("CREATE UNLOGGED TABLE {name} ({columns}); {indexes}"))
             }
-            Step::CreateView { statement, materialized } => {
+            Step::CreateView { statement, materialized, .. } => {
                 // Some queries are refused only when they are planned.
                 let created =
                     self.run(&format!("EXPLAIN {1}; CREATE VIEW {} AS {1}", statement.name, statement.in_postgres));

@@ -17,6 +17,8 @@ pub(crate) enum Step {
     CreateView {
         statement: OracleQuery,
         materialized: bool,
+        /// Whether the view is created in one change of the catalog with the next step, if that creates a view too.
+        is_with_next: bool,
     },
     DropView(String),
     /// A one-off query.
@@ -87,7 +89,7 @@ impl fmt::Display for Step {
             Self::CreateTable(table) => {
                 write!(f, "CREATE TABLE {} ({}) WITH ({});", table.name, table.columns, table.options)
             }
-            Self::CreateView { statement, materialized } => {
+            Self::CreateView { statement, materialized, .. } => {
                 write!(
                     f,
                     "CREATE {}VIEW {} AS {};",

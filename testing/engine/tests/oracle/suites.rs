@@ -81,5 +81,5 @@ fn create_view(Query { name, sql, in_postgres }: &Query) -> Step {
     let sql = sql.clone();
     let in_postgres = in_postgres.clone();
     let statement = OracleQuery { name, sql, in_postgres, kinds: Vec::new(), comparison: Comparison::Rows };
-    Step::CreateView { statement, materialized: true }
+    Step::CreateView { statement, materialized: true, is_with_next: false }
 }

@@ -76,7 +76,7 @@ struct MeasureBuilder<'a> {
 impl MeasureBuilder<'_> {
     /// Adds the measures that `call` needs, and returns the expression that computes its result from them.
     fn call(mut self, call: &Aggregate) -> Expr {
-        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, List, Max, Min, Sum};
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, List, Max, Min, Sum, Total};
         let mut value = call.filtered_argument();
         let original = value.clone();
         if call.distinct && matches!(call.function, Count | Sum | Avg | List) {
@@ -96,7 +96,7 @@ impl MeasureBuilder<'_> {
             BoolAnd => !self.any(!value),
             BoolOr => self.any(value),
             Sum if is_numeric => self.numeric_sum(value, original),
-            Sum => self.total(value, call.ty()),
+            Sum | Total => self.total(value, call.ty()),
             Avg if is_numeric => self.numeric_sum(value, original).mean(self.count(is_present.clone())),
             Avg if matches!(value.ty(), Type::Float4 | Type::Float8) => {
                 self.total(value, Type::Float8).mean(self.count(is_present.clone()))

@@ -7,6 +7,7 @@ mod queries;
 mod recursion;
 mod scalars;
 mod tables;
+mod thresholds;
 mod values;
 mod windows;
 
@@ -45,6 +46,7 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
             8..10 => author.drop_view(),
             10..12 => author.ask(),
             12 => author.create_table(10),
+            13..16 if seed % 4 != 3 => author.create_views_together(),
             _ => {}
         }
     }
@@ -94,6 +96,17 @@ impl Author<'_> {
         }
     }
 
+    /// Views that differ by a threshold, in one change of the catalog.
+    fn create_views_together(&mut self) {
+        let queries = self.writer().differing_by_threshold();
+        for (index, query) in queries.iter().enumerate() {
+            self.add_view(query.clone(), Comparison::Rows, true);
+            if let Some(Step::CreateView { is_with_next, .. }) = self.steps.last_mut() {
+                *is_with_next = index + 1 < queries.len();
+            }
+        }
+    }
+
     fn create_siblings(&mut self) {
         if let Some(view) = self.dice.among(0..self.views.len()) {
             self.add_siblings(view);
@@ -110,7 +123,11 @@ impl Author<'_> {
 
     fn add_view(&mut self, query: Query, comparison: Comparison, materialized: bool) {
         let name = self.fresh_name();
-        self.steps.push(Step::CreateView { statement: query.oracle_query(name.clone(), comparison), materialized });
+        self.steps.push(Step::CreateView {
+            statement: query.oracle_query(name.clone(), comparison),
+            materialized,
+            is_with_next: false,
+        });
         self.views.push(View { name, query, comparison });
     }
 

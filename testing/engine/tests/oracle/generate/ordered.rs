@@ -71,6 +71,6 @@ impl Writer<'_> {
     }
 }
 
-fn columns_of(alias: &str, kinds: &[Kind]) -> Vec<Term> {
+pub(super) fn columns_of(alias: &str, kinds: &[Kind]) -> Vec<Term> {
     kinds.iter().enumerate().map(|(index, &kind)| Term { sql: format!("{alias}.c{index}"), kind }).collect_vec()
 }
