@@ -125,8 +125,9 @@ impl Server {
         let http = options.listen(options.http)?;
         let pg = options.listen(options.pg)?;
 
-        let sequencer = Sequencer::start(log.clone(), clock, 0);
-        let host = Host::new(log.clone(), sequencer.link(), &options.data, memory_bytes(options.memory));
+        let budget_bytes = memory_bytes(options.memory);
+        let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, log.clone(), clock, 0);
+        let host = Host::new(log.clone(), sequencer.link(), &options.data, budget_bytes);
         let replicas = Replicas::local(host, options.workers);
         let gateway =
             Gateway::new(Writer::start(log, sequencer.link()), replicas.clone(), options.token.as_deref(), None);

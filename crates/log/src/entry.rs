@@ -62,6 +62,8 @@ pub(crate) enum PassedOver {
     Overtaken,
     /// A table that the batch's guard names has been written to.
     Outdated,
+    /// The log has no room to remember another producer, or another gap in this producer's sequences.
+    NoRoom,
 }
 
 /// When a batch was applied. With the request itself this gives its whole answer, refused rows included.
@@ -84,7 +86,7 @@ pub(crate) struct CompactionState {
 }
 
 impl TickEntry {
-    pub(crate) const FORMAT: Format = Format::new("tick", 3);
+    pub(crate) const FORMAT: Format = Format::new("tick", 4);
 
     /// The first tick of a restored log, which only publishes the restored snapshot.
     pub(crate) fn first(time: CommitTime, compaction: CompactionState) -> Self {

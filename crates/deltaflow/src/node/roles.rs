@@ -86,7 +86,13 @@ impl NodeProcess {
                 backup::restore(&log, backup, &*clock).await?;
             }
         }
-        let sequencer = Arc::new(Sequencer::ticking_every(tick, self.log().await?, clock, self.name.number as u32));
+        let sequencer = Arc::new(Sequencer::configured(
+            tick,
+            memory_bytes(self.cluster_config.memory),
+            self.log().await?,
+            clock,
+            self.name.number as u32,
+        ));
         tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.cluster_config.id()));
         let check = {
             let sequencer = sequencer.clone();

@@ -22,7 +22,7 @@ use tokio::time::Instant;
 use super::linger::Linger;
 use crate::Position;
 use crate::entry::{PassedOver, Stamp, TickEntry};
-use crate::request::errors::{already_applied, in_doubt, overloaded, sequence_conflict};
+use crate::request::errors::{already_applied, in_doubt, no_room_for_receipt, overloaded, sequence_conflict};
 use crate::request::{Request, SegmentDraft};
 use crate::segment::Notice;
 
@@ -336,6 +336,7 @@ impl Batcher {
                 Some(PassedOver::Duplicate(stamp)) => self.answer(ticket, applied(stamp, true)),
                 Some(PassedOver::SequenceConflict) => self.answer(ticket, Err(sequence_conflict())),
                 Some(PassedOver::AlreadyApplied) => self.answer(ticket, Err(already_applied())),
+                Some(PassedOver::NoRoom) => self.answer(ticket, Err(no_room_for_receipt())),
                 Some(PassedOver::Overtaken | PassedOver::Outdated) => self.answer(ticket, Ok(Outcome::Outdated)),
                 Some(PassedOver::JudgeAgain) => self.retry(lane, ticket),
             }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a sequence that was applied is never reported free, until its producer has been idle for a week.
 //! Sequences are kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a
-//! hundred.
+//! hundred. Memory is bounded by refusing batches that would need more, and never by forgetting early.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
@@ -23,8 +23,21 @@ const RECENT_SECONDS: u64 = 65;
 /// A producer that has sent nothing for this long is forgotten.
 const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 
+/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes 3.5 kB,
+/// and a sequencer holds two ledgers while it compacts.
+const BUDGET_BYTES_PER_PRODUCER: usize = 8 << 10;
+/// There is room for this many producers under any budget.
+const MIN_PRODUCERS: usize = 50_000;
+/// This many gaps between ranges of sequences count as one producer, since they take as much memory.
+const GAPS_PER_PRODUCER: usize = 64;
+/// Batches that are sent at once may arrive in any order, so a producer may always have this many ranges.
+const FREE_RANGES: usize = 64;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Receipts {
+    /// The ranges that producers have beyond [`FREE_RANGES`]. It follows from `producers`, so it is not saved.
+    #[serde(skip)]
+    gaps: usize,
     producers: HashMap<String, Producer>,
     /// Recent batches of which every row was refused, by producer and sequence, with the time by which they were
     /// judged.
@@ -67,6 +80,15 @@ impl Receipts {
         }
     }
 
+    /// Whether a batch that has no [`objection`](Self::objection) can be remembered within a process's `budget_bytes`,
+    /// besides the `earlier` ones of the same tick. A batch that follows on from its producer's others always can.
+    pub(crate) fn has_room_for(&self, origin: &Origin, earlier: &Self, budget_bytes: usize) -> bool {
+        let is_free = |producer: &Producer| producer.applied.len() < FREE_RANGES || producer.adjoins(origin.sequence);
+        let taken = self.producers.len() + self.gaps / GAPS_PER_PRODUCER + earlier.producers.len();
+        taken < MIN_PRODUCERS.max(budget_bytes / BUDGET_BYTES_PER_PRODUCER)
+            || [self, earlier].iter().find_map(|receipts| receipts.producers.get(&origin.producer)).is_some_and(is_free)
+    }
+
     /// Records a batch to which there was no [`objection`](Self::objection).
     pub(crate) fn record(&mut self, batch: &BatchHeader, stamp: Stamp, running: Duration) {
         let Some(Origin { ref producer, sequence, digest }) = batch.origin else { return };
@@ -78,10 +100,12 @@ impl Receipts {
             Some(known) => known,
             None => self.producers.entry(producer.clone()).or_default(),
         };
+        self.gaps -= producer.gaps();
         if !producer.is_remembered(stamp.time) {
-            *producer = Producer { since: stamp.time, ..Producer::default() };
+            *producer = Producer { since: stamp.time, applied: BTreeMap::new(), recent: VecDeque::with_capacity(1) };
         }
         producer.mark_applied(sequence);
+        self.gaps += producer.gaps();
         producer.forget_old(running, LATEST_KEPT - 1);
         producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs() });
     }
@@ -94,6 +118,7 @@ impl Receipts {
             producer.recent.shrink_to(2 * producer.recent.len());
             producer.is_remembered(now.time)
         });
+        self.count_gaps();
     }
 
     /// How many of the receipts were stamped before `time`.
@@ -111,7 +136,7 @@ impl Receipts {
                 (name.clone(), Producer { since: producer.since, applied, recent })
             })
         };
-        Self { producers: self.producers.iter().filter_map(slice).collect(), refused: self.refused.clone() }
+        Self { producers: self.producers.iter().filter_map(slice).collect(), refused: self.refused.clone(), gaps: 0 }
     }
 
     /// Adds the [`slice`](Self::slice) of the next span of time.
@@ -126,6 +151,11 @@ impl Receipts {
                 _ => drop(self.producers.insert(name, later)),
             }
         }
+        self.count_gaps();
+    }
+
+    fn count_gaps(&mut self) {
+        self.gaps = self.producers.values().map(Producer::gaps).sum();
     }
 }
 
@@ -138,6 +168,15 @@ impl Producer {
 
     fn count_before(&self, time: CommitTime) -> usize {
         self.recent.partition_point(|kept| kept.stamp.time < time)
+    }
+
+    fn gaps(&self) -> usize {
+        self.applied.len().saturating_sub(FREE_RANGES)
+    }
+
+    /// Whether applying `sequence` would extend a range, and not start one.
+    fn adjoins(&self, sequence: i64) -> bool {
+        [sequence.checked_sub(1), sequence.checked_add(1)].into_iter().flatten().any(|next| self.has_applied(next))
     }
 
     fn has_applied(&self, sequence: i64) -> bool {

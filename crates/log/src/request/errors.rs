@@ -25,3 +25,14 @@ pub(crate) fn already_applied() -> Error {
         "this producer's batch with this sequence was applied, too long ago to recall when",
     )
 }
+
+pub(crate) fn no_room_for_receipt() -> Error {
+    Error::new(
+        Code::TooLarge,
+        "this was not applied, because the log already remembers as many producers, and gaps in their sequences, as its memory allows",
+    )
+    .with_hint(
+        "Give each sender one lasting producer name, and number its batches consecutively. \
+         A producer is forgotten after a week without batches, and a larger --memory makes room at once.",
+    )
+}

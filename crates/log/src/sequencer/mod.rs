@@ -43,19 +43,20 @@ pub struct Sequencer {
 }
 
 impl Sequencer {
-    /// Starts a sequencer with the default [`TICK`]. Among standbys, the one with the lowest `rank` (from 0) takes over
-    /// first.
+    /// Starts a sequencer with the default [`TICK`] and no limit on its memory. Among standbys, the one with the lowest
+    /// `rank` (from 0) takes over first.
     pub fn start(log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
-        Self::ticking_every(TICK, log, clock, rank)
+        Self::configured(TICK, usize::MAX, log, clock, rank)
     }
 
     /// Starts a sequencer that ticks at this interval. All the sequencers of a log should have the same `tick`, or
-    /// those with a shorter one keep taking over.
-    pub fn ticking_every(tick: Duration, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
+    /// those with a shorter one keep taking over. It refuses new producers once it remembers as many as suit a process
+    /// with a memory budget of `budget_bytes`.
+    pub fn configured(tick: Duration, budget_bytes: usize, log: Log, clock: Arc<dyn Clock>, rank: u32) -> Self {
         let (link, messages) = SequencerLink::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
-        let mut shell = SequencerShell { log: log.clone(), clock, rank, tick, messages, progress };
+        let mut shell = SequencerShell { log: log.clone(), clock, rank, tick, budget_bytes, messages, progress };
         let report = failure.clone();
         let shell = spawn(async move {
             loop {
@@ -96,6 +97,7 @@ struct SequencerShell {
     clock: Arc<dyn Clock>,
     rank: u32,
     tick: Duration,
+    budget_bytes: usize,
     messages: mpsc::Receiver<Message>,
     /// The last tick followed.
     progress: watch::Sender<Option<TickIndex>>,
@@ -106,7 +108,8 @@ impl SequencerShell {
         let ledger = recover(&self.log).await?;
         self.clock.resume_after(ledger.position.time);
         let mut entries = self.log.entries(ledger.position.next).ready_chunks(PREFETCH_TICKS);
-        let mut proposer = Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now());
+        let mut proposer =
+            Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now()).within(self.budget_bytes);
         let mut appending: Fuse<BoxFuture<'static, Result<Appended>>> = Fuse::terminated();
         let mut compactor = None;
         loop {

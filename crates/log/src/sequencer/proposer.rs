@@ -43,6 +43,8 @@ pub(crate) struct Proposer {
     id: u64,
     rank: u32,
     tick: Duration,
+    /// The process's memory budget, which limits the producers that this sequencer lets the log remember.
+    budget_bytes: usize,
     ledger: Ledger,
     admission: AdmissionControl,
     /// The notices of segments that await admission, in order of arrival.
@@ -69,6 +71,7 @@ impl Proposer {
             id,
             rank,
             tick,
+            budget_bytes: usize::MAX,
             ledger,
             admission,
             waiting: Vec::new(),
@@ -80,6 +83,11 @@ impl Proposer {
             proposed: false,
             overlooked: None,
         }
+    }
+
+    /// Limits the producers that are remembered to what fits a process with this memory budget.
+    pub(crate) fn within(self, budget_bytes: usize) -> Self {
+        Self { budget_bytes, ..self }
     }
 
     /// Records a replica's progress report or a writer's notice.
@@ -280,8 +288,12 @@ impl Proposer {
                 let Some(origin) = &batch.origin else { continue };
                 let stamp = Stamp { time, order: first_order + place, judged_at };
                 let objection = |receipts: &Receipts| receipts.objection(origin, stamp);
-                match objection(&this_tick).or_else(|| objection(&self.ledger.dedup.receipts)) {
+                let receipts = &self.ledger.dedup.receipts;
+                match objection(&this_tick).or_else(|| objection(receipts)) {
                     Some(reason) => passed_over.push((place, reason)),
+                    None if batch.weight > 0 && !receipts.has_room_for(origin, &this_tick, self.budget_bytes) => {
+                        passed_over.push((place, PassedOver::NoRoom))
+                    }
                     None => this_tick.record(batch, stamp, Duration::ZERO),
                 }
             }

@@ -172,3 +172,33 @@ async fn a_receipt_counts_the_accepted_rows_that_had_expired_already() {
     tokio::time::sleep(2 * LATENESS).await;
     assert_eq!(server.writer.submit(sent()).await.unwrap(), Receipt { duplicate: true, ..receipt });
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothing() {
+    let start = |log: Log, from| {
+        let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(from), 0);
+        Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
+    };
+    let mut server = start(Memory::default().log(), START);
+    server.create(Table { lateness: None, ..scans() }).await;
+    let submit = async |server: &Server, producer: usize, sequence| {
+        let origin = Some(Origin { producer: producer.to_string(), sequence, digest: 0 });
+        server.writer.submit(Batch { origin, ..batch(rows([(1, START)])) }).await
+    };
+    let mut applied = 0;
+    for first in (0..52_000).step_by(1_000) {
+        let answers = join_all((first..first + 1_000).map(|producer| submit(&server, producer, 0))).await;
+        applied += answers.iter().flatten().count();
+    }
+    assert_eq!(applied, 50_000);
+
+    sleep(Duration::from_secs(200)).await;
+    server = start(server.log, START.saturating_add(Duration::from_hours(24)));
+    assert_eq!(submit(&server, 60_000, 0).await.unwrap_err().code, Code::TooLarge);
+    assert!(submit(&server, 0, 0).await.unwrap().duplicate);
+    for sequence in 1..64 {
+        assert!(!submit(&server, 0, 10 * sequence).await.unwrap().duplicate);
+    }
+    assert_eq!(submit(&server, 0, 1_000).await.unwrap_err().code, Code::TooLarge);
+    assert!(!submit(&server, 0, 631).await.unwrap().duplicate, "consecutive sequences take no room");
+}
