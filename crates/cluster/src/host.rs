@@ -54,7 +54,9 @@ impl Host {
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {
         let nodes: Vec<_> = workers.iter().flat_map(|worker| worker.nodes.clone()).collect();
-        Usage { shortage: self.shortage(nodes.iter().map(|node| node.spilled_bytes).sum()), nodes }
+        // Waiting changes are on disk, except for the few that the workers' pools hold.
+        let spilled_bytes = nodes.iter().map(|node| node.spilled_bytes + node.waiting_bytes).sum();
+        Usage { shortage: self.shortage(spilled_bytes), nodes }
     }
 
     /// The resource that the node is about to run out of, if any, given how much state has spilled to disk.

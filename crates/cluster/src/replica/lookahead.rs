@@ -3,18 +3,20 @@
 //! Replicas compute the same thing, so a view, a query or a row that crashes one crashes the other, and would do so
 //! again at every replay. So a replica first reads the catalog at the head of the log. While it replays up to there, it
 //! leaves out the tables, views and ad-hoc queries that have been dropped, withdrawn or suspended by then, and the rows
-//! that have been purged.
+//! that have been purged. It also leaves out a view that a bug keeps it from planning, until the log has suspended that.
 //!
 //! Invariant: for every view that it does compute, the replica publishes and sends to other shards exactly what it
 //! would have if it had left out nothing. See `journal/leaving-a-poisoned-log.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltaflow_catalog::Catalog;
+use deltaflow_catalog::{Catalog, Edit};
 use deltaflow_dataflow::HeldNodes;
 use deltaflow_ir::{Graph, NodeId, Sharding, ViewPlan};
 use deltaflow_log::{Position, Write};
+use deltaflow_model::ViewId;
+use deltaflow_model::containment::contain;
 use deltaflow_plan::{Migration, Planner};
 
 use crate::threads::blocking_if;
@@ -29,6 +31,8 @@ pub(super) struct Lookahead {
     shard_exchanges_at_head: Option<BTreeSet<NodeId>>,
     /// The plans of a replica that leaves out nothing. They are followed only while operators may have to be held.
     all_plans: Planner,
+    /// The views that are not suspended yet, although planning them has failed, and why it has.
+    unplannable: BTreeMap<ViewId, String>,
     is_leaving_out: bool,
 }
 
@@ -44,13 +48,19 @@ impl Lookahead {
         self.is_leaving_out
     }
 
+    /// The views that could not be planned, and why.
+    pub(super) fn unplannable(&self) -> &BTreeMap<ViewId, String> {
+        &self.unplannable
+    }
+
     /// Updates `planner` to the part of the catalog at `position` that still exists at the head. Returns the change to
     /// the dataflow, and the operators to keep running although no view that is left reads them.
     pub(super) fn follow(&mut self, planner: &mut Planner, position: &Position) -> (Migration, HeldNodes) {
         let is_replaying = position.next < self.head.next;
         let surviving = is_replaying.then(|| position.catalog.surviving_in(&self.head.catalog)).flatten();
-        self.is_leaving_out = surviving.is_some() || self.awaits_purge(&position.catalog);
-        let migration = planner.follow(surviving.as_ref().unwrap_or(&position.catalog));
+        let migration = self.plan(planner, surviving.as_ref().unwrap_or(&position.catalog));
+        self.is_leaving_out =
+            surviving.is_some() || !self.unplannable.is_empty() || self.awaits_purge(&position.catalog);
         if surviving.is_none() || self.sharding == Sharding::WHOLE {
             self.all_plans = Planner::default();
             return (migration, HeldNodes::default());
@@ -64,6 +74,36 @@ impl Lookahead {
         let later = self.head.catalog.clone();
         let earlier = catalog.clone();
         blocking_if(is_heavy, move || later.without_purged_rows(&earlier, batches)).await
+    }
+
+    /// Has `planner` follow `catalog`. If that panics, it follows the catalog without the views that cause it to.
+    fn plan(&mut self, planner: &mut Planner, catalog: &Catalog) -> Migration {
+        let sharding = self.sharding;
+        let attempt = |catalog: &Catalog| {
+            contain(|| {
+                let mut next = planner.clone();
+                let migration = next.follow(catalog);
+                check_sharding(&migration, sharding);
+                (next, migration)
+            })
+        };
+        self.unplannable.clear();
+        let (next, migration) = attempt(catalog).unwrap_or_else(|_| {
+            // Views come in the order of their ids, so one that fails is suspended before those that read it are tried.
+            let mut rest = catalog.clone();
+            let new = catalog.materialized_views().map(|view| view.id).filter(|&id| planner.plan(id).is_none());
+            for view in BTreeSet::from_iter(new) {
+                if rest.suspension(view).is_none()
+                    && let Err(reason) = contain(|| check_sharding(&Planner::alone(&rest, view), sharding))
+                {
+                    rest.edit(&Edit::Suspend { view, reason: reason.clone() }).expect("the view exists");
+                    self.unplannable.insert(view, reason);
+                }
+            }
+            attempt(&rest).unwrap_or_else(|reason| panic!("no one view is the reason why planning fails: {reason}"))
+        });
+        *planner = next;
+        migration
     }
 
     fn awaits_purge(&self, catalog: &Catalog) -> bool {
@@ -80,7 +120,7 @@ impl Lookahead {
         // Only an operator that is needed at the head, and that no surviving view has started yet, can be one of these.
         let at_head = self.shard_exchanges_at_head.get_or_insert_with(|| {
             let mut planner = surviving.clone();
-            planner.follow(&self.head.catalog);
+            Self { sharding: self.sharding, ..Self::default() }.plan(&mut planner, &self.head.catalog);
             shard_exchanges(&planner, self.sharding).1
         });
         let yet_to_start = &*at_head - &shard_exchanges(surviving, self.sharding).1;
@@ -89,10 +129,18 @@ impl Lookahead {
         }
 
         // Of those, hold the ones that a replica that left out nothing would be running now.
-        self.all_plans.follow(catalog);
+        let mut all_plans = std::mem::take(&mut self.all_plans);
+        Self { sharding: self.sharding, ..Self::default() }.plan(&mut all_plans, catalog);
+        self.all_plans = all_plans;
         let (graph, running) = shard_exchanges(&self.all_plans, self.sharding);
         HeldNodes { graph, nodes: Vec::from_iter(&running & &yet_to_start) }
     }
+}
+
+/// Divides the migration's new views among the shards, as the engine will, so that a panic in doing so comes here first.
+fn check_sharding(migration: &Migration, sharding: Sharding) {
+    let mut plans = Vec::from_iter(migration.views.iter().map(|(_, plan)| plan.clone()));
+    deltaflow_plan::shard_graph(sharding, migration.graph.clone(), plans.iter_mut());
 }
 
 /// The sharded graph of the planner's views, and those of its operators that receive rows from other shards.

@@ -1,7 +1,7 @@
 //! Distinguishes a view that is slow because its tables are large from one that will never finish.
 //!
 //! A view does not advance while it backfills or works through one wide change, and nor does an ad-hoc query until it
-//! answers. Meanwhile it holds back the compaction of all that it reads. On a machine that may be busy, no timeout can
+//! answers. Meanwhile no checkpoint is taken, so the log cannot be trimmed. On a machine that may be busy, no timeout can
 //! tell the two cases apart. So the measure is work: how many rows the view's operators have taken in since it last
 //! advanced, for each row that its tables hold.
 
@@ -51,8 +51,12 @@ impl Stall {
     /// The reason to stop the view, if there is one.
     pub(super) fn over_budget(&self) -> Option<String> {
         let Self { absorbed_by_busiest: made, table_rows, taken, .. } = *self;
-        (taken > GRACE && made / MAX_FAN_OUT > table_rows.max(MAX_FAN_OUT))
-            .then(|| format!("it has made {made} rows out of its tables' {table_rows}, and has still not finished"))
+        (taken > GRACE && made / MAX_FAN_OUT > table_rows.max(MAX_FAN_OUT)).then(|| {
+            format!(
+                "it has made {made} rows out of its tables' {table_rows}, and has still not finished. \
+                 Look for a join that lacks a condition, or a recursion or a series that lacks a bound"
+            )
+        })
     }
 }
 

@@ -234,3 +234,26 @@ async fn a_replica_whose_checkpoints_fail_does_not_keep_the_log_from_being_trimm
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_that_makes_the_planner_panic_is_suspended_and_the_replica_carries_on() {
+    let mut world = TestWorld::new().await;
+    let replicas = start(&world, "replica", 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
+
+    // The binder never makes a view that reads a column which its table lacks.
+    let catalog = world.writer.head().await.unwrap().catalog;
+    let script = deltaflow_sql::parse("CREATE MATERIALIZED VIEW broken AS SELECT hub FROM parcels").unwrap();
+    let Statement::Define { mut edits, .. } = script[0].bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
+    let Some(Edit::Create(deltaflow_catalog::Item::View(view))) = edits.first_mut() else { panic!() };
+    let view = Arc::make_mut(view);
+    let id = view.id;
+    let missing = deltaflow_scalar::Expr::Column(99, deltaflow_model::Type::Int8);
+    view.relation = view.relation.clone().project(vec![missing]);
+    world.writer.change_catalog(CatalogChange { version: catalog.version(), edits }).await.unwrap().unwrap();
+
+    until(async || world.writer.latest().catalog.suspension(id).is_some()).await;
+    assert!(world.writer.latest().catalog.suspension(id).unwrap().contains("a bug to report"));
+    let stamp = auditor.audit(&mut world).await;
+    world.checkpointed("replica", stamp).await;
+}

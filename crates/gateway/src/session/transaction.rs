@@ -9,6 +9,7 @@ use std::sync::Arc;
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Privilege};
 use deltaflow_ir::Statistics;
 use deltaflow_log::{Position, Reading, TableLease, Write};
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
 use deltaflow_plan::{choose_plans, tables_to_measure};
 use deltaflow_sql::Statement;
@@ -253,12 +254,12 @@ impl Transaction {
         let mut draft = self.catalog.clone();
         let drop_edits = self.shadow_views.as_ref().map(|it| it.drop_edits(&draft)).unwrap_or_default();
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
-        let plans = self.choose_plans(draft).await;
+        let plans = self.choose_plans(draft).await?;
         Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), drop_edits, plans].concat() })
     }
 
     /// Returns the edits that record the plans of the new views in `draft`.
-    pub(super) async fn choose_plans(&mut self, mut draft: Catalog) -> Vec<Edit> {
+    pub(super) async fn choose_plans(&mut self, mut draft: Catalog) -> Result<Vec<Edit>> {
         if self.statistics.is_none() {
             let tables: BTreeSet<_> =
                 draft.unplanned_views().flat_map(|view| tables_to_measure(&draft, &view.relation)).collect();
@@ -266,7 +267,9 @@ impl Transaction {
             self.statistics = Some(self.gateway.replicas.statistics(committed, self.head.time).await);
         }
         let measured = self.statistics.clone().unwrap_or_default();
-        offload(move || choose_plans(&mut draft, &measured)).await
+        // A bug in the planner fails only the statement.
+        let plans = offload(move || contain(|| choose_plans(&mut draft, &measured))).await;
+        plans.map_err(|reason| Error::new(Code::TooComplex, format!("the view could not be planned: {reason}")))
     }
 
     async fn commit_rows(

@@ -10,6 +10,7 @@ use deltaflow_catalog::{AdHocQuery, Build};
 use deltaflow_dataflow::{Command, Opening, statistics_of};
 use deltaflow_log::flow_control::{BackpressureDecision, ViewBackpressure};
 use deltaflow_log::{LogReader, Position, Progress, Tick, Writer};
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use deltaflow_plan::{Migration, Planner, tables_to_measure};
 use deltaflow_scalar::meter;
@@ -194,7 +195,10 @@ impl Driver {
         let sketches = self.health.lock().sketches.clone().unwrap_or_default();
         let plan = move || {
             let measured = statistics_of(sketches.read(&tables));
-            meter::within(room_bytes, || planner.query(&relation, now, measured)).unwrap_or_else(too_large)
+            contain(|| meter::within(room_bytes, || planner.query(&relation, now, measured)).unwrap_or_else(too_large))
+                .unwrap_or_else(|reason| {
+                    Err(Error::new(Code::TooComplex, format!("the query could not be planned: {reason}")))
+                })
         };
         let (graph, plan) = match blocking(plan).await {
             Ok(planned) => planned,

@@ -48,6 +48,7 @@ impl Driver {
         let views = self.publisher.feed.listing().views;
         let ended = views.values().filter(|view| view.complete().is_none());
         let failed = ended.filter_map(|view| Some((view.id(), view.failure()?.message))).chain(self.failed.clone());
+        let failed = failed.chain(self.lookahead.unplannable().clone());
         let exploding = stalls.iter().filter_map(|(view, stall)| Some((*view, stall.over_budget()?)));
         let lagging = self.lags().filter(|&(_, lag)| lag > STRAGGLING_AFTER);
 
@@ -152,8 +153,8 @@ impl Driver {
             Resource::Disk => (Cause::Disk, "disk"),
         };
         let footprints: Vec<_> = self.footprints.iter().map(|(&id, footprint)| (id, footprint.nodes.clone())).collect();
-        let (dominant_view, held) =
-            memory::dominant_view(&by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes), &footprints)?;
+        let bytes = by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes + node.waiting_bytes);
+        let (dominant_view, held) = memory::dominant_view(&bytes, &footprints)?;
         let reason = format!("it holds {} MiB on a node that is running out of {resource}", held >> 20);
         Some((dominant_view, Trouble { cause, reason }))
     }
