@@ -72,7 +72,8 @@ impl Spillable for Chunk {
     }
 
     fn weight(&self) -> usize {
-        self.heap_weight()
+        // Rows that share a long string weigh more than their memory.
+        self.heap_weight().max(Chunk::weight(self))
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use deltaflow_ir::Place;
 use deltaflow_model::containment;
 
+use crate::operators::WorkingMemory;
 use crate::{EngineReport, MemoryBudget, TableSketches, WorkerStats};
 
 /// The state that all of the engine's threads share.
@@ -17,6 +18,7 @@ pub(crate) struct EngineContext {
     pub(crate) threads: usize,
     pub(crate) stopping: AtomicBool,
     pub(crate) memory: Arc<MemoryBudget>,
+    pub(crate) working_memory: Arc<WorkingMemory>,
     pub(crate) stats: Mutex<BTreeMap<usize, WorkerStats>>,
     pub(crate) sketches: TableSketches,
     pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,

@@ -17,6 +17,7 @@ use timely::communication::{Allocator, Hooks, WorkerGuards, initialize_from};
 
 use crate::collector::CollectorEvent;
 use crate::context::{EngineContext, lock};
+use crate::operators::WorkingMemory;
 use crate::peer::PeerStream;
 use crate::worker::{self, FirstWorkerLinks, WorkerCommand};
 use crate::worker_commands::WorkerCommands;
@@ -84,6 +85,7 @@ impl Engine {
             threads: shape.threads,
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
+            working_memory: WorkingMemory::new(&shape.memory),
             stats: Mutex::default(),
             sketches: TableSketches::default(),
             report: Box::new(report),

@@ -74,7 +74,7 @@ impl Chunk {
     }
 
     /// Cuts the chunk into pieces that each weigh at most `limit`, or are one row.
-    pub fn pieces(&self, limit: usize) -> impl Iterator<Item = Self> {
+    pub fn pieces(&self, limit: usize) -> impl Iterator<Item = Self> + use<> {
         let fixed = self.fixed_row_bytes();
         let ranges = if fixed <= NARROW_ROW_BYTES && self.long_strings().next().is_none() {
             (0..self.len()).step_by(limit).map(|start| start..self.len().min(start + limit)).collect()
@@ -82,7 +82,8 @@ impl Chunk {
             let sizes = self.long_string_bytes_by_row().into_iter().map(|long| NARROW_ROW_BYTES.max(fixed + long));
             ranges_within(limit.saturating_mul(NARROW_ROW_BYTES), sizes)
         };
-        ranges.into_iter().map(|rows| self.slice(rows))
+        let whole = self.clone();
+        ranges.into_iter().map(move |rows| whole.slice(rows))
     }
 
     /// The columns that may have long strings.

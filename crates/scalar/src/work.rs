@@ -8,7 +8,9 @@
 //! error as a reason to backtrack, and the planner has no errors. See `journal/bounding-the-cost-of-sql.md`.
 //!
 //! Invariant: work that is given a budget changes nothing that outlives it, so it can be abandoned at any point.
-//! Outside [`within`], as on the dataflow's threads, [`spend`] does nothing.
+//! Outside a budget, [`spend`] does nothing.
+//!
+//! The dataflow's threads use the same units to bound the functions whose time is more than linear in their arguments.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -16,6 +18,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 thread_local! {
     /// The units that are left, or `None` if this thread has no budget.
     static REMAINING: Cell<Option<usize>> = const { Cell::new(None) };
+    /// Whether the budget leaves out the work that is linear in the size of values.
+    static IS_FOR_FUNCTIONS: Cell<bool> = const { Cell::new(false) };
 }
 
 /// What [`spend`] unwinds with. Unlike a panic, it does not run the process's panic hook.
@@ -23,9 +27,29 @@ struct Exhausted;
 
 /// Runs `work`, and returns `None` if it would spend more than `units`. An enclosing budget is not charged.
 pub fn within<T>(units: usize, work: impl FnOnce() -> T) -> Option<T> {
+    run(units, false, work)
+}
+
+/// The same as [`within`], but counts only what functions charge for their own work, and not the values that evaluating
+/// an expression passes around. The [`meter`](crate::meter) bounds those.
+pub fn of_functions_within<T>(units: usize, work: impl FnOnce() -> T) -> Option<T> {
+    run(units, true, work)
+}
+
+/// Charges for computing and copying a value.
+#[inline]
+pub(crate) fn spend_on_value(units: usize) {
+    if !IS_FOR_FUNCTIONS.get() {
+        spend(units);
+    }
+}
+
+fn run<T>(units: usize, is_for_functions: bool, work: impl FnOnce() -> T) -> Option<T> {
     let enclosing = REMAINING.replace(Some(units));
+    let was_for_functions = IS_FOR_FUNCTIONS.replace(is_for_functions);
     let outcome = catch_unwind(AssertUnwindSafe(work));
     REMAINING.set(enclosing);
+    IS_FOR_FUNCTIONS.set(was_for_functions);
     match outcome {
         Ok(value) => Some(value),
         Err(payload) if payload.is::<Exhausted>() => None,

@@ -141,3 +141,47 @@ async fn a_view_is_gauged_as_broken_for_as_long_as_a_row_breaks_it() {
     engine.get("/v1/views/shares").await.expect(200);
     assert!(gauged(&engine, "view_broken").await.is_empty());
 }
+
+#[tokio::test]
+async fn a_row_that_takes_too_long_suspends_its_view_and_a_long_row_that_is_quick_does_not() {
+    let text = "repeat('p', n)";
+    let engine = Engine::with(&format!(
+        r"{TABLE} CREATE MATERIALIZED VIEW liked AS SELECT hub FROM t WHERE {text} LIKE '%' || repeat('p', n / 2) || '_x%';
+         CREATE MATERIALIZED VIEW matched AS SELECT hub FROM t WHERE {text} ~ '(p|q{{2}}){{900}}x';
+         CREATE MATERIALIZED VIEW trimmed AS SELECT btrim({text}, repeat('q', n) || 'p') FROM t;
+         CREATE MATERIALIZED VIEW quick AS SELECT length(regexp_replace(repeat('p ', n / 2), '\s+', '', 'g')),
+           {text} ~ '\w+@\w+' AS mail, length(translate({text}, repeat('q', n) || 'p', '')) AS rest FROM t"
+    ))
+    .await;
+    engine.csv("t", "hub,n\n1,120000\n").await.expect(200);
+    for view in ["liked", "matched", "trimmed"] {
+        assert!(suspension(&engine, view).await.contains("one row takes too long"));
+    }
+    assert_eq!(engine.rows("TABLE quick").await, json!([[60_000, false, 0]]));
+}
+
+#[tokio::test]
+async fn a_group_that_cannot_be_divided_and_does_not_fit_suspends_its_view_but_as_many_rows_in_parts_do_not() {
+    let data = TempDir::new().unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"exec "$0" "$@" --memory=256MiB"#, env!("CARGO_BIN_EXE_deltaflow")]);
+    let (_child, client) = launch(command, data.path()).await;
+    let rows = "(SELECT hub, g, repeat(md5(g::text), 300) AS s FROM t, generate_series(1, n) g) r";
+    let framed = |frame| format!("SELECT count(m) FROM (SELECT max(s) OVER (ORDER BY g ROWS {frame}) m FROM {rows}) x");
+    let views = [
+        ("kept", format!("SELECT count(s) FROM (SELECT s FROM {rows} ORDER BY g LIMIT 1000000) x")),
+        ("listed", format!("SELECT length(string_agg(s, '')) FROM {rows}")),
+        ("suffixes", framed("BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING")),
+        ("running", framed("UNBOUNDED PRECEDING")),
+    ];
+    client.sql(TABLE).await.expect(200);
+    for (name, query) in &views {
+        client.sql(&format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await.expect(200);
+    }
+    client.csv("t", "hub,n\n1,8000\n").await.expect(200);
+    for (name, _) in &views[..3] {
+        let message = suspension(&client, name).await;
+        assert!(message.contains("would take more than 64 MiB at once"), "{message}");
+    }
+    assert_eq!(client.rows("TABLE running").await, json!([[8000]]));
+}

@@ -54,7 +54,8 @@ impl TopKCandidates {
         let term = format.order.iter().position(|term| term.column == self.expiry.column);
         let sample = run.pages().iter().step_by(run.pages().len().div_ceil(SAMPLES).max(1));
         let is_expired = |value: &Value| matches!(*value, Value::Word(time) if self.expiry.of(time) <= before(since));
-        let expired = sample.clone().filter(|page| term.is_some_and(|term| is_expired(&page.last.values[term])));
+        let expired =
+            sample.clone().filter(|page| term.and_then(|term| page.last.values.get(term)).is_some_and(is_expired));
         run.len() * expired.count() / sample.count().max(1)
     }
 }

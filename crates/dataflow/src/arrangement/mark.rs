@@ -34,6 +34,19 @@ impl RowMark {
         Self { rank, values: values.collect() }
     }
 
+    /// This mark, or only its rank if its values are too wide to keep in memory for every page. The limit is under a
+    /// hundredth of a full page.
+    pub(super) fn without_wide_values(self) -> Self {
+        const MAX_BYTES: usize = 4 << 10;
+        let bytes = self.values.iter().map(|value| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 });
+        if bytes.sum::<usize>() > MAX_BYTES { Self { values: Vec::new(), ..self } } else { self }
+    }
+
+    /// Whether the mark has every term that distinguishes the rows of a run.
+    pub(super) fn is_whole(&self, format: &RunFormat) -> bool {
+        self.values.len() == format.stored_order().len()
+    }
+
     /// Compares `whole`, a mark that has every term, with this mark. `Less` means that `whole` sorts first.
     pub(super) fn compare_mark(&self, format: &RunFormat, whole: &Self) -> Ordering {
         let terms = format.order.iter().zip(&whole.values).zip(&self.values);

@@ -2,8 +2,7 @@
 
 use std::cmp::Ordering;
 
-use deltaflow_model::Chunk;
-
+use super::cursor::MergeCursor;
 use super::mark::RowMark;
 use super::snapshot::Snapshot;
 
@@ -13,7 +12,7 @@ impl Snapshot {
     /// On each side, some run contributes at least `before` or `after` updates, unless the key has no more. The two
     /// flags say whether rows were left out at the start and at the end. Rows that tie in the terms of `at` are never
     /// separated.
-    pub(crate) fn around(&self, key: &RowMark, at: &RowMark, [before, after]: [usize; 2]) -> (Chunk, [bool; 2]) {
+    pub(crate) fn around(&self, key: &RowMark, at: &RowMark, [before, after]: [usize; 2]) -> (MergeCursor, [bool; 2]) {
         let mut firsts = Vec::new();
         let mut lasts = Vec::new();
         // Each run with more rows than were asked for proposes a bound on that side.
@@ -34,7 +33,6 @@ impl Snapshot {
         let first = firsts.into_iter().max_by(order);
         let last = lasts.into_iter().min_by(order);
         let pieces = self.between(first.as_ref().unwrap_or(key), last.as_ref().unwrap_or(key));
-        let rows = Chunk::concat(&pieces.chain([Chunk::empty(&self.format.layouts)]).collect::<Vec<_>>());
-        (self.format.sort(&rows).rows, [first.is_some(), last.is_some()])
+        (pieces, [first.is_some(), last.is_some()])
     }
 }

@@ -26,7 +26,7 @@ pub(super) const PAGE_ROWS: usize = 2048;
 /// Wide rows are divided into pages of between this size and twice it, so that reading one row back from disk stays
 /// cheap.
 const PAGE_BYTES: usize = PAGE_ROWS * NARROW_ROW_BYTES;
-/// A page's last row is never spilled. With this many rows to a page, that is at most a sixteenth of the state.
+/// A page of wide rows still has this many, since a long string that they share is stored once in each page.
 const MIN_ROWS: usize = 16;
 /// A page of twice this size is divided however few rows it has. This size holds `MIN_ROWS` rows of 1 MiB each.
 const LARGE_PAGE_BYTES: usize = 16 << 20;
@@ -36,7 +36,8 @@ const LARGE_PAGE_BYTES: usize = 16 << 20;
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
     pub(super) filter: RankFilter,
-    /// The sort key of the last row, so that a search can skip the page without reading its rows.
+    /// The sort key of the last row, so that a search can skip the page without reading its rows. Of a wide row it has
+    /// only the rank.
     pub(super) last: RowMark,
     pub(super) len: usize,
     /// How many rows have a negative diff.

@@ -130,6 +130,7 @@ impl Run {
     fn push_range(&mut self, format: &RunFormat, sorted: &Sorted, stored: &Chunk, range: Range<usize>) {
         let Sorted { ranks, rows } = sorted;
         let last = RowMark::of_row(format, ranks[range.end - 1], rows, range.end - 1, format.stored_order().len());
+        let last = last.without_wide_values();
         let page = Page::new(ranks, stored, range.clone(), last);
         match page.pages_needed() {
             1 => self.push_page(Arc::new(page)),
@@ -233,10 +234,13 @@ impl Run {
         if positions.is_empty() {
             return positions.start;
         }
-        // Find the page from the last row of each, which is always in memory.
+        // Find the page from the last row of each, which is in memory unless it is wide.
         let is_passed = |page: usize| {
             let ranks = self.outlines[page].0.last.cmp(&mark.rank);
-            before(ranks.then_with(|| mark.compare_mark(format, &self.pages[page].last)))
+            if mark.values.is_empty() {
+                return before(ranks);
+            }
+            before(ranks.then_with(|| mark.compare_mark(format, &self.last_mark(format, page))))
         };
         let may_hold = |page: usize| self.start_of(page) < positions.end;
         let index = gallop(self.page_of(positions.start)..self.pages.len(), |page| may_hold(page) && is_passed(page));
@@ -256,12 +260,18 @@ impl Run {
         (self.start_of(index) + row).clamp(positions.start, positions.end)
     }
 
+    /// The mark of the last row of a page.
+    fn last_mark(&self, format: &RunFormat, page: usize) -> Cow<'_, RowMark> {
+        let last = &self.pages[page].last;
+        if last.is_whole(format) { Cow::Borrowed(last) } else { self.mark_at(format, self.outlines[page].1 - 1) }
+    }
+
     /// The mark of the row at `position`.
     pub(super) fn mark_at(&self, format: &RunFormat, position: usize) -> Cow<'_, RowMark> {
         let index = self.page_of(position);
         let page = &self.pages[index];
         let row = position - self.start_of(index);
-        if row + 1 == page.len {
+        if row + 1 == page.len && page.last.is_whole(format) {
             return Cow::Borrowed(&page.last);
         }
         let body = page.body();

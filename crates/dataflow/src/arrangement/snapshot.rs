@@ -80,15 +80,24 @@ impl Snapshot {
 
     /// Returns all the rows under the keys of `groups`, consolidated, group by group, and sorted within each group.
     pub(crate) fn lookup(&self, groups: &Groups) -> Found {
-        let found = self.find(groups, &self.every_column());
+        self.lookup_within(groups, usize::MAX).expect("there is no limit")
+    }
+
+    /// The same as [`lookup`](Self::lookup), unless that would read updates of more than `max_weight`.
+    pub(crate) fn lookup_within(&self, groups: &Groups, max_weight: usize) -> Option<Found> {
+        let hits = self.locate(groups, (0..groups.len() as u32).collect(), self.format.is_unique);
+        if hits.iter().map(|hit| hit.page.weight_of(hit.rows.len())).sum::<usize>() > max_weight {
+            return None;
+        }
+        let found = self.resolve(groups, &hits, &self.every_column());
         if !self.format.is_unique {
-            return self.in_order(&found);
+            return Some(self.in_order(&found));
         }
         // A unique key has at most one row, so the rows only need to be put in the order of their groups.
         let mut rows = vec![u32::MAX; groups.len()];
         found.groups.iter().zip(0..).for_each(|(&group, row)| rows[group as usize] = row);
         rows.retain(|&row| row != u32::MAX);
-        found.gather(&rows)
+        Some(found.gather(&rows))
     }
 
     /// How many rows there are under each key of `groups`.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use deltaflow_ir::JoinKind;
 use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder, diffs};
 
-use super::{Intake, PhysicalOperator, Pieces, one};
+use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, one};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::{ArrangementReader, Found, Groups, Picks, RunFormat, Snapshot, Sorted};
 
@@ -167,7 +167,7 @@ pub(super) fn pair_up(changes: Groups, side: JoinInput, other: Snapshot, read: C
     let pieces = other.lookup_in_pieces(Rc::clone(&changes), Rc::clone(&read.0[1 - side as usize]));
     let pairs =
         move |found| Pairs { changes: Rc::clone(&changes), side, found, read: read.clone(), next: Some((0, 0)) };
-    Box::new(pieces.flat_map(pairs))
+    in_bounded_pieces(pieces.flat_map(pairs))
 }
 
 /// The pairs for one piece of a lookup. It yields at least one piece, even an empty one, so that the worker can turn to

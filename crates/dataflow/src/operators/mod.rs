@@ -3,6 +3,9 @@
 //! An operator takes the changes to its inputs at one time, and returns the changes to its output. Its work is
 //! proportional to the rows that change, not to the rows that it holds. It keeps all its state in [`Arrangement`]s, and
 //! knows nothing of other workers.
+//!
+//! Invariant: an operator does its work as its output is drawn, and each piece takes little time and memory. What cannot
+//! be divided reserves its memory first (`workspace`).
 
 mod arrange;
 mod clock;
@@ -10,23 +13,29 @@ mod distinct;
 mod join;
 mod list;
 mod number;
+mod pacing;
 mod ranking;
 mod recursion;
 mod rowwise;
 mod schedule;
 mod series;
+mod sort_buffer;
 mod sum;
 mod table;
 mod temporal;
 mod top;
 mod window;
+mod workspace;
 
 use std::collections::BTreeSet;
 
 use deltaflow_ir::{Graph, Node, NodeId};
-use deltaflow_model::{Chunk, CommitTime, Diff, ValueRef, containment, diffs};
+use deltaflow_model::{Chunk, CommitTime};
+use itertools::Either;
 
 pub(crate) use self::table::{Narrow, content as table_content};
+pub(crate) use self::workspace::{WorkingMemory, Workspace};
+use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, RunFormat, Snapshot};
 use crate::table_sketch::SharedSketch;
 
@@ -40,6 +49,12 @@ pub(crate) type Preparation = Box<dyn Fn(Chunk) -> Chunk>;
 pub(crate) trait PhysicalOperator {
     /// Takes in some of the `changes` to each input at `time`. Its state is up to date once the output has been read.
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces;
+
+    /// Takes the place of [`step`](Self::step) for all but the last part of a time, if the operator asks for
+    /// [whole times](Intake::WholeTimes).
+    fn stage(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        self.step(time, changes)
+    }
 
     /// Promises that no more steps will come at times before `frontier`.
     fn advance_to(&mut self, _frontier: CommitTime) {}
@@ -78,8 +93,8 @@ pub(crate) enum Intake {
     AsItComes,
     /// Times in order, beginning before they are complete. Retractions come after the additions that they undo.
     InParts,
-    /// Like [`InParts`](Self::InParts), but only once a time is complete, and in the largest steps that memory allows.
-    /// This is for operators whose every step may cost as much as a whole group.
+    /// Like [`InParts`](Self::InParts), but only once a time is complete, and the operator is told which part is the last. This is for
+    /// operators that would redo much of their work for each part.
     WholeTimes,
     /// Times in order, once they are complete. Chunks come as they were sent, in the order in which they were.
     InOrder,
@@ -114,6 +129,7 @@ pub(crate) fn build<'a>(
     graph: &Graph,
     id: NodeId,
     now: CommitTime,
+    workspace: Workspace,
     arrangements: impl Fn(NodeId) -> &'a [Arrangement],
 ) -> Box<dyn PhysicalOperator> {
     let own = arrangements(id);
@@ -127,12 +143,14 @@ pub(crate) fn build<'a>(
         Node::Arrange { .. } => Box::new(arrange::ArrangeOperator(own[0].clone())),
         Node::Distinct { .. } => Box::new(distinct::DistinctOperator(sum::SumOperator(own[0].clone()))),
         Node::Sum { .. } => Box::new(sum::SumOperator(own[0].clone())),
-        Node::List { .. } => Box::new(list::ListOperator { lists: own[0].clone(), entries: own[1].clone() }),
-        Node::Top { top, .. } => Box::new(top::TopOperator::new(top, own)),
-        Node::Number { order, ranking, .. } => Box::new(number::NumberOperator::new(&own[0], order, *ranking)),
-        Node::Window { framing, .. } => Box::new(window::WindowOperator::new(framing, &own[0])),
+        Node::List { .. } => Box::new(list::ListOperator::new(own, workspace)),
+        Node::Top { top, .. } => Box::new(top::TopOperator::new(top, own, workspace)),
+        Node::Number { order, ranking, .. } => {
+            Box::new(number::NumberOperator::new(&own[0], order, *ranking, workspace))
+        }
+        Node::Window { framing, .. } => Box::new(window::WindowOperator::new(framing, &own[0], workspace)),
         Node::Series { count, .. } => Box::new(series::SeriesOperator(*count)),
-        Node::Recursion { recursion, .. } => Box::new(recursion::RecursionOperator::new(recursion, own)),
+        Node::Recursion { recursion, .. } => Box::new(recursion::RecursionOperator::new(recursion, own, workspace)),
         Node::Join { left, right, kind } => {
             let [left, right] = [left, right].map(|&side| arrangements(side)[0].reader(now));
             Box::new(join::JoinOperator::new(left, right, *kind))
@@ -143,7 +161,7 @@ pub(crate) fn build<'a>(
         | Node::Repeat { .. }
         | Node::Broadcast { .. }
         | Node::OnWorker { .. }
-        | Node::Union(_)) => Box::new(rowwise::RowwiseOperator::new(node)),
+        | Node::Union(_)) => Box::new(rowwise::RowwiseOperator::new(node, &workspace)),
     }
 }
 
@@ -165,8 +183,9 @@ pub(crate) fn content(
     now: CommitTime,
     state: &dyn Fn(NodeId) -> Snapshot,
     worker: usize,
+    workspace: &Workspace,
 ) -> Pieces {
-    let of = |input: NodeId| content(graph, input, now, state, worker);
+    let of = |input: NodeId| content(graph, input, now, state, worker, workspace);
     match graph.node(id) {
         Node::Constant { layouts, rows } => {
             let share = if worker == 0 { &rows[..] } else { &[] };
@@ -191,7 +210,7 @@ pub(crate) fn content(
         &Node::Series { input, count } => Box::new(of(input).flat_map(move |rows| series::expand(rows, count))),
         node @ (Node::Map { .. } | Node::Failures { .. } | Node::Repeat { .. } | Node::Union(_)) => {
             let inputs: Vec<Pieces> = node.inputs().into_iter().map(of).collect();
-            rowwise::RowwiseOperator::new(node).pieces(inputs.into_iter().flatten())
+            rowwise::RowwiseOperator::new(node, workspace).pieces(inputs.into_iter().flatten())
         }
     }
 }
@@ -217,26 +236,13 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
     }
 }
 
-/// Fails the view if there is no room to list each copy of `rows` separately, as window functions must. A few rows out
-/// of a join can stand for trillions.
-fn check_expansion(rows: &Chunk) {
-    /// The memory that the repeated rows may take. The operator's own lists and its output take several times as much.
-    const MAX_EXPANDED_BYTES: usize = 256 << 20;
-    let repeats = (diffs::volume(rows.diffs()) as usize).saturating_sub(rows.len());
-    if repeats == 0 {
-        return;
-    }
-    // Rows differ in width, so each is charged for its own repeats.
-    let value_bytes =
-        |value: ValueRef<'_>| size_of::<i64>() + if let ValueRef::Bytes(bytes) = value { bytes.len() } else { 0 };
-    let mut bytes = 0_usize;
-    for (row, &copies) in rows.diffs().iter().enumerate().filter(|&(_, &copies)| copies > 1) {
-        let row_bytes = size_of::<Diff>() + rows.row(row).map(value_bytes).sum::<usize>();
-        bytes = bytes.saturating_add(row_bytes.saturating_mul(copies as usize - 1));
-    }
-    if bytes > MAX_EXPANDED_BYTES {
-        containment::fail(format!("a window function would have to list {repeats} repeated rows at once"));
-    }
+/// Cuts those of `pieces` that are much too heavy. Rows that share one long string take little memory, but whatever
+/// reads them next may copy it for each.
+fn in_bounded_pieces(pieces: impl Iterator<Item = Chunk> + 'static) -> Pieces {
+    Box::new(pieces.flat_map(|piece| match piece.weight() > 4 * PIECE_WEIGHT {
+        true => Either::Left(piece.pieces(PIECE_WEIGHT)),
+        false => Either::Right(std::iter::once(piece)),
+    }))
 }
 
 fn one(piece: Chunk) -> Pieces {

@@ -1,44 +1,63 @@
 //! Numbers the rows of each group, as `row_number`, `rank` and `dense_rank` do, by renumbering every group that
 //! changes.
 
+use std::sync::Arc;
+
 use deltaflow_ir::Ranking;
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
 
 use super::ranking::PlaceCounter;
-use super::{PhysicalOperator, Pieces, check_expansion, first_input, one};
+use super::workspace::{Allowance, BatchTooLarge, Workspace};
+use super::{PhysicalOperator, Pieces, first_input};
 use crate::arrangement::{Arrangement, Groups, RunFormat};
 
+#[derive(Clone)]
 pub(super) struct NumberOperator {
     /// The format of the input, which is that of the output without the number.
-    unnumbered: RunFormat,
-    order: Vec<SortKey>,
+    unnumbered: Arc<RunFormat>,
+    order: Arc<[SortKey]>,
     ranking: Ranking,
     output: Arrangement,
+    workspace: Workspace,
 }
 
 impl PhysicalOperator for NumberOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let format = &self.unnumbered;
         let changes = format.groups(format.sort(&first_input(&changes)));
-        let old = self.output.latest().lookup(&changes).rows;
-        let rows = Chunk::concat(&[old.project(0..format.layouts.len()), changes.rows]);
-        let new = self.number(&format.groups(format.sort(&rows)));
-        one(self.output.apply(time, &Chunk::concat(&[old.negate(), new])))
+        let operator = self.clone();
+        let purpose = "the rows of one ranked group, with repeated rows listed separately,";
+        self.workspace
+            .in_batches(format, changes, purpose, move |changes, allowance| operator.renumber(time, changes, allowance))
     }
 }
 
 impl NumberOperator {
-    pub(super) fn new(output: &Arrangement, order: &[SortKey], ranking: Ranking) -> Self {
+    pub(super) fn new(output: &Arrangement, order: &[SortKey], ranking: Ranking, workspace: Workspace) -> Self {
         let RunFormat { layouts, key, .. } = &**output.format();
-        let unnumbered = RunFormat::new(&layouts[..layouts.len() - 1], key, order);
-        Self { unnumbered, order: order.to_vec(), ranking, output: output.clone() }
+        let unnumbered = Arc::new(RunFormat::new(&layouts[..layouts.len() - 1], key, order));
+        Self { unnumbered, order: order.into(), ranking, output: output.clone(), workspace }
+    }
+
+    /// Applies `changes` to their groups, and returns the changes to the output.
+    fn renumber(
+        &self,
+        time: CommitTime,
+        changes: &Groups,
+        allowance: &mut Allowance<'_>,
+    ) -> Result<Chunk, BatchTooLarge> {
+        let format = &self.unnumbered;
+        let old = allowance.lookup(&self.output.latest(), changes)?.rows;
+        let rows = format.sort(&Chunk::concat(&[old.project(0..format.layouts.len()), changes.rows.clone()]));
+        if self.ranking == Ranking::RowNumber {
+            allowance.take_repeats(&rows.rows)?;
+        }
+        let new = self.number(&format.groups(rows));
+        Ok(self.output.apply(time, &Chunk::concat(&[old.negate(), new])))
     }
 
     /// Appends its number to each row of `groups`, which are whole groups.
     fn number(&self, groups: &Groups) -> Chunk {
-        if self.ranking == Ranking::RowNumber {
-            check_expansion(&groups.rows);
-        }
         // A place is at most one more than the copies before it, so it is in range if their sum is.
         diffs::volume(groups.rows.diffs());
         let order = RowOrder::new(&groups.rows, &groups.rows, &self.order);

@@ -9,16 +9,21 @@
 //! such depth. Depths are settled in ascending order and each depends only on lesser ones, so the rows of a cycle that
 //! has been disconnected cannot keep one another alive. See `journal/recursion.md`.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use deltaflow_ir as ir;
 use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, Type, ValueRef};
 use deltaflow_scalar::{Expr, Map, PreparedMap};
 
 use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
-use super::{Intake, PhysicalOperator, Pieces, first_input, rowwise};
-use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
+use super::pacing::Pacer;
+use super::sort_buffer::SortBuffer;
+use super::workspace::{Allowance, BatchTooLarge, Workspace};
+use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces, rowwise};
+use crate::arrangement::{Arrangement, Groups, Picks, RunFormat, Snapshot};
 
 /// A recursion that goes deeper than this is taken to be endless, and its rows become errors.
 const MAX_STEPS: i64 = 10_000;
@@ -45,16 +50,20 @@ pub(super) struct RecursionOperator {
     /// The rows that have been reached, each followed by its depth and by its key for the join with `edges`.
     reached: Arrangement,
     edges: Arrangement,
+    /// The work that is left at the current time.
+    unsettled: Rc<RefCell<Unsettled>>,
+    /// The pacers of `keying` and of `step`.
+    pacers: [Pacer; 2],
+    workspace: Workspace,
 }
 
-/// The work for one time. It is done as the output is read, since a single change can cause any amount of work.
-struct Descent {
-    recursion: RecursionOperator,
-    time: CommitTime,
-    /// Changes to `reached` that have yet to be followed, each paired with an edge that leads from it.
-    pairs: Pieces,
-    /// By depth, the changes to the derivations of rows. A diff of zero only asks for the row to be examined again.
-    unsettled: BTreeMap<i64, Vec<Chunk>>,
+/// By depth, the rows that have yet to be settled. Each is followed by a column that is true if its diff is a change to
+/// its derivations, and false if the row is only to be examined again.
+struct Unsettled {
+    format: Arc<RunFormat>,
+    by_depth: BTreeMap<i64, SortBuffer>,
+    /// The weight that all the depths together keep in memory.
+    resident_weight: usize,
 }
 
 /// The formats of the output, the ledger, the reached rows and the edges, in that order.
@@ -90,15 +99,29 @@ pub(super) fn input(state: &[Snapshot]) -> Pieces {
 }
 
 impl PhysicalOperator for RecursionOperator {
-    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+    /// Applies the changes to the edges, and queues what they and the seeds derive.
+    fn stage(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         let changes = first_input(&changes);
         let is_edge = changes.column(changes.width() - 1).words();
-        let seeds = changes.project(0..self.width).filter(|row| is_edge[row] == 0);
+        self.put_off(0, &changes.project(0..self.width).filter(|row| is_edge[row] == 0), true);
         let edges = changes.project(self.width..changes.width() - 1).filter(|row| is_edge[row] != 0);
         let edges = by_key(self.edges.format(), &self.edges.apply(time, &edges));
         let read = ColumnsRead::all([self.reached.format(), self.edges.format()]);
-        let pairs = pair_up(edges, JoinInput::Right, self.reached.latest(), read);
-        Box::new(Descent { recursion: self.clone(), time, pairs, unsettled: [(0, vec![seeds])].into() })
+        self.follow(time, pair_up(edges, JoinInput::Right, self.reached.latest(), read))
+    }
+
+    /// Settles one depth after another. It does so as the output is read, since one change can cause any amount of work.
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let staged = self.stage(time, changes);
+        let recursion = self.clone();
+        let depths = std::iter::from_fn(move || {
+            let unsettled = &mut *recursion.unsettled.borrow_mut();
+            let (depth, mut rows) = unsettled.by_depth.pop_first()?;
+            unsettled.resident_weight -= rows.resident_weight();
+            let recursion = recursion.clone();
+            Some(rows.drain().flat_map(move |rows| recursion.settle(time, depth, &rows)))
+        });
+        Box::new(staged.chain(depths.flatten()))
     }
 
     fn intake(&self) -> Intake {
@@ -107,7 +130,7 @@ impl PhysicalOperator for RecursionOperator {
 }
 
 impl RecursionOperator {
-    pub(super) fn new(recursion: &ir::Recursion, arrangements: &[Arrangement]) -> Self {
+    pub(super) fn new(recursion: &ir::Recursion, arrangements: &[Arrangement], workspace: Workspace) -> Self {
         let [output, ledger, reached, edges] = std::array::from_fn(|index| arrangements[index].clone());
         let mut step = recursion.step.clone();
         let depth = |column| Expr::Column(column, Type::Int8);
@@ -116,6 +139,8 @@ impl RecursionOperator {
         let keying =
             Map { filter: Vec::new(), project: row.chain([depth(width)]).chain(recursion.key.clone()).collect() };
         step.project.push(depth(width + edges.format().layouts.len()));
+        let format = RunFormat::new(&ledger.format().layouts[..=width], &Vec::from_iter(0..width), &[]);
+        let unsettled = Unsettled { format: format.into(), by_depth: BTreeMap::new(), resident_weight: 0 };
         Self {
             width,
             all: recursion.all,
@@ -125,6 +150,9 @@ impl RecursionOperator {
             ledger,
             reached,
             edges,
+            unsettled: Rc::new(unsettled.into()),
+            pacers: [Pacer::new(&workspace), Pacer::new(&workspace)],
+            workspace,
         }
     }
 
@@ -134,40 +162,70 @@ impl RecursionOperator {
             [&nulls(&self.output.format().layouts[..self.width], errors.len()), errors.columns()].concat(),
         )
     }
-}
 
-impl Iterator for Descent {
-    type Item = Chunk;
-
-    fn next(&mut self) -> Option<Chunk> {
-        let output = match self.pairs.next() {
-            Some(pairs) => self.follow(&pairs),
-            None => self.unsettled.pop_first().map(|(depth, rows)| self.settle(depth, &Chunk::concat(&rows)))?,
-        };
-        Some(self.recursion.output.apply(self.time, &output))
-    }
-}
-
-impl Descent {
-    /// Applies the recursive step to `pairs`, and queues the resulting rows one depth further down. Returns only
-    /// errors.
-    fn follow(&mut self, pairs: &Chunk) -> Chunk {
-        let width = self.recursion.width;
-        let edge = self.recursion.reached.format().layouts.len();
-        let mapped = self.recursion.step.apply(&pairs.project((0..width).chain(edge..pairs.width()).chain([width])));
-        self.put_off(&mapped.rows, 1);
-        self.recursion.failed(&rowwise::failures(&pairs.project([]), mapped.failures))
+    /// Applies the recursive step to `pairs` of a changed row and an edge, and queues the resulting rows one depth
+    /// further down. The output has only errors.
+    fn follow(&self, time: CommitTime, pairs: Pieces) -> Pieces {
+        let width = self.width;
+        let edge = self.reached.format().layouts.len();
+        let step = Rc::clone(&self.step);
+        let mapped = self.pacers[1].clone().map(pairs, move |pairs| {
+            let mapped = step.apply(&pairs.project((0..width).chain(edge..pairs.width()).chain([width])));
+            (mapped.rows, rowwise::failures(&pairs.project([]), mapped.failures))
+        });
+        let recursion = self.clone();
+        Box::new(mapped.flat_map(move |(rows, errors)| {
+            // The operator takes these rows in like any others, so they count as its work.
+            recursion.workspace.meter.updates.update(|updates| updates + rows.len() as u64);
+            let merging = recursion.put_off_by_depth(&rows, 1, true);
+            std::iter::once(recursion.output.apply(time, &recursion.failed(&errors))).chain(merging)
+        }))
     }
 
-    /// Applies `changes` to the derivations at `depth` and decides which of their rows are reached there. All lesser
-    /// depths must be settled. Returns the changes to the output.
-    fn settle(&mut self, depth: i64, changes: &Chunk) -> Chunk {
-        let RecursionOperator { width, all, ref keying, ref ledger, ref reached, ref edges, .. } = self.recursion;
-        let tally = |rows: &Chunk, tally| followed_by(rows, [ValueRef::Word(depth), ValueRef::Word(tally)]);
-        // Record the changed derivations, and read back all that the ledger has for their rows.
-        ledger.apply(self.time, &tally(changes, TALLIES[0]));
-        let rows = by_key(ledger.format(), &tally(&changes.with_diffs(vec![1; changes.len()]), TALLIES[0]));
-        let found = ledger.latest().lookup(&rows);
+    /// Settles some of the unsettled `rows` of `depth`, and follows those that change. All lesser depths must be settled.
+    fn settle(&self, time: CommitTime, depth: i64, rows: &Chunk) -> Pieces {
+        let is_derivation = rows.column(self.width).words();
+        let entries = tally(&rows.project(0..self.width), depth, TALLIES[0]);
+        self.ledger.apply(time, &entries.filter(|row| is_derivation[row] != 0));
+        let rows = by_key(self.ledger.format(), &entries.with_diffs(vec![1; entries.len()]));
+
+        let recursion = self.clone();
+        let purpose = "the derivations of one row of a recursive query";
+        let outputs = self.workspace.in_batches(self.ledger.format(), rows, purpose, move |rows, allowance| {
+            recursion.decide(time, depth, rows, allowance)
+        });
+        let recursion = self.clone();
+        Box::new(outputs.flat_map(move |output| {
+            let copies = output.project(0..recursion.width).filter(|row| output.column(recursion.width).is_null(row));
+            let onwards = recursion.reach(time, tally(&copies, depth, TALLIES[1]));
+            std::iter::once(recursion.output.apply(time, &output)).chain(onwards)
+        }))
+    }
+
+    /// Records changes to the reached `rows`, each of which is followed by its depth, and follows their edges.
+    fn reach(&self, time: CommitTime, rows: Chunk) -> Pieces {
+        let keying = Rc::clone(&self.keying);
+        let keyed = self.pacers[0].clone().map(std::iter::once(rows), move |rows| keying.apply(&rows).rows);
+        let reached = self.reached.clone();
+        let edges = self.edges.clone();
+        let pairs = in_bounded_pieces(keyed).flat_map(move |keyed| {
+            let keyed = by_key(reached.format(), &reached.apply(time, &keyed));
+            pair_up(keyed, JoinInput::Left, edges.latest(), ColumnsRead::all([reached.format(), edges.format()]))
+        });
+        self.follow(time, Box::new(pairs))
+    }
+
+    /// Decides which of `rows` are reached at `depth`, from all that the ledger has for them. Returns the changes to the
+    /// output.
+    fn decide(
+        &self,
+        time: CommitTime,
+        depth: i64,
+        rows: &Groups,
+        allowance: &mut Allowance<'_>,
+    ) -> Result<Chunk, BatchTooLarge> {
+        let Self { width, all, ref ledger, .. } = *self;
+        let found = allowance.lookup(&ledger.latest(), rows)?;
         let [depths, tallies] = [width, width + 1].map(|column| found.rows.column(column).words());
 
         let mut copies = Picks::with_capacity(rows.len());
@@ -186,38 +244,57 @@ impl Descent {
             // A change here may make a deeper derivation of the same row the least, or stop it from being the least.
             deeper.extend(entries.filter(|&entry| change != [0; 2] && depths[entry] > depth).map(|entry| entry as u32));
         }
-        // Record what is emitted, and queue the join of the changed rows with the edges.
+        // Record what is emitted. A row is its whole key, so each group has one.
         let [copies, errors] = [copies, errors].map(|picks| picks.gather(&rows.rows.project(0..width)));
-        ledger.apply(self.time, &Chunk::concat(&[tally(&copies, TALLIES[1]), tally(&errors, TALLIES[2])]));
-        let keyed = reached.apply(self.time, &keying.apply(&tally(&copies, TALLIES[1])).rows);
-        let read = ColumnsRead::all([reached.format(), edges.format()]);
-        self.pairs = pair_up(by_key(reached.format(), &keyed), JoinInput::Left, edges.latest(), read);
-        self.put_off(&Chunk::new(found.rows.gather_columns(&deeper), vec![0; deeper.len()]), 0);
+        ledger.apply(time, &Chunk::concat(&[tally(&copies, depth, TALLIES[1]), tally(&errors, depth, TALLIES[2])]));
+        drop(self.put_off_by_depth(&Chunk::new(found.rows.gather_columns(&deeper), vec![1; deeper.len()]), 0, false));
 
         let endless =
             || Error::new(Code::TooComplex, "a recursive query has gone too deep or too wide, and may be endless");
         let errors = rowwise::failures(&errors.project([]), errors.positions().map(|row| (row, endless())).collect());
         let no_error = nulls(&[Layout::Word, Layout::Bytes], copies.len());
-        Chunk::concat(&[copies.with_columns([copies.columns(), &no_error].concat()), self.recursion.failed(&errors)])
+        Ok(Chunk::concat(&[copies.with_columns([copies.columns(), &no_error].concat()), self.failed(&errors)]))
     }
 
-    /// Queues `rows`, each of which is followed by a depth, to be settled at that depth plus `further`.
-    fn put_off(&mut self, rows: &Chunk, further: i64) {
-        let width = self.recursion.width;
+    /// Queues `rows`, each of which is followed by a depth, to be settled at that depth plus `further`. Returns the
+    /// merging that is due in those queues.
+    fn put_off_by_depth(&self, rows: &Chunk, further: i64, is_derivation: bool) -> Pieces {
         let mut by_depth: BTreeMap<i64, Vec<u32>> = BTreeMap::new();
-        rows.positions()
-            .zip(rows.column(width).words())
-            .for_each(|(row, &depth)| by_depth.entry(depth).or_default().push(row));
-        for (depth, picks) in by_depth {
-            self.unsettled.entry(depth + further).or_default().push(rows.project(0..width).gather(&picks));
+        for (row, &depth) in rows.positions().zip(rows.column(self.width).words()) {
+            by_depth.entry(depth + further).or_default().push(row);
+        }
+        let rows = rows.project(0..self.width);
+        let put_off = |(depth, picks): (i64, Vec<u32>)| {
+            self.put_off(depth, &rows.gather(&picks), is_derivation);
+            self.unsettled.borrow().by_depth[&depth].merging()
+        };
+        Box::new(Vec::from_iter(by_depth.into_iter().map(put_off)).into_iter().flatten())
+    }
+
+    /// Queues `rows` to be settled at `depth`.
+    fn put_off(&self, depth: i64, rows: &Chunk, is_derivation: bool) {
+        let Unsettled { format, by_depth, resident_weight } = &mut *self.unsettled.borrow_mut();
+        let queue = by_depth.entry(depth).or_insert_with(|| SortBuffer::new(format, &self.workspace));
+        *resident_weight -= queue.resident_weight();
+        queue.push(followed_by(rows, &[is_derivation.into()]));
+        *resident_weight += queue.resident_weight();
+        if *resident_weight > 8 * self.workspace.piece_weight() {
+            by_depth.values_mut().for_each(SortBuffer::spill);
+            *resident_weight = 0;
         }
     }
+}
+
+/// Turns `rows` into entries of the ledger.
+fn tally(rows: &Chunk, depth: i64, tally: i64) -> Chunk {
+    followed_by(rows, &[depth, tally])
 }
 
 fn nulls(layouts: &[Layout], len: usize) -> Vec<Column> {
     layouts.iter().map(|&layout| Column::repeat(layout, ValueRef::Null, len)).collect()
 }
 
-fn followed_by(rows: &Chunk, words: [ValueRef<'_>; 2]) -> Chunk {
-    rows.with_columns([rows.columns(), &words.map(|word| Column::repeat(Layout::Word, word, rows.len()))].concat())
+fn followed_by(rows: &Chunk, words: &[i64]) -> Chunk {
+    let words = words.iter().map(|&word| Column::repeat(Layout::Word, ValueRef::Word(word), rows.len()));
+    rows.with_columns(rows.columns().iter().cloned().chain(words).collect())
 }

@@ -2,7 +2,7 @@
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use super::{Intake, PhysicalOperator, Pieces};
+use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces};
 use crate::PIECE_WEIGHT;
 
 /// The field is the position of the column to count up to.
@@ -20,12 +20,12 @@ impl PhysicalOperator for SeriesOperator {
 }
 
 /// Repeats each row once for each number from 1 to its value in the column `count`, and appends that number.
-pub(super) fn expand(rows: Chunk, count: usize) -> impl Iterator<Item = Chunk> {
+pub(super) fn expand(rows: Chunk, count: usize) -> Pieces {
     let counts = rows.column(count).words().to_vec();
     let mut pairs = (0..).zip(counts).flat_map(|(row, count)| (1..=count).map(move |number| (row, number)));
-    std::iter::from_fn(move || {
+    in_bounded_pieces(std::iter::from_fn(move || {
         let (picks, numbers): (Vec<u32>, Vec<i64>) = pairs.by_ref().take(PIECE_WEIGHT).unzip();
         let picked = (!picks.is_empty()).then(|| rows.gather(&picks))?;
         Some(picked.with_columns([picked.columns(), &[numbers.into()]].concat()))
-    })
+    }))
 }

@@ -13,9 +13,12 @@ use deltaflow_ir::{Losers, Ranking};
 use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs};
 
 use super::ranking::PlaceCounter;
-use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
+use super::workspace::{Allowance, BatchTooLarge, Workspace};
+use super::{PhysicalOperator, Pieces, Preparation, first_input};
+use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot, TopKCandidates};
 
+#[derive(Clone)]
 pub(super) struct TopOperator {
     /// The last place that wins.
     limit: Diff,
@@ -26,6 +29,7 @@ pub(super) struct TopOperator {
     winners: Arrangement,
     /// The winners, and the losers that may win later. It is `None` if no loser ever can.
     retained: Option<Arrangement>,
+    workspace: Workspace,
 }
 
 /// The formats of the winners and, if any losers are kept, of the retained rows.
@@ -58,8 +62,47 @@ impl PhysicalOperator for TopOperator {
                 .defer(time, candidate_rows.map_or_else(|| changes.rows.clone(), |rows| changes.rows.gather(&rows)));
             retained.forget_before(time);
         }
+        let top = self.clone();
+        let purpose = "the first rows of one group, which LIMIT or a bound on a rank keeps,";
+        self.workspace
+            .in_batches(format, changes, purpose, move |changes, allowance| top.revise(time, changes, allowance))
+    }
+
+    /// A row is often replaced by one that differs only in columns that have been projected away. Consolidating cancels
+    /// the two before they are routed and sorted.
+    fn preparation(&self) -> Preparation {
+        let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates.is_none());
+        Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
+    }
+}
+
+impl TopOperator {
+    pub(super) fn new(top: &ir::Top, arrangements: &[Arrangement], workspace: Workspace) -> Self {
+        let decides = |term: &&SortKey| {
+            top.ranking == Ranking::RowNumber
+                || top.group.contains(&term.column)
+                || top.order.iter().any(|key| key.column == term.column)
+        };
+        Self {
+            limit: top.limit.min(Diff::MAX as u64 - 1) as Diff,
+            ranking: top.ranking,
+            deciding_terms: arrangements[0].format().order.iter().take_while(decides).count(),
+            winners: arrangements[0].clone(),
+            retained: arrangements.get(1).cloned(),
+            workspace,
+        }
+    }
+
+    /// Applies `changes` to the winners of their groups, and returns the changes to the output.
+    fn revise(
+        &self,
+        time: CommitTime,
+        changes: &Groups,
+        allowance: &mut Allowance<'_>,
+    ) -> Result<Chunk, BatchTooLarge> {
+        let format = self.winners.format();
         // Settle each changed group from its old winners and its changes alone.
-        let old = self.winners.latest().lookup(&changes);
+        let old = allowance.lookup(&self.winners.latest(), changes)?;
 
         let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
         let selection = WinnerSelection::new(self, &rows);
@@ -85,36 +128,12 @@ impl PhysicalOperator for TopOperator {
         let output = match self.retained.as_ref().filter(|_| !underfull.is_empty()) {
             None => format.as_sorted(settled),
             Some(retained) => {
-                let filled = selection.fill_all(underfull, &retained.latest(), &changes, time);
+                let filled = selection.fill_all(underfull, &retained.latest(), changes, time, allowance)?;
                 format.sort(&Chunk::concat(&[filled, vec![settled]].concat()))
             }
         };
         self.winners.insert(time, &output);
-        one(output.rows)
-    }
-
-    /// A row is often replaced by one that differs only in columns that have been projected away. Consolidating cancels
-    /// the two before they are routed and sorted.
-    fn preparation(&self) -> Preparation {
-        let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates.is_none());
-        Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
-    }
-}
-
-impl TopOperator {
-    pub(super) fn new(top: &ir::Top, arrangements: &[Arrangement]) -> Self {
-        let decides = |term: &&SortKey| {
-            top.ranking == Ranking::RowNumber
-                || top.group.contains(&term.column)
-                || top.order.iter().any(|key| key.column == term.column)
-        };
-        Self {
-            limit: top.limit.min(Diff::MAX as u64 - 1) as Diff,
-            ranking: top.ranking,
-            deciding_terms: arrangements[0].format().order.iter().take_while(decides).count(),
-            winners: arrangements[0].clone(),
-            retained: arrangements.get(1).cloned(),
-        }
+        Ok(output.rows)
     }
 }
 
@@ -220,7 +239,8 @@ impl<'a> WinnerSelection<'a> {
         retained: &Snapshot,
         changes: &Groups,
         now: CommitTime,
-    ) -> Vec<Chunk> {
+        allowance: &mut Allowance<'_>,
+    ) -> Result<Vec<Chunk>, BatchTooLarge> {
         const MANY_GROUPS: usize = 4;
         const SMALL_ROWS: usize = 64;
         let keys = |underfull: &[UnderfullGroup]| {
@@ -231,7 +251,7 @@ impl<'a> WinnerSelection<'a> {
             let mut sizes = retained.updates(&keys(&underfull)).into_iter();
             let small: Vec<_> =
                 underfull.extract_if(.., |_| sizes.next().is_some_and(|rows| rows <= SMALL_ROWS)).collect();
-            let mut found = retained.lookup(&keys(&small));
+            let mut found = allowance.lookup(retained, &keys(&small))?;
             if let Some(TopKCandidates { expiry, .. }) = retained.format().candidates {
                 let times = found.rows.column(expiry.column).words();
                 found = found.filter(|row| expiry.of(times[row]) > now);
@@ -243,8 +263,13 @@ impl<'a> WinnerSelection<'a> {
             }
             filled.push(winners.gather(&found.rows));
         }
-        filled.extend(underfull.into_iter().map(|underfull| self.fill(underfull, retained, changes, now)));
-        filled
+        // A search is charged as if it took memory, so that a batch of many does not take long.
+        const SEARCH_BYTES: usize = 8 << 10;
+        allowance.take(underfull.len() * SEARCH_BYTES)?;
+        for underfull in underfull {
+            filled.push(self.fill(underfull, retained, changes, now, allowance)?);
+        }
+        Ok(filled)
     }
 
     /// Returns the new winners of one group, by reading the retained rows onwards from its last old winner.
@@ -254,7 +279,8 @@ impl<'a> WinnerSelection<'a> {
         retained: &Snapshot,
         changes: &Groups,
         now: CommitTime,
-    ) -> Chunk {
+        allowance: &mut Allowance<'_>,
+    ) -> Result<Chunk, BatchTooLarge> {
         let format = retained.format();
         let group = group as usize;
         let horizon = winners.end - 1;
@@ -268,6 +294,7 @@ impl<'a> WinnerSelection<'a> {
         let mut read_weight = 4;
         loop {
             let more = rest.next_piece(read_weight).map(|rows| present(format, rows, now));
+            more.iter().try_for_each(|rows| allowance.take_rows(rows))?;
             let exhausted = more.is_none();
             known = format.sort(&Chunk::concat(&[known].into_iter().chain(more).collect::<Vec<_>>())).rows;
 
@@ -276,9 +303,9 @@ impl<'a> WinnerSelection<'a> {
             // Where ties share a place, only a row that lost proves that no more ties follow.
             let no_more_ties = self.top.ranking == Ranking::RowNumber || winners.len() < known.len();
             if exhausted || places.next_untied() > self.top.limit && no_more_ties {
-                return winners.gather(&known);
+                return Ok(winners.gather(&known));
             }
-            read_weight *= 4;
+            read_weight = (4 * read_weight).min(PIECE_WEIGHT.max(known.weight()));
         }
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_model::containment::{self, contain};
-use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES};
+use deltaflow_model::{Chunk, CommitTime};
 
 use super::outlet::ReaderDemand;
 use super::queue::{InputQueue, PartSize};
@@ -23,9 +23,6 @@ use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
 /// The weight that an operator takes in one step, which then lasts a few milliseconds.
 const PART_WEIGHT: usize = 2 * PIECE_WEIGHT;
-/// The weight that an operator takes in one step if it asks for [whole times](Intake::WholeTimes). It is more than one
-/// worker gets of the largest tick, so only the fan-out of a join or of a long expiry is ever divided.
-const WHOLE_TIME_WEIGHT: usize = 32 * PIECE_WEIGHT;
 /// Pieces of output are joined until they weigh this much, since every reader pays for each chunk.
 const MIN_OUTPUT_WEIGHT: usize = 512;
 
@@ -191,18 +188,20 @@ impl Harness {
     fn step(&mut self, time: CommitTime, pool: &Arc<BufferPool>) {
         let intake = self.operator.intake();
         let is_complete = time < self.input_frontier();
-        let weight = match intake {
-            Intake::WholeTimes if is_complete => {
-                WHOLE_TIME_WEIGHT.min(PART_WEIGHT + pool.limit_bytes() / NARROW_ROW_BYTES)
-            }
-            _ => PART_WEIGHT,
-        };
         let additions_first = matches!(intake, Intake::InParts | Intake::WholeTimes);
         let prepare = |inlet: usize, rows| match &self.inlets[inlet].prepare {
             Some(prepare) => prepare(rows),
             None => rows,
         };
-        let part = self.queue.take_part(PartSize { weight, additions_first, is_complete }, prepare, pool);
+        let part = self.queue.take_part(PartSize { weight: PART_WEIGHT, additions_first, is_complete }, prepare, pool);
+
+        let mut is_staged = intake == Intake::WholeTimes && self.queue.earliest() == Some(time);
+        if intake == Intake::WholeTimes && !is_staged && !is_complete {
+            // Nothing more may come at this time, and the operator must still be given a last part.
+            let (inlet, rows) = &part[0];
+            self.queue.push(time, *inlet, pool.hold(Chunk::empty(&rows.layouts())));
+            is_staged = true;
+        }
 
         let mut changes = vec![Vec::new(); self.ports];
         for (inlet, rows) in part {
@@ -211,7 +210,8 @@ impl Harness {
             }
             changes[self.inlets[inlet].port].push(rows);
         }
-        self.emitting.push((time, self.operator.step(time, changes)));
+        let pieces = if is_staged { self.operator.stage(time, changes) } else { self.operator.step(time, changes) };
+        self.emitting.push((time, pieces));
     }
 
     /// Sends on some of the earliest step's output.
@@ -225,7 +225,7 @@ impl Harness {
                 self.emitting.pop();
                 break;
             };
-            weight += piece.heap_weight();
+            weight += piece.heap_weight().max(piece.weight());
             gathered.extend(Some(piece).filter(|piece| !piece.is_empty()));
             if weight >= MIN_OUTPUT_WEIGHT || drawn > 1 && Instant::now() > deadline {
                 break;

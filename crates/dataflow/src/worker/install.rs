@@ -8,16 +8,26 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use deltaflow_ir::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
-use deltaflow_model::ViewId;
+use deltaflow_model::containment::contain;
+use deltaflow_model::{Chunk, CommitTime, ViewId};
 
 use super::sink::WorkerSink;
 use super::snapshots::ContentReader;
 use super::{InstalledNode, RescalingRoutes, Worker};
 use crate::arrangement::Arrangement;
 use crate::collector::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
-use crate::operators::{self, PhysicalOperator, Preparation};
+use crate::operators::{self, PhysicalOperator, Pieces, Preparation, Workspace};
 use crate::wiring::{Backfill, Harness, Inlet, Meter, Outlet, Subscription};
 use crate::{Opening, TraceId};
+
+/// Stands in for an operator that could not be built.
+struct Unbuilt;
+
+impl PhysicalOperator for Unbuilt {
+    fn step(&mut self, _: CommitTime, _: Vec<Vec<Chunk>>) -> Pieces {
+        unreachable!("an operator that has failed takes no step")
+    }
+}
 
 impl Worker {
     /// Starts the nodes of `graph` that the `tables` and `views` need and that are not running yet.
@@ -61,8 +71,14 @@ impl Worker {
         let arrangements: Vec<_> = formats.into_iter().enumerate().map(restore).collect();
 
         let arrangements_of = |of: NodeId| if of == id { &arrangements[..] } else { &self.nodes[&of].arrangements[..] };
-        let operator = operators::build(&self.graph, id, now, arrangements_of);
-        let meter = Rc::default();
+        let meter = Rc::<Meter>::default();
+        let workspace = Workspace::new(&self.working_memory, &meter);
+        let build = || operators::build(&self.graph, id, now, workspace, arrangements_of);
+        // A node that cannot be built is still wired up, since every worker must open the same exchanges. It never runs.
+        let operator = contain(build).unwrap_or_else(|reason| {
+            meter.failure.get_or_init(|| reason);
+            Box::new(Unbuilt)
+        });
 
         self.export(id, &*operator, opening);
         let sent = Rc::new(Outlet::default());
@@ -214,8 +230,9 @@ impl Worker {
         let (backfill, rows) = Backfill::open(&mut self.scheduler, now, meter);
         let sources =
             operators::content_sources(&self.graph, id).into_iter().map(|source| (source, &self.nodes[&source]));
+        let workspace = Workspace::new(&self.working_memory, meter);
         let read: ContentReader =
-            Box::new(move |graph, state, worker| operators::content(graph, id, now, state, worker));
+            Box::new(move |graph, state, worker| operators::content(graph, id, now, state, worker, &workspace));
         self.snapshots.backfill(backfill, read, now, sources);
         rows
     }

@@ -32,6 +32,7 @@ use crate::arrangement::Arrangement;
 use crate::buffer::BufferPool;
 use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::context::EngineContext;
+use crate::operators::WorkingMemory;
 use crate::shard_exchange::Arrival;
 use crate::wiring::{Multiplexer, Network, Outlet, Running, Scheduler};
 use crate::{EngineReport, MemoryBudget, Opening, RescalingState, Run, TableSketches, TraceId, WorkerState};
@@ -87,6 +88,7 @@ struct Worker {
     /// The clock sends an empty chunk at every tick, for the operators that must step even if they have no input.
     clock: Outlet,
     memory: Arc<MemoryBudget>,
+    working_memory: Arc<WorkingMemory>,
     place: Place,
     sketches: TableSketches,
     /// The nodes of all shards.
@@ -159,6 +161,7 @@ impl Worker {
             now: CommitTime::default(),
             clock: Outlet::default(),
             memory: Arc::clone(&context.memory),
+            working_memory: Arc::clone(&context.working_memory),
             place: context.place,
             sketches: context.sketches.clone(),
             graph: Graph::default(),

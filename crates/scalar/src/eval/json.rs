@@ -1,5 +1,7 @@
 //! Functions of `jsonb`. Those that build a value write plain JSON, which [`json::normalise`] then puts in stored form.
 
+use std::collections::HashSet;
+
 use deltaflow_model::{Result, Type, Value, ValueRef};
 use itertools::Itertools;
 
@@ -125,7 +127,9 @@ fn contains(whole: &str, part: &str) -> bool {
             wanted.iter().all(|(key, part)| member(&object, key).is_some_and(|whole| contains(whole, part)))
         }
         (Json::Array(items), Json::Array(wanted)) => {
-            wanted.iter().all(|part| items.iter().any(|item| contains(item, part)))
+            // An element that is written just as the part is contains it, and can be found without a search.
+            let written: HashSet<&str> = items.iter().copied().filter(|_| wanted.len() > 1).collect();
+            wanted.iter().all(|part| written.contains(part) || items.iter().any(|item| contains(item, part)))
         }
         (Json::Plain(_), Json::Plain(_)) => json::sort_key(whole) == json::sort_key(part),
         _ => whole == part,
@@ -133,6 +137,7 @@ fn contains(whole: &str, part: &str) -> bool {
 }
 
 fn has_key(json: &str, key: &str) -> bool {
+    work::spend(json.len());
     match Json::open(json) {
         object @ Json::Object(_) => member(&object, key).is_some(),
         _ => items(json).contains(&&*quote(key)),
@@ -190,6 +195,7 @@ fn texts(array: &[u8], ty: Type) -> impl Iterator<Item = Option<&str>> {
 
 fn member<'a>(json: &Json<'a>, key: &str) -> Option<&'a str> {
     let Json::Object(members) = json else { return None };
+    work::spend(members.len());
     members.iter().find(|(name, _)| name == key).map(|(_, value)| *value)
 }
 

@@ -129,7 +129,7 @@ impl<'a> Rows<'a> {
                 }
                 Computed::Decimals(decimals) => decimals.heap_bytes(),
             };
-            work::spend(bytes.saturating_mul(2).saturating_add(STEP_UNITS));
+            work::spend_on_value(bytes.saturating_mul(2).saturating_add(STEP_UNITS));
             if meter::spend(bytes) {
                 return computed;
             }

@@ -2,10 +2,11 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use deltaflow_model::{Code, Error, Result, Value};
 use regex::{Regex, RegexBuilder};
+use regex_syntax::hir::{Hir, HirKind};
 
 use super::Evaluated;
 use super::call::Call;
@@ -44,7 +45,7 @@ pub(super) fn groups(text: &str, pattern: &str) -> Result<Option<Value>> {
 /// Returns the byte ranges of the first `most` matches.
 pub(super) fn matches_in(text: &str, pattern: &str, most: usize) -> Result<Vec<Range<usize>>> {
     with_regex(pattern, false, text, |regex| {
-        let next = |last: &Range<usize>| Some(regex.find_at(text, resumption(text, last)?)?.range());
+        let next = |last: &Range<usize>| Some(regex.find_at(text, regex.resumption(text, last)?)?.range());
         std::iter::successors(regex.find(text).map(|first| first.range()), next).take(most).collect()
     })
 }
@@ -62,14 +63,6 @@ pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
     array_of(parts)
 }
 
-/// The position at which the search continues after a match. Unlike the `regex` crate, PostgreSQL finds an empty match
-/// directly after another match.
-fn resumption(text: &str, last: &Range<usize>) -> Option<usize> {
-    // The search that found this match may have read to the end of the text, to rule out a longer one.
-    work::spend(text.len() - last.end);
-    Some(last.end + if last.is_empty() { text[last.end..].chars().next()?.len_utf8() } else { 0 })
-}
-
 pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str) -> Result<String> {
     check_replace_flags(flags)?;
     with_regex(pattern, flags.contains('i'), text, |regex| {
@@ -79,6 +72,7 @@ pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str)
         while let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) {
             let whole = groups.get_match();
             replaced.push_str(&text[copied..whole.start()]);
+            work::spend(replacement.len());
             let mut chars = replacement.chars().peekable();
             while let Some(c) = chars.next() {
                 match chars.next_if(|&next| c == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
@@ -89,7 +83,7 @@ pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str)
                 check_growth(replaced.len().saturating_sub(text.len()))?;
             }
             copied = whole.end();
-            from = resumption(text, &whole.range()).filter(|_| flags.contains('g'));
+            from = flags.contains('g').then(|| regex.resumption(text, &whole.range())).flatten();
         }
         Ok(replaced + &text[copied..])
     })?
@@ -184,21 +178,77 @@ fn is_like<'a>(mut text: &'a [u8], mut tokens: &[LikeToken], any_case: bool) -> 
     }
 }
 
-/// A regular expression, and an upper bound on its size.
+/// A regular expression, with bounds on what searching with it costs.
 struct Compiled {
     regex: Regex,
-    bytes: usize,
+    /// The most [work] that one byte of text can take.
+    units_per_byte: usize,
+    /// How far past the end of a match a search may read to rule out a longer one, if that is limited.
+    overshoot_bytes: Option<usize>,
+}
+
+impl Deref for Compiled {
+    type Target = Regex;
+
+    fn deref(&self) -> &Regex {
+        &self.regex
+    }
+}
+
+impl Compiled {
+    fn new(regex: Regex) -> Self {
+        let hir = regex_syntax::parse(regex.as_str()).expect("it has just been compiled");
+        // At worst each byte is tried at each position of the pattern, which also copies what the groups have captured.
+        let units_per_byte = 2 * (1 + positions(&hir)) * regex.captures_len().div_ceil(8);
+        Self { units_per_byte, overshoot_bytes: overshoot_bytes(&hir), regex }
+    }
+
+    /// The position at which the search continues after a match. Unlike the `regex` crate, PostgreSQL finds an empty
+    /// match directly after another match.
+    fn resumption(&self, text: &str, last: &Range<usize>) -> Option<usize> {
+        work::spend((text.len() - last.end).min(self.overshoot_bytes.unwrap_or(usize::MAX)));
+        Some(last.end + if last.is_empty() { text[last.end..].chars().next()?.len_utf8() } else { 0 })
+    }
+}
+
+/// How many characters, classes and assertions a pattern has once its counted repetitions are written out.
+fn positions(hir: &Hir) -> usize {
+    match hir.kind() {
+        HirKind::Empty | HirKind::Class(_) | HirKind::Look(_) => 1,
+        HirKind::Literal(literal) => literal.0.len(),
+        HirKind::Repetition(repetition) => {
+            positions(&repetition.sub).saturating_mul(repetition.max.unwrap_or(repetition.min).max(1) as usize)
+        }
+        HirKind::Capture(capture) => positions(&capture.sub),
+        HirKind::Concat(parts) | HirKind::Alternation(parts) => parts.iter().map(positions).sum(),
+    }
+}
+
+/// How far a search can read without finding a match or a longer one. There is a limit if the only unbounded repetition
+/// is at the very end, as in `id-\d+`, since each further round of it is a match. There is none for `a.*b`.
+fn overshoot_bytes(hir: &Hir) -> Option<usize> {
+    hir.properties().maximum_len().or_else(|| match hir.kind() {
+        HirKind::Repetition(repetition) => {
+            repetition.sub.properties().maximum_len()?.checked_mul(repetition.min as usize + 1)
+        }
+        HirKind::Capture(capture) => overshoot_bytes(&capture.sub),
+        HirKind::Alternation(choices) => choices.iter().map(overshoot_bytes).sum(),
+        HirKind::Concat(parts) => {
+            let (last, others) = parts.split_last()?;
+            others.iter().map(|part| part.properties().maximum_len()).chain([overshoot_bytes(last)]).sum()
+        }
+        _ => None,
+    })
 }
 
 /// Gives `apply` a regular expression with which to search `text`. Compiling takes far longer than matching, so each
 /// thread keeps the expressions that it has used lately.
-fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&Regex) -> T) -> Result<T> {
+fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&Compiled) -> T) -> Result<T> {
     const KEPT: usize = 256;
     thread_local!(static COMPILED: RefCell<[HashMap<String, Compiled>; 2]> = RefCell::default());
     let search = |compiled: &Compiled| {
-        // At worst each byte of the text is tried against each state, and a state takes some 32 bytes.
-        work::spend(pattern.len() / 8 + text.len() * (compiled.bytes / 32));
-        apply(&compiled.regex)
+        work::spend(pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));
+        apply(compiled)
     };
     COMPILED.with_borrow_mut(|kept| {
         let kept = &mut kept[usize::from(any_case)];
@@ -230,7 +280,7 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
             .dfa_size_limit(CACHE_BYTES)
             .build();
         match outcome {
-            Ok(regex) => return Ok(Compiled { regex, bytes }),
+            Ok(regex) => return Ok(Compiled::new(regex)),
             Err(regex::Error::CompiledTooBig(_)) => {}
             Err(error) => {
                 let message = format!("invalid regular expression: {}", errors::quoted(pattern));

@@ -63,9 +63,11 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         }),
         Replace => call.map3(replace),
         Translate => call.map3(|text: &str, from: &str, to: &str| {
-            work::spend(text.len() * (from.len() + to.len()) / 4);
-            let translate =
-                |c| from.chars().position(|known| known == c).map_or(Some(c), |index| to.chars().nth(index));
+            // The sort is stable, so the first mention of a character is the one that is kept.
+            let mut table = Vec::from_iter(from.chars().zip(to.chars().map(Some).chain(std::iter::repeat(None))));
+            table.sort_by_key(|&(known, _)| known);
+            table.dedup_by_key(|&mut (known, _)| known);
+            let translate = |c| table.binary_search_by_key(&c, |&(known, _)| known).map_or(Some(c), |at| table[at].1);
             text.chars().filter_map(translate).collect::<String>()
         }),
         Overlay => call.strictly(|row| {

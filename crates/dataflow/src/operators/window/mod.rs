@@ -10,21 +10,39 @@
 //! continues from the anchor's value. The *last* row is one after which no frame includes the changes, or the changes
 //! no longer make a difference. If the stretch that was read has no such rows, a longer one is read. See
 //! `journal/windows.md`.
+//!
+//! A time's changes are sorted first, and each group is swept once from its first change onwards. A stretch that has
+//! grown long is *cut*: the rows up to the cut are revised, and the next piece goes on from there. So a group of any size
+//! takes bounded memory, unless single frames are large.
 
 mod folds;
 mod stretch;
+#[cfg(test)]
+mod tests;
 
-use std::ops::Range;
+use std::cmp::Ordering;
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use deltaflow_ir::{Edge, Fold, Framed, Framing};
 use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
 
 use self::stretch::Stretch;
-use super::{Intake, PhysicalOperator, Pieces, first_input, one};
+use super::join::by_key;
+use super::sort_buffer::SortBuffer;
+use super::workspace::{Allowance, BatchTooLarge, Workspace};
+use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces};
 use crate::arrangement::{Arrangement, Groups, RowMark, RunFormat, Snapshot};
 
+/// What the operator reserves memory for.
+const PURPOSE: &str = "the rows in the frames of a window function, with repeated rows listed separately,";
+/// How many updates are first read on each side of a change.
+const FIRST_REACH: usize = 8;
 /// Reading one stretch costs about as much as recomputing this many rows in a batch.
 const ROWS_PER_STRETCH: usize = 48;
+/// The same cost, as the memory that those rows would be charged.
+const STRETCH_BYTES: usize = 16 << 10;
 
 /// The two columns that the state has between a row and its function values: which copy of the row it is, and two bits
 /// that say whether it is the first and the last of its group. Without the bits, finding a group's end would mean
@@ -34,9 +52,48 @@ const BOOKKEEPING: [Layout; 2] = [Layout::Word; 2];
 const IS_END: [i64; 2] = [1, 2];
 
 pub(super) struct WindowOperator {
+    windows: Rc<Windows>,
+    /// The changes at the current time.
+    changes: SortBuffer,
+}
+
+/// The functions, and the state that holds their values.
+struct Windows {
     framing: Framing,
-    input: RunFormat,
+    input: Arc<RunFormat>,
     state: Arrangement,
+    workspace: Workspace,
+}
+
+/// The work for one time, which is done as the output is read.
+struct Sweep {
+    windows: Rc<Windows>,
+    time: CommitTime,
+    /// The changes that have not been looked at yet, in ascending pieces.
+    unread: Pieces,
+    /// Whether there may be several such pieces, so that a group's changes may go on in the next.
+    has_several_pieces: bool,
+    /// The rest of a piece whose first group belonged to the piece before.
+    leftover: Option<Chunk>,
+    /// The output for the groups of the last piece that are recomputed whole.
+    small_groups: Pieces,
+    /// The other groups of the last piece.
+    large_groups: VecDeque<GroupSweep>,
+}
+
+/// The progress through one group.
+struct GroupSweep {
+    /// One row of the group.
+    key: Groups,
+    /// The changes that have yet to be applied, sorted. After a cut, they begin with the cut row and a diff of zero.
+    changes: Chunk,
+    /// Whether more of the group's changes may be unread.
+    is_open: bool,
+    /// How many updates to read before and after the first change.
+    reach: [usize; 2],
+    /// The weight of the changes to gather before going on. It is at least that of the last stretch, so that a group
+    /// whose frames are large is not read again for every piece of its changes.
+    wanted_weight: usize,
 }
 
 pub(super) fn format(output: &[Layout], framing: &Framing) -> RunFormat {
@@ -50,86 +107,247 @@ pub(super) fn output(state: &Chunk, calls: usize) -> Chunk {
     state.project((0..values - BOOKKEEPING.len()).chain(values..state.width()))
 }
 
+impl WindowOperator {
+    pub(super) fn new(framing: &Framing, state: &Arrangement, workspace: Workspace) -> Self {
+        let layouts = &state.format().layouts;
+        let input = &layouts[..layouts.len() - BOOKKEEPING.len() - framing.calls.len()];
+        let input = Arc::new(RunFormat::new(input, &framing.group, &framing.order));
+        let changes = SortBuffer::new(&input, &workspace);
+        Self { windows: Rc::new(Windows { framing: framing.clone(), input, state: state.clone(), workspace }), changes }
+    }
+}
+
 impl PhysicalOperator for WindowOperator {
-    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let changes = self.input.groups(self.input.sort(&first_input(&changes)));
-        let sizes = self.state.latest().updates(&changes);
-        // Groups that are small compared with their changes are recomputed whole, in one batch.
-        let (small, large): (Vec<usize>, Vec<usize>) =
-            (0..changes.len()).partition(|&group| sizes[group] <= ROWS_PER_STRETCH * changes.rows_of(group).len());
-
-        let rows: Vec<u32> = small.into_iter().flat_map(|group| changes.rows_of(group)).map(|row| row as u32).collect();
-        let mut revisions = vec![self.state.apply(time, &self.revise_wholly(changes.rows.gather(&rows)))];
-
-        // Each round leaves the state correct for the changes applied so far, so the stretches of different rounds may
-        // overlap.
-        let mut waiting: Vec<_> = large.into_iter().map(|group| (group, changes.rows_of(group))).collect();
-        while !waiting.is_empty() {
-            let state = self.state.latest();
-            let round = waiting.iter_mut().map(|(group, rows)| self.revise_near(&state, &changes, *group, rows));
-            revisions.push(self.state.apply(time, &Chunk::concat(&round.collect::<Vec<_>>())));
-            waiting.retain(|(_, rows)| !rows.is_empty());
-        }
-        one(output(&Chunk::concat(&revisions), self.framing.calls.len()).consolidate())
+    fn stage(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        self.changes.push(first_input(&changes));
+        self.changes.merging()
     }
 
-    /// If a time came in parts, each part would emit running totals that the next part retracts.
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        self.changes.push(first_input(&changes));
+        in_bounded_pieces(Sweep {
+            windows: Rc::clone(&self.windows),
+            time,
+            has_several_pieces: self.changes.has_spilled(),
+            unread: self.changes.drain(),
+            leftover: None,
+            small_groups: Box::new(std::iter::empty()),
+            large_groups: VecDeque::new(),
+        })
+    }
+
+    /// If each part of a time were applied alone, it would emit running totals that the next part retracts.
     fn intake(&self) -> Intake {
         Intake::WholeTimes
     }
 }
 
-impl WindowOperator {
-    pub(super) fn new(framing: &Framing, state: &Arrangement) -> Self {
-        let layouts = &state.format().layouts;
-        let input = &layouts[..layouts.len() - BOOKKEEPING.len() - framing.calls.len()];
-        Self {
-            input: RunFormat::new(input, &framing.group, &framing.order),
-            framing: framing.clone(),
-            state: state.clone(),
+impl Iterator for Sweep {
+    type Item = Chunk;
+
+    fn next(&mut self) -> Option<Chunk> {
+        if let Some(output) = self.small_groups.next() {
+            return Some(output);
         }
+        if self.large_groups.iter().any(|group| !group.needs_changes()) {
+            return Some(self.revise_large_groups());
+        }
+        // The only group that may be left is the open one.
+        let piece = self.leftover.take().or_else(|| self.unread.next());
+        match (self.large_groups.front_mut(), piece) {
+            (None, piece) => self.divide(&piece?),
+            (Some(open), None) => open.is_open = false,
+            (Some(open), Some(piece)) => self.leftover = open.extend(&self.windows.input, &piece),
+        }
+        Some(Chunk::empty(&[]))
+    }
+}
+
+impl Sweep {
+    /// Divides a piece of the changes between the small and the large groups.
+    fn divide(&mut self, piece: &Chunk) {
+        let Windows { input, state, workspace, .. } = &*self.windows;
+        let changes = by_key(input, piece);
+        let mut small = Vec::new();
+        for (group, size) in state.latest().updates(&changes).into_iter().enumerate() {
+            let rows = changes.rows_of(group);
+            let is_open = self.has_several_pieces && group + 1 == changes.len();
+            // Groups that are small compared with their changes are recomputed whole, many at once.
+            if !is_open && size <= (ROWS_PER_STRETCH * rows.len()).min(4 * workspace.piece_weight()) {
+                small.extend(rows.map(|row| row as u32));
+                continue;
+            }
+            self.large_groups.push_back(GroupSweep {
+                key: changes.select(&[group as u32]),
+                changes: changes.rows.slice(rows),
+                is_open,
+                reach: [FIRST_REACH; 2],
+                wanted_weight: workspace.piece_weight(),
+            });
+        }
+        let small = input.groups(input.as_sorted(changes.rows.gather(&small)));
+        let windows = Rc::clone(&self.windows);
+        let time = self.time;
+        self.small_groups = workspace.in_batches(input, small, PURPOSE, move |changes, allowance| {
+            Ok(windows.apply(time, &windows.revise_wholly(changes, allowance)?))
+        });
+    }
+
+    /// Revises one stretch in each of as many large groups as make a piece.
+    fn revise_large_groups(&mut self) -> Chunk {
+        let windows = &self.windows;
+        let state = windows.state.latest();
+        let mut allowance = windows.workspace.allowance(PURPOSE);
+        let mut revisions = vec![Chunk::empty(&state.format().layouts)];
+        let mut spent_bytes = 0;
+        // A group comes once at most, since its next stretch must be read from the state that this one leaves.
+        for _ in 0..self.large_groups.len() {
+            let mut group = self.large_groups.pop_front().expect("the groups were counted");
+            if !group.needs_changes() && !group.changes.is_empty() {
+                let revision = windows.revise_near(&state, &mut group, &mut allowance);
+                revisions.push(revision.expect("the allowance is not divisible"));
+                spent_bytes += allowance.taken_bytes + STRETCH_BYTES;
+            }
+            if group.is_open || !group.changes.is_empty() {
+                self.large_groups.push_back(group);
+            }
+            if spent_bytes >= windows.workspace.batch_bytes() / 2 {
+                break;
+            }
+        }
+        windows.apply(self.time, &Chunk::concat(&revisions))
+    }
+}
+
+impl GroupSweep {
+    fn needs_changes(&self) -> bool {
+        self.is_open && self.changes.weight() < self.wanted_weight
+    }
+
+    /// Takes this group's changes from the next `piece`. Returns the changes to later groups, if there are any.
+    fn extend(&mut self, format: &RunFormat, piece: &Chunk) -> Option<Chunk> {
+        let piece = format.sort(piece).rows;
+        let keys = RowOrder::new(&piece, &self.key.rows, format.key_terms());
+        let own = (0..piece.len()).take_while(|&row| keys.equal(row, 0)).count();
+        self.changes.append(&piece.slice(0..own));
+        self.is_open = own == piece.len();
+        (!self.is_open).then(|| piece.slice(own..piece.len()))
+    }
+}
+
+impl Windows {
+    /// Applies `revision` to the state, and returns the changes to the output.
+    fn apply(&self, time: CommitTime, revision: &Chunk) -> Chunk {
+        output(&self.state.apply(time, revision), self.framing.calls.len()).consolidate()
     }
 
     /// Recomputes every group that `changes` touch, and returns the changes to the state.
-    fn revise_wholly(&self, changes: Chunk) -> Chunk {
-        let changes = self.input.groups(self.input.as_sorted(changes));
-        let old = self.state.latest().lookup(&changes).rows;
-        let stretch = self.changed(&old, &changes.rows, [false; 2]);
-        Chunk::concat(&[old.negate(), stretch.state(0..stretch.len(), None)])
+    fn revise_wholly(&self, changes: &Groups, allowance: &mut Allowance<'_>) -> Result<Chunk, BatchTooLarge> {
+        let old = allowance.lookup(&self.state.latest(), changes)?.rows;
+        let stretch = self.changed(&old, &changes.rows, [false; 2], allowance)?;
+        Ok(Chunk::concat(&[old.negate(), stretch.state(0..stretch.len(), None)]))
     }
 
-    /// Consumes a prefix of `rows`, which are changes to one group, and returns the changes that they cause to the
-    /// state.
-    fn revise_near(&self, state: &Snapshot, changes: &Groups, group: usize, rows: &mut Range<usize>) -> Chunk {
-        let key = state.mark_of(changes, group);
+    /// Consumes the first few of a group's changes, and returns the changes that they cause to the state.
+    fn revise_near(
+        &self,
+        state: &Snapshot,
+        group: &mut GroupSweep,
+        allowance: &mut Allowance<'_>,
+    ) -> Result<Chunk, BatchTooLarge> {
+        let key = state.mark_of(&group.key, 0);
         let width = self.input.layouts.len();
-        let first = RowMark::of_row(&self.input, changes.ranks[group], &changes.rows, rows.start, width);
-        let mut reach = [if self.framing.calls.iter().any(needs_whole_group) { usize::MAX } else { 8 }; 2];
-        // Read around the first change, and read four times as far on whichever side proves too short.
+        let changes = group.changes.clone();
+        let first = RowMark::of_row(&self.input, group.key.ranks[0], &changes, 0, width);
+        if self.framing.calls.iter().any(needs_whole_group) {
+            group.reach = [usize::MAX; 2];
+        }
+        // Read around the first change, and read further on whichever side proves too short.
         loop {
-            let (old, is_truncated) = state.around(&key, &first, reach);
+            allowance.taken_bytes = 0;
+            let (pieces, is_truncated) = state.around(&key, &first, group.reach);
+            let old = allowance.gather(state.format(), pieces)?;
             let has_end = |side: usize| old.column(width + 1).words().iter().any(|bits| bits & IS_END[side] != 0);
             let is_truncated = [0, 1].map(|side| is_truncated[side] && !has_end(side));
-            let order = RowOrder::new(&changes.rows, &old, &self.input.order);
+            let order = RowOrder::new(&changes, &old, &self.input.order);
             let is_within =
                 |&row: &usize| !is_truncated[1] || !old.is_empty() && order.compare(row, old.len() - 1).is_le();
-            let taken = changes.rows.slice(rows.start..rows.start + rows.clone().take_while(is_within).count());
-            let outcome =
-                if taken.is_empty() { Err(1) } else { self.changed(&old, &taken, is_truncated).revision(&old, &taken) };
-            match outcome {
-                Ok(revision) => {
-                    rows.start += taken.len();
-                    return revision;
+            let taken = changes.slice(0..(0..changes.len()).take_while(is_within).count());
+            group.wanted_weight = old.weight().max(self.workspace.piece_weight());
+
+            let outcome = match taken.is_empty() {
+                true => Err(1),
+                false => {
+                    self.revise_stretch(&self.changed(&old, &taken, is_truncated, allowance)?, &old, &taken, group)
                 }
-                Err(side) => reach[side] = reach[side].saturating_mul(4),
+            };
+            match outcome {
+                Ok(revision) => return Ok(revision),
+                // A short read costs little more than its searches, so it grows faster than a long one.
+                Err(side) if old.len() < self.workspace.piece_weight() => {
+                    group.reach[side] = group.reach[side].saturating_mul(4)
+                }
+                Err(side) => group.reach[side] = group.reach[side].saturating_mul(2),
             }
         }
     }
 
+    /// Revises all or the beginning of a `stretch`, which is the `old` rows with some of the group's changes `taken`
+    /// in, and leaves in `group` what remains to be done. The error is the side on which the stretch is too short.
+    fn revise_stretch(
+        &self,
+        stretch: &Stretch<'_>,
+        old: &Chunk,
+        taken: &Chunk,
+        group: &mut GroupSweep,
+    ) -> Result<Chunk, usize> {
+        let changes = group.changes.clone();
+        // Unread changes may lie within the stretch, and then it should not be revised beyond those that were read.
+        let is_cut_short = group.is_open && taken.len() == changes.len();
+        match stretch.revision(old, taken) {
+            Ok(revision) => {
+                group.changes = changes.slice(taken.len()..changes.len());
+                group.reach = [FIRST_REACH; 2];
+                return Ok(revision);
+            }
+            Err(1) if is_cut_short || old.weight() >= self.workspace.piece_weight() => {}
+            Err(side) => return Err(side),
+        }
+
+        // The cut must come before the last row that was read.
+        let last_taken = taken.slice(taken.len() - 1..taken.len());
+        let cut = if is_cut_short && stretch.count_before(old, &last_taken, 0, Ordering::is_le) < old.len() {
+            last_taken
+        } else {
+            // Unless half of what was read is new ground, reading further is the cheaper way on.
+            let passed = stretch.count_before(old, taken, 0, Ordering::is_le);
+            let end = stretch.count_before(old, old, old.len() - 1, Ordering::is_lt);
+            if 2 * end.saturating_sub(passed) < old.len() {
+                return Err(1);
+            }
+            old.slice(end - 1..end)
+        };
+        let revision = stretch.revision_through(old, taken, &cut)?;
+        let applied = stretch.count_before(taken, &cut, 0, Ordering::is_le);
+        let cut = cut.project(0..changes.width()).with_diffs(vec![0]);
+        group.changes = Chunk::concat(&[cut, changes.slice(applied..changes.len())]);
+        // The cut row alone must not be enough to go on with, or the sweep would stand still.
+        group.wanted_weight = group.wanted_weight.max(group.changes.slice(0..1).weight() + 1);
+        Ok(revision)
+    }
+
     /// The stretch that results from applying `changes` to the `old` rows of the state.
-    fn changed(&self, old: &Chunk, changes: &Chunk, is_truncated: [bool; 2]) -> Stretch<'_> {
+    fn changed(
+        &self,
+        old: &Chunk,
+        changes: &Chunk,
+        is_truncated: [bool; 2],
+        allowance: &mut Allowance<'_>,
+    ) -> Result<Stretch<'_>, BatchTooLarge> {
+        allowance.take_rows(changes)?;
+        allowance.take_repeats(changes)?;
         let rows = Chunk::concat(&[old.project(0..changes.width()), changes.clone()]);
-        Stretch::new(&self.framing, &self.input, &self.input.groups(self.input.sort(&rows)), is_truncated)
+        Ok(Stretch::new(&self.framing, &self.input, &by_key(&self.input, &rows), is_truncated))
     }
 }
 

@@ -9,7 +9,6 @@ use deltaflow_model::{Chunk, Column, RowOrder, SortKey, ValueRef};
 
 use super::{BOOKKEEPING, IS_END, folds};
 use crate::arrangement::{Groups, RunFormat};
-use crate::operators::check_expansion;
 
 pub(super) struct Stretch<'a> {
     framing: &'a Framing,
@@ -27,7 +26,6 @@ pub(super) struct Stretch<'a> {
 
 impl<'a> Stretch<'a> {
     pub(super) fn new(framing: &'a Framing, format: &'a RunFormat, sorted: &Groups, is_truncated: [bool; 2]) -> Self {
-        check_expansion(&sorted.rows);
         // Expand the copies of each row.
         let mut picks = Vec::new();
         let mut copies = Vec::new();
@@ -92,10 +90,7 @@ impl<'a> Stretch<'a> {
     /// Returns the changes to the state, given the `old` state of this stretch and the `changes` that were applied to
     /// it. The error is the side on which the stretch is too short to tell: 0 for before, and 1 for after.
     pub(super) fn revision(&self, old: &Chunk, changes: &Chunk) -> Result<Chunk, usize> {
-        let order = RowOrder::new(&self.rows, changes, &self.format.order);
-        let before = |change, passes: fn(Ordering) -> bool| {
-            (0..self.len()).take_while(|&row| passes(order.compare(row, change))).count()
-        };
+        let before = |change, passes| self.count_before(&self.rows, changes, change, passes);
         let changed = before(0, Ordering::is_lt)..before(changes.len() - 1, Ordering::is_le);
         let anchor = if self.is_truncated[0] { Some(self.anchor(changed.start).ok_or(0_usize)?) } else { None };
         let end = if self.is_truncated[1] { self.last(changed.end).ok_or(1_usize)? + 1 } else { self.len() };
@@ -112,6 +107,38 @@ impl<'a> Stretch<'a> {
             return Err(1);
         }
         Ok(Chunk::concat(&[old.negate(), new]))
+    }
+
+    /// Returns the changes to the state up to and including the one row of `cut`, which must come before the last of the
+    /// `old` rows. The error is the side on which the stretch is too short.
+    ///
+    /// The rows after the cut keep their old values, and frames that reach beyond the stretch are clipped, so both may
+    /// be wrong. The caller must go on as if there were a change at the cut, which revises exactly those rows.
+    pub(super) fn revision_through(&self, old: &Chunk, changes: &Chunk, cut: &Chunk) -> Result<Chunk, usize> {
+        let first_change = self.count_before(&self.rows, changes, 0, Ordering::is_lt);
+        let anchor = if self.is_truncated[0] { Some(self.anchor(first_change).ok_or(0_usize)?) } else { None };
+        let start = anchor.map_or(0, |anchor| anchor + 1);
+        let end = self.count_before(&self.rows, cut, 0, Ordering::is_le);
+        let new = self.state(start..end, anchor.map(|anchor| old.slice(anchor..start)).as_ref());
+
+        // The row after the cut is the first of the group exactly if no row is left before it.
+        let old_end = self.count_before(old, cut, 0, Ordering::is_le);
+        let successor = old.slice(old_end..old_end + 1);
+        let mut columns = successor.columns().to_vec();
+        columns[self.rows.width() + 1] = vec![if end == 0 { IS_END[0] } else { 0 }].into();
+        Ok(Chunk::concat(&[old.slice(start..old_end + 1).negate(), new, successor.with_columns(columns)]))
+    }
+
+    /// How many of the sorted `rows` compare with one row of `others` in a way that `passes`.
+    pub(super) fn count_before(
+        &self,
+        rows: &Chunk,
+        others: &Chunk,
+        other: usize,
+        passes: fn(Ordering) -> bool,
+    ) -> usize {
+        let order = RowOrder::new(rows, others, &self.format.order);
+        (0..rows.len()).take_while(|&row| passes(order.compare(row, other))).count()
     }
 
     /// The last row whose frames end before the first change, provided that none of them is clipped. The row after it

@@ -1,0 +1,92 @@
+//! Evaluates expressions over rows in pieces that each take little time and little memory.
+//!
+//! A row can cost a nanosecond or a second, and can grow to any size. So pieces are timed, and sized by how long the
+//! last one took. A piece that still proves too costly is abandoned and retried with fewer rows. One row that is too
+//! costly fails its view.
+//!
+//! Invariant: whether a row fails its view depends on the row and the budget, and not on any timing.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use deltaflow_model::{Chunk, containment};
+use deltaflow_scalar::{meter, work};
+
+use super::workspace::Workspace;
+
+/// How long one piece should take.
+const TARGET_PIECE_DURATION: Duration = Duration::from_millis(2);
+/// The most that the expressions of a piece may allocate without a reservation.
+const PIECE_BYTES: usize = 16 << 20;
+/// The most [work] that super-linear functions may do for one row. It takes about 0.1 s, and a tick may have to wait
+/// for it at each of its exchanges.
+const ROW_UNITS: usize = 50_000_000;
+/// The same for a piece of several rows.
+const PIECE_UNITS: usize = ROW_UNITS / 4;
+const FIRST_PIECE_ROWS: usize = 64;
+/// The largest factor by which a piece grows at once, since the next rows may cost more than those that were timed.
+const MAX_GROWTH: usize = 4;
+
+/// Remembers how many rows to take for the next piece of one computation. Clones share that number.
+#[derive(Clone)]
+pub(super) struct Pacer {
+    piece_rows: Rc<Cell<usize>>,
+    workspace: Workspace,
+}
+
+impl Pacer {
+    pub(super) fn new(workspace: &Workspace) -> Self {
+        Self { piece_rows: Rc::new(Cell::new(FIRST_PIECE_ROWS)), workspace: workspace.clone() }
+    }
+
+    /// Applies `compute` to `input` lazily, one piece at a time. It must have no side effects, since it may be
+    /// abandoned and called again for the same rows.
+    pub(super) fn map<T>(
+        self,
+        mut input: impl Iterator<Item = Chunk>,
+        compute: impl Fn(Chunk) -> T,
+    ) -> impl Iterator<Item = T> {
+        let mut unfinished = None;
+        std::iter::from_fn(move || {
+            let (rows, start): (Chunk, usize) = unfinished.take().or_else(|| Some((input.next()?, 0)))?;
+            let began = Instant::now();
+            let (end, output) = loop {
+                let end = rows.len().min(start + self.piece_rows.get());
+                let compute = || compute(rows.slice(start..end));
+                if end - start <= 1 {
+                    break (end, self.one_row(compute));
+                }
+                match work::of_functions_within(PIECE_UNITS, || meter::within(PIECE_BYTES, compute)).flatten() {
+                    Some(output) => break (end, output),
+                    None => self.piece_rows.set((end - start).div_ceil(MAX_GROWTH)),
+                }
+            };
+            // Resize only after a piece that was full or too slow. A short, quick piece says little.
+            let fits = ((end - start) as f64 * TARGET_PIECE_DURATION.div_duration_f64(began.elapsed())) as usize;
+            if end < rows.len() || fits < end - start {
+                self.piece_rows.set(fits.clamp(1, MAX_GROWTH * self.piece_rows.get()));
+            }
+            unfinished = (end < rows.len()).then_some((rows, end));
+            Some(output)
+        })
+    }
+
+    /// Computes a piece that cannot be divided further.
+    fn one_row<T>(&self, compute: impl Fn() -> T) -> T {
+        let attempt = |room_bytes| {
+            work::of_functions_within(ROW_UNITS, || meter::within(room_bytes, &compute)).unwrap_or_else(|| {
+                containment::fail(
+                    "one row takes too long in a pattern match, a search or arithmetic on very long numbers. \
+                     Shorten the values first, with left() or round(), or simplify the pattern",
+                )
+            })
+        };
+        attempt(PIECE_BYTES).unwrap_or_else(|| {
+            let purpose = "the values that are computed for one row";
+            let room_bytes = self.workspace.limit_bytes();
+            let _reservation = self.workspace.reserve(room_bytes, purpose);
+            attempt(room_bytes).unwrap_or_else(|| self.workspace.fail(purpose))
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! Compares a window operator that must work in tiny pieces with one that computes each group from scratch.
+
+use deltaflow_ir::Ranking;
+use deltaflow_model::{SortKey, Value};
+
+use super::*;
+use crate::MemoryBudget;
+use crate::operators::WorkingMemory;
+
+const INPUT: [Layout; 3] = [Layout::Word; 3];
+
+fn operator(framing: &Framing, budget_bytes: usize) -> WindowOperator {
+    let memory = MemoryBudget::new(budget_bytes, "/no/such/folder".into());
+    let layouts = vec![Layout::Word; INPUT.len() + framing.calls.len()];
+    let state = Arrangement::new(format(&layouts, framing), &memory, CommitTime(0), Vec::new());
+    WindowOperator::new(framing, &state, Workspace::new(&WorkingMemory::new(&memory), &Rc::default()))
+}
+
+/// Gives the operator `changes` in parts, and returns its pieces of output.
+fn feed(operator: &mut WindowOperator, time: u64, changes: &Chunk, part_rows: usize) -> Vec<Chunk> {
+    for part in changes.pieces(part_rows) {
+        operator.stage(CommitTime(time), vec![vec![part]]).for_each(drop);
+    }
+    let pieces = operator.step(CommitTime(time), vec![vec![Chunk::empty(&INPUT)]]);
+    pieces.filter(|piece| !piece.is_empty()).collect()
+}
+
+fn framing(calls: Vec<Framed>) -> Framing {
+    Framing { group: vec![0], order: vec![SortKey::ascending(1)], calls }
+}
+
+fn chunk(rows: impl IntoIterator<Item = ([i64; 3], i64)>) -> Chunk {
+    Chunk::from_rows(&INPUT, rows.into_iter().map(|(row, diff)| (row.map(Value::Word), diff)))
+}
+
+fn random_call(random: &mut fastrand::Rng) -> Framed {
+    let edge = [Edge::Rows, Edge::Ties][random.usize(..2)];
+    let first = random.i64(-6..4);
+    let start = if random.bool() { Edge::Unbounded } else { edge(first) };
+    let end = if random.u8(..12) == 0 { Edge::Unbounded } else { edge(first + random.i64(0..7)) };
+    let folds = [
+        Fold::Sum(2),
+        Fold::Least(2),
+        Fold::Greatest(2),
+        Fold::Nth { column: 2, index: 0 },
+        Fold::Last { column: 2, marker: None },
+    ];
+    match random.usize(..folds.len() + 2).checked_sub(2) {
+        Some(fold) => Framed { fold: folds[fold], start, end },
+        None => Framed::ranking([Ranking::RowNumber, Ranking::Rank, Ranking::DenseRank][random.usize(..3)]),
+    }
+}
+
+#[test]
+fn a_sweep_in_tiny_pieces_gives_what_recomputing_does() {
+    for seed in 0..400 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let framing = framing((0..random.usize(1..3)).map(|_| random_call(&mut random)).collect());
+        let mut swept = operator(&framing, [2, 4, 16][random.usize(..3)] << 16);
+        let mut rows: Vec<[i64; 3]> = Vec::new();
+        let mut output = Vec::new();
+        for time in 1..10 {
+            // Each time deletes some or all of the rows in one range, and inserts rows in another.
+            let mut range = || {
+                let start = random.i64(-50..200);
+                start..start + [3, 40, 300][random.usize(..3)]
+            };
+            let [deleted, inserted] = [range(), range()];
+            let odds = random.u8(1..4);
+            let gone = rows.extract_if(.., |row| deleted.contains(&row[1]) && random.u8(..odds) == 0);
+            let mut changes = Vec::from_iter(gone.map(|row| (row, -1)));
+            for _ in 0..[0, 2, 30, 200][random.usize(..4)] {
+                let row = [random.i64(..) & random.i64(0..3), random.i64(inserted.clone()), random.i64(0..4)];
+                rows.push(row);
+                changes.push((row, 1));
+            }
+            random.shuffle(&mut changes);
+            output.extend(feed(&mut swept, time, &chunk(changes), random.usize(5..100)));
+
+            let all = chunk(rows.iter().map(|&row| (row, 1)));
+            let expected = feed(&mut operator(&framing, usize::MAX), 1, &all, usize::MAX);
+            let difference = Vec::from_iter(expected.iter().map(Chunk::negate).chain(output.iter().cloned()));
+            assert!(
+                difference.is_empty() || Chunk::concat(&difference).consolidate().is_empty(),
+                "seed {seed} differs at time {time} for {framing:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_running_total_is_built_and_changed_in_one_pass_of_small_pieces() {
+    const ROWS: i64 = 200_000;
+    let framing = framing(vec![Framed { fold: Fold::Sum(2), start: Edge::Unbounded, end: Edge::Rows(0) }]);
+    let mut operator = operator(&framing, 64 << 20);
+    let mut check = |time, changes: Chunk, expected_rows: i64| {
+        let pieces = feed(&mut operator, time, &changes, 10_000);
+        let rows = pieces.iter().map(Chunk::len).sum::<usize>() as i64;
+        assert!((expected_rows..expected_rows * 11 / 10).contains(&rows), "{rows} rows came out at time {time}");
+        assert!(pieces.iter().all(|piece| piece.len() < 20_000), "a piece at time {time} is large");
+    };
+    let scattered = |offset| (0..ROWS).map(move |row| [0, row * 7919 % ROWS * 2 + offset, 1]);
+    check(1, chunk(scattered(0).map(|row| (row, 1))), ROWS);
+    check(2, chunk([([0, -1, 1], 1)]), 2 * ROWS);
+    check(3, chunk(scattered(1).map(|row| (row, 1))), 3 * ROWS - 2);
+    check(4, chunk(scattered(0).chain(scattered(1)).map(|row| (row, -1))), 2 * ROWS);
+}
