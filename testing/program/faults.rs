@@ -42,6 +42,12 @@ fn hostile_tokens_end_no_process_and_stop_no_other_client() {
 }
 
 #[test]
+fn expensive_views_stay_within_memory_and_are_never_wrong() {
+    let faults = vec!["expensive-views".to_owned()];
+    keeps_its_promises(Options { faults, seconds: 0, rate: 1_000, ..options(Shape::Serve, 6) });
+}
+
+#[test]
 fn the_suite_notices_when_acknowledged_batches_are_lost() {
     let out = tempfile::tempdir().unwrap();
     let faults = vec!["lose-every-disk".to_owned()];
@@ -82,6 +88,7 @@ fn options(shape: Shape, seed: u16) -> Options {
         seconds: 90,
         rate: 5_000,
         memory: "1GiB".to_owned(),
+        bystander_ms: 60_000,
         base_port: free_ports(seed),
         out: env!("CARGO_TARGET_TMPDIR").into(),
     }

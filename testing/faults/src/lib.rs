@@ -69,7 +69,7 @@ pub struct Options {
     /// Adds a Kafka source and two sinks, with a broker that is run from the jars in this folder. Needs `java`
     #[arg(long, value_name = "DIR", conflicts_with = "http")]
     pub kafka: Option<PathBuf>,
-    /// Only these faults [default: all that apply, but for lagging-view, slow-worker, full-worker, lose-every-disk and lying-disks]
+    /// Only these faults [default: all that apply, but for lagging-view, slow-worker, full-worker, expensive-views, lose-every-disk and lying-disks]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(FAULTS.iter().map(|fault| fault.name)))]
     pub faults: Vec<String>,
     /// Decides the faults, their victims and the rows, though not the timing
@@ -84,6 +84,9 @@ pub struct Options {
     /// Each worker's budget. By default an engine takes half the machine, which leaves no room for three at once
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     pub memory: String,
+    /// The longest that expensive-views lets a bystander take to write a row and read it in a view
+    #[arg(long, value_name = "MS", default_value_t = 1_000)]
+    pub bystander_ms: u64,
     /// The first of the 150 ports that a run uses
     #[arg(long, default_value_t = 9_000)]
     pub base_port: u16,

@@ -3,8 +3,8 @@
 use anyhow::Result;
 
 use super::{
-    Nemesis, backups, brokers, clients, definitions, degraded, disks, drives, intruders, laggard, networks, operators,
-    processes,
+    Nemesis, backups, brokers, clients, definitions, degraded, disks, drives, expensive, intruders, laggard, networks,
+    operators, processes,
 };
 
 pub(crate) struct Fault {
@@ -102,6 +102,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     // This takes three minutes, and the next needs a small `--memory`, so they too are dealt only when asked for.
     fault("slow-worker", Needs::Cluster, 0, degraded::slow_worker),
     fault("full-worker", Needs::DrivesInCluster, 0, degraded::full_worker),
+    // This holds every process to `--memory`, which the other faults may have made it pass.
+    fault("expensive-views", Needs::Nothing, 0, expensive::create_at_random),
     // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
     fault("lying-disks", Needs::Drives, 0, drives::lie),

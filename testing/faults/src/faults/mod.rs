@@ -11,6 +11,7 @@ mod definitions;
 mod degraded;
 mod disks;
 mod drives;
+mod expensive;
 mod intruders;
 mod laggard;
 mod networks;

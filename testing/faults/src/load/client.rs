@@ -83,6 +83,17 @@ impl Client {
         }
     }
 
+    /// Reads a view again and again until it is answered.
+    pub(crate) async fn insist_on_reading(&mut self, view: &str) -> Exchange {
+        loop {
+            let exchange = self.get(&format!("/v1/views/{view}")).await;
+            if !exchange.is_in_doubt() {
+                return exchange;
+            }
+            nap(50).await;
+        }
+    }
+
     pub(super) async fn call(&mut self, request: RequestBuilder, limit: Duration) -> Exchange {
         let mut exchange = self.begin();
         let answer = timeout(limit, async { answer(request.send().await.ok()?).await }).await;

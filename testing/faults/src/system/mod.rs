@@ -36,6 +36,7 @@ pub(crate) struct System {
     folder: PathBuf,
     base_port: u16,
     memory: String,
+    pub bystander_limit: Duration,
     pub bucket: Option<String>,
     server: Option<Child>,
     pub shape: Shape,
@@ -63,6 +64,7 @@ impl System {
             folder: folder.to_owned(),
             base_port: options.base_port,
             memory: options.memory.clone(),
+            bystander_limit: Duration::from_millis(options.bystander_ms),
             bucket: options.bucket.as_ref().map(|bucket| format!("{bucket}/{}", fastrand::u64(..))),
             server: None,
             shape: options.shape,
@@ -182,6 +184,15 @@ impl System {
     pub(crate) fn with_role(&self, role: &str) -> Vec<usize> {
         let role = if role == "store" && self.bucket.is_some() { "sequencer" } else { role };
         (0..self.nodes.len()).filter(|&node| self.nodes[node].role == role).collect()
+    }
+
+    /// The engine's `--memory`.
+    pub(crate) fn memory_bytes(&self) -> Result<u64> {
+        match self.memory.split_at(self.memory.len().saturating_sub(3)) {
+            (number, "MiB") => Ok(number.parse::<u64>()? << 20),
+            (number, "GiB") => Ok(number.parse::<u64>()? << 30),
+            _ => bail!("give --memory in MiB or GiB"),
+        }
     }
 
     /// A folder for the suite's own files.
