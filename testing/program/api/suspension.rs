@@ -28,8 +28,9 @@ async fn gauged(client: &Client, gauge: &str) -> Vec<String> {
 async fn suspension(client: &Client, view: &str) -> String {
     loop {
         let reply = client.get(&format!("/v1/views/{view}")).await;
-        // A view that fails in the feed is stopped there a moment before it is suspended in the log.
-        if reply.status != 500 {
+        // A view that fails in the feed is stopped there a moment before it is suspended in the log. One that is
+        // still working makes the read time out.
+        if !matches!(reply.status, 500 | 503) {
             return reply.fails(409, "view_suspended")["message"].as_str().unwrap().to_owned();
         }
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
@@ -183,5 +184,6 @@ async fn a_group_that_cannot_be_divided_and_does_not_fit_suspends_its_view_but_a
         let message = suspension(&client, name).await;
         assert!(message.contains("would take more than 64 MiB at once"), "{message}");
     }
+    while client.get("/v1/views/running").await.status == 503 {}
     assert_eq!(client.rows("TABLE running").await, json!([[8000]]));
 }
