@@ -25,3 +25,5 @@ a view's opening is still one consolidated line, so no client changes. A view th
 charged to a budget, and a subscription that finds it spent ends with `overloaded`.
 
 An update of more than 512 KiB is sent the same way. Each subscriber then encodes it for itself, which costs more CPU than before.
+
+**Since then.** A snapshot still had to fit in memory. [Large views](large-views.md) replaced the snapshots and their corrections with shared runs.

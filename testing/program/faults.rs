@@ -20,6 +20,12 @@ fn a_cluster_with_replicas_of_several_processes_keeps_its_promises() {
     keeps_its_promises(Options { secure: true, ..options(Shape::WideCluster, 3) });
 }
 
+/// Under this budget, every view and change of more than 8 KiB is kept, sent and saved as sorted runs.
+#[test]
+fn a_cluster_with_little_memory_keeps_its_promises() {
+    keeps_its_promises(Options { memory: "32MiB".to_owned(), seconds: 45, ..options(Shape::Cluster, 6) });
+}
+
 #[test]
 fn a_worker_whose_disk_fills_while_state_is_spilled_costs_no_view() {
     if !can_mount() {

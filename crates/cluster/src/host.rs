@@ -1,6 +1,6 @@
 //! The resources that a node provides to each replica that it takes part in.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,30 +26,19 @@ pub struct Host {
     pub(crate) folder: Arc<CheckpointFolder>,
     pub(crate) checkpoint_every: Duration,
     pub(crate) memory: Arc<MemoryBudget>,
-    spill_folder: PathBuf,
 }
 
 impl Host {
     /// Creates a host that keeps its checkpoints under `data`, with any state that does not fit in `memory_bytes`.
     /// Everything in that folder can be recomputed from the log.
     pub fn new(log: Log, link: SequencerLink, data: &Path, memory_bytes: usize) -> Self {
-        let spill_folder = data.join("spill");
-        if let Err(error) = std::fs::create_dir_all(&spill_folder) {
-            tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
-        }
         let folder = CheckpointFolder::new(data.join("checkpoints"));
-        let memory = MemoryBudget::new(memory_bytes, spill_folder.clone());
-        Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, spill_folder }
+        let memory = memory_budget(data, memory_bytes);
+        Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory }
     }
 
     pub(crate) fn at(self, place: Place) -> Self {
         Self { place, ..self }
-    }
-
-    /// The largest packed size allowed for one view's content, which cannot spill, and which a read unpacks to several
-    /// times that size.
-    pub(crate) fn max_content_bytes(&self) -> usize {
-        MIN_GRACE_BYTES.max(self.memory.budget_bytes() / 8)
     }
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {
@@ -66,7 +55,15 @@ impl Host {
         if used.saturating_sub(budget) > MIN_GRACE_BYTES.max(budget / 2) {
             return Some(Resource::Memory);
         }
-        let disk = rustix::fs::statvfs(&self.spill_folder).ok()?;
-        (spilled_bytes as u64 > disk.f_bavail.saturating_mul(disk.f_frsize)).then_some(Resource::Disk)
+        (spilled_bytes as u64 > self.memory.free_disk_bytes()?).then_some(Resource::Disk)
     }
+}
+
+/// Creates the budget of a process that spills what exceeds `memory_bytes` to a folder under `data`.
+pub(crate) fn memory_budget(data: &Path, memory_bytes: usize) -> Arc<MemoryBudget> {
+    let spill_folder = data.join("spill");
+    if let Err(error) = std::fs::create_dir_all(&spill_folder) {
+        tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
+    }
+    MemoryBudget::new(memory_bytes, spill_folder)
 }

@@ -23,13 +23,13 @@ mod stats;
 mod threads;
 mod topology;
 
-pub use deltaflow_dataflow::{Changes, NodeStats, WorkerStats};
+pub use deltaflow_dataflow::{ChangeSet, Changes, NodeStats, RowSet, RowSorter, RowStore, RowStream, WorkerStats};
 pub use deltaflow_ir::Sharding;
 pub use feed::{Advance, Content, Feed, FeedSubscription, Update, ViewFeed};
 pub use host::Host;
 pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slots};
 pub use protocol::{WorkerAddress, WorkerStatus};
-pub use reading::{no_replica, visible_changes};
+pub use reading::{no_replica, unreadable};
 pub use recompute::recompute;
 pub use replicas::{LOCAL_NODE, Replicas};
 pub use stats::ProcessStats;

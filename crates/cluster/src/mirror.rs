@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deltaflow_dataflow::TableSketch;
+use deltaflow_dataflow::{Changes, RowStore, TableSketch};
 use deltaflow_ir::{Relation, Sharding};
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use futures::StreamExt;
@@ -17,10 +17,11 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::feed::{Content, Feed, FeedMessage};
+use crate::feed::{Content, Feed, FeedMessage, FeedReceiver};
 use crate::leaders::{Leaders, ReplicaLeader};
 use crate::protocol::{WorkerRequest, WorkerResponse};
 use crate::stats::ProcessStats;
+use crate::threads::blocking_if;
 use crate::{Topology, WorkerAddress};
 
 /// A replica sends a feed message at every tick. Once it has been silent for this long, the queries that it was given
@@ -34,6 +35,7 @@ const STATS_TIMEOUT: Duration = Duration::from_millis(500);
 pub(crate) struct Mirror {
     topology: watch::Receiver<Topology>,
     pub(crate) sharding: Sharding,
+    pub(crate) store: RowStore,
     /// The mirrored feed and the leaders of each owner shard.
     owners: Vec<(Feed, Leaders)>,
     /// Counts ad-hoc queries, so that they go to the owner shards in turn.
@@ -42,16 +44,16 @@ pub(crate) struct Mirror {
 }
 
 impl Mirror {
-    pub(crate) fn start(topology: watch::Receiver<Topology>) -> Self {
+    pub(crate) fn start(topology: watch::Receiver<Topology>, store: RowStore) -> Self {
         let sharding = topology.borrow().sharding;
         let mut owners = Vec::new();
         let mut tasks = JoinSet::new();
-        for (shard, feed) in sharding.owners().zip(Feed::several(sharding.owners().len())) {
+        for (shard, feed) in sharding.owners().zip(Feed::several(sharding.owners().len(), &store)) {
             let leaders = Leaders::default();
             owners.push((feed.clone(), leaders.clone()));
             tasks.spawn(leaders.keep_listening(topology.clone(), shard, move |leader| follow(leader, feed.clone())));
         }
-        Self { topology, sharding, owners, queries: AtomicUsize::new(0), _tasks: tasks }
+        Self { topology, sharding, store, owners, queries: AtomicUsize::new(0), _tasks: tasks }
     }
 
     pub(crate) fn feed_of(&self, view: ViewId) -> &Feed {
@@ -136,6 +138,7 @@ impl Mirror {
 /// Applies one leader's feed messages to `feed`, until the stream ends.
 async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_wire::WireError> {
     let mut messages = leader.client.stream(&WorkerRequest::Follow(feed.positions())).await?;
+    let mut receiver = FeedReceiver::new(feed);
     let mut encoded = Vec::new();
     loop {
         match messages.next().await? {
@@ -144,7 +147,11 @@ async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_
                 encoded.extend_from_slice(&end);
                 let message = FeedMessage::decode(std::mem::take(&mut encoded)).await?;
                 leader.note(message.listed, caught_up);
-                feed.apply(message);
+                receiver = blocking_if(message.has_parts(), move || {
+                    receiver.apply(message);
+                    receiver
+                })
+                .await;
             }
             _ => return Ok(()),
         }
@@ -155,7 +162,9 @@ async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_
 async fn ask(leader: &ReplicaLeader, query: &WorkerRequest) -> Option<Result<Content>> {
     match leader.client.call(query).await {
         Ok(WorkerResponse::Answer(Err(error))) if error.code == Code::Unavailable => None,
-        Ok(WorkerResponse::Answer(answer)) => Some(answer),
+        Ok(WorkerResponse::Answer(answer)) => {
+            Some(answer.map(|(time, Changes { rows, errors })| Content { time, rows: rows.into(), errors }))
+        }
         _ => None,
     }
 }

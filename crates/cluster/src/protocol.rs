@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::TableSketch;
+use deltaflow_dataflow::{Changes, TableSketch};
 use deltaflow_ir::Relation;
 use deltaflow_model::{CommitTime, Result, TableId};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::manifest::Extent;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
 use crate::exchange::OutboxMessage;
-use crate::feed::{Content, Positions};
+use crate::feed::Positions;
 use crate::replica::Condition;
 use crate::stats::{ProcessStats, Usage};
 
@@ -21,7 +21,7 @@ use crate::stats::{ProcessStats, Usage};
 pub(crate) struct WorkerProtocol;
 
 impl Protocol for WorkerProtocol {
-    const FORMAT: Format = Format::new("worker conversation", 11);
+    const FORMAT: Format = Format::new("worker conversation", 12);
     /// The timeout is generous, since giving up on a member restarts its whole replica, and the other replica serves
     /// meanwhile.
     const SILENCE: Duration = Duration::from_secs(3);
@@ -79,7 +79,7 @@ pub(crate) enum WorkerResponse {
     /// One piece of a checkpoint part, or a leading fragment of an encoded feed message.
     Piece(Bytes),
     MemberReport(MemberReport),
-    /// The end of an encoded feed message. A view may be larger than any response, so [`Self::Piece`]s may precede it.
+    /// The end of an encoded feed message. A history may be larger than any response, so [`Self::Piece`]s may precede it.
     FeedMessage {
         end: Bytes,
         caught_up: bool,
@@ -92,7 +92,8 @@ pub(crate) enum WorkerResponse {
     },
     /// The exchange messages that were asked for have been released.
     TooOld,
-    Answer(Result<Content>),
+    /// The time as of which a query was answered, and its rows.
+    Answer(Result<(CommitTime, Changes)>),
     /// What is wrong with the worker's checkpoints. It is `None` if nothing is, or if the worker is in no replica.
     CheckpointTrouble(Option<String>),
     Condition(Condition),

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use deltaflow_catalog::View;
+use deltaflow_dataflow::RowStore;
 use deltaflow_model::{Code, Error, Result};
 
-use crate::{Changes, Replicas};
+use crate::Replicas;
 
 /// How often a waiting read checks that some replica is ready. It outlasts a failover to another replica or a short restart.
 const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -32,9 +32,8 @@ pub fn no_replica() -> Error {
         .with_hint("Try again shortly, or try another node.")
 }
 
-/// Returns the changes of `view` without the hidden columns that only its `ORDER BY` needs.
-pub fn visible_changes(view: &View, Changes { rows, errors }: &Changes) -> Changes {
-    let width = view.fields.len();
-    let rows = if rows.width() == width { rows.clone() } else { rows.project(0..width).consolidate() };
-    Changes { rows, errors: errors.clone() }
+/// The error for a reader whose work on a view's rows has failed for this `reason`.
+pub fn unreadable(reason: String) -> Error {
+    let code = if reason == RowStore::NO_ROOM { Code::Overloaded } else { Code::Damaged };
+    Error::new(code, format!("the view cannot be read on this node: {reason}")).with_hint("Try another node.")
 }

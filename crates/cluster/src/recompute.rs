@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_dataflow::{Changes, Command, Engine, EngineReport, MemoryBudget, Opening, Shape};
+use deltaflow_dataflow::{ChangeSet, Command, Engine, EngineReport, MemoryBudget, Opening, Shape};
 use deltaflow_log::{Replay, Write};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::{Migration, Planner};
@@ -40,7 +40,7 @@ pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, 
     run.send(Command::Install { graph, tables, views });
     loop {
         if let EngineReport::Completed { mut views, .. } = run.next_report().await?
-            && let Some((_, Changes { rows, errors })) = views.pop()
+            && let Some((_, ChangeSet { rows, errors })) = views.pop()
         {
             return Ok(Content { time, rows, errors });
         }

@@ -1,14 +1,16 @@
 //! A gateway's access to the replicas, whether they run in its own process or on other machines.
 
 use std::collections::HashSet;
+use std::path::Path;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{Shape, statistics_of};
+use deltaflow_dataflow::{RowStore, Shape, statistics_of};
 use deltaflow_ir::{Relation, Sharding, Statistics};
 use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
 use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};
+use crate::host::memory_budget;
 use crate::mirror::Mirror;
 use crate::replica::{Replica, Restored, restore, superseded};
 use crate::stats::{SharedHealth, sketch_tables};
@@ -57,9 +59,19 @@ impl Replicas {
         Self(Arc::new(ReplicaLocation::Local(replica, task)))
     }
 
-    /// Follows whichever replicas the topology's workers form, on the current Tokio runtime.
-    pub fn remote(topology: watch::Receiver<Topology>) -> Self {
-        Self(Arc::new(ReplicaLocation::Remote(Mirror::start(topology))))
+    /// Follows whichever replicas the topology's workers form, on the current Tokio runtime. Large views are kept
+    /// under `data`, so that the process can stay within `memory_bytes`.
+    pub fn remote(topology: watch::Receiver<Topology>, data: &Path, memory_bytes: usize) -> Self {
+        let store = RowStore::new(&memory_budget(data, memory_bytes));
+        Self(Arc::new(ReplicaLocation::Remote(Mirror::start(topology, store))))
+    }
+
+    /// The store in which this process keeps large sets of rows.
+    pub fn row_store(&self) -> &RowStore {
+        match &*self.0 {
+            ReplicaLocation::Local(replica, _) => replica.feed.store(),
+            ReplicaLocation::Remote(mirror) => &mirror.store,
+        }
     }
 
     #[cfg(test)]

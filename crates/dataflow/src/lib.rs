@@ -17,6 +17,7 @@ mod inbox;
 mod operators;
 mod peer;
 mod protocol;
+mod row_set;
 mod shard_exchange;
 mod table_sketch;
 mod wiring;
@@ -28,9 +29,10 @@ pub use buffer::{Buffer, BufferPool, Spillable};
 pub use engine::{Engine, Shape};
 pub use inbox::Inbox;
 pub use protocol::{
-    Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, RescalingState, STATE_VERSION, TraceId, WorkerState,
-    WorkerStats,
+    ChangeSet, Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, RescalingState, STATE_VERSION, TraceId,
+    WorkerState, WorkerStats,
 };
+pub use row_set::{EncodedRows, RowSet, RowSorter, RowStore, RowStream, SortedRun, SortedRunBuilder};
 pub use shard_exchange::ExchangeMessage;
 pub use table_sketch::{TableSketch, TableSketches, statistics_of};
 

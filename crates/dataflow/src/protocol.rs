@@ -8,7 +8,7 @@ use deltaflow_ir::{Graph, NodeId, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ExchangeMessage, Run};
+use crate::{ExchangeMessage, RowSet, Run};
 
 /// An instruction to the engine. Commands take effect in order. The first must be a tick, and every other kind takes
 /// effect as of the last tick before it.
@@ -91,13 +91,16 @@ pub enum EngineReport {
         /// The tick at which the views are complete.
         time: CommitTime,
         /// Each view with its changes at that tick.
-        views: Vec<(ViewId, Changes)>,
+        views: Vec<(ViewId, ChangeSet)>,
     },
-    /// These views have failed, each for this reason: a count overflowed, an assertion failed, or the view changed by
-    /// more at one time than memory has room for. The times that they have completed are right, but they must be
+    /// These views have failed, each for this reason: a count overflowed, an assertion failed, or the disk has no room
+    /// for the view's changes. The times that they have completed are right, but they must be
     /// dropped, since they will reach a time that they never complete. A view may be reported more than once, and even
     /// after it was dropped.
     ViewsFailed(Vec<(ViewId, String)>),
+    /// The changes to this view at one time have come to so many unpacked bytes in this shard, and may grow further. It
+    /// is reported only for large changes.
+    Growing(ViewId, usize),
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
     /// Every replica of the shard `to` needs this message in its [`Inbox`](crate::Inbox), or the equivalent message
@@ -134,7 +137,29 @@ pub enum EngineReport {
     Failed(String),
 }
 
-/// A view's consolidated changes at one time.
+/// A view's consolidated changes at one time, however many. Its whole content is its changes from empty.
+#[derive(Clone, Debug)]
+pub struct ChangeSet {
+    /// The rows that were inserted and retracted.
+    pub rows: RowSet,
+    /// The errors that were raised (a positive diff) and retracted (a negative one), in a deterministic order.
+    pub errors: Vec<(Diff, Error)>,
+}
+
+impl ChangeSet {
+    /// Reads all the rows into memory. Check [`RowSet::value_bytes`] first.
+    pub fn into_changes(self) -> Changes {
+        Changes { rows: self.rows.to_chunk(), errors: self.errors }
+    }
+}
+
+impl From<Changes> for ChangeSet {
+    fn from(Changes { rows, errors }: Changes) -> Self {
+        Self { rows: rows.into(), errors }
+    }
+}
+
+/// A [`ChangeSet`] whose rows are in memory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
     /// The rows that were inserted and retracted.

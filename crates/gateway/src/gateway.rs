@@ -12,8 +12,8 @@ use deltaflow_model::{Code, Error, ProcessResources, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
-use crate::follow::snapshots::Snapshots;
 use crate::intake::IntakeStats;
+use crate::read::ANSWER_BUDGET_BYTES;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
@@ -31,7 +31,8 @@ pub struct Parts {
     pub(crate) replicas: Replicas,
     pub(crate) authenticator: Authenticator,
     pub(crate) budget: ByteBudget,
-    pub(crate) snapshots: Snapshots,
+    /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
+    pub(crate) answers: ByteBudget,
     pub(crate) counters: Counters,
     pub(crate) intake: IntakeStats,
     /// Held by the one `VERIFY` that may run at a time.
@@ -78,7 +79,7 @@ impl Gateway {
             replicas,
             authenticator: Authenticator::new(token),
             budget: ByteBudget::new(IN_FLIGHT_BYTES),
-            snapshots: Snapshots::default(),
+            answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
             counters: Counters::default(),
             intake: IntakeStats::default(),
             verifying: tokio::sync::Mutex::default(),

@@ -19,6 +19,7 @@ mod gateway;
 mod http;
 mod intake;
 mod listener;
+mod listing;
 mod offload;
 mod postgres;
 mod read;

@@ -4,22 +4,40 @@
 //! names in that catalog and answers at that time or later, so no gateway's answer is older than one that another
 //! gateway has already given.
 
+use std::time::{Duration, Instant};
+
 use deltaflow_catalog::{Catalog, Item, View};
-use deltaflow_cluster::Content;
+use deltaflow_cluster::{Content, RowSet, RowSorter, RowStore, unreadable};
 use deltaflow_ir::Relation;
 use deltaflow_log::Position;
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Layout, Result, SortKey, Type, Value};
 use deltaflow_scalar::MAX_PRECISION;
+use tokio::sync::Semaphore;
 
 use crate::Gateway;
-use crate::access::Rights;
-use crate::offload::{QUICK_ROWS, offload_if};
+use crate::access::{Principal, Rights};
+use crate::budget::Allowance;
+use crate::follow::PIECE_BYTES;
+use crate::offload::{QUICK_ROWS, offload, offload_if};
+
+/// The budget for answers that are being sent. It is the same size as the budget for input.
+pub(crate) const ANSWER_BUDGET_BYTES: usize = 512 << 20;
+/// A reader holds a block of each run of a sorted answer, so they are merged down to this many.
+const MAX_SORTED_RUNS: usize = 4;
+/// A large answer is sorted in turns of this length, between which other work gets the thread, and the read can be
+/// cancelled.
+const SORTING_TURN: Duration = Duration::from_millis(20);
+
+/// Limits the large answers that are sorted at once. More would only divide the same memory into shorter runs.
+static SORTS: Semaphore = Semaphore::const_new(2);
 
 /// Rows in their order, as of one complete time. A row's diff is how many times it is listed.
 pub(crate) struct Answer {
     pub time: CommitTime,
     pub fields: Vec<Field>,
-    pub rows: Chunk,
+    /// The rows, which may have more columns after those of `fields`.
+    pub rows: RowSet,
 }
 
 impl Gateway {
@@ -36,7 +54,38 @@ impl Gateway {
             let detail = format!("A row breaks view \"{}\", so it has no answer at this time.", view.name);
             error.with_detail(detail).with_hint(how_to_mend(&head.catalog, view))
         })?;
-        Ok(Answer::sorted(content, view.fields.clone(), view.order.clone()).await)
+        self.sorted(content, view.fields.clone(), view.order.clone()).await
+    }
+
+    /// Sorts the rows by `order`, which may name columns beyond `fields`, and then by all their columns.
+    pub(crate) async fn sorted(&self, content: Content, fields: Vec<Field>, order: Vec<SortKey>) -> Result<Answer> {
+        let Content { time, rows, .. } = content;
+        let rows = if !rows.is_large() {
+            let sorted = offload_if(rows.len() > QUICK_ROWS, move || rows.chunk().sort(&order)).await;
+            sorted.project(0..fields.len()).into()
+        } else if order.iter().enumerate().all(|(column, &key)| key == SortKey::ascending(column)) {
+            // The runs are in this order already, and so are shared with other readers.
+            rows
+        } else {
+            sort_large(rows, order, self.replicas.row_store()).await?
+        };
+        Ok(Answer { time, fields, rows })
+    }
+
+    /// Charges the `rows` that a limited role does not share with other readers to the budget for answers, while they
+    /// are sent. What fits in one piece is free, since every reader may hold a piece anyway.
+    pub(crate) fn room_to_send(&self, caller: &Principal, rows: &RowSet) -> Result<Option<Allowance>> {
+        // No answer is charged more than half the budget, so that a view of any size can be read.
+        let bytes = rows.unshared_bytes().min(ANSWER_BUDGET_BYTES / 2);
+        if caller.limited().is_none() || bytes <= PIECE_BYTES {
+            return Ok(None);
+        }
+        let mut allowance = self.answer_allowance(caller);
+        allowance.grow(bytes).map_err(|_| {
+            Error::new(Code::Overloaded, "this node holds as many rows for slow readers as it may")
+                .with_hint("Try again shortly, or at another node.")
+        })?;
+        Ok(Some(allowance))
     }
 
     /// Runs an ad-hoc query at `head` or later, within the memory limit of the caller's role.
@@ -58,23 +107,32 @@ impl Gateway {
 }
 
 impl Answer {
-    /// Sorts the rows by `order`, and then drops the columns beyond `fields`, which only the sort needed.
-    pub(crate) async fn sorted(Content { time, rows, .. }: Content, fields: Vec<Field>, order: Vec<SortKey>) -> Self {
-        let rows = offload_if(rows.len() > QUICK_ROWS, move || rows.sort(&order)).await;
-        Self { time, rows: rows.project(0..fields.len()), fields }
-    }
-
     /// Makes an answer with one text column, and a row for each line of `text`.
     pub(crate) fn text(time: CommitTime, name: &str, text: &str) -> Self {
         let rows = Chunk::from_rows(&[Layout::Bytes], text.split('\n').map(|line| ([Value::from(line)], 1)));
-        Self { time, fields: vec![Field { name: name.into(), ty: Type::Text, nullable: false }], rows }
+        Self { time, fields: vec![Field { name: name.into(), ty: Type::Text, nullable: false }], rows: rows.into() }
     }
+}
 
-    /// Yields the index in `rows` of each row to send, once for each copy. It is lazy, since a small chunk may stand
-    /// for very many rows.
-    pub(crate) fn listing(&self) -> impl Iterator<Item = usize> + use<> {
-        let rows = self.rows.clone();
-        (0..rows.len()).flat_map(move |row| std::iter::repeat_n(row, rows.diffs()[row] as usize))
+/// Sorts a set of any size by `order`, through the disk if need be.
+async fn sort_large(rows: RowSet, order: Vec<SortKey>, store: &RowStore) -> Result<RowSet> {
+    let _permit = SORTS.acquire().await.expect("the semaphore is never closed");
+    let mut unread = rows.stream();
+    let mut sorter = RowSorter::new(store, rows.chunk()).ordered_by(order);
+    loop {
+        let turn = move || {
+            let began = Instant::now();
+            let mut has_more = true;
+            while has_more && began.elapsed() < SORTING_TURN {
+                has_more = unread.next().map(|rows| sorter.push(rows)).is_some() || sorter.step(MAX_SORTED_RUNS);
+            }
+            (unread, sorter, has_more)
+        };
+        let has_more;
+        (unread, sorter, has_more) = offload(|| contain(turn)).await.map_err(unreadable)?;
+        if !has_more {
+            return offload(|| contain(|| sorter.finish_within(MAX_SORTED_RUNS))).await.map_err(unreadable);
+        }
     }
 }
 

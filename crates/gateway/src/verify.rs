@@ -3,9 +3,10 @@
 use std::fmt::Write;
 
 use deltaflow_catalog::{Item, View};
-use deltaflow_cluster::{Changes, recompute};
+use deltaflow_cluster::{ChangeSet, recompute, unreadable};
 use deltaflow_log::Position;
-use deltaflow_model::{Chunk, Field, Result, Value, ValueRef, ViewId};
+use deltaflow_model::containment::contain;
+use deltaflow_model::{Chunk, Field, Result, Value, ValueRef, ViewId, diffs};
 use deltaflow_scalar::text;
 use deltaflow_sql::Statement;
 
@@ -30,22 +31,24 @@ impl Gateway {
         let time = held.time;
         let expected = recompute(replay, head.catalog, id, held.time).await?;
 
-        let row = offload(move || {
-            let count: i64 = expected.rows.diffs().iter().sum();
-            let surplus = held.less(expected, view.fields.len());
-            let diffs = surplus.rows.diffs().iter().chain(surplus.errors.iter().map(|(diff, _)| diff));
-            let differences: i64 = diffs.map(|diff| diff.abs()).sum();
+        let store = self.replicas.row_store().clone();
+        let compare = move || {
+            let count: i64 = expected.rows.stream().map(|rows| diffs::sum(rows.diffs())).sum();
+            let surplus = held.less(expected, view.fields.len(), &store);
+            let of_rows = surplus.rows.stream().map(|rows| diffs::volume(rows.diffs()));
+            let differences: i64 = of_rows.chain(surplus.errors.iter().map(|(diff, _)| diff.abs())).sum();
             [time.0.cast_signed().into(), count.into(), differences.into(), Value::from(&*examples(&view, &surplus))]
-        });
+        };
+        let row = offload(|| contain(compare)).await.map_err(unreadable)?;
         let fields = Statement::verdict_fields();
         let layouts = Vec::from_iter(fields.iter().map(|field| field.ty.layout()));
-        Ok(Answer { time, rows: Chunk::from_rows(&layouts, [(row.await, 1)]), fields })
+        Ok(Answer { time, rows: Chunk::from_rows(&layouts, [(row, 1)]).into(), fields })
     }
 }
 
 /// Returns a line for each of the first few rows of which the view has too many copies, or too few.
-fn examples(view: &View, Changes { rows, errors }: &Changes) -> String {
-    let rows = rows.sort(&[]);
+fn examples(view: &View, ChangeSet { rows, errors }: &ChangeSet) -> String {
+    let rows = rows.stream().next().unwrap_or_else(|| rows.chunk().clone()).sort(&[]);
     let mut lines = String::new();
     let print = |(value, field): (ValueRef<'_>, &Field)| {
         let mut printed = Vec::new();
@@ -69,7 +72,7 @@ fn examples(view: &View, Changes { rows, errors }: &Changes) -> String {
 #[cfg(test)]
 mod tests {
     use deltaflow_catalog::{Catalog, Edit};
-    use deltaflow_cluster::Content;
+    use deltaflow_cluster::{Content, RowStore};
     use deltaflow_model::{Code, CommitTime, Error, Layout};
 
     use super::*;
@@ -83,12 +86,12 @@ mod tests {
         let Edit::Create(Item::View(view)) = &edits[0] else { panic!() };
         let content = |rows: [(i64, i64); 2], errors| {
             let rows = Chunk::from_rows(&[Layout::Word], rows.map(|(n, copies)| ([Value::from(n)], copies)));
-            Content { time: CommitTime(0), rows, errors }
+            Content { time: CommitTime(0), rows: rows.into(), errors }
         };
         let held = content([(1, 1), (2, 3)], Vec::new());
         let expected = content([(2, 1), (3, 1)], vec![(1, Error::new(Code::DivisionByZero, "division by zero"))]);
         assert_eq!(
-            examples(view, &held.less(expected, 1)),
+            examples(view, &held.less(expected, 1, &RowStore::unbounded())),
             "1 too few: error: division by zero\n1 too many: (1)\n2 too many: (2)\n1 too few: (3)\n"
         );
     }

@@ -68,7 +68,7 @@ async fn a_hundred_slow_subscribers_share_a_large_opening_and_a_large_update() {
 }
 
 #[tokio::test]
-async fn an_opening_that_shares_an_earlier_snapshot_has_the_content_of_its_own_time() {
+async fn an_opening_that_shares_runs_with_an_earlier_one_has_the_content_of_its_own_time() {
     let depot = Depot::open().await;
     depot.owner.sql(&format!("{WIDE}; GRANT SELECT ON wide TO dashboard")).await.expect(200);
     depot.owner.sql(&fill()).await.expect(200);
@@ -97,7 +97,8 @@ async fn an_opening_that_shares_an_earlier_snapshot_has_the_content_of_its_own_t
 #[tokio::test]
 async fn one_token_cannot_hold_a_copy_of_a_view_on_each_of_its_connections() {
     let depot = Depot::open().await;
-    depot.owner.sql(&format!("{WIDE}; GRANT SELECT ON wide TO dashboard")).await.expect(200);
+    // Readers share the rows of a view, unless it has an order of its own into which each must sort them.
+    depot.owner.sql(&format!("{WIDE} ORDER BY a DESC; GRANT SELECT ON wide TO dashboard")).await.expect(200);
     depot.owner.sql(&fill()).await.expect(200);
     let wall = depot.client("wall", "dashboard").await;
     let mut unread = Vec::new();
@@ -108,4 +109,38 @@ async fn one_token_cannot_hold_a_copy_of_a_view_on_each_of_its_connections() {
     assert_eq!(depot.client("desk", "dashboard").await.get("/v1/views/wide").await.status, 200);
     drop(unread);
     while wall.get("/v1/views/wide").await.status == 429 {}
+}
+
+#[tokio::test]
+async fn a_view_larger_than_memory_is_read_in_its_order_followed_and_verified_across_a_restart() {
+    const COUNT: i64 = 200_000;
+    let data = TempDir::new().unwrap();
+    let start = || {
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"exec "$0" "$@" --memory=8MiB"#, env!("CARGO_BIN_EXE_deltaflow")]);
+        launch(command, data.path())
+    };
+    let (mut child, client) = start().await;
+    // Each visible row stands for two rows, which differ in the hidden column that the order needs.
+    let script = format!(
+        "CREATE TABLE t (a bigint); CREATE TABLE shift (id int PRIMARY KEY, amount bigint);
+         INSERT INTO t SELECT generate_series(0, {COUNT} - 1); INSERT INTO shift VALUES (1, 0)"
+    );
+    client.sql(&script).await.expect(200);
+    let view = "SELECT a / 2 + amount AS half, md5((a / 2)::text) FROM t, shift ORDER BY a DESC";
+    client.sql(&format!("CREATE MATERIALIZED VIEW large AS {view}")).await.expect(200);
+    let mut subscriber = client.subscribe("views=large").await;
+    assert!(copies(&subscriber.next().await).into_iter().eq((0..COUNT / 2).map(|half| (half, 2))));
+
+    client.sql(&format!("UPDATE shift SET amount = {COUNT}")).await.expect(200);
+    let moved = (0..COUNT / 2).map(|half| (half, -2)).chain((0..COUNT / 2).map(|half| (half + COUNT, 2)));
+    assert!(copies(&next_changes(&mut subscriber).await).into_iter().eq(moved));
+
+    child.kill().await.unwrap();
+    let (_child, client) = start().await;
+    let answer = client.get("/v1/views/large").await.expect(200);
+    let halves = answer["rows"].as_array().unwrap().iter().map(|row| row[0].as_i64().unwrap());
+    assert!(halves.eq((0..COUNT).rev().map(|a| a / 2 + COUNT)));
+    let verdict = client.sql("VERIFY large").await.expect(200);
+    assert_eq!([&verdict["rows"][0][1], &verdict["rows"][0][2]], [&json!(COUNT), &json!(0)]);
 }

@@ -9,10 +9,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{BufferPool, MemoryBudget, Run, STATE_VERSION, WorkerState};
+use deltaflow_dataflow::{
+    BufferPool, MemoryBudget, RowStore, Run, STATE_VERSION, SortedRun, SortedRunBuilder, WorkerState,
+};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::ViewId;
+use deltaflow_model::containment::contain;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
@@ -157,7 +160,21 @@ impl Assembly {
         let base = self.updates(&view.base)?.pop().ok_or_else(cut_short)?;
         let stretches = view.stretches.iter().map(|stretch| self.updates(stretch)).collect::<io::Result<Vec<_>>>()?;
         let updates = stretches.into_iter().flatten().filter(|update| update.time() > view.outline.since).collect();
-        Ok((view.id, History { outline: view.outline, base, updates }))
+        let history = History { outline: view.outline, base, updates };
+        let mut runs = view.runs.iter().map(|run| self.sorted_run(run)).collect::<io::Result<Vec<_>>>()?.into_iter();
+        let is_whole = history.base_and_updates().all(|update| update.attach_runs(&mut runs));
+        is_whole.then_some((view.id, history)).ok_or_else(cut_short)
+    }
+
+    fn sorted_run(&mut self, stored: &Stored) -> io::Result<Arc<SortedRun>> {
+        let mut run = SortedRunBuilder::new(&RowStore::new(&self.memory));
+        for _ in stored {
+            let CheckpointPiece::Rows(blocks) = self.piece()? else { return Err(cut_short()) };
+            contain(|| blocks.into_iter().for_each(|block| run.push_encoded(block))).map_err(io::Error::other)?;
+        }
+        let run = run.finish();
+        self.ledger.note(&run, stored);
+        Ok(run)
     }
 
     fn updates(&mut self, stored: &Stored) -> io::Result<Vec<Arc<Update>>> {

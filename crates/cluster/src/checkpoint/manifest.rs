@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{PageDirectory, TraceId};
+use deltaflow_dataflow::{EncodedRows, PageDirectory, TraceId};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
@@ -17,8 +17,8 @@ use super::{CheckpointId, Incarnation, PartId};
 use crate::exchange::ChunkMessages;
 use crate::feed::{Outline, Update};
 
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 6);
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 11);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 7);
+pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 12);
 
 /// Describes one process's part of a checkpoint, and says where in the data files each piece of it lies.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +50,8 @@ pub(super) struct StoredView {
     /// The view's updates, in the groups in which successive checkpoints wrote them. The first group may begin with
     /// updates that the history has since trimmed.
     pub(super) stretches: Vec<Stored>,
+    /// The runs of the base, and then those of the updates that have not been trimmed.
+    pub(super) runs: Vec<Stored>,
 }
 
 /// Where the pieces of one run, one view's base, one group of updates or one outbox chunk are stored.
@@ -77,6 +79,8 @@ pub(crate) enum CheckpointPiece {
     Pages(PageDirectory),
     Updates(Vec<Arc<Update>>),
     Messages(ChunkMessages),
+    /// Consecutive blocks of one of a view's runs.
+    Rows(Vec<EncodedRows>),
 }
 
 impl CheckpointManifest {
@@ -86,7 +90,7 @@ impl CheckpointManifest {
             .head
             .iter()
             .flat_map(|head| &head.views)
-            .flat_map(|view| std::iter::once(&view.base).chain(&view.stretches));
+            .flat_map(|view| std::iter::once(&view.base).chain(&view.stretches).chain(&view.runs));
         let pages = self.workers.iter().flatten().flat_map(|(_, runs)| runs);
         pages.chain(views).chain(self.head.iter().flat_map(|head| &head.messages)).flatten()
     }

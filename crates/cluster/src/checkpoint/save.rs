@@ -11,7 +11,8 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::{Arc, Weak};
 
-use deltaflow_dataflow::{BlockContents, Lease, Page, PageBlock, Run, STATE_VERSION, TraceId, WorkerState};
+use deltaflow_dataflow::{BlockContents, Lease, Page, PageBlock, Run, STATE_VERSION, SortedRun, TraceId, WorkerState};
+use deltaflow_model::containment::contain;
 use deltaflow_model::{ViewId, ranges_within};
 use itertools::Itertools;
 use rustix::process::{Resource, getrlimit};
@@ -31,7 +32,7 @@ const PIECE_BYTES: usize = 4 << 20;
 /// Records where the contents of the last saved or loaded part are stored, so that the next save can reuse them.
 #[derive(Default)]
 pub(crate) struct CheckpointLedger {
-    /// Where views' bases, groups of updates and outbox chunks are stored, by the address of the object (for a group,
+    /// Where views' bases, runs, groups of updates and outbox chunks are stored, by the address of the object (for a group,
     /// of its last update). The `Weak` keeps the allocator from reusing that address.
     stored: HashMap<usize, (Weak<dyn Any + Send + Sync>, Stored)>,
     /// The ranges of pages that have been written, by the address of their first page.
@@ -195,18 +196,31 @@ impl Saving<'_> {
     }
 
     fn view(&mut self, id: ViewId, history: History) -> io::Result<StoredView> {
+        let runs = history.base_and_updates().flat_map(|update| update.runs()).map(|run| self.sorted_run(run));
+        let runs = runs.collect::<io::Result<_>>()?;
         let History { outline, base, updates } = history;
-        let base = self.updates(std::slice::from_ref(&base), FileClass::for_size(base.bytes()))?;
+        let base = self.updates(std::slice::from_ref(&base), FileClass::for_size(base.bytes_without_runs()))?;
         let old = self.old;
         let updates = Vec::from(updates);
         // Splitting after each update that ended a saved group reproduces the old groups, which are then reused.
         let stretches = updates.split_inclusive(|update| old.stored.contains_key(&address(update)));
         let stretches = stretches.flat_map(|stretch| {
-            let pieces = ranges_within(PIECE_BYTES, stretch.iter().map(|update| update.bytes()));
+            let pieces = ranges_within(PIECE_BYTES, stretch.iter().map(|update| update.bytes_without_runs()));
             pieces.into_iter().map(|piece| &stretch[piece])
         });
         let stretches = stretches.map(|stretch| self.updates(stretch, FileClass::Updates));
-        Ok(StoredView { id, outline, base, stretches: stretches.collect::<io::Result<_>>()? })
+        Ok(StoredView { id, outline, base, stretches: stretches.collect::<io::Result<_>>()?, runs })
+    }
+
+    /// Saves one of a view's runs a piece at a time, unless the last part stored it.
+    fn sorted_run(&mut self, run: &Arc<SortedRun>) -> io::Result<Stored> {
+        self.store_with(run, |saving| {
+            let append = |part| {
+                let blocks = contain(|| run.encode(part)).map_err(io::Error::other)?;
+                saving.append(FileClass::for_size(run.packed_bytes()), &CheckpointPiece::Rows(blocks), &[])
+            };
+            run.parts(PIECE_BYTES).into_iter().map(append).collect()
+        })
     }
 
     fn updates(&mut self, updates: &[Arc<Update>], class: FileClass) -> io::Result<Stored> {
@@ -221,9 +235,18 @@ impl Saving<'_> {
         class: FileClass,
         piece: impl FnOnce() -> CheckpointPiece,
     ) -> io::Result<Stored> {
+        self.store_with(anchor, |saving| Ok(vec![saving.append(class, &piece(), &[])?]))
+    }
+
+    /// Like [`Self::store`], for an object that `write` stores in any number of pieces.
+    fn store_with<T: Any + Send + Sync>(
+        &mut self,
+        anchor: &Arc<T>,
+        write: impl FnOnce(&mut Self) -> io::Result<Stored>,
+    ) -> io::Result<Stored> {
         let stored = match self.old.stored.get(&address(anchor)) {
             Some((_, stored)) if stored.iter().all(|extent| self.reusable.contains(&extent.file)) => stored.clone(),
-            _ => vec![self.append(class, &piece(), &[])?],
+            _ => write(self)?,
         };
         self.new.note(anchor, &stored);
         Ok(stored)

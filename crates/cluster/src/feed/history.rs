@@ -8,14 +8,15 @@
 //! Invariant: the view's content at any time from `since` to `complete` is the base, plus or minus the updates in
 //! between. Appending an update therefore takes constant time, and a background task moves the base forward.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::Changes;
-use deltaflow_model::{Chunk, CommitTime, Diff, Error, diffs};
+use deltaflow_dataflow::ChangeSet;
+use deltaflow_model::CommitTime;
 use serde::{Deserialize, Serialize};
 
+use super::content::DeferredContent;
 use super::update::Update;
 
 /// The least distance between marks. History is measured in marks rather than in time, so that an outage of any length
@@ -26,8 +27,13 @@ const MARKS_KEPT: usize = 68;
 /// The longest that a change waits to be merged into the base, so that a large, slowly changing view has a short
 /// history.
 const REBASE_WITHIN: Duration = Duration::from_secs(300);
-/// An update costs about as much to unpack as this many rows, however few it has.
-const UPDATE_WEIGHT_ROWS: usize = 16;
+/// The most marks that are kept for a [pin](super::HistoryPin), which is an hour of them.
+const MAX_PINNED_MARKS: usize = 3600;
+/// The runs that are kept for pins may take this many times the size of the base, which allows for the whole view to
+/// change twice.
+const MAX_PINNED_BASES: usize = 4;
+/// The memory that an update takes besides its rows.
+const UPDATE_BYTES: usize = size_of::<Update>() + 32;
 
 /// A view's content and changes, from which it can be read at any time from `outline.since` to `outline.complete`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,26 +58,8 @@ pub(crate) struct Outline {
     marks: VecDeque<CommitTime>,
 }
 
-/// A view's whole content at one time.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Content {
-    /// The complete time as of which the view was read.
-    pub time: CommitTime,
-    /// The view's rows, consolidated and in no particular order.
-    pub rows: Chunk,
-    /// The errors that computing the view has raised, with their counts. While there are any, reads should fail.
-    pub errors: Vec<(Diff, Error)>,
-}
-
-/// The base and updates that add up to a view's [`Content`], so that they can be summed without holding a lock.
-pub(super) struct DeferredContent {
-    time: CommitTime,
-    base: Arc<Update>,
-    updates: Vec<Arc<Update>>,
-}
-
 impl History {
-    pub(super) fn begin(time: CommitTime, content: &Changes) -> Self {
+    pub(super) fn begin(time: CommitTime, content: &ChangeSet) -> Self {
         let base = Arc::new(Update::new(time, content, 0));
         let outline = Outline { since: time, complete: time, checksum_since: base.checksum(), marks: [time].into() };
         Self { outline, base, updates: VecDeque::new() }
@@ -125,11 +113,12 @@ impl History {
     }
 
     /// Whether the base should be moved forward. That is so once the later updates outweigh it, which keeps the
-    /// amortized cost of a change constant, or once the oldest of them has waited for [`REBASE_WITHIN`].
-    pub(super) fn wants_rebase(&self) -> bool {
+    /// amortized cost of a change low, or weigh more than `max_weight`, which bounds what each reader has to sort, or
+    /// once the oldest of them has waited for [`REBASE_WITHIN`].
+    pub(super) fn wants_rebase(&self, max_weight: usize) -> bool {
         let pending = || self.between(self.base.time(), self.outline.complete);
         pending().next().is_some_and(|oldest| self.outline.complete.since(oldest.time()) > REBASE_WITHIN)
-            || pending().map(|update| update.weight() + UPDATE_WEIGHT_ROWS).sum::<usize>() > self.base.weight()
+            || pending().map(|update| update.cost()).sum::<usize>() > self.base.weight().min(max_weight)
     }
 
     pub(super) fn rebase(&mut self, base: Arc<Update>) {
@@ -140,9 +129,14 @@ impl History {
     }
 
     /// Drops the updates that are older than the oldest mark to be kept, unless they are later than the base.
-    pub(super) fn trim(&mut self) {
+    ///
+    /// Older marks are kept for the earliest of the `pinned` times that can be afforded. The memory that this takes is
+    /// deducted from `allowance_bytes`.
+    pub(super) fn trim(&mut self, pinned: &[CommitTime], allowance_bytes: &mut usize) {
+        let usual = self.outline.marks.len().saturating_sub(MARKS_KEPT);
+        let first_kept = self.first_pinned_mark(usual, pinned, allowance_bytes);
         let marks = &mut self.outline.marks;
-        marks.drain(..marks.len().saturating_sub(MARKS_KEPT));
+        marks.drain(..first_kept);
         debug_assert!(!marks.is_empty(), "a history begins with a mark, and trimming keeps the latest");
         let oldest_mark = marks[0];
         let since = match self.between(self.base.time(), oldest_mark).next() {
@@ -156,6 +150,37 @@ impl History {
         }
     }
 
+    /// The index of the earliest mark that some pin needs and that is within the limits, or else the `usual` index.
+    fn first_pinned_mark(&self, usual: usize, pinned: &[CommitTime], allowance_bytes: &mut usize) -> usize {
+        let marks = &self.outline.marks;
+        let Some(&earliest) = pinned.iter().min() else { return usual };
+        let mut first = usual;
+        let mut memory_bytes = 0;
+        let mut charged_bytes = 0;
+        let mut run_bytes = 0;
+        // Walk back a mark at a time, adding up what it would cost to keep the updates from there on.
+        for mark in (0..usual).rev().take(MAX_PINNED_MARKS).take_while(|&mark| earliest < marks[mark + 1]) {
+            for update in self.between(marks[mark], marks[mark + 1]) {
+                memory_bytes += update.bytes_without_runs() + UPDATE_BYTES;
+                run_bytes += update.bytes() - update.bytes_without_runs();
+            }
+            if memory_bytes > *allowance_bytes || run_bytes > MAX_PINNED_BASES * self.base.bytes() + *allowance_bytes {
+                break;
+            }
+            if pinned.iter().any(|time| (marks[mark]..marks[mark + 1]).contains(time)) {
+                first = mark;
+                charged_bytes = memory_bytes;
+            }
+        }
+        *allowance_bytes -= charged_bytes;
+        first
+    }
+
+    /// The base, and then the updates in order of time. Their runs are sent and saved in this order.
+    pub(crate) fn base_and_updates(&self) -> impl Iterator<Item = &Arc<Update>> {
+        std::iter::once(&self.base).chain(&self.updates)
+    }
+
     /// The number of updates at `time` or earlier.
     fn count_through(&self, time: CommitTime) -> usize {
         // Nearly every call is about the last tick or two, and a binary search would miss the CPU cache at each step.
@@ -163,62 +188,4 @@ impl History {
         near_end
             .map_or_else(|| self.updates.partition_point(|update| update.time() <= time), |n| self.updates.len() - n)
     }
-}
-
-impl DeferredContent {
-    pub(super) fn weight(&self) -> usize {
-        self.updates.iter().fold(self.base.weight(), |sum, update| sum + update.weight() + UPDATE_WEIGHT_ROWS)
-    }
-
-    /// Sums the base and the updates.
-    ///
-    /// For example, with a base at time 10 and updates at 8, 10 and 12, the content at 12 is the base plus the update
-    /// at 12, and the content at 8 is the base minus the update at 10.
-    pub(super) fn read(self) -> Content {
-        let Changes { rows, errors } = self.base.changes();
-        if self.updates.is_empty() {
-            return Content { time: self.time, rows, errors };
-        }
-        let sign = if self.time < self.base.time() { -1 } else { 1 };
-        let mut parts = vec![rows];
-        let mut errors = errors;
-        for changes in self.updates.iter().map(|update| update.changes()) {
-            parts.push(if sign < 0 { changes.rows.negate() } else { changes.rows });
-            errors.extend(changes.errors.into_iter().map(|(diff, error)| (sign * diff, error)));
-        }
-        let rows = Chunk::concat(&parts).consolidate();
-        assert!(rows.diffs().iter().all(|&copies| copies > 0), "a view lacks a row that it lost by {}", self.time);
-        // This panics if the diffs overflow, so that readers can count or consolidate the rows without checking again.
-        diffs::volume(rows.diffs());
-        Content { time: self.time, rows, errors: consolidate(errors) }
-    }
-}
-
-impl Content {
-    /// Returns the changes that turn the first `width` columns of `earlier` into those of this content.
-    pub fn less(self, earlier: Self, width: usize) -> Changes {
-        let rows = Chunk::concat(&[earlier.rows.project(0..width).negate(), self.rows.project(0..width)]).consolidate();
-        let mut errors = self.errors;
-        for (copies, error) in earlier.errors {
-            match errors.iter_mut().find(|(_, known)| *known == error) {
-                Some((known, _)) => *known = diffs::add(*known, -copies),
-                None => errors.push((-copies, error)),
-            }
-        }
-        errors.retain(|(copies, _)| *copies != 0);
-        Changes { rows, errors }
-    }
-
-    pub(super) fn pack(self) -> Arc<Update> {
-        Arc::new(Update::new(self.time, &Changes { rows: self.rows, errors: self.errors }, 0))
-    }
-}
-
-fn consolidate(errors: Vec<(Diff, Error)>) -> Vec<(Diff, Error)> {
-    let mut sums = BTreeMap::new();
-    for (diff, error) in errors {
-        let (sum, _) = sums.entry((error.code, error.message.clone())).or_insert((0, error));
-        *sum = diffs::add(*sum, diff);
-    }
-    sums.into_values().filter(|(diff, _)| *diff != 0).collect()
 }

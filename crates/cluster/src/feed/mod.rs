@@ -2,11 +2,15 @@
 //! minute of changes, and the time at which it is complete.
 //!
 //! A replica writes its own feed, and a gateway's feed is written by both replicas of a shard at once. Views advance
-//! independently, and no reader can hold up a writer. See `journal/feeds.md`.
+//! independently, and no reader can hold up a writer. See `journal/feeds.md`. Large contents and changes are kept in
+//! runs, which spill to disk. See `journal/large-views.md`.
 
+mod content;
 mod history;
 mod message;
+mod pin;
 mod subscription;
+mod transfer;
 mod update;
 mod view;
 
@@ -14,12 +18,15 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use deltaflow_dataflow::RowStore;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
-pub use self::history::Content;
+pub use self::content::Content;
 pub(crate) use self::history::{History, Outline};
-pub(crate) use self::message::{FeedMessage, Follower, Positions};
+pub(crate) use self::message::{FeedMessage, FeedReceiver, Follower, Positions};
+use self::pin::HistoryPin;
 pub use self::subscription::{Advance, FeedSubscription};
 pub use self::update::Update;
 pub(crate) use self::view::ViewDelta;
@@ -27,10 +34,17 @@ pub use self::view::ViewFeed;
 use crate::threads::blocking;
 
 const COMPACT_EVERY: Duration = Duration::from_millis(500);
+/// A view that weighs more than this may take over a tenth of a second to rebase, so it is rebased on another thread.
+const HEAVY_WEIGHT: usize = 1 << 20;
+/// The changes that are kept only for pins may take this fraction of the memory budget.
+const PIN_BUDGET_FRACTION: usize = 16;
 
 /// A handle on a set of views and their recent histories. Clones refer to the same feed.
 #[derive(Clone)]
-pub struct Feed(Arc<watch::Sender<ViewListing>>);
+pub struct Feed {
+    listing: Arc<watch::Sender<ViewListing>>,
+    store: RowStore,
+}
 
 /// The views that exist as of a tick.
 #[derive(Clone, Default)]
@@ -43,15 +57,15 @@ pub(crate) struct ViewListing {
 pub(crate) type ViewList = BTreeMap<ViewId, Option<Error>>;
 
 impl Feed {
-    pub(crate) fn new() -> Self {
-        Self::several(1).remove(0)
+    pub(crate) fn new(store: &RowStore) -> Self {
+        Self::several(1, store).remove(0)
     }
 
     /// Creates `count` feeds, and one task that compacts their histories until any of them is dropped.
-    pub(crate) fn several(count: usize) -> Vec<Self> {
-        let feeds = Vec::from_iter((0..count).map(|_| Self(Arc::default())));
-        let listings = Vec::from_iter(feeds.iter().map(|feed| Arc::downgrade(&feed.0)));
-        tokio::spawn(keep_compacting(listings));
+    pub(crate) fn several(count: usize, store: &RowStore) -> Vec<Self> {
+        let feeds = Vec::from_iter((0..count).map(|_| Self { listing: Arc::default(), store: store.clone() }));
+        let listings = Vec::from_iter(feeds.iter().map(|feed| Arc::downgrade(&feed.listing)));
+        tokio::spawn(keep_compacting(listings, store.budget_bytes() / PIN_BUDGET_FRACTION));
         feeds
     }
 
@@ -62,8 +76,13 @@ impl Feed {
         settled.expect("we hold the sender").views.get(&id).cloned().ok_or_else(dropped)
     }
 
+    /// The store that holds the large contents and changes of the feed's views.
+    pub(crate) fn store(&self) -> &RowStore {
+        &self.store
+    }
+
     pub(crate) fn listing(&self) -> ViewListing {
-        self.0.borrow().clone()
+        self.listing.borrow().clone()
     }
 
     /// Waits until the listing has reached `time`.
@@ -73,24 +92,24 @@ impl Feed {
 
     /// Returns a receiver that wakes when the listing advances, and at each [`Self::pulse`].
     pub(crate) fn watch(&self) -> watch::Receiver<ViewListing> {
-        self.0.subscribe()
+        self.listing.subscribe()
     }
 
     /// Tells watchers that some views have advanced, with one notification for all of them.
     pub(crate) fn pulse(&self) {
-        self.0.send_modify(|_| ());
+        self.listing.send_modify(|_| ());
     }
 
     /// Advances the listing to `time`, unless it is already there. Without a `view_list`, the same views exist as
     /// before.
     pub(crate) fn list(&self, time: CommitTime, view_list: Option<ViewList>) {
-        self.0.send_if_modified(|listing| {
+        self.listing.send_if_modified(|listing| {
             if time <= listing.time {
                 return false;
             }
             listing.time = time;
             if let Some(view_list) = view_list {
-                listing.set_views(view_list);
+                listing.set_views(view_list, &self.store);
             }
             true
         });
@@ -99,10 +118,10 @@ impl Feed {
 
 impl ViewListing {
     /// Ends the views that are missing from `view_list` or suspended in it, and adds those that are new.
-    fn set_views(&mut self, view_list: ViewList) {
+    fn set_views(&mut self, view_list: ViewList, store: &RowStore) {
         self.views.values().filter(|view| !view_list.contains_key(&view.id())).for_each(|view| view.retire(dropped()));
         let listed = view_list.into_iter().map(|(id, suspension)| {
-            let view = self.views.get(&id).cloned().unwrap_or_else(|| Arc::new(ViewFeed::new(id)));
+            let view = self.views.get(&id).cloned().unwrap_or_else(|| Arc::new(ViewFeed::new(id, store.clone())));
             suspension.into_iter().for_each(|reason| view.end(reason));
             (id, view)
         });
@@ -112,19 +131,39 @@ impl ViewListing {
 
 /// Compacts the feeds' views periodically. Each pass runs on a new thread, so that summing a large view delays no tick,
 /// and no thread is kept between passes.
-async fn keep_compacting(listings: Vec<Weak<watch::Sender<ViewListing>>>) {
+async fn keep_compacting(listings: Vec<Weak<watch::Sender<ViewListing>>>, pin_allowance_bytes: usize) {
     let views_of = |listing: &Weak<watch::Sender<ViewListing>>| Some(listing.upgrade()?.borrow().views.clone());
+    let mut heavy_pass = JoinSet::new();
     while let Some(views) = listings.iter().map(views_of).collect::<Option<Vec<_>>>() {
         if views.iter().any(|views| !views.is_empty()) {
-            blocking(move || views.iter().flat_map(|views| views.values()).for_each(|view| view.compact())).await;
+            let views = move || Vec::from_iter(views.iter().flat_map(|views| views.values()).cloned());
+            let heavy = blocking(move || compact(views(), pin_allowance_bytes)).await;
+            heavy_pass.try_join_next();
+            if heavy_pass.is_empty() && !heavy.is_empty() {
+                let rebase = |view: Arc<ViewFeed>| view.due_rebase().into_iter().for_each(|it| view.rebase(it));
+                heavy_pass.spawn(blocking(move || heavy.into_iter().for_each(rebase)));
+            }
         }
         tokio::time::sleep(COMPACT_EVERY).await;
     }
+}
+
+/// Rebases and trims `views`. It returns those that are too heavy to rebase while the others wait.
+fn compact(mut views: Vec<Arc<ViewFeed>>, mut pin_allowance_bytes: usize) -> Vec<Arc<ViewFeed>> {
+    views.retain(|view| {
+        let mut due = view.due_rebase();
+        due.take_if(|content| content.weight() <= HEAVY_WEIGHT).into_iter().for_each(|content| view.rebase(content));
+        view.stop_if_it_fails(|| view.trim(&mut pin_allowance_bytes));
+        due.is_some()
+    });
+    views
 }
 
 fn dropped() -> Error {
     Error::new(Code::UndefinedTable, "the view has been dropped")
 }
 
+#[cfg(test)]
+mod large_tests;
 #[cfg(test)]
 pub(crate) mod tests;

@@ -8,13 +8,15 @@ use std::sync::Arc;
 use deltaflow_model::containment::contain;
 use deltaflow_model::{CommitTime, Result};
 
-use super::{Update, ViewFeed};
+use super::{HistoryPin, Update, ViewFeed};
+use crate::reading::unreadable;
 use crate::threads::blocking;
 
 /// A position in the changes of one or more views, from which [`Self::next`] steps forward.
 pub struct FeedSubscription {
     views: Vec<Arc<ViewFeed>>,
     after: CommitTime,
+    pin: Option<HistoryPin>,
 }
 
 /// A step to a later time at which all the views of a subscription are complete.
@@ -35,19 +37,25 @@ impl FeedSubscription {
             after = after.max(view.with_history(CommitTime(u64::MAX), |history| history.outline.since)?);
         }
         common_time(&views, after).await?;
-        Ok(Self { views, after })
+        Ok(Self { views, after, pin: None })
     }
 
     /// Starts from a time that any node declared complete. Fails with `HistoryGone` unless every view reaches back to it.
     pub async fn resume(views: Vec<Arc<ViewFeed>>, after: CommitTime) -> Result<Self> {
         common_time(&views, after).await?;
         views.iter().try_for_each(|view| view.with_history(after, |_| ()))?;
-        Ok(Self { views, after })
+        Ok(Self { views, after, pin: None })
     }
 
     /// The time up to which all changes have been returned.
     pub fn position(&self) -> CommitTime {
         self.after
+    }
+
+    /// Asks the views to keep their changes for longer than usual, until this subscription has caught up. Call it
+    /// before reading a large content or update, which may take longer than a view's history lasts.
+    pub fn keep_history(&mut self) {
+        self.pin.get_or_insert_with(|| HistoryPin::new(&self.views, self.after));
     }
 
     /// Waits for every view to move on, and steps forward by at most a few seconds. It is safe to cancel.
@@ -62,6 +70,7 @@ impl FeedSubscription {
         }
         updates.sort_by_key(|(_, update)| update.time());
         self.after = complete;
+        self.pin = self.pin.take().filter(|_| complete < common).inspect(|pin| pin.advance(complete));
         Ok(Advance { complete, updates })
     }
 
@@ -72,7 +81,8 @@ impl FeedSubscription {
     /// one update: the difference between the old view's last content and the new view's content.
     pub async fn hand_over(&mut self, views: Vec<(Arc<ViewFeed>, usize)>, at_least: CommitTime) -> Result<Advance> {
         let (views, widths): (_, Vec<usize>) = views.into_iter().unzip();
-        let next = Self::open(views, at_least.max(self.after.next())).await?;
+        let mut next = Self::open(views, at_least.max(self.after.next())).await?;
+        next.keep_history();
         let complete = next.after;
         let mut updates = Vec::new();
         for (position, (old, new)) in self.views.iter().zip(&next.views).enumerate() {
@@ -84,8 +94,9 @@ impl FeedSubscription {
                 let before = old.read_as_of(self.after).await?;
                 let after = new.read_as_of(complete).await?;
                 let width = widths[position];
-                let update = blocking(move || contain(|| Update::new(complete, &after.less(before, width), 0))).await;
-                let update = update.map_err(|reason| new.fail(&reason))?;
+                let store = new.store.clone();
+                let difference = move || Update::new(complete, &after.less(before, width, &store), 0);
+                let update = blocking(move || contain(difference)).await.map_err(unreadable)?;
                 updates.push((position, Arc::new(update)));
             }
         }

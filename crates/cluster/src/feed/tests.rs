@@ -4,21 +4,21 @@
 use std::cell::Cell;
 
 use bytes::Bytes;
-use deltaflow_dataflow::Changes;
+use deltaflow_dataflow::ChangeSet;
 use deltaflow_model::{Chunk, Layout, Value};
 use futures::FutureExt;
 
 use super::*;
 
-const START: u64 = 1_000_000;
+pub(super) const START: u64 = 1_000_000;
 const TICK_MS: usize = 50;
 
 /// A feed whose views all begin at [`START`].
 pub(crate) fn counters(views: u64) -> (Feed, Vec<Arc<ViewFeed>>) {
-    let feed = Feed::new();
+    let feed = Feed::new(&RowStore::unbounded());
     feed.list(CommitTime(START), Some((0..views).map(|id| (ViewId(id), None)).collect()));
     let views: Vec<_> = feed.listing().views.values().cloned().collect();
-    views.iter().for_each(|view| view.begin(CommitTime(START), &rows(&[(START, 1)])));
+    views.iter().for_each(|view| view.begin(CommitTime(START), rows(&[(START, 1)])));
     (feed, views)
 }
 
@@ -28,34 +28,40 @@ pub(crate) fn count(view: &ViewFeed, seconds: u64) {
     for time in (from..=from + seconds * 1000).step_by(TICK_MS).skip(1) {
         step(view, time);
     }
-    view.compact();
+    compact_now(view);
+}
+
+pub(super) fn compact_now(view: &ViewFeed) {
+    view.due_rebase().into_iter().for_each(|content| view.rebase(content));
+    view.trim(&mut (view.store.budget_bytes() / PIN_BUDGET_FRACTION));
 }
 
 fn step(view: &ViewFeed, time: u64) {
     view.advance(CommitTime(time), &rows(&[(view.complete().unwrap().0, -1), (time, 1)]));
 }
 
-fn rows(rows: &[(u64, i64)]) -> Changes {
+fn rows(rows: &[(u64, i64)]) -> ChangeSet {
     let rows = rows.iter().map(|&(word, diff)| ([Value::Word(word as i64)], diff));
-    Changes { rows: Chunk::from_rows(&[Layout::Word], rows), errors: Vec::new() }
+    ChangeSet { rows: Chunk::from_rows(&[Layout::Word], rows).into(), errors: Vec::new() }
 }
 
 async fn counter_at(view: &ViewFeed, time: u64) -> Result<u64, Code> {
     let content = view.read_as_of(CommitTime(time)).await.map_err(|error| error.code)?;
-    assert_eq!(content.rows.diffs(), [1]);
-    Ok(content.rows.column(0).words()[0] as u64)
+    assert_eq!(content.rows.chunk().diffs(), [1]);
+    Ok(content.rows.chunk().column(0).words()[0] as u64)
 }
 
 /// Sends `to` everything that `from` has, through the wire encoding.
 fn relay(from: &Feed, follower: &mut Follower, to: &Feed) {
     from.pulse();
     while let Some(message) = tokio::task::unconstrained(follower.next()).now_or_never() {
-        to.apply(postcard::from_bytes(&postcard::to_stdvec(&message.unwrap()).unwrap()).unwrap());
+        FeedReceiver::new(to.clone())
+            .apply(postcard::from_bytes(&postcard::to_stdvec(&message.unwrap()).unwrap()).unwrap());
     }
 }
 
 fn mirror_of(feed: &Feed) -> (Feed, Follower, Arc<ViewFeed>) {
-    let mirror = Feed::new();
+    let mirror = Feed::new(&RowStore::unbounded());
     let mut follower = Follower::new(feed, Positions::new());
     relay(feed, &mut follower, &mirror);
     let view = mirror.listing().views[&ViewId(0)].clone();
@@ -86,9 +92,9 @@ async fn errors_come_and_go_like_rows() {
     let (_feed, views) = counters(1);
     let error = Error::new(Code::DivisionByZero, "division by zero");
     for (time, diff) in [(START + 1, 2), (START + 2, -2)] {
-        views[0].advance(CommitTime(time), &Changes { errors: vec![(diff, error.clone())], ..rows(&[]) });
+        views[0].advance(CommitTime(time), &ChangeSet { errors: vec![(diff, error.clone())], ..rows(&[]) });
     }
-    views[0].compact();
+    compact_now(&views[0]);
     assert_eq!(views[0].read_as_of(CommitTime(START + 1)).await.unwrap().errors, [(2, error)]);
     assert_eq!(views[0].read(CommitTime(START)).await.unwrap().errors, []);
 }
@@ -206,7 +212,7 @@ async fn a_mirror_that_returns_is_not_level_until_it_has_been_told_all_that_it_m
     let (mirror, ..) = mirror_of(&feed);
     count(&views[0], 30);
     let mut follower = Follower::new(&feed, mirror.positions());
-    mirror.apply(follower.next().await.unwrap());
+    FeedReceiver::new(mirror.clone()).apply(follower.next().await.unwrap());
     assert!(!follower.has_caught_up());
     relay(&feed, &mut follower, &mirror);
     assert!(follower.has_caught_up());

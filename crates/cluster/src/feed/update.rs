@@ -1,17 +1,22 @@
 //! One view's changes at one time, in the form in which they are kept in memory, sent and saved.
 
 use std::hash::{Hash, Hasher};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use deltaflow_dataflow::Changes;
+use deltaflow_dataflow::{ChangeSet, Changes, RowSet, SortedRun};
 use deltaflow_model::{CommitTime, Diff, Error, diffs, weight};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+/// An update costs about as much to unpack as this many rows, however few it has.
+const FIXED_COST_ROWS: usize = 16;
+
 /// A view's consolidated changes at one time. All readers of a feed share the same object.
 ///
 /// The rows are packed into a single buffer, since a minute of 600 views is most of a million updates, and most of
-/// those are a few rows each.
+/// those are a few rows each. The rows of a large update are in runs instead, which may be on disk. Those are not
+/// serialized with the update: they are sent or saved in parts, and [attached](Self::attach_runs) afterwards.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Update {
     time: CommitTime,
@@ -23,6 +28,10 @@ pub struct Update {
     /// The net change in the number of errors that the view holds.
     errors: Diff,
     packed: Bytes,
+    run_count: u8,
+    /// The runs, largest first. Only the base of a history has more than one, or has packed rows as well.
+    #[serde(skip)]
+    runs: OnceLock<Box<[Arc<SortedRun>]>>,
     #[serde(skip)]
     encodings: Mutex<Encodings>,
 }
@@ -36,16 +45,31 @@ enum Encodings {
 }
 
 impl Update {
-    pub(super) fn new(time: CommitTime, changes: &Changes, checksum_before: u64) -> Self {
-        let mut packed = postcard::to_stdvec(changes).expect("changes are plain data");
+    pub(super) fn new(time: CommitTime, changes: &ChangeSet, checksum_before: u64) -> Self {
+        Self::on_top_of(Vec::new(), time, changes, checksum_before)
+    }
+
+    /// Makes an update that is the sum of `runs` and `changes`.
+    pub(super) fn on_top_of(
+        mut runs: Vec<Arc<SortedRun>>,
+        time: CommitTime,
+        changes: &ChangeSet,
+        checksum_before: u64,
+    ) -> Self {
+        let mut packed = postcard::to_stdvec(&(changes.rows.chunk(), &changes.errors)).expect("changes are plain data");
         packed.shrink_to_fit();
+        let sum = runs.iter().map(|run| run.checksum()).fold(checksum(changes), u64::wrapping_add);
+        let rows = runs.iter().map(|run| run.len()).sum::<usize>() + changes.rows.len() + changes.errors.len();
+        runs.extend(changes.rows.runs().cloned());
         Self {
             time,
             checksum_before,
-            checksum: checksum_before.wrapping_add(checksum(changes)),
-            rows: changes.rows.len() + changes.errors.len(),
+            checksum: checksum_before.wrapping_add(sum),
+            rows,
             errors: changes.errors.iter().map(|&(diff, _)| diff).fold(0, diffs::add),
             packed: packed.into(),
+            run_count: runs.len().try_into().expect("each run is several times the size of the next"),
+            runs: runs.into_boxed_slice().into(),
             encodings: Mutex::default(),
         }
     }
@@ -55,14 +79,36 @@ impl Update {
         self.time
     }
 
-    /// Unpacks the changes.
-    pub fn changes(&self) -> Changes {
-        postcard::from_bytes(&self.packed).expect("an update holds what was packed into it")
+    /// Returns the changes. Those of a large update are not read until they are streamed.
+    pub fn changes(&self) -> ChangeSet {
+        let Changes { rows, errors } = self.unpack();
+        let rows = if self.run_count == 0 { rows.into() } else { RowSet::of_runs(rows, self.runs().iter().cloned()) };
+        ChangeSet { rows, errors }
+    }
+
+    /// Unpacks the changes that are not in runs.
+    pub(super) fn unpack(&self) -> Changes {
+        let (rows, errors) = postcard::from_bytes(&self.packed).expect("an update holds what was packed into it");
+        Changes { rows, errors }
+    }
+
+    pub(crate) fn runs(&self) -> &[Arc<SortedRun>] {
+        if self.run_count == 0 {
+            &[]
+        } else {
+            self.runs.get().expect("an update's runs are attached before it is used")
+        }
+    }
+
+    /// Gives an update that has been deserialized its runs, which are the next ones of `runs`. Returns whether there
+    /// were enough.
+    pub(crate) fn attach_runs(&self, runs: &mut impl Iterator<Item = Arc<SortedRun>>) -> bool {
+        self.runs.get_or_init(|| runs.take(self.run_count.into()).collect()).len() == usize::from(self.run_count)
     }
 
     /// Returns the changes as `encode` writes them. While the update is recent, `encode` is called only once for each
     /// `format`, however many subscribers ask.
-    pub fn encoded(&self, format: u8, encode: impl FnOnce(&Changes) -> Bytes) -> Bytes {
+    pub fn encoded(&self, format: u8, encode: impl FnOnce(&ChangeSet) -> Bytes) -> Bytes {
         let mut encodings = self.encodings.lock();
         let Encodings::Kept(kept) = &mut *encodings else {
             drop(encodings);
@@ -95,7 +141,12 @@ impl Update {
 
     /// The [weight](deltaflow_model::weight) of the changes, estimated from their packed size.
     pub fn weight(&self) -> usize {
-        weight(self.rows, self.packed.len())
+        weight(self.rows, self.bytes())
+    }
+
+    /// What it costs to add the update to a sum, as a weight.
+    pub(super) fn cost(&self) -> usize {
+        self.weight() + FIXED_COST_ROWS
     }
 
     /// The net change in the number of errors that the view holds.
@@ -103,8 +154,23 @@ impl Update {
         self.errors
     }
 
-    /// The approximate size of the update on the wire.
-    pub fn bytes(&self) -> usize {
+    /// Whether the rows are in runs, so that reading them may take the disk.
+    pub fn has_runs(&self) -> bool {
+        self.run_count > 0
+    }
+
+    /// Whether the rows take more than `bytes` once they are unpacked, as far as is known without unpacking them.
+    pub fn is_larger_than(&self, bytes: usize) -> bool {
+        self.packed.len() + self.runs().iter().map(|run| run.value_bytes()).sum::<usize>() > bytes
+    }
+
+    /// The approximate packed size of the update with its runs.
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes_without_runs() + self.runs().iter().map(|run| run.packed_bytes()).sum::<usize>()
+    }
+
+    /// The approximate size of the update when it is serialized.
+    pub(crate) fn bytes_without_runs(&self) -> usize {
         self.packed.len() + 4 * size_of::<u64>()
     }
 }
@@ -116,7 +182,7 @@ impl Default for Encodings {
 }
 
 /// An additive checksum of rows and errors: the checksum of a view's content is the sum of those of its changes.
-fn checksum(changes: &Changes) -> u64 {
+fn checksum(changes: &ChangeSet) -> u64 {
     let term = |(diff, error): &(Diff, Error)| {
         let mut hasher = xxhash_rust::xxh3::Xxh3Default::new();
         error.message.hash(&mut hasher);

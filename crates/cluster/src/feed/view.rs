@@ -9,21 +9,27 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use deltaflow_dataflow::Changes;
+use deltaflow_dataflow::{ChangeSet, RowStore, SortedRun};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Diff, Error, Result, ViewId};
+use itertools::Either;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use super::history::{Content, DeferredContent, History};
+use super::content::{Content, DeferredContent};
+use super::history::History;
+use super::pin::HistoryPins;
 use super::update::Update;
+use crate::reading::unreadable;
 use crate::threads::blocking_if;
 
 /// How long an update's encodings are kept for other subscribers.
 const ENCODINGS_KEPT: Duration = Duration::from_secs(1);
 /// Content with a greater weight than this is summed on a blocking thread rather than on the async runtime.
 const INLINE_WEIGHT: usize = 4096;
+/// A row takes about this many bytes once it is unpacked, unless it is wide.
+const TYPICAL_ROW_BYTES: usize = 64;
 
 /// One view's content and recent changes, which can be read at any complete time of about the last minute.
 pub struct ViewFeed {
@@ -32,6 +38,8 @@ pub struct ViewFeed {
     /// A copy of the history's complete time that can be read without the lock. It is zero unless the view is live.
     complete: AtomicU64,
     moved: Notify,
+    pub(super) store: RowStore,
+    pub(super) pins: Mutex<HistoryPins>,
 }
 
 enum ViewFeedState {
@@ -56,8 +64,15 @@ pub(crate) enum ViewDelta {
 }
 
 impl ViewFeed {
-    pub(super) fn new(id: ViewId) -> Self {
-        Self { id, state: Mutex::new(ViewFeedState::Backfilling), complete: AtomicU64::new(0), moved: Notify::new() }
+    pub(super) fn new(id: ViewId, store: RowStore) -> Self {
+        Self {
+            id,
+            state: Mutex::new(ViewFeedState::Backfilling),
+            complete: AtomicU64::new(0),
+            moved: Notify::new(),
+            store,
+            pins: Mutex::default(),
+        }
     }
 
     /// The view's id in the catalog.
@@ -97,14 +112,11 @@ impl ViewFeed {
             }
             _ => Err(error),
         })?;
-        let content = blocking_if(deferred_read.weight() > INLINE_WEIGHT, || contain(|| deferred_read.read())).await;
-        content.map_err(|reason| self.fail(&reason))
-    }
-
-    /// The changes later than `after` and no later than `through`, which must be complete. Fails with
-    /// [`Code::HistoryGone`] if `after` is too long ago.
-    pub fn updates_between(&self, after: CommitTime, through: CommitTime) -> Result<Vec<Arc<Update>>> {
-        self.with_history(after, |history| history.between(after, through).cloned().collect())
+        let store = self.store.clone();
+        let is_heavy = deferred_read.weight() > INLINE_WEIGHT;
+        let content = blocking_if(is_heavy, move || contain(|| deferred_read.read(&store))).await;
+        // That there is no room for one more reader is no fault of the view's.
+        content.map_err(|reason| if reason == RowStore::NO_ROOM { unreadable(reason) } else { self.fail(&reason) })
     }
 
     /// The reason why the view has ended and will advance no further, or `None` if it has not ended.
@@ -166,25 +178,20 @@ impl ViewFeed {
         }
     }
 
-    /// The packed size of the view's content, as of the last time that its history was compacted.
-    pub fn content_bytes(&self) -> usize {
-        self.with_history(CommitTime(u64::MAX), |history| history.base.bytes()).unwrap_or(0)
-    }
-
     pub(crate) fn history(&self) -> Option<History> {
         self.with_history(CommitTime(u64::MAX), History::clone).ok()
     }
 
     /// Sets the view's first content, as computed by its dataflow.
-    pub(crate) fn begin(&self, time: CommitTime, content: &Changes) {
+    pub(crate) fn begin(&self, time: CommitTime, content: ChangeSet) {
         self.stop_if_it_fails(|| {
-            assert!(content.rows.diffs().iter().all(|&copies| copies > 0), "{:?} begins by losing a row", self.id);
-            self.apply(ViewDelta::Whole(History::begin(time, content)));
+            let content = ChangeSet { rows: content.rows.into_content(), ..content };
+            self.apply(ViewDelta::Whole(History::begin(time, &content)));
         });
     }
 
     /// Appends the changes of the next tick from the view's dataflow. Ticks that a replay repeats are ignored.
-    pub(crate) fn advance(&self, time: CommitTime, changes: &Changes) {
+    pub(crate) fn advance(&self, time: CommitTime, changes: &ChangeSet) {
         let Some(after) = self.complete().filter(|&complete| complete < time) else { return };
         let Ok(mut checksum) = self.with_history(after, |history| history.checksum_at(after)) else { return };
         let mut updates = Vec::new();
@@ -226,7 +233,7 @@ impl ViewFeed {
     }
 
     /// Does some `work` on the view's rows, and stops the view if that fails.
-    fn stop_if_it_fails<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+    pub(super) fn stop_if_it_fails<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
         contain(work).map_err(|reason| self.fail(&reason)).ok()
     }
 
@@ -256,21 +263,28 @@ impl ViewFeed {
         self.announce(&state);
     }
 
-    /// Moves the base forward, trims old history and frees cached encodings, none of which appending does.
-    pub(super) fn compact(&self) {
-        self.stop_if_it_fails(|| self.rebase_and_trim());
+    /// What would make up a new base, if it is time for one.
+    pub(super) fn due_rebase(&self) -> Option<DeferredContent> {
+        let max_weight = self.store.small_bytes() / TYPICAL_ROW_BYTES;
+        let due = |it: &History| it.wants_rebase(max_weight).then(|| it.deferred_read(it.outline.complete));
+        self.with_history(CommitTime(u64::MAX), due).ok().flatten()
     }
 
-    fn rebase_and_trim(&self) {
-        // The new base is computed without the lock, since that takes time in proportion to the view's size.
-        let wanted =
-            |history: &History| history.wants_rebase().then(|| history.deferred_read(history.outline.complete));
-        let deferred_read = self.with_history(CommitTime(u64::MAX), wanted).ok().flatten();
-        let base = deferred_read.map(DeferredContent::read).map(Content::pack);
+    /// Moves the base forward, which appending does not do.
+    pub(super) fn rebase(&self, content: DeferredContent) {
+        self.stop_if_it_fails(|| {
+            // The new base is computed without the lock, since that takes time in proportion to the view's size.
+            let base = content.into_base(&self.store, || self.complete().is_some());
+            if let (Some(base), ViewFeedState::Live { history, .. }) = (base, &mut *self.state.lock()) {
+                history.rebase(base);
+            }
+        });
+    }
 
+    /// Drops old history and frees cached encodings. What is kept for pins is deducted from `pin_allowance_bytes`.
+    pub(super) fn trim(&self, pin_allowance_bytes: &mut usize) {
         let ViewFeedState::Live { history, released_through } = &mut *self.state.lock() else { return };
-        base.into_iter().for_each(|base| history.rebase(base));
-        history.trim();
+        history.trim(&self.pins.lock().times(), pin_allowance_bytes);
         let stale = history.outline.complete.saturating_sub(ENCODINGS_KEPT);
         history.between(*released_through, stale).for_each(|update| update.release_encodings());
         *released_through = stale;
@@ -309,11 +323,27 @@ impl ViewFeedState {
 }
 
 impl ViewDelta {
-    /// The approximate size of the delta on the wire.
+    /// The approximate size of the delta on the wire, without its runs.
     pub(super) fn bytes(&self) -> usize {
+        self.updates().map(|update| update.bytes_without_runs()).sum()
+    }
+
+    /// The runs that have to be sent ahead of the delta.
+    pub(super) fn runs(&self) -> impl Iterator<Item = &Arc<SortedRun>> {
+        self.updates().flat_map(|update| update.runs())
+    }
+
+    /// Gives a delta that has just arrived the `runs` that were sent ahead of it.
+    pub(super) fn attach_runs(&self, runs: Vec<Arc<SortedRun>>) {
+        let mut runs = runs.into_iter();
+        let is_whole = self.updates().all(|update| update.attach_runs(&mut runs)) && runs.next().is_none();
+        assert!(is_whole, "a view delta has the runs that were sent ahead of it");
+    }
+
+    fn updates(&self) -> impl Iterator<Item = &Arc<Update>> {
         match self {
-            Self::Whole(history) => history.updates.iter().chain([&history.base]).map(|update| update.bytes()).sum(),
-            Self::Changes { updates, .. } => updates.iter().map(|update| update.bytes()).sum(),
+            Self::Whole(history) => Either::Left(history.base_and_updates()),
+            Self::Changes { updates, .. } => Either::Right(updates.iter()),
         }
     }
 

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_dataflow::Changes;
+use deltaflow_model::containment::contain;
+use deltaflow_model::{CommitTime, Result};
 use deltaflow_wire::Replies;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep_until};
@@ -11,10 +14,12 @@ use super::{WorkerNode, formation};
 use crate::checkpoint::PartId;
 use crate::checkpoint::manifest::Extent;
 use crate::exchange_client;
-use crate::feed::{Follower, Positions};
+use crate::feed::{Content, Follower, Positions};
 use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
+use crate::reading::unreadable;
 use crate::replica::Replica;
 use crate::stats::{ProcessStats, sketch_tables};
+use crate::threads::blocking_if;
 
 /// Limits the rate at which a checkpoint is sent, since its sender belongs to the only replica that is serving.
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
@@ -57,7 +62,7 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
         WorkerRequest::Collect { .. } => None,
         WorkerRequest::Query { relation, at_least, max_bytes } => {
             while_leading(&node, |replica| async move {
-                WorkerResponse::Answer(replica.query(relation, at_least, max_bytes).await)
+                WorkerResponse::Answer(in_memory(replica.query(relation, at_least, max_bytes).await).await)
             })
             .await
         }
@@ -75,6 +80,13 @@ async fn while_leading<F: Future>(node: &WorkerNode, work: impl FnOnce(Replica) 
         done = work(replica) => Some(done),
         _ = leading.changed() => None,
     }
+}
+
+/// Reads the rows of an answer into memory, so that they can be sent. An answer has a limit on its size.
+async fn in_memory(answer: Result<Content>) -> Result<(CommitTime, Changes)> {
+    let Content { time, rows, errors } = answer?;
+    let rows = blocking_if(rows.is_large(), move || contain(|| rows.to_chunk())).await.map_err(unreadable)?;
+    Ok((time, Changes { rows, errors }))
 }
 
 async fn send_feed(

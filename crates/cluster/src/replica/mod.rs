@@ -27,7 +27,7 @@ mod trouble;
 
 use std::sync::Arc;
 
-use deltaflow_dataflow::Shape;
+use deltaflow_dataflow::{RowStore, Shape};
 use deltaflow_ir::Relation;
 use deltaflow_log::{Progress, Writer};
 use deltaflow_model::{Code, CommitTime, Error, Result};
@@ -73,7 +73,7 @@ impl Replica {
         let (requests, inbox) = mpsc::channel(QUERIES_AT_ONCE);
         let query_turns = Arc::new(Semaphore::new(QUERIES_AT_ONCE));
         let replica = Self {
-            feed: Feed::new(),
+            feed: Feed::new(&RowStore::new(&host.memory)),
             exchange: ExchangeEndpoint::new(host.place, &host.memory),
             health,
             requests,

@@ -4,16 +4,19 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_dataflow::{Changes, Command, EngineReport, Opening};
+use deltaflow_dataflow::{ChangeSet, Command, EngineReport, Opening};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::Migration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use super::queries::FIRST_ID;
 use crate::exchange::{ExchangeEndpoint, HEARTBEAT_EVERY};
 use crate::feed::{Content, Feed, ViewFeed};
 
+/// The answer to an ad-hoc query is sent whole, so unlike a view it has a limit on its size.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
+
 /// Knows where the reports of each view and query go.
 pub(super) struct Publisher {
     pub(super) feed: Feed,
@@ -56,6 +59,11 @@ impl Publisher {
                 feed.pulse();
             }
             EngineReport::ViewsFailed(views) => failed.lock().extend(views),
+            // Rows may yet cancel, but a query that has made twice the limit is stopped before it fills the disk.
+            EngineReport::Growing(query, bytes) if query.0 >= FIRST_ID && bytes > 2 * MAX_ANSWER_BYTES => {
+                failed.lock().push((query, format!("its answer takes more than {} MiB", MAX_ANSWER_BYTES >> 20)));
+            }
+            EngineReport::Growing(..) => {}
             EngineReport::Message { to, message } => exchange.send(to, &message),
             EngineReport::Exchanged { sent_before, received_before } => {
                 exchange.note_progress(sent_before, received_before)
@@ -109,7 +117,7 @@ impl Publisher {
     }
 }
 
-fn deliver(sinks: &Mutex<HashMap<ViewId, ReportSink>>, id: ViewId, time: CommitTime, changes: Changes) {
+fn deliver(sinks: &Mutex<HashMap<ViewId, ReportSink>>, id: ViewId, time: CommitTime, changes: ChangeSet) {
     let sink = {
         let mut sinks = sinks.lock();
         let sink = sinks.remove(&id);
@@ -119,7 +127,7 @@ fn deliver(sinks: &Mutex<HashMap<ViewId, ReportSink>>, id: ViewId, time: CommitT
         sink
     };
     match sink {
-        Some(ReportSink::Content(view)) => view.begin(time, &changes),
+        Some(ReportSink::Content(view)) => view.begin(time, changes),
         Some(ReportSink::Changes(view)) => view.advance(time, &changes),
         Some(ReportSink::Answer(answer)) => drop(answer.send(to_answer(time, changes))),
         // The view was dropped while this report was on its way, or it is a query that the other replica proposed.
@@ -127,8 +135,8 @@ fn deliver(sinks: &Mutex<HashMap<ViewId, ReportSink>>, id: ViewId, time: CommitT
     }
 }
 
-fn to_answer(time: CommitTime, Changes { rows, errors }: Changes) -> Result<Content> {
-    if rows.heap_bytes() > MAX_ANSWER_BYTES {
+fn to_answer(time: CommitTime, ChangeSet { rows, errors }: ChangeSet) -> Result<Content> {
+    if rows.value_bytes() > MAX_ANSWER_BYTES {
         let message =
             format!("the answer has {} rows, which take more than {} MiB", rows.len(), MAX_ANSWER_BYTES >> 20);
         return Err(Error::new(Code::TooLarge, message).with_hint("Narrow the query, or add a LIMIT."));

@@ -20,7 +20,7 @@ use crate::checkpoint::nonce;
 use crate::feed::Content;
 
 /// The lowest id of an ad-hoc query. No catalog will ever give a view an id this high.
-const FIRST_ID: u64 = 1 << 63;
+pub(super) const FIRST_ID: u64 = 1 << 63;
 /// How long a query that this replica did not propose stays in the log. It may be the other replica's, or its caller
 /// may be gone.
 const UNCLAIMED_QUERY_TIMEOUT: Duration = Duration::from_secs(120);

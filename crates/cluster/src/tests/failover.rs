@@ -15,6 +15,7 @@ struct Cluster {
     /// The listeners stay open throughout, so that no other test takes a dead worker's ports.
     ports: Vec<[TcpListener; 2]>,
     nodes: Vec<Option<TestNode>>,
+    gateway_data: TempDir,
 }
 
 struct TestNode {
@@ -47,7 +48,12 @@ impl Cluster {
             processes_per_replica,
             threads: 2,
         });
-        let mut cluster = Self { topology, ports, nodes: (0..workers).map(|_| None).collect() };
+        let mut cluster = Self {
+            topology,
+            ports,
+            nodes: (0..workers).map(|_| None).collect(),
+            gateway_data: TempDir::new().unwrap(),
+        };
         (0..workers).for_each(|index| cluster.revive(world, index));
         cluster.whole().await;
         cluster
@@ -66,7 +72,7 @@ impl Cluster {
     }
 
     fn gateway(&self) -> Replicas {
-        Replicas::remote(self.topology.subscribe())
+        Replicas::remote(self.topology.subscribe(), self.gateway_data.path(), MEMORY_BYTES)
     }
 
     fn kill(&mut self, index: usize) {
@@ -198,7 +204,54 @@ async fn a_view_too_large_for_one_message_reaches_a_gateway_whole() {
     let stamp = world.churn().await;
     let gateway = cluster.gateway();
     let content = with_timeout(world.view(&gateway, "wide").await.unwrap().read(stamp)).await.unwrap();
-    assert_eq!(content.rows.len(), world.truth[&stamp].len().pow(2));
+    assert_eq!(content.rows.to_chunk().len(), world.truth[&stamp].len().pow(2));
+}
+
+/// The view is fifty times the memory budget, so it is on disk in the workers and the gateway, and in checkpoints.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_view_stays_right_while_it_changes_throughout_and_its_replicas_die_in_turn() {
+    const COPIES: i64 = 400;
+    let mut world = TestWorld::new().await;
+    world.churn().await;
+    world.churn().await;
+    let large = format!(
+        "SELECT id, n * 1000003 * id AS scattered, (SELECT sum(hub)::bigint FROM parcels) AS total
+         FROM parcels, generate_series(1, {COPIES}) n WHERE id > 0"
+    );
+    world.define(&format!("CREATE MATERIALIZED VIEW large AS {large}")).await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    let gateway = cluster.gateway();
+    let view = world.view(&gateway, "large").await.unwrap();
+    let mut subscription = with_timeout(FeedSubscription::open(vec![view.clone()], CommitTime(0))).await.unwrap();
+    let mut checksum = view.read_as_of(subscription.position()).await.unwrap().rows.checksum();
+
+    for victim in [0, 1, 0] {
+        world.checkpointed(&format!("worker-{victim}"), subscription.position()).await;
+        let stamp = world.churn().await;
+        tokio::time::sleep(Duration::from_millis(100 * world.truth.len() as u64)).await;
+        cluster.kill(victim);
+        while subscription.position() < stamp {
+            let updates = with_timeout(subscription.next()).await.unwrap().updates;
+            let chunks = updates.iter().flat_map(|(_, update)| update.changes().rows.stream());
+            checksum = chunks.map(|rows| rows.checksum()).fold(checksum, u64::wrapping_add);
+        }
+        let parcels = &world.truth[&stamp];
+        let total = parcels.values().sum();
+        let rows = parcels
+            .keys()
+            .filter(|&&id| id > 0)
+            .flat_map(|&id| (1..=COPIES).map(move |n| [id, n * 1000003 * id, total]));
+        let expected = Chunk::from_rows(&[Layout::Word; 3], rows.map(|row| (row.map(Value::Word), 1)));
+        assert_eq!(checksum, expected.checksum());
+        assert!(view.read(stamp).await.unwrap().rows.to_chunk().diffs().len() == expected.len());
+        assert!(gateway.row_store().resident_bytes() <= MEMORY_BYTES);
+        cluster.revive(&world, victim);
+        cluster.whole().await;
+    }
+    // Both replicas have now been restored from checkpoints, and a new gateway gets the view from what they loaded.
+    let later = cluster.gateway();
+    let content = with_timeout(world.view(&later, "large").await.unwrap().read(subscription.position())).await;
+    assert_eq!(content.unwrap().rows.to_chunk().checksum(), checksum);
 }
 
 /// In the first round the log still has the tables that the replicas' build began from, and in the second it does not.

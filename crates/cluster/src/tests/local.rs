@@ -197,7 +197,7 @@ async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
+async fn a_query_that_explodes_is_refused_and_a_view_that_the_disk_cannot_take_is_suspended() {
     const TRIPLES: &str = "SELECT a.id AS a, b.id AS b, c.id AS c FROM parcels a, parcels b, parcels c";
     let mut world = TestWorld::new().await;
     let replicas = start(&world, "replica", 2);
@@ -205,9 +205,17 @@ async fn a_view_that_explodes_is_suspended_and_a_query_that_does_is_refused() {
     let stamp = auditor.audit(&mut world).await;
     assert_eq!(with_timeout(replicas.query(world.bind(TRIPLES), stamp, None)).await.unwrap_err().code, Code::TooLarge);
 
+    drop(replicas);
+    let data = world.directory.path().join("diskless");
+    let host = Host::new(world.log.clone(), world.sequencer.link(), &data, 128 << 20);
+    std::fs::remove_dir(data.join("spill")).unwrap();
+    let replicas = Replicas::local(host, 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
     world.define(&format!("CREATE MATERIALIZED VIEW triples AS {TRIPLES}")).await;
     let triples = world.view(&replicas, "triples").await.unwrap();
-    assert_eq!(with_timeout(triples.read(stamp)).await.unwrap_err().code, Code::ViewSuspended);
+    let refusal = with_timeout(triples.read(stamp)).await.unwrap_err();
+    assert_eq!(refusal.code, Code::ViewSuspended);
+    assert!(refusal.message.contains("the disk has no room"), "{refusal}");
     auditor.audit(&mut world).await;
 }
 

@@ -17,7 +17,7 @@ use deltaflow_model::{Chunk, CommitTime, Layout, Op, Result, Value};
 use deltaflow_sql::{SelectSource, Statement};
 use tempfile::TempDir;
 
-use crate::{FeedSubscription, Host, Replicas, ViewFeed, WorkerStats};
+use crate::{FeedSubscription, Host, Replicas, RowSet, ViewFeed, WorkerStats};
 
 const SCHEMA: &str = "
     CREATE TABLE parcels (id bigint PRIMARY KEY, hub bigint NOT NULL);
@@ -170,9 +170,11 @@ impl Auditor {
     }
 }
 
-fn add(mut rows: RowCounts, changes: &Chunk) -> RowCounts {
-    for (row, diff) in changes.diffs().iter().enumerate() {
-        *rows.entry(changes.columns().iter().map(|column| column.words()[row]).collect()).or_default() += diff;
+fn add(mut rows: RowCounts, changes: &RowSet) -> RowCounts {
+    for changes in changes.stream() {
+        for (row, diff) in changes.diffs().iter().enumerate() {
+            *rows.entry(changes.columns().iter().map(|column| column.words()[row]).collect()).or_default() += diff;
+        }
     }
     rows.retain(|_, copies| *copies != 0);
     rows

@@ -133,6 +133,11 @@ impl SpillDisk {
         Some(spilled)
     }
 
+    pub(super) fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::statvfs(&self.folder).ok()?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     /// Sees that the system soon drops what it has cached of the file that holds `spilled`.
     fn uncache(&self, spilled: &Spilled) {
         let unsynced = &mut self.cleanup.lock().unsynced;

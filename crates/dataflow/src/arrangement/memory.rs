@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use super::disk::{SpillDisk, Spilled};
 use super::page::Page;
 use super::share::{MemorySample, SLACK, min_row_bytes};
+use crate::row_set::RowSetAccounts;
 
 /// The page to evict is the least recently used of so many, drawn at random. So using a page takes no lock.
 const CANDIDATES: usize = 16;
@@ -40,6 +41,7 @@ pub struct MemoryBudget {
     evictable: Mutex<Vec<Weak<Page>>>,
     disk: SpillDisk,
     eviction_thread: Once,
+    pub(crate) row_sets: RowSetAccounts,
 }
 
 impl MemoryBudget {
@@ -55,6 +57,7 @@ impl MemoryBudget {
             evictable: Mutex::default(),
             disk: SpillDisk::new(folder),
             eviction_thread: Once::new(),
+            row_sets: RowSetAccounts::default(),
         })
     }
 
@@ -84,6 +87,11 @@ impl MemoryBudget {
         // The eviction thread also clears what was read from the system's cache.
         self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
         spilled.read(&self.disk)
+    }
+
+    /// The free space on the disk that takes what is spilled, where the system says.
+    pub fn free_disk_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes()
     }
 
     /// How many reads have found a checkpoint's file damaged. Each such file has been deleted.

@@ -2,28 +2,33 @@
 //!
 //! The collector also splits the rows of a parameterized plan among its instances. It has a thread of its own, so that
 //! the first worker has no more to do than the others.
+//!
+//! Invariant: a view's changes wait here in [`RowSorter`](crate::RowSorter)s, which spill, so a time may be of any
+//! width. No step for one view takes longer than sorting a few megabytes.
 
 mod event;
+mod output;
 mod router;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Included};
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, CommitTime, Value, ValueRef, ViewId};
 use foldhash::HashMap;
 
 pub(crate) use self::event::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
-use self::router::{Completed, PartialChanges, Router};
-use crate::EngineReport;
+use self::output::{Completed, PartialChanges};
+use self::router::Router;
 use crate::context::EngineContext;
 use crate::shard_exchange::ExchangeChannel;
 use crate::worker::WorkerCommand;
 use crate::worker_commands::WorkerCommands;
+use crate::{EngineReport, RowStore};
 
-const TOO_WIDE: &str = "it changed by more at one time than memory has room for";
+const TOO_WIDE: &str = "it sends more between shards at one time than the exchange may hold";
 
 struct Collector {
     workers: usize,
@@ -40,8 +45,11 @@ struct Collector {
     router: Router,
     /// For each view, the exports that it depends on.
     exports: HashMap<ViewId, Vec<SinkId>>,
-    /// The memory that one sink's incomplete changes may take.
-    max_bytes: usize,
+    store: RowStore,
+    /// The most packed bytes that one export or one view may send to other shards for one time.
+    max_exchanged_bytes: usize,
+    /// The views whose changes at one time are large and have grown since the last report, with their size.
+    growing: BTreeMap<ViewId, usize>,
     /// The views that have failed since the last report, and why.
     failed: Vec<(ViewId, String)>,
 }
@@ -52,7 +60,7 @@ struct SinkState {
     frontier: CommitTime,
     /// For each worker, the time before which it has sent all its changes.
     frontiers: Vec<CommitTime>,
-    /// The changes at times that some worker has yet to finish.
+    /// The changes at times that some worker has yet to finish, while they are few.
     incomplete: BTreeMap<CommitTime, Vec<Chunk>>,
     incomplete_bytes: usize,
     /// Why the sink has lost changes, if it has. It must then never advance.
@@ -73,6 +81,8 @@ struct ViewState {
     /// The times before this have been reported.
     next: CommitTime,
     unreported: BTreeMap<CommitTime, PartialChanges>,
+    /// Whether some of the view's changes have been lost. It must then never advance.
+    has_failed: bool,
 }
 
 /// Runs the collector until every sender of `events` is gone.
@@ -84,8 +94,8 @@ pub(crate) fn run(
 ) {
     /// Events come in bursts, and one report serves for a whole burst.
     const BURST: usize = 64;
+    let store = RowStore::new(&shared.memory);
     let router = Router::new(shared.place, workers, commands.clone(), &shared.memory);
-    let max_bytes = (shared.memory.budget_bytes() / 16).max(256 << 20);
     let mut collector = Collector {
         workers,
         commands,
@@ -96,7 +106,9 @@ pub(crate) fn run(
         dirty: BTreeSet::new(),
         router,
         exports: HashMap::default(),
-        max_bytes,
+        store,
+        max_exchanged_bytes: (shared.memory.budget_bytes() / 4).max(1 << 30),
+        growing: BTreeMap::new(),
         failed: Vec::new(),
     };
     let report = &*shared.report;
@@ -106,11 +118,12 @@ pub(crate) fn run(
             Err(RecvTimeoutError::Disconnected) => return,
             first => first.ok(),
         };
+        let began = Instant::now();
         first.into_iter().chain(events.try_iter().take(BURST)).flatten().for_each(|event| collector.handle(event));
-        collector.report_views(report);
+        collector.report_views(began.elapsed(), report);
         timeout = collector.router.dispatch(report);
         collector.report_tables(report);
-        collector.failed.append(&mut collector.router.failed);
+        collector.failed.append(&mut collector.router.outputs.failed);
         if !collector.failed.is_empty() {
             report(EngineReport::ViewsFailed(std::mem::take(&mut collector.failed)));
         }
@@ -197,7 +210,7 @@ impl Collector {
         self.failed.extend(needed.find_map(|sink| Some((view, self.sinks[sink].failure.clone()?))));
         self.exports.insert(view, exports);
         if !watches.is_empty() {
-            self.views.insert(view, ViewState { watches, next, unreported: BTreeMap::new() });
+            self.views.insert(view, ViewState { watches, next, unreported: BTreeMap::new(), has_failed: false });
         }
     }
 
@@ -216,22 +229,20 @@ impl Collector {
         }
     }
 
-    /// Buffers `rows` until their time is complete, and fails the sink if it buffers too much. An exploding join could
-    /// otherwise fill all memory within one time, long before its view is seen to lag.
+    /// Buffers `rows` until their time is complete, so that they are split among their views all at once. If they are
+    /// too many for that, they go to their views as they come.
     fn hold(&mut self, id: SinkId, time: CommitTime, rows: Chunk) {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| sink.failure.is_none()) else { return };
         if id.purpose == Purpose::Export {
-            // A new view's large join sends a whole table to other shards at one time, so an export gets a higher
-            // limit.
-            if self.router.add_to_export(id.node, time, rows) / 4 > self.max_bytes {
+            if self.router.add_to_export(id.node, time, rows) > self.max_exchanged_bytes {
                 containment::fail(TOO_WIDE);
             }
             return;
         }
         sink.incomplete_bytes += rows.heap_bytes();
         sink.incomplete.entry(time).or_default().push(rows);
-        if sink.incomplete_bytes > self.max_bytes {
-            containment::fail(TOO_WIDE);
+        if sink.incomplete_bytes > self.store.small_bytes() {
+            self.distribute(id, CommitTime::END);
         }
     }
 
@@ -249,36 +260,63 @@ impl Collector {
             return self.router.send_export(id.node, frontier, &self.ticks);
         }
         self.dirty.extend(sink.readers.values().flatten().map(|reader| reader.view));
-        for (time, rows) in sink.incomplete.extract_if(..frontier, |_, _| true) {
+        self.distribute(id, frontier);
+    }
+
+    /// Hands a sink's buffered rows of the times `before` to their views.
+    fn distribute(&mut self, id: SinkId, before: CommitTime) {
+        let sink = self.sinks.get_mut(&id).expect("a sink is announced before it is used");
+        for (time, rows) in sink.incomplete.extract_if(..before, |_, _| true) {
             sink.incomplete_bytes -= rows.iter().map(Chunk::heap_bytes).sum::<usize>();
             for (instance, rows) in split(&Chunk::concat(&rows).consolidate(), id.instance_width) {
                 for reader in sink.readers.get(&instance).into_iter().flatten().filter(|reader| reader.from <= time) {
                     let view = self.views.get_mut(&reader.view).expect("a reader goes with its view");
+                    if view.has_failed {
+                        continue;
+                    }
                     let share = view.unreported.entry(time).or_default();
-                    if reader.holds_errors {
-                        share.errors.push(rows.clone())
-                    } else {
-                        assert!(
-                            share.rows.replace(rows.clone()).is_none(),
-                            "a view's rows at one time come from one sink"
-                        )
+                    let outcome = contain(|| {
+                        let is_large = || share.value_bytes() + rows.value_bytes() > self.store.small_bytes();
+                        if reader.holds_errors {
+                            share.add_errors(&rows);
+                        } else if self.router.is_exchanged(reader.view) && is_large() {
+                            // The view's owner sorts the rows, so there is no need to keep them here.
+                            self.router.send_share_ahead(reader.view, time, &rows, share);
+                            if share.sent_packed_bytes > self.max_exchanged_bytes {
+                                containment::fail(TOO_WIDE);
+                            }
+                        } else {
+                            share.sorter(&self.store, &rows).push_consolidated(rows.clone());
+                        }
+                    });
+                    let bytes = share.value_bytes();
+                    if bytes > self.store.small_bytes() {
+                        self.growing.insert(reader.view, bytes);
+                    }
+                    if let Err(reason) = outcome {
+                        view.has_failed = true;
+                        view.unreported.clear();
+                        self.failed.push((reader.view, reason));
                     }
                 }
             }
         }
     }
 
-    fn report_views(&mut self, report: &dyn Fn(EngineReport)) {
+    /// Reports the times that are complete. Merging wide changes gets as long as the last events took, which is `merge_for`.
+    fn report_views(&mut self, merge_for: Duration, report: &dyn Fn(EngineReport)) {
         let mut completed = Completed::new();
         for id in std::mem::take(&mut self.dirty) {
             let view = self.views.get_mut(&id).expect("only views that exist are marked dirty");
-            let frontier = view.frontier(&self.sinks);
+            let frontier = if view.has_failed { view.next } else { view.frontier(&self.sinks) };
             for &time in self.ticks.range((Included(view.next), Excluded(frontier.max(view.next)))) {
                 view.next = time.next();
                 self.router.add_share(id, time, view.unreported.remove(&time).unwrap_or_default(), &mut completed);
             }
         }
         self.router.deliver_arrivals(&self.ticks, &mut completed);
+        self.router.outputs.merge_some(merge_for, &mut completed);
+        std::mem::take(&mut self.growing).into_iter().for_each(|(id, bytes)| report(EngineReport::Growing(id, bytes)));
         completed.into_iter().for_each(|(time, views)| report(EngineReport::Completed { time, views }));
     }
 

@@ -3,25 +3,21 @@
 //! The router also adds up the shards' partial changes to each view that this shard owns. If there is only one shard,
 //! its partial changes are the whole, and nothing is exchanged.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_ir::{NodeId, Place, Route};
-use deltaflow_model::containment::{contain, escalate};
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Packed, ViewId, diffs};
-use foldhash::HashMap;
+use deltaflow_model::containment::escalate;
+use deltaflow_model::{Chunk, CommitTime, Packed, ViewId};
+use foldhash::{HashMap, HashSet};
 
 use super::InstalledView;
-use crate::shard_exchange::{
-    ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, ReceivedPayload, unpack_batch,
-};
+use super::output::{Completed, PartialChanges, ViewOutputs};
+use crate::shard_exchange::{ChannelPayload, ExchangeChannel, Export, Import, Incoming, Outgoing, ReceivedPayload};
 use crate::worker::WorkerCommand;
 use crate::worker_commands::WorkerCommands;
-use crate::{Changes, EngineReport, ExchangeMessage, MemoryBudget};
-
-/// For each time, the views that are complete then.
-pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, Changes)>>;
+use crate::{EngineReport, ExchangeMessage, MemoryBudget, RowStore};
 
 /// The collector's end of the shard exchange.
 pub(super) struct Router {
@@ -34,28 +30,12 @@ pub(super) struct Router {
     imports: HashMap<NodeId, Import>,
     /// The nodes whose imports may have a batch that can be delivered to the workers.
     delivering: BTreeSet<NodeId>,
-    /// The views that this shard owns.
-    owned: HashMap<ViewId, OwnedView>,
+    pub(super) outputs: ViewOutputs,
+    /// The views that this shard owns and that no other shard computes a part of.
+    unshared: HashSet<ViewId>,
     now: CommitTime,
     /// The two times of the last [`EngineReport::Exchanged`].
     exchanged: (CommitTime, CommitTime),
-    /// The views whose partial changes could not be added up, and why, until the collector takes them.
-    pub(super) failed: Vec<(ViewId, String)>,
-}
-
-/// One shard's changes to a view at one time. The rows are consolidated.
-#[derive(Default)]
-pub(super) struct PartialChanges {
-    pub(super) rows: Option<Chunk>,
-    pub(super) errors: Vec<Chunk>,
-}
-
-/// A view whose partial changes this shard adds up and reports.
-struct OwnedView {
-    no_rows: Chunk,
-    has_the_only_share: bool,
-    /// Whether adding up has failed. The view's changes at some time are then lost, so no later time may be reported.
-    has_failed: bool,
 }
 
 impl Router {
@@ -70,10 +50,10 @@ impl Router {
             exports: HashMap::default(),
             imports: HashMap::default(),
             delivering: BTreeSet::new(),
-            owned: HashMap::default(),
+            outputs: ViewOutputs::new(RowStore::new(memory)),
+            unshared: HashSet::default(),
             now: CommitTime::default(),
             exchanged: Default::default(),
-            failed: Vec::new(),
         }
     }
 
@@ -118,11 +98,9 @@ impl Router {
         let is_owner = self.place.is_owner_of(view.id);
         let has_the_only_share = is_owner && has_share && view.shares == 1;
         if is_owner {
-            self.owned.insert(
-                view.id,
-                OwnedView { no_rows: Chunk::empty(&view.layouts), has_the_only_share, has_failed: false },
-            );
+            self.outputs.add(view.id, &view.layouts);
         }
+        self.unshared.extend(has_the_only_share.then_some(view.id));
         if is_owner && !has_the_only_share {
             self.incoming.expect(channel, view.shares, first);
         }
@@ -135,7 +113,10 @@ impl Router {
     pub(super) fn remove(&mut self, channel: ExchangeChannel) {
         match channel {
             ExchangeChannel::Node(node) => drop((self.exports.remove(&node), self.imports.remove(&node))),
-            ExchangeChannel::View(view) => drop(self.owned.remove(&view)),
+            ExchangeChannel::View(view) => {
+                self.unshared.remove(&view);
+                self.outputs.remove(view);
+            }
         }
         self.incoming.forget(channel);
         self.outgoing.close(channel);
@@ -163,6 +144,26 @@ impl Router {
         }
     }
 
+    /// Whether this shard's changes to `view` go through the exchange, on their way to being added up.
+    pub(super) fn is_exchanged(&self, view: ViewId) -> bool {
+        !self.unshared.contains(&view)
+    }
+
+    /// Sends some `rows` of this shard's large `share` of a view's changes to the view's owner, ahead of the rest.
+    pub(super) fn send_share_ahead(
+        &mut self,
+        view: ViewId,
+        time: CommitTime,
+        rows: &Chunk,
+        share: &mut PartialChanges,
+    ) {
+        let packed = Packed::new(rows);
+        share.sent_packed_bytes += packed.heap_bytes();
+        share.sent_value_bytes += rows.value_bytes();
+        let part = (self.place.sharding.owner_of(view), packed);
+        self.outgoing.send_part(ExchangeChannel::View(view), time, part, &mut self.incoming);
+    }
+
     /// Takes this shard's partial changes to a view at the view's next `time`, and passes them to the view's owner.
     pub(super) fn add_share(
         &mut self,
@@ -171,11 +172,11 @@ impl Router {
         share: PartialChanges,
         completed: &mut Completed,
     ) {
-        if self.owned.get(&view).is_some_and(|owned| owned.has_the_only_share) {
-            return self.complete(view, time, || share, completed);
+        if !self.is_exchanged(view) {
+            return self.outputs.complete(view, time, || share, completed);
         }
-        let [rows, errors] =
-            [share.rows.as_slice(), &share.errors].map(|parts| parts.iter().map(Packed::new).collect());
+        let rows = share.rows.into_iter().flat_map(|rows| rows.into_pieces()).map(|rows| Packed::new(&rows)).collect();
+        let errors = share.errors.iter().map(Packed::new).collect();
         let payload = (self.place.sharding.owner_of(view), ChannelPayload::new(rows, errors));
         self.outgoing.send(ExchangeChannel::View(view), time, [payload], &mut self.incoming);
     }
@@ -183,14 +184,15 @@ impl Router {
     /// Delivers the times for which every sender's payload has arrived: to `completed` for a view, and to the workers,
     /// one batch per call, for a node.
     pub(super) fn deliver_arrivals(&mut self, ticks: &BTreeSet<CommitTime>, completed: &mut Completed) {
-        for (channel, time, ReceivedPayload { mut rows, errors }) in self.incoming.take_complete(ticks) {
+        for (channel, time, ReceivedPayload { rows, errors }) in self.incoming.take_complete(ticks) {
             match channel {
                 ExchangeChannel::View(view) => {
-                    let sum = || PartialChanges {
-                        rows: unpack_batch(&mut rows, &mut usize::MAX.clone()).map(|rows| rows.consolidate()),
-                        errors: errors.iter().map(Packed::unpack).collect(),
+                    let sum = || {
+                        let mut sum = PartialChanges::received(rows);
+                        errors.iter().for_each(|errors| sum.add_errors(&errors.unpack()));
+                        sum
                     };
-                    self.complete(view, time, sum, completed);
+                    self.outputs.complete(view, time, sum, completed);
                 }
                 ExchangeChannel::Node(node) => {
                     self.imports.get_mut(&node).expect("only what is expected is released").add(time, rows);
@@ -209,27 +211,6 @@ impl Router {
         }
     }
 
-    /// Records that a view which this shard owns is complete at `time`, with the `sum` of all shards' partial changes.
-    fn complete(
-        &mut self,
-        view: ViewId,
-        time: CommitTime,
-        sum: impl FnOnce() -> PartialChanges,
-        completed: &mut Completed,
-    ) {
-        let owned = self.owned.get_mut(&view).expect("only a view's owner adds it up");
-        if owned.has_failed {
-            return;
-        }
-        match contain(|| owned.changes(sum())) {
-            Ok(changes) => completed.entry(time).or_default().push((view, changes)),
-            Err(reason) => {
-                owned.has_failed = true;
-                self.failed.push((view, reason));
-            }
-        }
-    }
-
     /// Reports the messages that are ready to be sent, and returns how soon the router will have more work.
     pub(super) fn dispatch(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
         let soon = self.outgoing.dispatch(report);
@@ -240,27 +221,6 @@ impl Router {
         if exchanged != std::mem::replace(&mut self.exchanged, exchanged) && !self.place.is_whole() {
             report(EngineReport::Exchanged { sent_before, received_before });
         }
-        soon
+        if self.outputs.is_merging() { Some(Duration::ZERO) } else { soon }
     }
-}
-
-impl OwnedView {
-    fn changes(&self, PartialChanges { rows, errors }: PartialChanges) -> Changes {
-        let rows = rows.unwrap_or_else(|| self.no_rows.clone());
-        // Fail now if the diffs could overflow, so that consumers can count or consolidate the rows without checks.
-        diffs::volume(rows.diffs());
-        Changes { rows, errors: decode_errors(&errors) }
-    }
-}
-
-/// Consolidates rows that end in an error's code and message, and decodes them in a fixed order.
-fn decode_errors(errors: &[Chunk]) -> Vec<(i64, Error)> {
-    if errors.is_empty() {
-        return Vec::new();
-    }
-    let bare: Vec<_> = errors.iter().map(|errors| errors.project(errors.width() - 2..errors.width())).collect();
-    let errors = Chunk::concat(&bare).consolidate().sort(&[]);
-    let codes = errors.column(0).words().iter().map(|&code| Code::ALL[code as usize]);
-    let messages = errors.column(1).strings().iter().map(String::from_utf8_lossy);
-    errors.diffs().iter().copied().zip(codes.zip(messages).map(|(code, message)| Error::new(code, message))).collect()
 }

@@ -25,5 +25,5 @@ pub(crate) use self::export::Export;
 pub(crate) use self::import::{Arrival, Import};
 pub(crate) use self::incoming::Incoming;
 pub use self::message::ExchangeMessage;
-pub(crate) use self::message::{ChannelPayload, ExchangeChannel, ReceivedPayload, unpack_batch};
+pub(crate) use self::message::{ChannelPayload, ExchangeChannel, ReceivedPayload, ReceivedRows, unpack_batch};
 pub(crate) use self::outgoing::Outgoing;

@@ -139,8 +139,9 @@ impl NodeProcess {
         let postgres = admit(self.address.second(), tls).await?;
         let writer = Writer::with_sharding(topology::sharding(&self.cluster_config), self.log().await?, self.link());
         let neighbours = Box::new(ConfiguredNeighbours(self.cluster_config.clone()));
-        let gateway =
-            Gateway::new(writer, Replicas::remote(self.topology().subscribe()), token.as_deref(), Some(neighbours));
+        let replicas =
+            Replicas::remote(self.topology().subscribe(), &self.data, memory_bytes(self.cluster_config.memory));
+        let gateway = Gateway::new(writer, replicas, token.as_deref(), Some(neighbours));
         tokio::spawn(gateway.clone().serve(http, postgres));
         let check = move || {
             let gateway = gateway.clone();

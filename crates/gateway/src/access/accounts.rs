@@ -30,7 +30,7 @@ pub(super) struct Account {
     pub(super) connections: Arc<AtomicUsize>,
     pub(super) input_bytes: Arc<AtomicUsize>,
     pub(super) decoding_permits: Arc<Semaphore>,
-    pub(super) snapshot_bytes: Arc<AtomicUsize>,
+    pub(super) answer_bytes: Arc<AtomicUsize>,
     pub(super) sql_bytes: Arc<AtomicUsize>,
     pub(super) permits: Arc<Semaphore>,
 }
@@ -46,7 +46,7 @@ impl Accounts {
                 connections: Arc::default(),
                 input_bytes: Arc::default(),
                 decoding_permits,
-                snapshot_bytes: Arc::default(),
+                answer_bytes: Arc::default(),
                 sql_bytes: Arc::default(),
                 permits,
             })

@@ -43,10 +43,10 @@ impl Gateway {
         Some(permits.acquire_owned().await.expect("the semaphore is never closed"))
     }
 
-    /// Returns an empty allowance of the gateway's budget for rows that are being sent to subscribers.
-    pub(crate) fn snapshot_allowance(&self, caller: &Principal) -> Allowance {
-        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).snapshot_bytes);
-        self.snapshots.budget.empty_allowance(caller.limited().map(charge))
+    /// Returns an empty allowance of the gateway's budget for answers that are being sent.
+    pub(crate) fn answer_allowance(&self, caller: &Principal) -> Allowance {
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).answer_bytes);
+        self.answers.empty_allowance(caller.limited().map(charge))
     }
 
     /// Charges the caller's token for keeping `bytes` of a statement, its parameters or its answer. A caller without

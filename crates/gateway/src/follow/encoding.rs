@@ -1,7 +1,7 @@
 //! The interface through which each protocol encodes a subscription.
 
 use deltaflow_catalog::View;
-use deltaflow_cluster::Changes;
+use deltaflow_cluster::ChangeSet;
 use deltaflow_model::{Chunk, CommitTime, Diff, Error};
 
 /// Encodes a subscription for one protocol. A *line* is one view's changes at one time, or one complete time.
@@ -18,11 +18,15 @@ pub(crate) trait LineEncoding: Send + Sync + 'static {
     /// Writes the line that declares `time` complete. `sealed` is in Unix milliseconds.
     fn complete(&self, time: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>);
 
-    /// Writes all of one view's changes at one time.
-    fn changes(&self, view: &View, time: CommitTime, changes: &Changes, out: &mut Vec<u8>) {
-        self.begin(view, time, out);
-        self.rows(view, time, &changes.rows, true, out);
-        self.end(view, time, &changes.errors, out);
+    /// Writes all of one view's changes at one time, in the columns that subscribers see. If nothing changes in those,
+    /// it writes nothing.
+    fn changes(&self, view: &View, time: CommitTime, changes: &ChangeSet, out: &mut Vec<u8>) {
+        let mut chunks = changes.rows.stream_leading(view.fields.len()).enumerate().peekable();
+        if chunks.peek().is_some() || !changes.errors.is_empty() {
+            self.begin(view, time, out);
+            chunks.for_each(|(index, rows)| self.rows(view, time, &rows, index == 0, out));
+            self.end(view, time, &changes.errors, out);
+        }
     }
 }
 

@@ -27,6 +27,12 @@ impl LagTracker {
         }
         true
     }
+
+    /// Notes that one line has `taken` this long. No subscriber can gain ground in the middle of a line, so after a
+    /// very long one it starts afresh.
+    pub(super) fn note_long_line(&mut self, taken: Duration) {
+        self.best = self.best.filter(|_| taken <= Self::HARMLESS_LAG);
+    }
 }
 
 pub(super) fn too_slow(position: CommitTime) -> Error {
@@ -52,6 +58,15 @@ mod tests {
     #[test]
     fn a_subscriber_that_loses_ground_is_dropped_in_time_to_resume() {
         assert_eq!(dropped_at(0..60), Some(26));
+    }
+
+    #[test]
+    fn the_ground_that_is_lost_during_one_very_long_line_is_not_held_against_a_subscriber() {
+        let mut lag_tracker = LagTracker::default();
+        let start = Instant::now();
+        assert!(lag_tracker.keeps_up(Duration::from_secs(30), start));
+        lag_tracker.note_long_line(Duration::from_secs(100));
+        assert!(lag_tracker.keeps_up(Duration::from_secs(100), start + Duration::from_secs(100)));
     }
 
     #[test]

@@ -2,14 +2,15 @@
 //! at a time.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use deltaflow_catalog::View;
+use deltaflow_cluster::{ChangeSet, RowStream, unreadable};
 use deltaflow_codec::decode::variable_bytes;
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, Diff, Error, Result};
 
 use super::encoding::{LineEncoding, PIECE_BYTES};
-use super::snapshots::{Correction, SharedSnapshot};
 use crate::offload::QUICK_ROWS;
 
 /// Rows are encoded about this many bytes at a time, so a piece is not much longer than [`PIECE_BYTES`].
@@ -20,12 +21,17 @@ pub(super) struct LongLine {
     view: Arc<View>,
     time: CommitTime,
     encoding: Arc<dyn LineEncoding>,
-    snapshot: Arc<SharedSnapshot>,
-    correction: Option<Correction>,
-    /// The next row to write. It counts through the snapshot's rows, and then through the correction's new rows.
+    rows: RowStream,
+    errors: Vec<(Diff, Error)>,
+    /// The chunk that is being written, and the position of its next row.
+    chunk: Chunk,
     next_row: usize,
+    /// Whether the line is written even if it has no changes, as that of a view's content is.
+    is_content: bool,
     has_begun: bool,
-    has_written_rows: bool,
+    /// Whether encoding the line would take too long for an async thread.
+    pub(super) is_slow: bool,
+    pub(super) created_at: Instant,
 }
 
 impl LongLine {
@@ -33,33 +39,52 @@ impl LongLine {
         view: Arc<View>,
         time: CommitTime,
         encoding: Arc<dyn LineEncoding>,
-        snapshot: Arc<SharedSnapshot>,
-        correction: Option<Correction>,
+        ChangeSet { rows, errors }: ChangeSet,
+        is_content: bool,
     ) -> Self {
-        Self { view, time, encoding, snapshot, correction, next_row: 0, has_begun: false, has_written_rows: false }
+        Self {
+            is_slow: rows.is_large() || rows.len() > QUICK_ROWS || rows.chunk().heap_bytes() > PIECE_BYTES,
+            rows: rows.stream_leading(view.fields.len()),
+            view,
+            time,
+            encoding,
+            errors,
+            chunk: Chunk::empty(&[]),
+            next_row: 0,
+            is_content,
+            has_begun: false,
+            created_at: Instant::now(),
+        }
     }
 
-    /// Whether encoding the line would take too long for an async thread.
-    pub(super) fn is_slow(&self) -> bool {
-        let rows = &self.snapshot.changes.rows;
-        rows.len() > QUICK_ROWS || rows.heap_bytes() > PIECE_BYTES
-    }
-
-    /// Returns the next piece, and the rest of the line unless that piece is the last.
-    pub(super) fn next_piece(mut self) -> (Bytes, Option<Self>) {
+    /// Returns the next piece, and whether it is the last. After an error, a line that has begun must be cut short.
+    pub(super) fn next_piece(&mut self) -> Result<(Bytes, bool)> {
         let mut out = Vec::new();
-        if !std::mem::replace(&mut self.has_begun, true) {
-            self.encoding.begin(&self.view, self.time, &mut out);
-        }
+        // A piece is lost if it ends in an error, so the line has begun only once a piece has been returned.
+        let mut has_begun = self.has_begun;
         while out.len() < PIECE_BYTES {
-            let Some(rows) = self.next_rows() else {
-                self.encoding.end(&self.view, self.time, &self.snapshot.changes.errors, &mut out);
-                return (out.into(), None);
+            let rows = self.next_rows()?;
+            // An update may change only columns that subscribers do not see, and then it has no line.
+            if !has_begun && rows.is_none() && self.errors.is_empty() && !self.is_content {
+                return Ok((Bytes::new(), true));
+            }
+            let is_first = !std::mem::replace(&mut has_begun, true);
+            if is_first {
+                self.encoding.begin(&self.view, self.time, &mut out);
+            }
+            let Some(rows) = rows else {
+                self.encoding.end(&self.view, self.time, &self.errors, &mut out);
+                return Ok((out.into(), true));
             };
-            self.encoding.rows(&self.view, self.time, &rows, !self.has_written_rows, &mut out);
-            self.has_written_rows |= !rows.is_empty();
+            self.encoding.rows(&self.view, self.time, &rows, is_first, &mut out);
         }
-        (out.into(), Some(self))
+        self.has_begun = true;
+        Ok((out.into(), false))
+    }
+
+    /// Whether some of the line has been returned.
+    pub(super) fn has_begun(&self) -> bool {
+        self.has_begun
     }
 
     /// Ends the line early, so that an error can follow it. No `complete` will cover the rows that have been written.
@@ -69,39 +94,20 @@ impl LongLine {
         out.into()
     }
 
-    /// Returns the next slice of rows with the correction applied, which may be empty, or `None` after the last slice.
-    fn next_rows(&mut self) -> Option<Chunk> {
-        let shared = &self.snapshot.changes.rows;
+    /// Returns about [`SLICE_BYTES`] of rows and at least one row, or `None` if no rows are left.
+    fn next_rows(&mut self) -> Result<Option<Chunk>> {
+        if self.next_row == self.chunk.len() {
+            let Some(chunk) = self.rows.try_next().map_err(unreadable)? else { return Ok(None) };
+            self.chunk = chunk;
+            self.next_row = 0;
+        }
         let start = self.next_row;
-        let rows = match start.checked_sub(shared.len()) {
-            None => slice_from(shared, start),
-            Some(start) => slice_from(&self.correction.as_ref()?.new_rows, start),
-        }?;
-        self.next_row += rows.len();
-
-        // Apply the corrections that fall within this slice, and leave out the rows that are then gone.
-        let corrections = self.correction.as_ref().map_or(&[][..], |correction| &correction.diffs);
-        let count_before = |row| corrections.partition_point(|&(position, _)| position < row);
-        let corrections = &corrections[count_before(start)..count_before(self.next_row)];
-        if corrections.is_empty() {
-            return Some(rows);
+        let mut bytes = 0;
+        while self.next_row < self.chunk.len() && bytes < SLICE_BYTES {
+            let variable: usize = self.chunk.row(self.next_row).map(variable_bytes).sum();
+            bytes += (self.chunk.width() + 1) * size_of::<i64>() + variable;
+            self.next_row += 1;
         }
-        let mut diffs = rows.diffs().to_vec();
-        for &(position, diff) in corrections {
-            diffs[position - start] += diff;
-        }
-        let rows = rows.with_diffs(diffs);
-        Some(rows.filter(|row| rows.diffs()[row] != 0))
+        Ok(Some(self.chunk.slice(start..self.next_row)))
     }
-}
-
-/// Returns about [`SLICE_BYTES`] of rows from `start` on and at least one row, or `None` if no rows are left.
-fn slice_from(rows: &Chunk, start: usize) -> Option<Chunk> {
-    let mut end = start;
-    let mut bytes = 0;
-    while end < rows.len() && bytes < SLICE_BYTES {
-        bytes += (rows.width() + 1) * size_of::<i64>() + rows.row(end).map(variable_bytes).sum::<usize>();
-        end += 1;
-    }
-    (end > start).then(|| rows.slice(start..end))
 }

@@ -3,14 +3,12 @@
 //! Invariant: nothing is queued for a subscriber. Its connection asks for the next piece of output when it has sent the
 //! last, so a slow subscriber costs a position and one piece, and delays nobody else. Each change is encoded by the
 //! first subscriber to reach it, and copied by the others. See `journal/subscribers-pull.md`. A view's initial content
-//! or a large update is too long for one piece, so subscribers share its rows instead, and each encodes them as it
+//! or a large update is too long for one piece, so subscribers share its sorted runs instead, and each encodes them as it
 //! sends them.
 
 mod encoding;
 mod lag_tracker;
 mod long_line;
-mod sharing;
-pub(crate) mod snapshots;
 mod succession;
 
 use std::collections::VecDeque;
@@ -20,8 +18,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deltaflow_catalog::View;
-use deltaflow_cluster::{Changes, FeedSubscription, Update, ViewFeed, visible_changes};
+use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, Update, ViewFeed, unreadable};
 use deltaflow_log::Position;
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use tokio::sync::watch;
 
@@ -34,8 +33,8 @@ use crate::access::Principal;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::declared;
 
-/// An update that is larger than this when packed is sent in pieces. A smaller one is encoded once for all subscribers.
-const LARGE_UPDATE_BYTES: usize = 512 << 10;
+/// An update that is larger than this when unpacked is sent in pieces. A smaller one is encoded once for all subscribers.
+const LARGE_UPDATE_BYTES: usize = 2 << 20;
 /// A generous estimate of a line's size without its values, so that its buffer seldom has to grow.
 const LINE_BYTES: usize = 128;
 /// A generous estimate of one encoded value's size.
@@ -161,7 +160,7 @@ impl ViewFollower {
         }
         let piece = match self.unfinished.take() {
             // The rest of a line gets a piece to itself, so that an error in a later line cannot discard it.
-            Some(rest) => self.write_some(rest).await,
+            Some(rest) => self.write_some(rest).await?,
             None => self.write_due().await?,
         };
         self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
@@ -178,10 +177,10 @@ impl ViewFollower {
         {
             let line = match line {
                 Line::Content(view) => self.content(view).await?,
-                Line::Update(view, update) if update.bytes() > LARGE_UPDATE_BYTES => {
+                Line::Update(view, update) if update.is_larger_than(LARGE_UPDATE_BYTES) => {
                     self.large_update(view, update).await?
                 }
-                Line::Update(view, update) => self.update(view, update).await,
+                Line::Update(view, update) => self.update(view, update).await?,
                 Line::Complete(time) => self.complete(time),
             };
             bytes += line.len();
@@ -273,50 +272,56 @@ impl ViewFollower {
 
     /// Starts the line with a view's initial content. Even an empty view gets one.
     async fn content(&mut self, view: usize) -> Result<Bytes> {
-        let time = self.position;
-        let (snapshot, correction) =
-            self.gateway.share_content(&self.caller, &self.views[view], &self.feeds[view], time).await?;
-        let line = LongLine::new(self.views[view].clone(), time, self.encoding.clone(), snapshot, correction);
-        Ok(self.write_some(line).await)
+        let Content { time, rows, errors } = self.feeds[view].read_as_of(self.position).await?;
+        self.begin_long_line(view, time, ChangeSet { rows, errors }, true).await
     }
 
     async fn large_update(&mut self, view: usize, update: Arc<Update>) -> Result<Bytes> {
-        let time = update.time();
-        let snapshot = self.gateway.share_update(&self.caller, &self.views[view], update).await?;
-        if snapshot.changes.rows.is_empty() && snapshot.changes.errors.is_empty() {
-            return Ok(Bytes::new());
+        self.begin_long_line(view, update.time(), update.changes(), false).await
+    }
+
+    async fn begin_long_line(
+        &mut self,
+        view: usize,
+        time: CommitTime,
+        changes: ChangeSet,
+        is_content: bool,
+    ) -> Result<Bytes> {
+        if let Some(subscription) = self.subscription.as_mut().filter(|_| changes.rows.is_large()) {
+            subscription.keep_history();
         }
-        let line = LongLine::new(self.views[view].clone(), time, self.encoding.clone(), snapshot, None);
-        Ok(self.write_some(line).await)
+        self.write_some(LongLine::new(self.views[view].clone(), time, self.encoding.clone(), changes, is_content)).await
     }
 
     /// Writes the next piece of `line`, and keeps the rest for later.
-    async fn write_some(&mut self, line: LongLine) -> Bytes {
-        let (piece, rest) = offload_if(line.is_slow(), move || line.next_piece()).await;
-        self.unfinished = rest;
-        piece
+    async fn write_some(&mut self, mut line: LongLine) -> Result<Bytes> {
+        let (piece, line) = offload_if(line.is_slow, move || (line.next_piece(), line)).await;
+        if piece.as_ref().is_ok_and(|&(_, is_last)| is_last) {
+            self.lag_tracker.note_long_line(line.created_at.elapsed());
+        } else if line.has_begun() {
+            self.unfinished = Some(line);
+        }
+        piece.map(|(piece, _)| piece)
     }
 
     /// Encodes a small update, or reuses the bytes that another subscriber has encoded for it.
-    async fn update(&self, view: usize, update: Arc<Update>) -> Bytes {
+    async fn update(&self, view: usize, update: Arc<Update>) -> Result<Bytes> {
         let view = self.views[view].clone();
         let encoding = self.encoding.clone();
-        offload_if(update.weight() > QUICK_ROWS, move || {
-            let encode = |changes: &Changes| {
-                let changes = visible_changes(&view, changes);
-                let mut out =
-                    Vec::with_capacity(LINE_BYTES + changes.rows.len() * (changes.rows.width() + 1) * VALUE_BYTES);
-                if !changes.rows.is_empty() || !changes.errors.is_empty() {
-                    encoding.changes(&view, update.time(), &changes, &mut out);
-                }
+        let is_slow = update.weight() > QUICK_ROWS || update.has_runs();
+        let write = move || {
+            let encode = |changes: &ChangeSet| {
+                let width = view.fields.len();
+                let mut out = Vec::with_capacity(LINE_BYTES + changes.rows.len() * (width + 1) * VALUE_BYTES);
+                encoding.changes(&view, update.time(), changes, &mut out);
                 Bytes::from(out)
             };
             match encoding.key() {
                 Some(key) => update.encoded(key as u8, encode),
                 None => encode(&update.changes()),
             }
-        })
-        .await
+        };
+        offload_if(is_slow, || contain(write)).await.map_err(unreadable)
     }
 
     fn complete(&self, time: CommitTime) -> Bytes {

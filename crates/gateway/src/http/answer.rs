@@ -1,54 +1,66 @@
-//! Writes `{"time": T, "columns": [...], "rows": [...]}`, in pieces, so that a large answer is never held twice.
-
-use std::convert::Infallible;
+//! Writes `{"time": T, "columns": [...], "rows": [...]}`, in pieces, so that a large answer is never held whole.
 
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use futures::StreamExt;
+use deltaflow_model::{Field, Result};
+use futures::{StreamExt, stream};
 use serde_json::json;
 
 use crate::budget::Allowance;
+use crate::listing::RowListing;
 use crate::read::{Answer, outward};
 
 const PIECE_BYTES: usize = 128 << 10;
 
-/// Makes the response for an answer. The allowance `room` is held until the answer's rows have been sent.
-pub(super) fn respond(answer: Answer, bigints: Bigints, room: Option<Allowance>) -> Response {
-    let mut pieces = pieces(answer, bigints, room).peekable();
-    let first = pieces.next().unwrap_or_default();
-    let body = if pieces.peek().is_none() {
-        Body::from(first)
-    } else {
-        // Writing to a fast client never blocks, so yield after each piece to let other tasks run.
-        Body::from_stream(futures::stream::iter([first].into_iter().chain(pieces)).then(async |piece| {
-            tokio::task::yield_now().await;
-            Ok::<_, Infallible>(piece)
-        }))
-    };
-    ([(header::CONTENT_TYPE, "application/json")], body).into_response()
+/// An answer of which some pieces may have been written.
+struct AnswerPieces {
+    fields: Vec<Field>,
+    bigints: Bigints,
+    listing: RowListing,
+    has_rows: bool,
+    _room: Option<Allowance>,
 }
 
-fn pieces(answer: Answer, bigints: Bigints, room: Option<Allowance>) -> impl Iterator<Item = Vec<u8>> {
-    let mut listing = answer.listing().enumerate();
-    let mut begun = Some(opening(&answer));
-    std::iter::from_fn(move || {
-        let _room = &room;
-        let mut piece = begun.take()?;
-        for (position, row) in listing.by_ref() {
-            if position > 0 {
+/// Makes the response for an answer. The allowance `room` is held until the answer's rows have been sent.
+///
+/// If the rows cannot be read after the first piece, the connection is broken off, so the client cannot mistake what it
+/// has for the whole answer.
+pub(super) async fn respond(answer: Answer, bigints: Bigints, room: Option<Allowance>) -> Result<Response> {
+    let opening = opening(&answer);
+    let listing = RowListing::new(&answer.rows);
+    let pieces = AnswerPieces { fields: answer.fields, bigints, listing, has_rows: false, _room: room };
+    let body = match pieces.write(opening).await? {
+        (whole, None) => Body::from(whole),
+        (first, rest) => {
+            let rest = stream::try_unfold(rest, async |rest| {
+                // Writing to a fast client never blocks, so yield before each piece to let other tasks run.
+                tokio::task::yield_now().await;
+                let Some(rest) = rest else { return Ok(None) };
+                rest.write(Vec::new()).await.map(Some)
+            });
+            Body::from_stream(stream::iter([Ok(first)]).chain(rest))
+        }
+    };
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+impl AnswerPieces {
+    /// Fills `piece`, and returns it with the rest of the answer unless it is the last.
+    async fn write(mut self, mut piece: Vec<u8>) -> Result<(Vec<u8>, Option<Self>)> {
+        while let Some((rows, row)) = self.listing.next().await? {
+            if std::mem::replace(&mut self.has_rows, true) {
                 piece.push(b',');
             }
-            RowWriter { fields: &answer.fields, bigints }.row(&answer.rows, row, &mut piece);
+            RowWriter { fields: &self.fields, bigints: self.bigints }.row(rows, row, &mut piece);
             if piece.len() >= PIECE_BYTES {
-                begun = Some(Vec::new());
-                return Some(piece);
+                return Ok((piece, Some(self)));
             }
         }
         piece.extend_from_slice(b"]}\n");
-        Some(piece)
-    })
+        Ok((piece, None))
+    }
 }
 
 fn opening(Answer { time, fields, .. }: &Answer) -> Vec<u8> {

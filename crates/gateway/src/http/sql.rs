@@ -43,7 +43,7 @@ pub(super) async fn run(
     let answer = run_script(script, SqlSession::new(gateway, caller, Settings::default()))
         .await
         .map_err(HttpFailure::of_statement)?;
-    Ok(answer::respond(answer, options.bigint, None))
+    Ok(answer::respond(answer, options.bigint, None).await?)
 }
 
 async fn run_script(script: String, mut session: SqlSession) -> Result<Answer> {
@@ -59,7 +59,7 @@ async fn run_script(script: String, mut session: SqlSession) -> Result<Answer> {
         let error = Error::new(Code::BadRequest, "the script ends inside a transaction, which has been rolled back");
         return Err(error.with_hint("End it with COMMIT: a transaction can't span requests."));
     }
-    Ok(answer.unwrap_or_else(|| Answer { time: session.time(), fields: Vec::new(), rows: Chunk::empty(&[]) }))
+    Ok(answer.unwrap_or_else(|| Answer { time: session.time(), fields: Vec::new(), rows: Chunk::empty(&[]).into() }))
 }
 
 /// Returns the rows of an outcome if it has any, and fails for the outcomes that HTTP cannot carry.

@@ -8,6 +8,7 @@ use deltaflow_model::{Field, Type};
 use super::rows::Formats;
 use crate::budget::AccountCharge;
 use crate::follow::{self, ViewFollower};
+use crate::listing::RowListing;
 use crate::read::Answer;
 use crate::session::StatementCall;
 
@@ -40,7 +41,7 @@ pub(super) enum Stage {
 pub(super) enum RowCursor {
     Rows {
         answer: Answer,
-        listing: Box<dyn Iterator<Item = usize> + Send + Sync>,
+        listing: Box<RowListing>,
         formats: Formats,
         /// The command tag, such as `SELECT`, which is sent with the number of rows at the end.
         tag: &'static str,
@@ -50,13 +51,13 @@ pub(super) enum RowCursor {
 
 impl RowCursor {
     pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str) -> Self {
-        Self::Rows { listing: Box::new(answer.listing()), answer, formats, tag }
+        Self::Rows { listing: Box::new(RowListing::new(&answer.rows)), answer, formats, tag }
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
         match self {
-            Self::Rows { answer, .. } => answer.rows.heap_bytes(),
-            // The rows of a subscription are shared, and have a budget of their own.
+            Self::Rows { answer, .. } => answer.rows.unshared_bytes(),
+            // The rows of a subscription are shared.
             Self::Changes(_) => follow::PIECE_BYTES,
         }
     }

@@ -52,13 +52,15 @@ impl Connection {
 
     /// Sends the rest of the answer, or at most `max_rows` rows of it.
     pub(super) async fn send_rows(&mut self, cursor: &mut RowCursor, max_rows: Option<usize>) -> Result<(), Stop> {
-        let (Answer { rows, fields, .. }, listing, formats, tag) = match cursor {
+        let (Answer { fields, .. }, listing, formats, tag) = match cursor {
             RowCursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
             RowCursor::Changes(following) => return self.send_changes(following, max_rows).await,
         };
         let mut piece = Vec::new();
         let mut count = 0;
-        for row in listing.take(max_rows.unwrap_or(usize::MAX)) {
+        while Some(count) != max_rows
+            && let Some((rows, row)) = listing.next().await?
+        {
             formats.data_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), &mut piece);
             count += 1;
             if piece.len() >= PIECE_BYTES {

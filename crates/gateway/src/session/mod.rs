@@ -113,7 +113,7 @@ impl SqlSession {
             Statement::ListConnectors { kind, fields } => {
                 let head = self.transaction.head();
                 let rows = deltaflow_connectors::list(head, self.transaction.catalog(), kind, &fields);
-                Ok(StatementOutcome::Rows(Answer { time: head.time, fields, rows }))
+                Ok(StatementOutcome::Rows(Answer { time: head.time, fields, rows: rows.into() }))
             }
             Statement::Explain { relation, verbose, analyze } => {
                 let catalog = self.transaction.catalog().clone();

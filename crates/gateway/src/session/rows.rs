@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_cluster::Content;
+use deltaflow_cluster::{Content, unreadable};
 use deltaflow_ir::{Operator, Relation};
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result};
 use deltaflow_plan::{check_heights, check_union_branches};
 use deltaflow_sql::{SelectSource, Statement, WriteEffect, WriteStatement};
@@ -79,7 +80,8 @@ impl SqlSession {
             SelectSource::Query { relation, .. } => {
                 // The rows are sorted, so that their order does not depend on the workers.
                 let Content { time, rows, .. } = self.query(relation).await?;
-                (time, offload_if(rows.len() > QUICK_ROWS, move || rows.sort(&[])).await)
+                let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
+                (time, offload_if(is_long, move || contain(|| rows.to_chunk().sort(&[]))).await.map_err(unreadable)?)
             }
             SelectSource::View(_) => unreachable!("a write has its own columns"),
         };
@@ -93,7 +95,7 @@ impl SqlSession {
         }
         let verb = write.verb.tag();
         Ok(match write.returning {
-            Some(fields) => StatementOutcome::Returned(Answer { time, fields, rows: returned }, verb),
+            Some(fields) => StatementOutcome::Returned(Answer { time, fields, rows: returned.into() }, verb),
             None => StatementOutcome::Done(format!("{verb} {}", returned.diffs().iter().sum::<i64>())),
         })
     }
@@ -101,7 +103,7 @@ impl SqlSession {
     async fn read(&self, fields: Vec<Field>, source: SelectSource) -> Result<Answer> {
         let head = self.transaction.head();
         let (relation, order) = match source {
-            SelectSource::Rows(rows) => return Ok(Answer { time: head.time, fields, rows }),
+            SelectSource::Rows(rows) => return Ok(Answer { time: head.time, fields, rows: rows.into() }),
             SelectSource::Query { relation, order } => (relation, order),
             SelectSource::View(id) => {
                 let view = self.view(id);
@@ -112,7 +114,8 @@ impl SqlSession {
                 (Operator::View { id, types: view.relation.types().to_vec() }.into(), view.order.clone())
             }
         };
-        Ok(Answer::sorted(self.query(&relation).await?, fields, order).await)
+        let content = self.query(&relation).await?;
+        self.interruptible(self.gateway.sorted(content, fields, order)).await
     }
 
     async fn query(&self, relation: &Relation) -> Result<Content> {

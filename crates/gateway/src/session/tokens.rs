@@ -36,7 +36,7 @@ impl SqlSession {
             let change = CatalogChange { version: self.transaction.catalog().version(), edits };
             if let Some(after) = self.gateway.writer.change_catalog(change).await? {
                 let rows = Chunk::from_rows(&[Layout::Bytes; 2], rows);
-                return Ok(Answer { time: after.time, fields: Issue::fields(), rows });
+                return Ok(Answer { time: after.time, fields: Issue::fields(), rows: rows.into() });
             }
         }
     }

@@ -77,7 +77,8 @@ fn a_view_that_falls_behind_by_more_than_memory_holds_catches_up_rightly() {
     let mut greatest = Vec::new();
     while greatest.len() < 2 {
         let EngineReport::Completed { time, views } = replica.next_report() else { continue };
-        for (_, changes) in views.iter().filter(|(view, _)| *view == EXPENSIVE) {
+        for (_, changes) in views.into_iter().filter(|(view, _)| *view == EXPENSIVE) {
+            let changes = changes.into_changes();
             let added = changes.rows.filter(|row| changes.rows.diffs()[row] > 0);
             greatest.extend(added.column(1).iter().map(|value| (time.0, value.to_value())));
         }

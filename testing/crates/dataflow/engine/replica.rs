@@ -71,6 +71,7 @@ impl Replica {
                 _ => continue,
             };
             for (view, changes) in views {
+                let changes = changes.into_changes();
                 assert!(time == now && awaited.remove(&view), "{view:?} was reported at {time}, out of turn");
                 assert_eq!(changes.rows.consolidate().len(), changes.rows.len());
                 let content = contents.get_mut(&view).unwrap();

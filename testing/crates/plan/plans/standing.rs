@@ -197,7 +197,7 @@ impl Run {
             match self.reports.recv().unwrap() {
                 EngineReport::Completed { time, views } => {
                     count -= if time == self.time { views.len() } else { 0 };
-                    views.into_iter().for_each(|(view, changes)| self.absorb(view, changes));
+                    views.into_iter().for_each(|(view, changes)| self.absorb(view, changes.into_changes()));
                 }
                 EngineReport::Failed(why) => panic!("{why}"),
                 EngineReport::ViewsFailed(views) => panic!("{views:?}"),

@@ -278,7 +278,8 @@ impl Rig {
         let replica = &mut self.replicas[from];
         match report {
             EngineReport::Completed { time, views } => {
-                for (view, Changes { rows, errors }) in views {
+                for (view, changes) in views {
+                    let Changes { rows, errors } = changes.into_changes();
                     assert!(replica.place.is_owner_of(view), "{view:?} was reported by {:?}", replica.place);
                     let times = self.history.entry(view).or_default();
                     let changes = Changes { rows: rows.sort(&[]), errors };
@@ -291,6 +292,7 @@ impl Rig {
                 }
             }
             EngineReport::Applied(time) => replica.applied = time,
+            EngineReport::Growing(..) => {}
             EngineReport::Exchanged { sent_before, .. } => replica.sent_before = sent_before,
             EngineReport::Message { to, message } => {
                 self.network.send(

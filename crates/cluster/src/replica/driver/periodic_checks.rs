@@ -56,7 +56,7 @@ impl Driver {
         let mut troubles =
             Vec::from_iter(lagging.map(|(view, _)| (view, "it lags".into())).map(caused(Cause::Lagging)));
         troubles.extend(self.runaways().into_iter().map(caused(Cause::Slow)));
-        troubles.extend(exploding.chain(self.oversized()).chain(failed).map(caused(Cause::Failed)));
+        troubles.extend(exploding.chain(failed).map(caused(Cause::Failed)));
         troubles.extend(usages.iter().filter_map(|usage| self.dominant_view(usage)));
         // Collecting into a map keeps the last entry for each view, which after sorting is the most severe.
         troubles.sort_by_key(|(_, trouble)| trouble.cause);
@@ -115,13 +115,6 @@ impl Driver {
             .into_iter()
             .map(|view| (view, reason.clone()))
             .collect()
-    }
-
-    fn oversized(&self) -> Vec<(ViewId, String)> {
-        let views = self.publisher.feed.listing().views;
-        let max_bytes = self.host.max_content_bytes();
-        let oversized = views.values().filter(|view| view.content_bytes() > max_bytes);
-        oversized.map(|view| (view.id(), format!("its rows take more than {} MiB", max_bytes >> 20))).collect()
     }
 
     /// The queries that hold more memory than their role allows. A query is charged for all the nodes that it keeps

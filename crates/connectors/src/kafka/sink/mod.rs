@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, Outflow};
-use deltaflow_cluster::{Changes, Content, FeedSubscription, ViewFeed};
+use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 
 use self::progress::SinkProgress;
@@ -116,8 +116,9 @@ impl KafkaSink<'_> {
             None => None,
         };
         let at_least = self.context.writer.head().await?.time.max(last.map_or(CommitTime(0), |it| it.complete.next()));
-        let subscription =
+        let mut subscription =
             self.context.replicas.while_live(FeedSubscription::open(vec![self.feed.clone()], at_least)).await?;
+        subscription.keep_history();
         let time = subscription.position();
         let encoder = self.encoder.clone();
         let content = self.content(time).await?;
@@ -155,16 +156,27 @@ impl KafkaSink<'_> {
             if advance.updates.is_empty() && marked_at.elapsed() < IDLE_MARK_EVERY {
                 continue;
             }
+            let is_large = advance.updates.iter().any(|(_, update)| update.has_runs());
+            if is_large {
+                subscription.keep_history();
+            }
             let encoder = self.encoder.clone();
             let progress = progress.clone();
             let deliver = move |topic_producer: &mut TopicProducer| {
-                let mut changes = Vec::new();
-                for (_, update) in &advance.updates {
-                    changes.extend(encoder.encode(&update.changes()).map(|change| (update.time(), change)));
-                }
-                let checksum = mark.checksum.wrapping_add(records::checksum(changes.iter().map(|(_, change)| change)));
+                let encode = || {
+                    let updates = advance.updates.iter().map(|(_, update)| update);
+                    updates.flat_map(|it| encoder.encode(&it.changes()).map(|change| (it.time(), change)))
+                };
+                // The mark's checksum is needed first. Large changes are encoded a second time instead of being kept.
+                let kept = if is_large { Vec::new() } else { encode().collect() };
+                let sum = match is_large {
+                    true => records::checksum(encode().map(|(_, change)| change)),
+                    false => records::checksum(kept.iter().map(|(_, change)| change)),
+                };
+                let checksum = mark.checksum.wrapping_add(sum);
                 let mark = encoder.mark(advance.complete, checksum);
-                topic_producer.deliver(SinkTransaction { resets: false, changes: changes.into_iter(), mark }, &progress)
+                let changes = kept.into_iter().chain(is_large.then(encode).into_iter().flatten());
+                topic_producer.deliver(SinkTransaction { resets: false, changes, mark }, &progress)
             };
             mark = self.topic_producer.call(deliver).await?;
             marked_at = Instant::now();
@@ -172,7 +184,7 @@ impl KafkaSink<'_> {
         }
     }
 
-    async fn content(&self, time: CommitTime) -> Result<Changes> {
-        self.feed.read_as_of(time).await.map(|Content { rows, errors, .. }| Changes { rows, errors })
+    async fn content(&self, time: CommitTime) -> Result<ChangeSet> {
+        self.feed.read_as_of(time).await.map(|Content { rows, errors, .. }| ChangeSet { rows, errors })
     }
 }

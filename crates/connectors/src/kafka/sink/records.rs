@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::View;
-use deltaflow_cluster::{Changes, visible_changes};
+use deltaflow_cluster::ChangeSet;
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use deltaflow_model::{Code, CommitTime, Diff, Error, Result};
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result};
 use foldhash::HashMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -84,24 +84,28 @@ impl Encoder {
 
     /// Encodes changes with the retractions first, so that a consumer that keeps one row for each key is left with the
     /// new row.
-    pub(super) fn encode(&self, changes: &Changes) -> impl Iterator<Item = Change> + use<'_> {
-        let Changes { rows, errors } = visible_changes(&self.view, changes);
+    pub(super) fn encode(&self, changes: &ChangeSet) -> impl Iterator<Item = Change> + use<'_> {
         let writer = RowWriter { fields: &self.view.fields, bigints: Bigints::Number };
-        let mut order = Vec::from_iter(0..rows.len());
-        order.sort_by_key(|&row| rows.diffs()[row] > 0);
-        let of_row = move |row| {
+        let of_row = move |rows: &Chunk, row| {
             let mut key = Vec::new();
             let mut member = b"\"row\":".to_vec();
-            writer.object(&rows, row, 0..rows.width(), &mut member);
-            writer.object(&rows, row, self.key.iter().copied(), &mut key);
+            writer.object(rows, row, 0..rows.width(), &mut member);
+            writer.object(rows, row, self.key.iter().copied(), &mut key);
             (RecordSubject { key: (!self.key.is_empty()).then_some(key), member }, rows.diffs()[row])
+        };
+        // The rows may be too many for memory, so they are read once for each sign.
+        let of_sign = |sign: Diff| {
+            changes.rows.stream_leading(self.view.fields.len()).flat_map(move |rows| {
+                let rows = rows.filter(|row| rows.diffs()[row].signum() == sign);
+                (0..rows.len()).map(move |row| of_row(&rows, row))
+            })
         };
         let of_error = |(diff, error): (Diff, Error)| {
             let mut member = b"\"error\":".to_vec();
             json::any(&error.message, &mut member);
             (RecordSubject { key: None, member }, diff)
         };
-        order.into_iter().map(of_row).chain(errors.into_iter().map(of_error))
+        of_sign(-1).chain(of_sign(1)).chain(changes.errors.clone().into_iter().map(of_error))
     }
 
     pub(super) fn mark(&self, complete: CommitTime, checksum: u64) -> KafkaMark {

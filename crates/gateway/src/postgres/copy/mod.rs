@@ -14,6 +14,7 @@ pub(super) use self::write::copy_row;
 use super::connection::Connection;
 use super::rows::PIECE_BYTES;
 use super::socket::{Stop, receive};
+use crate::listing::RowListing;
 use crate::read::Answer;
 use crate::session::{MAX_SCRIPT_BYTES, too_large};
 
@@ -52,7 +53,7 @@ impl Connection {
 
     /// Sends the rows of `answer` as the data of a `COPY TO`.
     pub(super) async fn copy_out(&mut self, answer: Answer, spelling: &Spelling) -> Result<(), Stop> {
-        let Answer { fields, rows, .. } = &answer;
+        let fields = &answer.fields;
         self.queue(copy_out_response(fields.len())).await?;
         let mut piece = Vec::new();
         let mut count = 0;
@@ -63,7 +64,8 @@ impl Connection {
                 &mut piece,
             );
         }
-        for row in answer.listing() {
+        let mut listing = RowListing::new(&answer.rows);
+        while let Some((rows, row)) = listing.next().await? {
             copy_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), spelling, &mut piece);
             count += 1;
             if piece.len() >= PIECE_BYTES {

@@ -1,0 +1,184 @@
+//! Consolidates the changes of the views that this shard owns, and releases them in order of time.
+//!
+//! Small changes pass straight through. A change that is too wide for memory has to be merged from its runs, which may
+//! take many seconds, so that is done in slices between the collector's other work. Only that view's later times wait.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use deltaflow_model::containment::{self, contain};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Layout, ViewId};
+use foldhash::HashMap;
+
+use crate::shard_exchange::{ReceivedRows, unpack_batch};
+use crate::{ChangeSet, PIECE_WEIGHT, RowSet, RowSorter, RowStore};
+
+/// How long one view's merge runs before another has its turn. It is a tenth of a tick.
+const SLICE: Duration = Duration::from_millis(5);
+/// The longest that merges keep the collector from its events. It is one tick.
+const MAX_MERGING: Duration = Duration::from_millis(50);
+/// The memory that one view's distinct errors may take at one time. A reader sees only the first, so they never spill.
+const MAX_ERROR_BYTES: usize = 32 << 20;
+
+/// For each time, the views that are complete then.
+pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, ChangeSet)>>;
+
+/// Some or all of the changes to a view at one time.
+#[derive(Default)]
+pub(super) struct PartialChanges {
+    pub(super) rows: Option<RowSorter>,
+    /// Rows of an error's code and message.
+    pub(super) errors: Vec<Chunk>,
+    error_bytes: usize,
+    /// Rows from the exchange that have yet to be given to the sorter.
+    received: Vec<ReceivedRows>,
+    /// The packed size of the rows that have been sent ahead to the view's owner.
+    pub(super) sent_packed_bytes: usize,
+    /// The unpacked size of the same rows.
+    pub(super) sent_value_bytes: usize,
+}
+
+/// The views that this shard owns.
+pub(super) struct ViewOutputs {
+    store: RowStore,
+    views: HashMap<ViewId, ViewOutput>,
+    /// The views that have changes waiting, in the order of their turns.
+    merging: VecDeque<ViewId>,
+    /// The views whose changes could not be added up, and why, until the collector takes them.
+    pub(super) failed: Vec<(ViewId, String)>,
+}
+
+struct ViewOutput {
+    no_rows: Chunk,
+    /// The whole changes at each time that has yet to be released, oldest first.
+    waiting: VecDeque<(CommitTime, PartialChanges)>,
+}
+
+impl PartialChanges {
+    /// The changes that consist of these rows from all the shards.
+    pub(super) fn received(received: Vec<ReceivedRows>) -> Self {
+        Self { received, ..Self::default() }
+    }
+
+    /// The sorter that holds the rows, which have the layouts of `like`.
+    pub(super) fn sorter(&mut self, store: &RowStore, like: &Chunk) -> &mut RowSorter {
+        self.rows.get_or_insert_with(|| RowSorter::new(store, like))
+    }
+
+    /// Adds rows that end in an error's code and message.
+    pub(super) fn add_errors(&mut self, errors: &Chunk) {
+        let errors = errors.project(errors.width() - 2..errors.width()).consolidate();
+        self.error_bytes += errors.value_bytes();
+        self.errors.push(errors);
+        if self.error_bytes > 2 * MAX_ERROR_BYTES {
+            let sum = Chunk::concat(&self.errors).consolidate();
+            self.error_bytes = sum.value_bytes();
+            if self.error_bytes > MAX_ERROR_BYTES {
+                containment::fail(format!("its rows raise {} different errors at one time", sum.len()));
+            }
+            self.errors = vec![sum];
+        }
+    }
+
+    /// The unpacked size of the rows so far.
+    pub(super) fn value_bytes(&self) -> usize {
+        self.sent_value_bytes + self.rows.as_ref().map_or(0, RowSorter::value_bytes)
+    }
+
+    /// Moves one piece of the received rows to the sorter, and returns whether there were any.
+    fn unpack_some(&mut self, store: &RowStore) -> bool {
+        let rows = unpack_batch(&mut self.received, &mut PIECE_WEIGHT.clone());
+        rows.map(|rows| self.sorter(store, &rows).push(rows)).is_some()
+    }
+
+    fn finish(self, no_rows: &Chunk) -> ChangeSet {
+        let rows = self.rows.map_or_else(|| RowSet::from(no_rows.clone()), RowSorter::finish);
+        ChangeSet { rows, errors: decode_errors(&self.errors) }
+    }
+}
+
+impl ViewOutputs {
+    pub(super) fn new(store: RowStore) -> Self {
+        Self { store, views: HashMap::default(), merging: VecDeque::new(), failed: Vec::new() }
+    }
+
+    pub(super) fn add(&mut self, view: ViewId, layouts: &[Layout]) {
+        self.views.insert(view, ViewOutput { no_rows: Chunk::empty(layouts), waiting: VecDeque::new() });
+    }
+
+    pub(super) fn remove(&mut self, view: ViewId) {
+        self.views.remove(&view);
+        self.merging.retain(|&merging| merging != view);
+    }
+
+    /// Takes the `sum` of all shards' changes to a view at its next `time`, and releases it now if that is quick.
+    pub(super) fn complete(
+        &mut self,
+        view: ViewId,
+        time: CommitTime,
+        sum: impl FnOnce() -> PartialChanges,
+        completed: &mut Completed,
+    ) {
+        let Some(output) = self.views.get_mut(&view) else { return };
+        let outcome = contain(|| {
+            let mut changes = sum();
+            changes.unpack_some(&self.store);
+            let is_small = changes.received.is_empty() && changes.rows.as_ref().is_none_or(RowSorter::is_small);
+            if is_small && output.waiting.is_empty() {
+                let changes = changes.finish(&output.no_rows);
+                return completed.entry(time).or_default().push((view, changes));
+            }
+            self.merging.extend(output.waiting.is_empty().then_some(view));
+            output.waiting.push_back((time, changes));
+        });
+        outcome.unwrap_or_else(|reason| self.fail(view, reason));
+    }
+
+    /// Gives the views that are merging a slice each in turn, for at least one slice and otherwise for `duration`, and
+    /// releases the times that are finished.
+    pub(super) fn merge_some(&mut self, duration: Duration, completed: &mut Completed) {
+        let began = Instant::now();
+        while self.is_merging() && began.elapsed() < duration.clamp(SLICE, MAX_MERGING) {
+            self.merge_slice(completed);
+        }
+    }
+
+    fn merge_slice(&mut self, completed: &mut Completed) {
+        let Some(view) = self.merging.pop_front() else { return };
+        let output = self.views.get_mut(&view).expect("a view that is removed has no turn");
+        let began = Instant::now();
+        let outcome = contain(|| {
+            while let Some((_, changes)) = output.waiting.front_mut().filter(|_| began.elapsed() < SLICE) {
+                if !changes.unpack_some(&self.store) && !changes.rows.as_mut().is_some_and(|rows| rows.step(1)) {
+                    let (time, changes) = output.waiting.pop_front().expect("it was just seen");
+                    let changes = changes.finish(&output.no_rows);
+                    completed.entry(time).or_default().push((view, changes));
+                }
+            }
+            self.merging.extend((!output.waiting.is_empty()).then_some(view));
+        });
+        outcome.unwrap_or_else(|reason| self.fail(view, reason));
+    }
+
+    /// Whether [`Self::merge_some`] has work to do.
+    pub(super) fn is_merging(&self) -> bool {
+        !self.merging.is_empty()
+    }
+
+    /// The view's changes at some time are lost, so it is forgotten, and no later time of it is released.
+    fn fail(&mut self, view: ViewId, reason: String) {
+        self.remove(view);
+        self.failed.push((view, reason));
+    }
+}
+
+/// Consolidates rows of an error's code and message, and decodes them in a fixed order.
+fn decode_errors(errors: &[Chunk]) -> Vec<(i64, Error)> {
+    if errors.is_empty() {
+        return Vec::new();
+    }
+    let errors = Chunk::concat(errors).consolidate().sort(&[]);
+    let codes = errors.column(0).words().iter().map(|&code| Code::ALL[code as usize]);
+    let messages = errors.column(1).strings().iter().map(String::from_utf8_lossy);
+    errors.diffs().iter().copied().zip(codes.zip(messages).map(|(code, message)| Error::new(code, message))).collect()
+}

@@ -1,0 +1,183 @@
+//! Decides which blocks of rows stay in memory, and derives the sizes of blocks and buffers from the budget.
+//!
+//! Blocks are read from first to last, and seldom, so keeping the recently used ones would gain little. A block stays
+//! in memory if there is room when it is made, and otherwise goes to disk for good.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use deltaflow_model::containment;
+
+use crate::MemoryBudget;
+use crate::arrangement::Spilled;
+
+/// The blocks in memory may take this fraction of the budget, and the rows that await sorting as much again.
+const BUDGET_FRACTION: usize = 32;
+/// While the disk refuses blocks, they may take this fraction instead. A full disk then stops only large views.
+const OVERDRAFT_FRACTION: usize = 4;
+
+/// The part of a process's memory and disk that holds sets of rows.
+#[derive(Clone, Debug)]
+pub struct RowStore(Arc<MemoryBudget>);
+
+/// The memory that all the sets of rows of a process take.
+#[derive(Debug, Default)]
+pub(crate) struct RowSetAccounts {
+    block_bytes: AtomicUsize,
+    sorter_bytes: AtomicUsize,
+}
+
+/// Immutable bytes, in memory or on disk.
+#[derive(Debug)]
+pub(super) struct StoredBytes {
+    store: RowStore,
+    place: BytesPlace,
+}
+
+#[derive(Debug)]
+enum BytesPlace {
+    Memory(Bytes),
+    Disk(Spilled),
+}
+
+/// The memory that one sorter's unsorted rows or the inputs of one merge take, which is counted until this is dropped.
+pub(super) struct SorterCharge {
+    store: RowStore,
+    bytes: usize,
+}
+
+impl RowStore {
+    /// The reason with which work fails if the store cannot take its rows.
+    pub const NO_ROOM: &str = "its rows do not fit in memory, and the disk has no room for them";
+
+    /// The store that takes its share of `memory`, and spills where that does.
+    pub fn new(memory: &Arc<MemoryBudget>) -> Self {
+        Self(Arc::clone(memory))
+    }
+
+    /// A store that keeps everything in memory.
+    pub fn unbounded() -> Self {
+        Self(MemoryBudget::unbounded())
+    }
+
+    /// The budget of the whole process.
+    pub fn budget_bytes(&self) -> usize {
+        self.0.budget_bytes()
+    }
+
+    /// The bytes that blocks and unsorted rows take in memory.
+    pub fn resident_bytes(&self) -> usize {
+        self.0.row_sets.block_bytes.load(Relaxed) + self.0.row_sets.sorter_bytes.load(Relaxed)
+    }
+
+    /// A set of up to this many unpacked bytes is kept as one chunk. Each reader has its own copy of such a set, so
+    /// 400 readers take a tenth of the budget at most.
+    pub fn small_bytes(&self) -> usize {
+        (self.budget_bytes() / 4096).clamp(1 << 10, 512 << 10)
+    }
+
+    /// The unpacked size of a block. A reader holds one block from each of a handful of runs, which comes to about the
+    /// size of a small set. Below 32 KiB, a packed block would waste most of the disk's 4 KiB.
+    pub(super) fn block_bytes(&self) -> usize {
+        (self.small_bytes() / 4).max(32 << 10)
+    }
+
+    /// A sorter makes a run of this many bytes of rows. At the most, 4 MiB, sorting them takes some tens of
+    /// milliseconds, for which the collector reports no other view.
+    pub(super) fn sort_bytes(&self) -> usize {
+        self.block_bytes() * 32
+    }
+
+    /// How many more blocks merges may unpack. They leave half of the sorters' memory for unsorted rows.
+    pub(super) fn spare_blocks(&self) -> usize {
+        let limit = self.budget_bytes() / BUDGET_FRACTION / 2;
+        limit.saturating_sub(self.0.row_sets.sorter_bytes.load(Relaxed)) / self.block_bytes()
+    }
+
+    /// Fails unless the disk has `bytes` free. A set checks this with its own size as it grows, so that it can be
+    /// merged, and so that it never takes the last of a disk which the log shares.
+    pub(super) fn check_room(&self, bytes: usize) {
+        let is_short = || self.0.free_disk_bytes().is_some_and(|free| free < bytes as u64);
+        if bytes > self.budget_bytes() / BUDGET_FRACTION && is_short() {
+            containment::fail(Self::NO_ROOM);
+        }
+    }
+
+    pub(super) fn keep(&self, bytes: Bytes) -> StoredBytes {
+        let resident = self.0.row_sets.block_bytes.load(Relaxed) + bytes.len();
+        if resident > self.budget_bytes() / BUDGET_FRACTION {
+            if let Some(spilled) = self.0.spill(bytes.to_vec()) {
+                return StoredBytes { store: self.clone(), place: BytesPlace::Disk(spilled) };
+            }
+            if resident > self.budget_bytes() / OVERDRAFT_FRACTION {
+                containment::fail(Self::NO_ROOM);
+            }
+        }
+        self.0.row_sets.block_bytes.fetch_add(bytes.len(), Relaxed);
+        StoredBytes { store: self.clone(), place: BytesPlace::Memory(bytes) }
+    }
+}
+
+impl StoredBytes {
+    /// If the disk has lost the bytes, that fails only the work at hand, since they belong to one view.
+    pub(super) fn read(&self) -> Bytes {
+        match &self.place {
+            BytesPlace::Memory(bytes) => bytes.clone(),
+            BytesPlace::Disk(spilled) => match self.store.0.read_spilled(spilled) {
+                Ok(bytes) => bytes.into(),
+                Err(error) => containment::fail(format!("its rows cannot be read back from disk: {error}")),
+            },
+        }
+    }
+
+    /// Has the disk begin to read the bytes, if they are there.
+    pub(super) fn prefetch(&self) {
+        if let BytesPlace::Disk(spilled) = &self.place {
+            spilled.prefetch();
+        }
+    }
+}
+
+impl Drop for StoredBytes {
+    fn drop(&mut self) {
+        if let BytesPlace::Memory(bytes) = &self.place {
+            self.store.0.row_sets.block_bytes.fetch_sub(bytes.len(), Relaxed);
+        }
+    }
+}
+
+impl SorterCharge {
+    pub(super) fn new(store: &RowStore) -> Self {
+        Self { store: store.clone(), bytes: 0 }
+    }
+
+    pub(super) fn store(&self) -> &RowStore {
+        &self.store
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(super) fn set(&mut self, bytes: usize) {
+        self.store.0.row_sets.sorter_bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        self.bytes = bytes;
+    }
+
+    /// Whether the rows should be sorted into a run now: because they are enough for one, or because all sorters
+    /// together hold too much and these rows would fill a good part of a disk block.
+    pub(super) fn is_due(&self) -> bool {
+        const WORTH_A_RUN_BYTES: usize = 4 << 10;
+        let is_crowded =
+            || self.store.0.row_sets.sorter_bytes.load(Relaxed) > self.store.budget_bytes() / BUDGET_FRACTION;
+        self.bytes > self.store.sort_bytes() || self.bytes > WORTH_A_RUN_BYTES && is_crowded()
+    }
+}
+
+impl Drop for SorterCharge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
