@@ -22,7 +22,8 @@ at once, which is the usual way to try a query. So the sketches have a request o
 ## When the figures are used
 
 Queries share a join only if they order it alike, and measurements drift. So a new query is planned twice: from the figures that earlier views were planned
-from, and from the measured ones. The measured ones are recorded and used only if their plan is 1.5 times cheaper. One result is that no recorded plan
+from, and from the measured ones. The measured ones are recorded and used only if their plan is 1.5 times cheaper, and unless it is four times
+cheaper, only if it also adds less work to what is already running. One result is that no recorded plan
 in the tests changed. The choice between narrow and whole state still uses fixed selectivities, because a very selective copy still tests every row.
 
 Three things besides the order of inner joins put a filter above a join that multiplies rows. A semi or left join ended a block of joins
@@ -53,4 +54,17 @@ its replanning began, and every promise held.
 
 **What it does not help.** No view of `unhinted_operations.py` or `text_keyed_network.py` was planned again in 30 s, since none of their plans is four
 times too dear. Their joins are nearly all lookups, whose order the keys already decide. About 30% of their operators' time went to one computed
-column in `numeric`, and most of the rest is spread over hundreds of operators.
+column in `numeric`. With that made cheap, no operator takes more than 4%.
+
+The table gives CPU seconds per million rows, for 1.1 to 1.2 million rows sent to four workers in steps of 25,000 scans, each step waiting for all
+views. It is one run each, nine at once, on a machine whose load average was about 150, so differences of a tenth mean little. Updates per row
+are in brackets. "After" also includes [everyday numerics](everyday-numerics.md) and other changes of the same day.
+
+| workload | before | after | after, with the views created once the preload was in |
+| --- | --- | --- | --- |
+| `unhinted_operations.py` | 46.3 (246) | 42.3 (242) | 41.2 (238) |
+| `text_keyed_network.py` | 47.8 (143) | 42.2 (138) | 44.7 (133) |
+| `marrow.py` | 8.9 (93) | 9.9 (93) | 9.1 (93) |
+
+Measured figures thus give these workloads nothing. They pay for storing the stream again for each window and each small table's key, and for a first
+phase of top-k that removes nothing when each group has only a few rows.

@@ -4,6 +4,7 @@
 //! therefore agree on every row and error, even if one has seen every view come and go and the other has just started.
 //! See `journal/plans-follow-from-the-catalog.md`.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -116,6 +117,16 @@ fn with_statistics(
     measured: &Statistics,
 ) -> Vec<(ParameterizedPlan, Choice)> {
     let recorded = recorded_statistics(catalog);
+    let running = LazyCell::new(|| {
+        let stays = |&view: &ViewId| {
+            catalog.view(view).is_some()
+                && catalog.suspension(view).is_none()
+                && !catalog.replanning().contains_key(&view)
+        };
+        let mut running = Planner::default();
+        running.add_views(catalog, catalog.choices().flat_map(|choice| choice.views()).filter(stays));
+        running
+    });
     let mut kept = Vec::new();
     for (plan, choice) in plans {
         let tables = tables_to_measure(catalog, &plan.relation);
@@ -130,7 +141,10 @@ fn with_statistics(
             false => vec![(plan, choice)],
         };
         for (plan, choice) in plans {
-            let statistics = planner.statistics_for(&plan.relation, restricted(&recorded, &tables), measured.clone());
+            let statistics =
+                planner.statistics_for(&plan.relation, restricted(&recorded, &tables), measured.clone(), || {
+                    running.graph()
+                });
             kept.push((plan, Choice { statistics, ..choice }));
         }
     }

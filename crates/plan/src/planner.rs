@@ -109,7 +109,7 @@ impl Planner {
     ) -> Result<(Graph, ViewPlan)> {
         self.check_sources(relation)?;
         let alone = ParameterizedPlan::alone(prepare(relation, now));
-        let statistics = self.statistics_for(&alone.relation, Statistics::new(), measured);
+        let statistics = self.statistics_for(&alone.relation, Statistics::new(), measured, || &self.graph);
         let context = self.context(Sharing::Existing(&self.graph), false, &statistics);
         let (graph, mut plans) = self.plan_parameterized(&alone, context);
         Ok((graph, plans.remove(0)))

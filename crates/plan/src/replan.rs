@@ -9,12 +9,12 @@ use deltaflow_model::ViewId;
 
 use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
-use crate::statistics::{Margin, restricted, tables_to_measure};
+use crate::statistics::{FAR_CHEAPER, Margin, restricted, tables_to_measure};
 use crate::{Planner, choose_plans};
 
 /// The margin for replacing a plan that is running. Both plans run for a while and the new one may share less, so the
 /// factor is well beyond the one for a new view. The saving is that of storing 10,000 rows a second, or 10 million rows once.
-const TO_REPLAN: Margin = Margin { factor: 4.0, saving: 40_000.0 };
+const TO_REPLAN: Margin = Margin { factor: FAR_CHEAPER, saving: 40_000.0 };
 
 /// Returns the edits that begin to replan the views of the one plan that would gain most from the `measured` statistics,
 /// and the views that read them. Returns no edits if no plan would gain enough, or if a replanning is under way.

@@ -6,12 +6,12 @@
 use std::collections::BTreeSet;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_ir::{Operator, Relation, Statistics};
+use deltaflow_ir::{Graph, NodeId, Operator, Relation, Statistics};
 use deltaflow_model::TableId;
 
 use crate::Planner;
 use crate::estimate::work_by_node;
-use crate::lower::{Sharing, lower};
+use crate::lower::{LoweringContext, Sharing, lower};
 
 /// How much cheaper one plan must be than another to be preferred.
 #[derive(Clone, Copy)]
@@ -23,7 +23,11 @@ pub(crate) struct Margin {
 
 /// The margin for planning a new query from new figures. The factor is beyond the error of the measurements, and the
 /// saving is that of 100,000 rows in the first build, which take some tens of milliseconds.
-pub(crate) const TO_ADOPT: Margin = Margin { factor: 1.5, saving: 100.0 };
+const TO_ADOPT: Margin = Margin { factor: 1.5, saving: 100.0 };
+
+/// A plan that is this many times cheaper is chosen even if the other could share running nodes, since the other would
+/// keep those nodes running after their own views have been dropped or planned again.
+pub(crate) const FAR_CHEAPER: f64 = 4.0;
 
 impl Margin {
     /// Whether the work `new` is less than the work `old` by this margin.
@@ -34,24 +38,52 @@ impl Margin {
 
 impl Planner {
     /// The figures from which to plan a prepared `relation`: the `measured` ones if they give a clearly cheaper plan,
-    /// and otherwise the `usual` ones.
-    pub(crate) fn statistics_for(&self, relation: &Relation, usual: Statistics, measured: Statistics) -> Statistics {
-        let is_better = || {
-            let [new, old] = [&measured, &usual].map(|planned_from| self.work(relation, planned_from, &measured));
-            TO_ADOPT.prefers(new, old)
+    /// and otherwise the `usual` ones. `running` returns the nodes of the other views, and is called only if needed.
+    pub(crate) fn statistics_for<'a>(
+        &self,
+        relation: &Relation,
+        usual: Statistics,
+        measured: Statistics,
+        running: impl FnOnce() -> &'a Graph,
+    ) -> Statistics {
+        if measured.is_empty() || measured == usual {
+            return usual;
+        }
+        let [new, old] = [&measured, &usual].map(|planned_from| self.work(relation, planned_from, &measured));
+
+        // A plan that is only somewhat cheaper by itself may still add more work than one that shares running nodes.
+        let adds_less = || {
+            let running = running();
+            let [new, old] = [&measured, &usual].map(|planned_from| {
+                let context = self.context(Sharing::Existing(running), false, planned_from);
+                work_beyond(relation, context, &measured, |node| running.contains(node))
+            });
+            new < old
         };
-        if !measured.is_empty() && measured != usual && is_better() { measured } else { usual }
+        if TO_ADOPT.prefers(new, old) && (old > new * FAR_CHEAPER || adds_less()) { measured } else { usual }
     }
 
     /// The work per second, if the tables are as `actual` says, of the plan that `relation` gets when it is
     /// `planned_from` some figures and shares nothing. The work of the views that it reads is left out.
     pub(crate) fn work(&self, relation: &Relation, planned_from: &Statistics, actual: &Statistics) -> f64 {
-        let lowered = lower(relation, self.context(Sharing::These(&BTreeSet::new()), false, planned_from));
         let views = relation.views().filter_map(|view| Some(self.plan(view)?.rows.node));
         let given = BTreeSet::from_iter(self.graph().reachable(views));
-        let nodes = work_by_node(&lowered.graph, [lowered.root], actual).into_iter();
-        nodes.filter(|(node, _)| !given.contains(node)).map(|(_, work)| work).sum()
+        let nothing_shared = BTreeSet::new();
+        let context = self.context(Sharing::These(&nothing_shared), false, planned_from);
+        work_beyond(relation, context, actual, |node| given.contains(&node))
     }
+}
+
+/// The work per second of the nodes that `relation` is lowered to in `context`, other than those that are free.
+fn work_beyond(
+    relation: &Relation,
+    context: LoweringContext<'_>,
+    actual: &Statistics,
+    is_free: impl Fn(NodeId) -> bool,
+) -> f64 {
+    let lowered = lower(relation, context);
+    let nodes = work_by_node(&lowered.graph, [lowered.root], actual).into_iter();
+    nodes.filter(|&(node, _)| !is_free(node)).map(|(_, work)| work).sum()
 }
 
 /// The tables whose statistics may change the plan of `relation`. There are none unless it has a join.

@@ -97,3 +97,21 @@ fn a_statement_that_concerns_the_views_cancels_their_replanning() {
     assert_eq!(database.catalog.replanning().len(), 3);
     commit(&mut database, vec![Edit::FinishReplan]);
 }
+
+#[test]
+fn a_somewhat_cheaper_plan_is_chosen_only_if_the_usual_one_is_not_running() {
+    let view =
+        |name: &str| format!("CREATE MATERIALIZED VIEW {name} AS SELECT x, y FROM a JOIN b USING (x) JOIN c USING (y)");
+    let adopts_measurements = |older_views: &str| {
+        let mut database = Database::with(&format!("{SCHEMA}; {older_views}"));
+        let tables = [("a", 300_000, vec![100_000]), ("b", 100_000, vec![100_000; 2]), ("c", 10_000, vec![10_000])];
+        for (name, rows, distinct) in tables {
+            let table = database.catalog.get(name).and_then(Item::as_table).unwrap().id;
+            database.measured.insert(table, TableStatistics { rows, changes_per_minute: 0, distinct });
+        }
+        database.define(&view("new")).unwrap();
+        !database.catalog.choices().last().unwrap().statistics.is_empty()
+    };
+    assert!(adopts_measurements(""));
+    assert!(!adopts_measurements(&view("old")));
+}
