@@ -23,6 +23,60 @@ fn large_views_equal_their_queries() {
     }
 }
 
+/// A budget of 1 MiB makes these operators sort on disk, and work on sixteen rows at a time.
+#[test]
+fn recursions_lists_and_windows_that_work_in_tiny_pieces_equal_their_queries() {
+    const LINKS: &str = "CREATE TABLE links (id int PRIMARY KEY, origin int, target int)";
+    let recursive = |union: &str, condition: &str| {
+        let step = format!("SELECT start, target FROM r JOIN links ON origin = hub WHERE {condition}");
+        format!(
+            "WITH RECURSIVE r (start, hub) AS (SELECT id % 3, origin FROM links WHERE id < 90 {union} {step}) TABLE r"
+        )
+    };
+    let queries = [
+        recursive("UNION", "true"),
+        recursive("UNION ALL", "target > origin + 20"),
+        "SELECT origin % 50 AS g, string_agg(target::text, ',' ORDER BY id) FROM links GROUP BY 1".into(),
+        "SELECT id, sum(target) OVER (PARTITION BY id % 2 ORDER BY origin), lead(id, 3) OVER (ORDER BY id) FROM links"
+            .into(),
+    ];
+    let dice = Dice::new(0);
+    let mut rig = Rig::start(Size { memory_bytes: 1 << 20, ..Size::one_process(2) }, CommitTime(1));
+    let mut plain = Rig::start(Size::one_process(1), CommitTime(1));
+    rig.define(LINKS).unwrap();
+    plain.define(LINKS).unwrap();
+    for (number, sql) in queries.iter().enumerate() {
+        rig.define(&format!("CREATE MATERIALIZED VIEW v{number} AS {sql}")).unwrap();
+    }
+
+    let mut ids = 1 << 40..;
+    for second in 1..12 {
+        let now = CommitTime(1000 * second);
+        let batches = [Op::Upsert, Op::Delete].map(|op| {
+            let link = || [1000, 300, 300].map(|below| Some(dice.roll(below).to_string())).to_vec();
+            Batch {
+                table: "links".into(),
+                op,
+                rows: std::iter::repeat_with(link).take(dice.pick(&[3, 100, 900])).collect(),
+            }
+        });
+        rig.tick(now, &batches);
+        plain.tick(now, &batches);
+        for (number, sql) in queries.iter().enumerate() {
+            check(&mut rig, &format!("v{number}"), &mut plain, sql, ViewId(ids.next().unwrap()), now);
+        }
+    }
+}
+
+/// Compares the view `name` with what `plain` answers to the view's query, which it runs under this `id`.
+fn check(rig: &mut Rig, name: &str, plain: &mut Rig, sql: &str, id: ViewId, now: CommitTime) {
+    let (_, Changes { rows, errors }) = plain.query(id, sql).unwrap().unwrap();
+    let view = rig.catalog().get(name).and_then(|item| item.as_view()).unwrap().id;
+    let changes = rig.settle()[&view].values().map(|changes| changes.rows.clone()).collect_vec();
+    let difference = Chunk::concat(&[changes, vec![rows.negate()]].concat()).consolidate();
+    assert!(errors.is_empty() && difference.is_empty(), "{} rows differ at {now} in {sql}", difference.len());
+}
+
 fn play(dice: &Dice, seed: u64) {
     let size = || Size { memory_bytes: dice.pick(&[usize::MAX, 1 << 20]), ..Size::one_process(1 + dice.roll(3)) };
     let shards = dice.several(1..=dice.pick(&[1, 3]), || vec![size()]);
@@ -55,11 +109,7 @@ fn play(dice: &Dice, seed: u64) {
             _ => {}
         }
         for (name, sql) in views.iter().filter(|_| dice.percent(25)) {
-            let (_, Changes { rows, errors }) = plain.query(ViewId(ids.next().unwrap()), sql).unwrap().unwrap();
-            let view = rig.catalog().get(name).and_then(|item| item.as_view()).unwrap().id;
-            let changes = rig.settle()[&view].values().map(|changes| changes.rows.clone()).collect_vec();
-            let difference = Chunk::concat(&[changes, vec![rows.negate()]].concat()).consolidate();
-            assert!(errors.is_empty() && difference.is_empty(), "{} rows differ at {now} in {sql}", difference.len());
+            check(&mut rig, name, &mut plain, sql, ViewId(ids.next().unwrap()), now);
         }
     }
 }

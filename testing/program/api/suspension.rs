@@ -170,7 +170,7 @@ async fn a_group_that_cannot_be_divided_and_does_not_fit_suspends_its_view_but_a
     let rows = "(SELECT hub, g, repeat(md5(g::text), 300) AS s FROM t, generate_series(1, n) g) r";
     let framed = |frame| format!("SELECT count(m) FROM (SELECT max(s) OVER (ORDER BY g ROWS {frame}) m FROM {rows}) x");
     let views = [
-        ("kept", format!("SELECT count(s) FROM (SELECT s FROM {rows} ORDER BY g LIMIT 1000000) x")),
+        ("kept", format!("SELECT max(length(s)) FROM (SELECT s FROM {rows} ORDER BY s LIMIT 1000000) x")),
         ("listed", format!("SELECT length(string_agg(s, '')) FROM {rows}")),
         ("suffixes", framed("BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING")),
         ("running", framed("UNBOUNDED PRECEDING")),

@@ -316,3 +316,17 @@ fn expiring_rows_meet_their_retractions_while_runs_stay_in_order_of_age() {
         assert!(lengths.iter().all(|&rows| rows < live_rows / 4) && lengths.len() < 150, "{lengths:?}");
     }
 }
+
+#[test]
+fn pages_keep_no_wide_row_in_memory_and_can_still_be_searched_within_one_key() {
+    let format = RunFormat::new(&[Layout::Word, Layout::Bytes], &[], &[]);
+    let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+    let rows = arrangement.apply(CommitTime(1), &wide_rows(0..500, 20_000));
+    let snapshot = arrangement.latest();
+    let pages = snapshot.runs[0].pages();
+    assert!(pages.len() > 1 && pages.iter().all(|page| page.last.values.is_empty()));
+
+    let rank = pages[0].last.rank;
+    let [first, last] = [123, 345].map(|row| RowMark::of_row(snapshot.format(), rank, &rows, row, 2));
+    assert!(tally(snapshot.between(&first, &last)) == tally([rows.slice(123..346)]));
+}
