@@ -24,7 +24,7 @@ suspend views that only needed to be done in parts. It was rejected on paper.
 The external sort is an arrangement that no checkpoint has, so it needed no new file format, merging or eviction.
 
 A reservation is held only while one piece is computed. A worker that finds no room therefore waits, and a view fails only if it needs more than the
-whole reservable sixth of the budget. Failing at once when there is no room was rejected, since one view would then fail because of another.
+whole reservable part, which is a sixth of the budget and at most 512 MiB. Failing at once when there is no room was rejected, since one view would then fail because of another.
 
 ## Window functions in n log n
 
@@ -50,11 +50,26 @@ texts, so the count now follows the positions in the pattern. `translate` and mo
 Each page kept the sort key of its last row in memory, uncounted. For rows of 100 kB that is a sixteenth of the state, and for a recursion that writes ten
 rows to a run it is a tenth. A page of wide rows now keeps only the rank, and is read when a search needs more.
 
+That was not enough: with `--memory 512MiB` the wide map still peaked at 581 MB, and the recursion over text at 589 to 710 MB. With the allocator told to give back
+freed memory at once they took 493 and 504 MB, so the rest was memory that it was keeping for reuse. The eviction thread now has it give that back whenever the process
+is near its budget, and the two took 547 and 516 MB.
+
+## Steps that stay long
+
+In a run of random expensive views with `--memory 1GiB`, steps of over 30 ms of processor time came mostly from window functions with large frames (36 steps, of up to
+331 ms), merges of wide rows (up to 184 ms) and top-k with a vast limit (up to 70 ms). One such step is tolerable, but a tick needs every worker at each of a dozen exchanges,
+and could meet one each time.
+
+Resting after a long step was rejected on paper, because workers would rest at different moments. Instead a lagging operator's long steps begin only early in each half
+second of *commit time*, which all workers share, so that they are all free at once for the rest of it. Such an operator loses at least three tenths of its speed.
+
 ## Producers
 
 Two million producers that each sent one batch took 2.8 GB. Forgetting some early would break exactly-once without a word, and keeping only hashes of their
 names would only move the limit. So the sequencer refuses new producers once it remembers one for each 8 KiB of the budget. The refusal is recorded in the
 tick, so sequencers with different budgets still agree. One careless client can thus keep new producers out for a week, and a quota for each token would cure that.
+
+With `--memory 512MiB`, the same two million now take at most 335 MB: 65,535 are accepted, and the others get 413.
 
 ## What was kept
 

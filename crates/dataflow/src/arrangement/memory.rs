@@ -182,6 +182,11 @@ impl MemoryBudget {
             // one there.
             mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
         }
+        if sample.excess() > budget / SLACK / 2 {
+            // The allocator keeps freed memory for a second or more. Wide rows can free a large part of the budget in
+            // that time, in blocks of sizes that are not asked for again.
+            mimalloc::collect(true);
+        }
     }
 
     /// Makes room, and says whether there is more to make.

@@ -24,6 +24,9 @@ use crate::wiring::Meter;
 const RESERVABLE_FRACTION: usize = 6;
 /// This much can be reserved however small the budget is. The program itself takes about as much.
 const MIN_RESERVABLE_BYTES: usize = 64 << 20;
+/// No more can be reserved however large the budget is, since no other view runs on the worker while it works through
+/// that much.
+const MAX_RESERVABLE_BYTES: usize = 512 << 20;
 /// An operator holds about this many copies of a group's fixed-width columns at once: as they were read, sorted and
 /// recomputed, and as the changes that it consolidates and packs.
 const FIXED_COPIES: usize = 6;
@@ -70,7 +73,8 @@ impl WorkingMemory {
     pub(crate) fn new(budget: &Arc<MemoryBudget>) -> Arc<Self> {
         Arc::new(Self {
             budget: Arc::clone(budget),
-            limit_bytes: MIN_RESERVABLE_BYTES.max(budget.budget_bytes() / RESERVABLE_FRACTION),
+            limit_bytes: (budget.budget_bytes() / RESERVABLE_FRACTION)
+                .clamp(MIN_RESERVABLE_BYTES, MAX_RESERVABLE_BYTES),
             reserved_bytes: Mutex::new(0),
             released: Condvar::new(),
         })
@@ -115,8 +119,10 @@ impl Workspace {
 
     /// Fails the view, because what `purpose` names needs more than can be reserved.
     pub(super) fn fail(&self, purpose: &str) -> ! {
+        let other_way =
+            if self.limit_bytes() < MAX_RESERVABLE_BYTES { ", or give the workers more --memory" } else { "" };
         containment::fail(format!(
-            "{purpose} would take more than {} MiB at once. Make it smaller, or give the workers more --memory",
+            "{purpose} would take more than {} MiB at once. Make it smaller{other_way}",
             self.limit_bytes() >> 20
         ))
     }

@@ -5,13 +5,17 @@
 //! get one slice in each sweep, and it goes to whichever has had the least time since it was last idle. So a tick that
 //! needs a few slices gets them before a view that has been working for seconds does, and such views share what is left
 //! evenly. However many of them there are, they add one slice to a sweep. See `journal/bounded-work.md`.
+//!
+//! A step that cannot be divided, such as one large group's, may be far longer than a slice, and a tick would wait for
+//! one at each of its exchanges. So all workers keep such steps to the first part of each period of commit time, and a
+//! tick gets through in the rest. See `journal/bounded-steps.md`.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_model::CommitTime;
 
@@ -26,11 +30,23 @@ const SLICE: Duration = Duration::from_millis(2);
 /// Work that no tick waits for begins as if it had had this much time, which is more than an operator needs for a tick.
 const BACKGROUND_HANDICAP: Duration = Duration::from_millis(200);
 
+/// A turn that takes longer than this is *long*. A dozen such would take a third of the second that answers may lag.
+const LONG_TURN: Duration = Duration::from_millis(30);
+/// Long turns are held back only once an operator has been backlogged for this much work, which no tick needs.
+const LAGGING_AFTER: Duration = Duration::from_millis(500);
+/// The period, of which long turns may take up [`LONG_TURNS_END_MS`]. The rest is enough for a tick or two.
+const PERIOD_MS: u64 = 500;
+const LONG_TURNS_END_MS: u64 = 350;
+/// Ticks come at least this often while the log is running, so a window of this length has a tick in it.
+const TICK_GAP: Duration = Duration::from_millis(100);
+
 /// Runs the operators of one worker.
 pub(crate) struct Scheduler {
     woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
     backlogged: Vec<Weak<ScheduledTask>>,
     launched: u64,
+    /// The time of the last tick, and when it came.
+    last_tick: (CommitTime, Instant),
     pool: Arc<BufferPool>,
 }
 
@@ -49,6 +65,8 @@ pub(super) struct ScheduledTask {
     is_background: bool,
     /// While the task is backlogged, its running time since it was last idle.
     attained: Cell<Option<Duration>>,
+    /// How long its recent turns have taken at most. This halves at each turn, since long and short steps may alternate.
+    longest_turn: Cell<Duration>,
     woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
     harness: RefCell<Harness>,
 }
@@ -58,7 +76,13 @@ struct Wakeup(u64, Weak<ScheduledTask>);
 
 impl Scheduler {
     pub(crate) fn new(pool: Arc<BufferPool>) -> Self {
-        Self { woken: Rc::default(), backlogged: Vec::new(), launched: 0, pool }
+        Self {
+            woken: Rc::default(),
+            backlogged: Vec::new(),
+            launched: 0,
+            last_tick: (CommitTime::default(), Instant::now()),
+            pool,
+        }
     }
 
     /// The memory for the queues between this worker's operators.
@@ -78,6 +102,9 @@ impl Scheduler {
 
     /// Gives a slice to each woken operator, and one to the backlogged ones together, on times up to `now`.
     pub(crate) fn sweep(&mut self, now: CommitTime) {
+        if now != self.last_tick.0 {
+            self.last_tick = (now, Instant::now());
+        }
         self.run_woken(now);
         let mut left = SLICE;
         while let Some(task) = self.least_served(now).filter(|_| !left.is_zero()) {
@@ -86,9 +113,12 @@ impl Scheduler {
         self.run_woken(now);
     }
 
-    /// Whether another sweep would do anything, though no message has come.
-    pub(crate) fn has_work(&self, now: CommitTime) -> bool {
-        !self.woken.borrow().is_empty() || self.least_served(now).is_some()
+    /// How long it is until another sweep may do anything though no message has come, if one ever may.
+    pub(crate) fn next_sweep_in(&self, now: CommitTime) -> Option<Duration> {
+        if !self.woken.borrow().is_empty() || self.least_served(now).is_some() {
+            return Some(Duration::ZERO);
+        }
+        (!self.backlogged.is_empty()).then_some(TICK_GAP)
     }
 
     fn launch_task(&mut self, harness: Harness, is_background: bool) -> Running {
@@ -100,6 +130,7 @@ impl Scheduler {
             is_woken: Cell::new(false),
             is_background,
             attained: Cell::new(None),
+            longest_turn: Cell::default(),
             woken: Rc::clone(&self.woken),
             harness: harness.into(),
         });
@@ -122,6 +153,9 @@ impl Scheduler {
     fn run(&mut self, task: &Rc<ScheduledTask>, now: CommitTime, slice: Duration) -> Duration {
         let mut harness = task.harness.borrow_mut();
         let worked = harness.work(TimeSlice { now, slice, pool: &self.pool });
+        if !worked.is_zero() {
+            task.longest_turn.update(|longest| worked.max(longest / 2));
+        }
         let before = task.attained.get();
         let handicap = if task.is_background { BACKGROUND_HANDICAP } else { Duration::ZERO };
         task.attained.set(harness.next_time(now).map(|_| before.unwrap_or(handicap) + worked));
@@ -139,10 +173,23 @@ impl Scheduler {
     fn least_served(&self, now: CommitTime) -> Option<Rc<ScheduledTask>> {
         let can_run = |task: &Rc<ScheduledTask>| {
             let harness = task.harness.borrow();
-            harness.next_time(now).is_some_and(|time| harness.has_room_at(time))
+            harness.next_time(now).is_some_and(|time| harness.has_room_at(time)) && !self.holds_back(task, now)
         };
         self.backlogged.iter().filter_map(Weak::upgrade).filter(can_run).min_by_key(|task| task.attained.get())
     }
+
+    /// Whether `task` must wait for the next period. If ticks have stopped coming, there is nothing to wait for.
+    fn holds_back(&self, task: &ScheduledTask, now: CommitTime) -> bool {
+        task.attained.get() > Some(LAGGING_AFTER)
+            && !fits_in_period(task.longest_turn.get(), now)
+            && self.last_tick.1.elapsed() < 2 * TICK_GAP
+    }
+}
+
+/// Whether a turn of this length may begin at `now`. One that is too long to end in time may begin as a period does.
+fn fits_in_period(turn: Duration, now: CommitTime) -> bool {
+    let latest_start = Duration::from_millis(LONG_TURNS_END_MS).saturating_sub(turn).max(TICK_GAP);
+    turn <= LONG_TURN || Duration::from_millis(now.0 % PERIOD_MS) < latest_start
 }
 
 impl Running {
@@ -184,3 +231,17 @@ impl PartialEq for Wakeup {
 }
 
 impl Eq for Wakeup {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_turns_leave_the_end_of_each_period_free_but_are_never_shut_out() {
+        let starts = |turn_ms| {
+            let period = 7 * PERIOD_MS..8 * PERIOD_MS;
+            period.take_while(|&now| fits_in_period(Duration::from_millis(turn_ms), CommitTime(now))).count()
+        };
+        assert_eq!([2, 50, 200, 5_000].map(starts), [500, 300, 150, 100]);
+    }
+}

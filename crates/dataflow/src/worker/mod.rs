@@ -140,7 +140,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
         while let Some(command) = mailbox.next() {
             worker.execute(command);
         }
-        let has_more = worker.work(&context.report);
+        let next_sweep_in = worker.work(&context.report);
         if Instant::now() >= next_maintenance {
             next_maintenance = Instant::now() + MAINTENANCE_EVERY;
             context.publish(stats::gather(&worker, started.elapsed()));
@@ -148,7 +148,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
             worker.report_failures();
         }
         mailbox.post(worker.events.borrow_mut().take());
-        network.poll(if has_more { Duration::ZERO } else { MAINTENANCE_EVERY });
+        network.poll(next_sweep_in.unwrap_or(MAINTENANCE_EVERY));
     }
 }
 
@@ -183,14 +183,14 @@ impl Worker {
         }
     }
 
-    /// Runs one sweep over the operators, and returns whether there is more to do at once.
-    fn work(&mut self, report: &dyn Fn(EngineReport)) -> bool {
+    /// Runs one sweep over the operators, and returns how soon another is due, unless it can wait for a message.
+    fn work(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
         self.multiplexer.receive();
         self.scheduler.sweep(self.now);
         self.multiplexer.send();
         self.acknowledge_imports();
         self.snapshots.advance(&self.graph, self.index, report);
-        self.scheduler.has_work(self.now)
+        self.scheduler.next_sweep_in(self.now)
     }
 
     fn execute(&mut self, command: WorkerCommand) {

@@ -169,7 +169,8 @@ fn is_like<'a>(mut text: &'a [u8], mut tokens: &[LikeToken], any_case: bool) -> 
             }
             _ => match retry {
                 Some((from @ [_, ..], rest)) => {
-                    work::spend(2 * (from.len() - text.len()));
+                    // A step takes a few nanoseconds. It is charged more, since only a contrived pattern goes back far.
+                    work::spend(8 * (from.len() - text.len()));
                     *retry.insert((past_char(from), rest))
                 }
                 _ => return false,
