@@ -28,7 +28,9 @@ use crate::worker::WorkerCommand;
 use crate::worker_commands::WorkerCommands;
 use crate::{EngineReport, RowStore};
 
-const TOO_WIDE: &str = "it sends more between shards at one time than the exchange may hold";
+/// Rows on their way to another shard take up to this many times their size on a disk: the sender keeps them in its
+/// outbox and in a checkpoint, and it receives as much from each of two replicas.
+const COPIES_OF_EXCHANGED_ROWS: usize = 4;
 
 struct Collector {
     workers: usize,
@@ -46,8 +48,6 @@ struct Collector {
     /// For each view, the exports that it depends on.
     exports: HashMap<ViewId, Vec<SinkId>>,
     store: RowStore,
-    /// The most packed bytes that one export or one view may send to other shards for one time.
-    max_exchanged_bytes: usize,
     /// The views whose changes at one time are large and have grown since the last report, with their size.
     growing: BTreeMap<ViewId, usize>,
     /// The views that have failed since the last report, and why.
@@ -107,7 +107,6 @@ pub(crate) fn run(
         router,
         exports: HashMap::default(),
         store,
-        max_exchanged_bytes: (shared.memory.budget_bytes() / 4).max(1 << 30),
         growing: BTreeMap::new(),
         failed: Vec::new(),
     };
@@ -234,10 +233,8 @@ impl Collector {
     fn hold(&mut self, id: SinkId, time: CommitTime, rows: Chunk) {
         let Some(sink) = self.sinks.get_mut(&id).filter(|sink| sink.failure.is_none()) else { return };
         if id.purpose == Purpose::Export {
-            if self.router.add_to_export(id.node, time, rows) > self.max_exchanged_bytes {
-                containment::fail(TOO_WIDE);
-            }
-            return;
+            let sent_bytes = self.router.add_to_export(id.node, time, rows);
+            return self.store.check_room(COPIES_OF_EXCHANGED_ROWS * sent_bytes);
         }
         sink.incomplete_bytes += rows.heap_bytes();
         sink.incomplete.entry(time).or_default().push(rows);
@@ -282,9 +279,7 @@ impl Collector {
                         } else if self.router.is_exchanged(reader.view) && is_large() {
                             // The view's owner sorts the rows, so there is no need to keep them here.
                             self.router.send_share_ahead(reader.view, time, &rows, share);
-                            if share.sent_packed_bytes > self.max_exchanged_bytes {
-                                containment::fail(TOO_WIDE);
-                            }
+                            self.store.check_room(COPIES_OF_EXCHANGED_ROWS * share.sent_packed_bytes);
                         } else {
                             share.sorter(&self.store, &rows).push_consolidated(rows.clone());
                         }
@@ -303,7 +298,8 @@ impl Collector {
         }
     }
 
-    /// Reports the times that are complete. Merging wide changes gets as long as the last events took, which is `merge_for`.
+    /// Reports the times that are complete. Merging wide changes gets as long as the last events took, which is
+    /// `merge_for`.
     fn report_views(&mut self, merge_for: Duration, report: &dyn Fn(EngineReport)) {
         let mut completed = Completed::new();
         for id in std::mem::take(&mut self.dirty) {
