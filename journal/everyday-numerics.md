@@ -26,3 +26,6 @@ A subexpression that occurs twice in one operator is computed once. That needed 
 
 **Wrong guess.** The comparison with PostgreSQL seemed to cover the new path. But nearly every chunk of its sample holds a value such as `1e130`, which sends the whole chunk
 down the general path. It now also evaluates each row alone.
+
+**Result.** In the same profile, `Failures` nodes fell from 19% to 2% of the operators' time, and `Map` nodes from 23% to 10%. CPU time for the whole workload is in
+[the entry on shared expressions](shared-expressions-and-thresholds.md#result).

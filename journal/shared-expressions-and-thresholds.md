@@ -38,3 +38,19 @@ relatives. `HAVING` needed nothing, because equal aggregations were already one 
 
 **Choice.** The third. The rows are stored once, and each length still has its own aggregation above. The choice is recorded in the catalog, so views that are
 created one at a time share too, unless each is longer than all before it. A window that is bounded at both ends keeps its own schedule.
+
+## Result
+
+The machine had five times as many runnable threads as cores, so these figures are rough, and say nothing about freshness. The four builds ran at the same time, once, on
+`depot_dashboards.py` with 40,000 scans a second offered. Each got about 0.75 cores and fell behind, and every answer that was checked was right. The last build also has
+other changes of the same days, to planning and to storage. The last two columns are from separate runs at 60,000 scans a second.
+
+| build | CPU seconds per million rows | operators | rows in state, millions |
+| --- | --- | --- | --- |
+| before | 46 | 1,303 | 58 |
+| [quicker numerics](everyday-numerics.md), and repeated subexpressions computed once | 34 | 1,335 | 55 |
+| shared expressions, bounds and limits | 33 | 1,181 | 56 |
+| shared schedules | 23 | 1,181 | 46 |
+
+Shared schedules took temporal filters from 14% of the operators' time to 4%. A run of half a minute overstates that, since few rows leave their windows in it. What remains is spread
+evenly over top-k, joins, arrangements and sums, and no operator takes over 1.5%. `marrow.py`, run in the same way at 100,000 scans a second, took 11.2 CPU seconds per million rows before and 11.4 after.

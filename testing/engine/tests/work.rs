@@ -53,6 +53,41 @@ fn a_change_to_a_column_that_no_view_reads_meets_no_rows_until_one_does() {
 }
 
 #[test]
+fn a_shared_expression_does_not_make_a_join_read_more_columns() {
+    let mut rig = Rig::start(Size::one_process(2), NOON);
+    rig.define(SCHEMA).unwrap();
+    rig.define(
+        "CREATE TABLE hubs (hub int PRIMARY KEY, city text NOT NULL, doors int NOT NULL);
+         CREATE VIEW labels AS SELECT parcel, at, upper(city) AS label FROM scans JOIN hubs USING (hub);
+         CREATE MATERIALIZED VIEW by_parcel AS SELECT parcel, label FROM labels;
+         CREATE MATERIALIZED VIEW by_time AS SELECT at, label FROM labels",
+    )
+    .unwrap();
+    let hubs = |doors: u32| batch("hubs", 0..5, |hub| [hub.to_string(), "Leeds".into(), doors.to_string()]);
+    rig.tick(NOON.next(), &[hubs(1), scans(0..5000, "11:30")]);
+    assert!(updates_for(&mut rig, hubs(2)) < 100);
+}
+
+#[test]
+fn windows_of_several_lengths_store_their_rows_once() {
+    let rows_stored = |minutes: &[u32]| {
+        let mut rig = Rig::start(Size::one_process(2), NOON);
+        let view = |length| {
+            format!(
+                "CREATE MATERIALIZED VIEW last_{length} AS
+                 SELECT hub, count(*) FROM scans WHERE at > now() - interval '{length} minutes' GROUP BY 1;"
+            )
+        };
+        rig.define(SCHEMA).unwrap();
+        rig.define(&minutes.iter().map(view).collect::<String>()).unwrap();
+        let scan = |parcel: u32| [parcel.to_string(), "1".into(), format!("2027-01-01 11:59:00.{parcel:04}")];
+        rig.tick(NOON.next(), &[batch("scans", 0..1000, scan)]);
+        rig.stats().iter().flat_map(|worker| &worker.nodes).map(|node| node.rows).sum::<usize>()
+    };
+    assert!(rows_stored(&[5, 10, 15, 30, 45, 60]) < rows_stored(&[5, 60]) + 500);
+}
+
+#[test]
 fn a_route_that_moves_to_another_region_meets_its_sums_and_not_its_scans() {
     let mut rig = Rig::start(Size::one_process(2), NOON);
     rig.define(SCHEMA).unwrap();

@@ -24,6 +24,9 @@ use super::{MIN_INSTANCES, template_of};
 const MAX_SITES: usize = 8;
 /// The most values that share one plan. A row is compared with each bound, and a partial result is copied for each.
 const MAX_VALUES: usize = 64;
+/// The most memory that a shared bound may take. Each view's query gets a copy of it for each value, which with this
+/// limit comes to 16 MiB at most. The minutes between two timestamps, compared with a literal, take under 1 KiB.
+const MAX_BOUND_BYTES: usize = 4096;
 
 /// A bound below an aggregation, or a `LIMIT`.
 struct ThresholdSite<'a> {
@@ -127,7 +130,9 @@ fn as_bound(term: &Expr) -> Option<(&Expr, Comparison, Value, Type)> {
         _ => return None,
     };
     let is_bound = !matches!(comparison, Comparison::Eq | Comparison::Ne) && *value != Value::Null;
-    (is_bound && !key.mentions_now()).then(|| (key, comparison, value.clone(), *ty))
+    let mut bytes = term.literal_bytes();
+    term.visit(&mut |_| bytes += size_of::<Expr>());
+    (is_bound && bytes <= MAX_BOUND_BYTES && !key.mentions_now()).then(|| (key, comparison, value.clone(), *ty))
 }
 
 impl ThresholdSite<'_> {
