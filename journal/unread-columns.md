@@ -23,3 +23,5 @@ time to within the noise: what a lookup costs is finding the row, and its column
 
 **What is left.** A change of region still meets each parcel of the route, in the views that go by each parcel's latest scan. The last option is the cure, and
 would be right for a day's worth of state. It is wrong for a query whose other keys are already many, and the planner has no statistics to tell.
+
+**Later.** The last option was built: see [dimensions are joined last](dimensions-are-joined-last.md).

@@ -9,14 +9,14 @@ ok
 EXPLAIN by_region
 ---
 Rows
-  Map (region, sum_count)
-    Sum by (region) into (count, sum_count), partitioned by (region)
-      Map (region, count)
-        Join
-          Sum by (hub) into (count), partitioned by (hub)
-            Map (hub)
-              Top 1 per (parcel) ordered by (scanned desc), storing only the top rows
-                Table scans
+  Sum by (region) into (count), partitioned by (region)
+    Map (region)
+      Join
+        Arrange by (hub)
+          Map (hub)
+            Top 1 per (parcel) ordered by (scanned desc), storing only the top rows
+              Table scans
+        Arrange by (hub), broadcast
           Table hubs
 
 # A new query shares what it can, with no index declared.

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use deltaflow_marrow::MarrowSchema;
 use deltaflow_model::{CommitTime, Op};
 use deltaflow_tests::rig::{Batch, Rig, Size};
+use itertools::Itertools;
 
 /// Noon on 2027-01-01.
 const NOON: CommitTime = CommitTime(1_798_804_800_000);
@@ -102,6 +104,107 @@ fn a_route_that_moves_to_another_region_meets_its_sums_and_not_its_scans() {
     assert!(updates_for(&mut rig, routes("south")) < 200);
 }
 
+/// Queries over Marrow's tables, with every kind of aggregate, ranking and join. When a route changes, no answer
+/// changes by more rows if the route has more parcels.
+const BY_REGION: [&str; 21] = [
+    "SELECT region, count(*) FROM parcels GROUP BY 1",
+    "SELECT region, hub_id, sum(weight_g), avg(parcel_id), sum(weight_g / 8.0) a, sum(weight_g::float8) b FROM parcels GROUP BY 1, 2",
+    "SELECT region, min(scanned_at), max(parcel_id), bool_and(weight_g > 9) FROM parcels GROUP BY 1",
+    "SELECT region, count(DISTINCT customer_id), sum(DISTINCT hub_id), max(parcel_id) FROM parcels GROUP BY 1",
+    "SELECT kind, sum(planned_minutes), max(parcel_id) FILTER (WHERE kind = 'sorted'), max(region) a FROM parcels GROUP BY 1",
+    "SELECT count(*) FILTER (WHERE hub_id = dest_hub), min(parcel_id) FROM parcels WHERE region <> 'alder'",
+    "SELECT region, count(*) FROM parcels WHERE promised_at > now() GROUP BY 1",
+    "SELECT DISTINCT region, service FROM parcels",
+"SELECT region, count(DISTINCT parcel_id) FILTER (WHERE kind = 'sorted') FROM parcels GROUP BY 1",
+"SELECT region, hub_id, count(DISTINCT s.parcel_id), count(*) AS scans
+     FROM scans s JOIN manifests USING (parcel_id) JOIN routes USING (route_id) GROUP BY 1, 2",
+    "SELECT DISTINCT ON (region) region, parcel_id FROM parcels ORDER BY region, parcel_id DESC",
+    "SELECT parcel_id, region FROM parcels ORDER BY region, parcel_id LIMIT 5 OFFSET 2",
+    "SELECT * FROM (SELECT region, parcel_id, rank() OVER (PARTITION BY region ORDER BY parcel_id) AS place FROM parcels) r
+     WHERE place <= 3",
+    "SELECT h.name, max(parcel_id) FROM parcels r JOIN hubs h ON h.hub_id = r.dest_hub GROUP BY 1",
+    "SELECT r.region, h.name, max(parcel_id) FROM manifests m LEFT JOIN routes r USING (route_id)
+     LEFT JOIN hubs h ON h.hub_id = r.dest_hub GROUP BY 1, 2",
+    "SELECT region, sum(weight_g) FROM scans JOIN manifests USING (parcel_id) LEFT JOIN routes USING (route_id) GROUP BY 1",
+    "SELECT region, max(m.parcel_id) FROM manifests m JOIN routes USING (route_id)
+     WHERE NOT EXISTS (SELECT FROM scans s WHERE s.parcel_id = m.parcel_id AND kind = 'damaged') GROUP BY 1",
+    "SELECT service, max(parcel_id) FROM manifests
+     WHERE route_id IN (SELECT route_id FROM routes WHERE region = 'alder') GROUP BY 1",
+    "SELECT service, max(parcel_id) FROM manifests m
+     WHERE NOT EXISTS (SELECT FROM routes r WHERE r.route_id = m.route_id AND region = 'alder') GROUP BY 1",
+    "SELECT parcel_id, kind FROM parcels",
+    "SELECT route_id, count(*) FROM scans JOIN manifests USING (parcel_id) JOIN routes USING (route_id)
+     WHERE region = 'alder' GROUP BY 1",
+];
+
+#[test]
+fn a_route_that_moves_costs_marrow_the_same_with_a_hundred_times_the_parcels() {
+    for hints in [true, false] {
+        let schema = MarrowSchema { views: 140, hints, ..MarrowSchema::default() };
+        let [few, many] =
+            [300, 30_000].map(|parcels| updates_for_route_changes(&(schema.sql() + &schema.late_sql()), parcels));
+        assert_eq!(few, many, "with hints = {hints}");
+    }
+}
+
+#[test]
+fn a_route_that_moves_costs_each_kind_of_query_the_same_with_a_hundred_times_the_parcels() {
+    for hints in [true, false] {
+        let marrow = MarrowSchema { hints, ..MarrowSchema::default() }.sql();
+        let (tables, _) = marrow.split_once("CREATE MATERIALIZED VIEW").unwrap();
+        let views =
+            BY_REGION.iter().enumerate().map(|(at, query)| format!("CREATE MATERIALIZED VIEW v{at} AS {query};"));
+        let script = format!("{tables} {}", views.format(""));
+        let [few, many] = [300, 30_000].map(|parcels| updates_for_route_changes(&script, parcels));
+        assert_eq!(few, many, "with hints = {hints}");
+    }
+}
+
+#[test]
+fn a_column_of_a_route_that_no_view_reads_is_not_stored_with_its_parcels() {
+    let marrow = MarrowSchema::default().sql();
+    let (tables, _) = marrow.split_once("CREATE MATERIALIZED VIEW").unwrap();
+    let script = format!(
+        "{tables} CREATE MATERIALIZED VIEW regions AS SELECT parcel_id, hub_id, kind, weight_g, region FROM parcels;
+         CREATE MATERIALIZED VIEW destinations AS SELECT parcel_id, kind, service, promised_at, dest_hub FROM parcels;
+         CREATE MATERIALIZED VIEW both_ends AS SELECT parcel_id, kind, created_at, origin_hub, dest_hub FROM parcels"
+    );
+    let [few, many] = [300, 30_000].map(|parcels| updates_for_route_changes(&script, parcels));
+    assert_eq!(few[2], many[2]);
+    assert!(many[0] > 30_000, "a view that lists each parcel's region changes with it");
+}
+
+/// Puts this many `parcels` on one route of Marrow's tables, and counts the updates when first the route's region
+/// changes, then its destination, and then its planned minutes.
+///
+/// The parcels' other columns repeat every 30 rows, so that more parcels make no more groups.
+fn updates_for_route_changes(script: &str, parcels: u32) -> [u64; 3] {
+    let mut rig = Rig::start(Size::one_process(1), NOON);
+    rig.define(script).unwrap();
+    let route = |region: &str, destination: u32, minutes: u32| {
+        batch("routes", 0..1, |_| ["0".into(), "0".into(), destination.to_string(), region.into(), minutes.to_string()])
+    };
+    let hubs = batch("hubs", 0..5, |hub| [hub.to_string(), format!("Hub {hub}"), "cedar".into()]);
+    let manifests = batch("manifests", 0..parcels, |parcel| {
+        let (service, promised_at) = [("overnight", "11:00"), ("express", "12:05")][parcel as usize % 2];
+        let [created_at, promised_at] = ["10:00", promised_at].map(|time| format!("2027-01-01 {time}"));
+        [
+            parcel.to_string(),
+            "0".into(),
+            (parcel % 3).to_string(),
+            service.into(),
+            "26000".into(),
+            created_at,
+            promised_at,
+        ]
+    });
+    let scans = batch("scans", 0..parcels, |parcel| {
+        [parcel.to_string(), "7".into(), (parcel % 5).to_string(), "sorted".into(), "2027-01-01 11:30".into()]
+    });
+    rig.tick(NOON.next(), &[hubs, route("alder", 1, 60), manifests, scans]);
+    [route("birch", 1, 60), route("birch", 2, 60), route("birch", 2, 90)].map(|change| updates_for(&mut rig, change))
+}
+
 fn updates_for_late_batch(threads: usize, held: u32) -> u64 {
     let mut rig = Rig::start(Size::one_process(threads), NOON);
     rig.define(SCHEMA).unwrap();
@@ -130,6 +233,6 @@ fn scans(parcels: Range<u32>, at: &str) -> Batch {
     batch("scans", parcels, |parcel| [parcel.to_string(), (parcel % 5).to_string(), format!("2027-01-01 {at}")])
 }
 
-fn batch(table: &str, parcels: Range<u32>, row: impl Fn(u32) -> [String; 3]) -> Batch {
+fn batch<const N: usize>(table: &str, parcels: Range<u32>, row: impl Fn(u32) -> [String; N]) -> Batch {
     Batch { table: table.into(), op: Op::Upsert, rows: parcels.map(|parcel| row(parcel).map(Some).into()).collect() }
 }

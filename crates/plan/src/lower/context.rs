@@ -38,6 +38,8 @@ pub(super) struct Lowering<'a> {
     /// The parts of the query that are read along more than one path.
     pub(super) repeated: HashSet<Relation>,
     pub(super) lowered_barriers: HashMap<Relation, Stream>,
+    /// The inputs of joins that have been lowered on trial, for their facts. See `dimensions/find.rs`.
+    pub(super) probes: HashMap<Relation, Stream>,
     /// The worker that groups the rows of a node that pass a filter, by that node and filter.
     pub(super) assigned_workers: HashMap<(NodeId, Vec<Expr>), AssignedWorker>,
     pub(super) candidates: SharingCandidates,

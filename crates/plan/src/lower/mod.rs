@@ -17,6 +17,7 @@ mod barriers;
 mod computed;
 mod context;
 mod demand;
+mod dimensions;
 mod frames;
 mod join;
 mod placement;
@@ -38,6 +39,7 @@ pub use self::aggregate::aggregate_over_frame;
 use self::context::Lowering;
 pub(crate) use self::context::LoweringContext;
 pub(crate) use self::demand::{Sharing, SharingDemand};
+use self::dimensions::Reader;
 use self::request::everything;
 use self::stream::Stream;
 use crate::exprs::{conjuncts, inline_map, is_never_true, opaque_columns};
@@ -64,6 +66,7 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
         barriers: barriers::find(relation),
         repeated: barriers::repeated(relation),
         lowered_barriers: HashMap::new(),
+        probes: HashMap::new(),
         assigned_workers: HashMap::new(),
         candidates: SharingCandidates::new(),
         shared_expressions: HashMap::new(),
@@ -116,8 +119,11 @@ impl Lowering<'_> {
                 self.lower(input, Map { filter, ..request })
             }
             Operator::Project { input, exprs } => self.lower(input, inline_map(&request, exprs)),
-            Operator::Join { kind: JoinType::Inner, .. } => self.lower_inner_joins(relation, request),
-            Operator::Join { .. } => self.lower_partial_join(relation, request),
+            Operator::Join { kind, .. } => match self.lower_with_dimensions(relation, &request, Reader::Rows) {
+                Some(rows) => rows,
+                None if *kind == JoinType::Inner => self.lower_inner_joins(relation, request),
+                None => self.lower_partial_join(relation, request),
+            },
             Operator::Aggregate { input, keys, aggregates } => self.lower_aggregate(input, keys, aggregates, request),
             Operator::Distinct { input } => self.lower_distinct(input, request),
             Operator::Top { input, window, offset, limit } => self.lower_top(input, window, *offset, *limit, request),

@@ -5,6 +5,7 @@ use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
 use super::context::Lowering;
+use super::dimensions::Reader;
 use super::request::take_filters;
 use super::stream::Stream;
 use crate::exprs::{call, case};
@@ -19,7 +20,7 @@ pub(super) enum Keep {
 impl Lowering<'_> {
     pub(super) fn lower_distinct(&mut self, input: &Relation, mut request: Map) -> Stream {
         let filter = take_filters(&mut request, |_| true);
-        let rows = self.lower(input, Map { filter, project: input.columns() });
+        let rows = self.lower_for_reader(input, Map { filter, project: input.columns() }, Reader::Copies);
         let rows = self.distinct(rows);
         self.apply(rows, request)
     }

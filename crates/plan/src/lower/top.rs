@@ -10,6 +10,7 @@ use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Comparison, Expr, Function, Map};
 
 use super::context::Lowering;
+use super::dimensions::Reader;
 use super::request::{Needed, columns_read, take_filters};
 use super::sets::Keep;
 use super::stream::Stream;
@@ -27,7 +28,8 @@ impl Lowering<'_> {
         limit: Option<u64>,
         request: Map,
     ) -> Stream {
-        let (rows, window, request) = self.lower_ranked(input, window, request);
+        let last_rank = limit.map(|limit| offset.saturating_add(limit));
+        let (rows, window, request) = self.lower_ranked(input, window, last_rank, request);
         let kept = match limit {
             None if offset == 0 => rows,
             None => {
@@ -67,13 +69,20 @@ impl Lowering<'_> {
         if !columns_read(&request).contains(&input.width()) {
             return self.lower(input, request);
         }
-        let (rows, window, request) = self.lower_ranked(input, window, request);
+        let (rows, window, request) = self.lower_ranked(input, window, None, request);
         let numbered = self.number(&rows, &window);
         self.apply(numbered, request)
     }
 
-    /// Lowers the rows to be ranked, and restates the window and what is left of the request for them.
-    fn lower_ranked(&mut self, input: &Relation, window: &Window, mut request: Map) -> (Stream, Window, Map) {
+    /// Lowers the rows to be ranked, and restates the window and what is left of the request for them. Rows that
+    /// rank after `last_rank` may be missing.
+    fn lower_ranked(
+        &mut self,
+        input: &Relation,
+        window: &Window,
+        last_rank: Option<u64>,
+        mut request: Map,
+    ) -> (Stream, Window, Map) {
         let mut columns = columns_read(&request);
         columns.extend(window.group.iter().copied().chain(window.order.iter().map(|key| key.column)));
         let mut filter = Vec::new();
@@ -92,9 +101,11 @@ impl Lowering<'_> {
         }
         columns.remove(&input.width());
         let mut needed = Needed::new(columns);
-        let rows = self.lower(input, needed.request(input, filter));
+        let window = moved(window, |column| needed.position(column));
+        let reader = last_rank.map_or(Reader::Rows, |rank| Reader::Top(&window, rank));
+        let rows = self.lower_for_reader(input, needed.request(input, filter), reader);
         needed.0.push(input.width());
-        (rows, moved(window, |column| needed.position(column)), needed.relocate_map(&request))
+        (rows, window, needed.relocate_map(&request))
     }
 
     /// Keeps the first `limit` rows of each group.

@@ -21,6 +21,11 @@ fn aggregates() {
 }
 
 #[test]
+fn dimensions() {
+    tell("dimensions");
+}
+
+#[test]
 fn time() {
     tell("time");
 }

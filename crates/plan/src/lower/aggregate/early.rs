@@ -1,23 +1,30 @@
 //! Early aggregation: groups below a join, where that avoids storing a stream under another key.
 //!
-//! To count events by the region of their hub, a join would have to store every event by its hub. Counting by hub first
-//! leaves the join one row for each hub. Sums of sums and extremes of extremes then give the same answer.
+//! To count payments by the country of their order, a join would have to store every payment by its order. Counting by
+//! order first leaves the join one row for each order. Sums of sums and extremes of extremes then give the same answer.
+//!
+//! This rule is for joins of two large inputs. `dimensions` has already dealt with the joins to small ones.
 
 use deltaflow_ir::{JoinType, Operator, Relation};
-use deltaflow_model::Type;
 use deltaflow_scalar::{Expr, Map};
 
 use super::measures::{Measure, MeasureKind};
 use crate::exprs::{conjuncts, inline_map, intern};
 use crate::lower::context::Lowering;
-use crate::lower::join::{JoinBlock, JoinPart, JoinStep, Key, tighten};
+use crate::lower::dimensions::has_high_cardinality;
+use crate::lower::join::{JoinBlock, JoinPart, JoinStep, tighten};
 use crate::lower::request::Needed;
 use crate::lower::stream::Stream;
 
 impl Lowering<'_> {
     /// Lowers `input` for the request `wanted`, whose last columns are the arguments of `measures`. The result may be
     /// partly aggregated already, so that one of its rows stands for many.
-    pub(super) fn lower_for_grouping(&mut self, input: &Relation, wanted: Map, measures: &[Measure]) -> Stream {
+    pub(in crate::lower) fn lower_for_grouping(
+        &mut self,
+        input: &Relation,
+        wanted: Map,
+        measures: &[Measure],
+    ) -> Stream {
         let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.kind == MeasureKind::List;
         if self.barriers.contains(input) || measures.iter().any(needs_every_row) {
             return self.lower(input, wanted);
@@ -45,13 +52,6 @@ impl Lowering<'_> {
     /// Joins the inputs of a block, and aggregates before the first step for which that pays.
     fn join_for_grouping(&mut self, joins: &Relation, wanted: &Map, measures: &[Measure]) -> Stream {
         let mut block = self.block(joins, wanted);
-        if let Some(last) = self.best_joined_last(&block, measures.len()) {
-            let last = block.parts.remove(last);
-            while let Some(step) = self.next_step(&block) {
-                self.take_step(&mut block, step);
-            }
-            block.parts.push(last);
-        }
         let mut is_reduced = false;
         while let Some(step) = self.next_step(&block) {
             if !is_reduced && self.reduce_early(&mut block, &step, measures) {
@@ -61,33 +61,6 @@ impl Lowering<'_> {
             }
         }
         self.finish(block)
-    }
-
-    /// The position of a small part that should be joined after grouping, if there is one.
-    ///
-    /// In `events JOIN entities JOIN kinds`, a change to one kind would be joined with every event of every entity of
-    /// that kind. If the grouping key includes the kind anyway, grouping first is free, and the change then meets only
-    /// groups.
-    fn best_joined_last(&self, block: &JoinBlock, measures: usize) -> Option<usize> {
-        let JoinStep { left, right, keys } = self.next_step(block)?;
-        let entities = &block.parts[left];
-        let kinds = &block.parts[right];
-        let Map { filter, project } = &block.pending;
-        let (groups, arguments) = project.split_at(project.len() - measures);
-        let reads_kinds = |expr: &&Expr| expr.columns().into_iter().any(|column| kinds.has(column));
-        let is_grouped_by = |key: &Key| {
-            let is = |part: &JoinPart, side: &Expr, group| part.has_all(group) && part.columns.relocate(group) == *side;
-            groups.iter().any(|group| is(entities, &key.left, group) || is(kinds, &key.right, group))
-        };
-        let has_many_per_entity = |events: &JoinPart| {
-            let key: Vec<Expr> = events.keys_to(entities, filter).into_iter().map(|key| key.left).collect();
-            !key.is_empty() && !self.facts(&events.rows).small && !self.is_unique_on(&events.rows, &key)
-        };
-        let can_group_first = filter.iter().chain(project).all(|expr| !expr.can_fail() && !expr.mentions_now())
-            && !groups.iter().any(has_high_cardinality)
-            && arguments.iter().chain(filter).filter(reads_kinds).count() == keys.len();
-        let pays = self.facts(&kinds.rows).small && !keys.is_empty() && keys.iter().all(is_grouped_by);
-        (can_group_first && pays && block.parts.iter().any(has_many_per_entity)).then_some(right)
     }
 
     /// Groups the step's left side by everything that is still to be read from it, if that is valid and seems to pay.
@@ -111,10 +84,9 @@ impl Lowering<'_> {
             return false;
         }
 
-        // A small right side has few join keys, and so leaves few groups. With a large one, grouping may cost as much
-        // as the join, so prefer a shared copy of the left side if there is one.
+        // Grouping may cost as much as the join, so prefer a shared copy of the left side if there is one.
         let right = &block.parts[step.right].rows;
-        if !self.facts(right).small && self.shares_left_side(&part.rows, right, &step.keys) {
+        if self.shares_left_side(&part.rows, right, &step.keys) {
             return false;
         }
 
@@ -133,11 +105,6 @@ impl Lowering<'_> {
 /// Whether `expr` can be computed from `part` before the join. It must not fail, since the join may yet remove the row.
 fn can_compute(part: &JoinPart, expr: &Expr) -> bool {
     part.has_all(expr) && !expr.can_fail() && !expr.mentions_now()
-}
-
-/// Whether `key` is a column of a type on which few rows agree, so that grouping by it would save little.
-fn has_high_cardinality(key: &Expr) -> bool {
-    matches!(key, Expr::Column(_, Type::Timestamp | Type::TimestampTz | Type::Float4 | Type::Float8 | Type::Numeric(_)))
 }
 
 /// Replaces each largest piece of `expr` that reads only `part` with a key, numbered from `first`.

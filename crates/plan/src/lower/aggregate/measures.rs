@@ -14,17 +14,17 @@ use crate::exprs::{call, case, inline, intern};
 
 /// A value that a node can maintain for each group.
 #[derive(Clone, Debug, PartialEq)]
-pub(super) struct Measure {
-    pub(super) kind: MeasureKind,
+pub(in crate::lower) struct Measure {
+    pub(in crate::lower) kind: MeasureKind,
     /// The expression whose values are combined.
     pub(super) of: Expr,
     /// If set, each distinct value of this expression counts once, and `of` reads that value as its only column.
-    pub(super) distinct: Option<Expr>,
+    pub(in crate::lower) distinct: Option<Expr>,
 }
 
 /// How a measure combines its values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum MeasureKind {
+pub(in crate::lower) enum MeasureKind {
     /// The sum of integers or numerics, with null as zero.
     Sum,
     Least,
@@ -57,7 +57,17 @@ pub fn aggregate_over_frame(aggregate: &Aggregate, mut fold: impl FnMut(fn(usize
 }
 
 impl Measure {
-    pub(super) fn ty(&self) -> Type {
+    /// The number of rows in a group.
+    pub(in crate::lower) fn count_rows() -> Self {
+        Self { kind: MeasureKind::Sum, of: Expr::bigint(1), distinct: None }
+    }
+
+    /// Whether the measure has an element for each row, so that no rows can be combined ahead of it.
+    pub(in crate::lower) fn needs_every_row(&self) -> bool {
+        self.kind == MeasureKind::List && self.distinct.is_none()
+    }
+
+    pub(in crate::lower) fn ty(&self) -> Type {
         match (self.kind, self.of.ty()) {
             (MeasureKind::Sum, Type::Numeric(_)) => Type::Numeric(None),
             (MeasureKind::Sum, _) => Type::Int8,

@@ -9,10 +9,12 @@ use deltaflow_model::{Type, Value};
 use deltaflow_scalar::{Expr, INTEGER_SUM_TYPE, Map};
 
 pub use self::measures::aggregate_over_frame;
-use self::measures::{Measure, MeasureKind, decompose};
+use self::measures::decompose;
+pub(super) use self::measures::{Measure, MeasureKind};
 use crate::clock::Bound;
 use crate::exprs::{conjuncts, inline, inline_map, intern};
 use crate::lower::context::Lowering;
+use crate::lower::dimensions::Reader;
 use crate::lower::join::Key;
 use crate::lower::request::{Needed, columns_read, take_filters};
 use crate::lower::stream::Stream;
@@ -50,8 +52,7 @@ impl Lowering<'_> {
         let wanted = Map { filter, project: key_exprs.into_iter().chain(arguments).collect() };
 
         // Compute the measures for each group, and then the calls' results from the measures.
-        let rows = self.lower_for_grouping(input, wanted, &measures);
-        let mut groups = self.reduce(&rows, &measures);
+        let mut groups = self.lower_for_reader(input, wanted, Reader::Groups(&measures));
         if keys.is_empty() {
             groups = self.or_nulls(groups);
         }
@@ -61,9 +62,12 @@ impl Lowering<'_> {
 
     /// Groups `rows`, which have the keys followed by an argument for each measure. The result has the keys followed by
     /// the value of each measure.
-    fn reduce(&mut self, rows: &Stream, measures: &[Measure]) -> Stream {
+    pub(super) fn reduce(&mut self, rows: &Stream, measures: &[Measure]) -> Stream {
         debug_assert!(rows.width() >= measures.len(), "each measure has an argument");
         let width = rows.width() - measures.len();
+        if self.is_reduced(rows, measures) {
+            return rows.clone();
+        }
         let has_extremes =
             measures.iter().any(|measure| matches!(measure.kind, MeasureKind::Least | MeasureKind::Greatest));
         let rows = &if has_extremes { self.with_window_time(rows) } else { rows.clone() };
@@ -114,6 +118,21 @@ impl Lowering<'_> {
         let key_columns = rows.map.project[..width].iter().map(|key| keys.partition_point(|other| other < key));
         let order = Needed(order);
         joined.select(key_columns.chain((0..measures.len()).map(|at| keys.len() + order.position(at))))
+    }
+
+    /// Whether each group of `rows` has one row, whose arguments already are the values of the `measures`.
+    fn is_reduced(&self, rows: &Stream, measures: &[Measure]) -> bool {
+        let columns = rows.columns();
+        let (keys, arguments) = columns.split_at(rows.width() - measures.len());
+        let is_its_value = |(measure, argument): (&Measure, &Expr)| match measure.kind {
+            _ if measure.distinct.is_some() => false,
+            MeasureKind::Sum => {
+                matches!(argument.ty(), Type::Int8 | Type::Numeric(_)) && !self.is_nullable(rows, argument)
+            }
+            MeasureKind::Least | MeasureKind::Greatest => true,
+            MeasureKind::List => false,
+        };
+        !rows.map.can_fail() && self.is_unique_on(rows, keys) && measures.iter().zip(arguments).all(is_its_value)
     }
 
     /// Computes `measures` over the distinct values of the last column of `rows`. The other columns are the keys.

@@ -15,7 +15,11 @@ pub(in crate::lower) struct Key {
 
 impl Key {
     /// Reads `term` as a key, given which columns belong to each side. The columns keep their numbers.
-    pub(super) fn find(term: &Expr, is_left: impl Fn(usize) -> bool, is_right: impl Fn(usize) -> bool) -> Option<Self> {
+    pub(in crate::lower) fn find(
+        term: &Expr,
+        is_left: impl Fn(usize) -> bool,
+        is_right: impl Fn(usize) -> bool,
+    ) -> Option<Self> {
         let (first, second, nulls_match) = as_equality(term).filter(|_| !term.mentions_now())?;
         let reads_only = |expr: &Expr, is_side: &dyn Fn(usize) -> bool| {
             let columns = expr.columns();

@@ -70,11 +70,25 @@ impl Lowering<'_> {
         let columns = Needed(block.parts.iter().flat_map(|part| part.columns.0.clone()).collect());
         let [left, right] = [0, 1].map(|at| block.parts[at].rows.clone());
         let mut request = columns.relocate_map(&block.pending);
-        let terms = self.simplify_condition(&left, &right, request.filter.drain(..condition_terms));
+        let terms = request.filter.drain(..condition_terms).collect();
+        self.join_streams(left, right, kind, terms, &request)
+    }
+
+    /// Joins two streams on `terms`, and applies `request`. Both read the left columns followed by the right ones.
+    pub(in crate::lower) fn join_streams(
+        &mut self,
+        left: Stream,
+        right: Stream,
+        kind: JoinType,
+        terms: Vec<Expr>,
+        request: &Map,
+    ) -> Stream {
+        let terms = self.simplify_condition(&left, &right, terms.into_iter());
         let branches = match kind {
+            JoinType::Inner => vec![self.join_on(left, right, &terms)],
             JoinType::Semi => vec![self.matching(left, right, terms, JoinKind::Semi)],
             JoinType::Anti => vec![self.matching(left, right, terms, JoinKind::Anti)],
-            _ => self.outer_branches(&left, &right, &terms, kind),
+            JoinType::Left | JoinType::Full => self.outer_branches(&left, &right, &terms, kind),
         };
         let branches = branches.into_iter().map(|branch| self.apply(branch, request.clone())).collect();
         self.union(branches)

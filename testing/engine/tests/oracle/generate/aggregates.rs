@@ -52,7 +52,15 @@ impl Writer<'_> {
     pub(super) fn aggregate_term(&self, kind: Kind) -> Term {
         let call = |function: &str, argument: Kind| self.aggregate_call(function, &self.term(argument).sql);
         let extreme = || call(self.dice.pick(&["min", "max"]), kind);
+        let keys = self.columns.iter().filter(|column| column.sql.ends_with(".c0"));
         let sql = match (kind, self.dice.roll(6)) {
+            (Kind::Int, 1 | 2)
+                if self.is_star
+                    && self.window.is_none()
+                    && let Some(key) = self.dice.among(keys.clone()) =>
+            {
+                format!("count(DISTINCT {})", key.sql)
+            }
             (Kind::Bool, _) => call(self.dice.pick(&["bool_and", "bool_or"]), kind),
             (Kind::Text, 0 | 1) if self.window.is_none() => self.list(),
             (Kind::Int, 0 | 1) => self.aggregate_call("count", "*"),

@@ -15,11 +15,22 @@ struct Item {
 impl Writer<'_> {
     /// The two clauses, a writer for expressions over their rows, and about how many rows there are at most.
     pub(super) fn rows(&self) -> (String, Self, usize) {
-        let mut from = self.item();
+        let largest = self
+            .sources
+            .iter()
+            .filter(|source| self.is_star && source.size <= self.budget)
+            .max_by_key(|source| source.size);
+        let mut from = match largest.filter(|_| self.dice.percent(70)) {
+            Some(source) => self.aliased(&source.name, &source.kinds, source.size),
+            None => self.item(),
+        };
         let mut conditions = Vec::new();
-        for _ in
-            0..self.dice.pick(if self.plain { &[0, 0, 0, 0, 1, 1, 2] } else { &[0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3] })
-        {
+        let joins: &[usize] = match self.plain {
+            _ if self.is_star => &[0, 1, 1, 2, 2, 3, 4],
+            true => &[0, 0, 0, 0, 1, 1, 2],
+            false => &[0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 3],
+        };
+        for _ in 0..self.dice.pick(joins) {
             from = self.join(from, &mut conditions);
         }
         let inner = self.over(from.columns, from.size);
@@ -54,7 +65,7 @@ impl Writer<'_> {
         };
         let lookup = keyed
             .named_item(self.budget)
-            .filter(|_| !is_lateral && self.dice.percent(if self.plain { 80 } else { 25 }));
+            .filter(|_| !is_lateral && self.dice.percent(if self.plain || self.is_star { 80 } else { 25 }));
         let key = lookup.as_ref().and_then(|item| on_left.pair(&item.columns[..1]));
         let (size, right) = match lookup.filter(|_| key.is_some()) {
             Some(item) => (left.size + item.size, item),
@@ -69,7 +80,7 @@ impl Writer<'_> {
 
         let columns = [left.columns, right.columns.clone()].concat();
         let kind = match self.dice.pick(&["", "", "CROSS", "LEFT", "LEFT", "RIGHT", "FULL"]) {
-            _ if self.plain && self.dice.percent(60) => "",
+            _ if (self.plain || self.is_star) && self.dice.percent(60) => "",
             "RIGHT" | "FULL" if is_lateral || equality.is_none() => "LEFT",
             kind => kind,
         };

@@ -24,6 +24,7 @@ use crate::script::{Comparison, Step};
 
 pub(crate) fn script(seed: u64) -> Vec<Step> {
     let dice = Dice::new(seed);
+    let is_star = seed % 8 == 6;
     let (large_tables, views, ticks) = match seed % 40 {
         // So many rows that an operator takes one tick's changes in parts.
         3 => (vec![60_000], 8, 3),
@@ -31,12 +32,14 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
         7 | 15 | 23 | 31 | 39 => (vec![4000, dice.pick(&[1500, 4000])], 8, 12),
         // Groups large enough for long runs of ties.
         seed if seed % 4 == 1 => (vec![dice.pick(&[60, 150]); 2], 10, 12),
+        _ if is_star => (vec![40, 16], 16, 10),
         _ => (Vec::new(), dice.within(4..=9), dice.within(10..=16)),
     };
     let mut author =
-        Author { dice: &dice, now: START, tables: Vec::new(), views: Vec::new(), names: 0, steps: Vec::new() };
+        Author { dice: &dice, now: START, tables: Vec::new(), views: Vec::new(), names: 0, is_star, steps: Vec::new() };
     let small_tables = dice.several(2..=4, || dice.pick(&[6, 10, 16])).into_iter().skip(large_tables.len());
-    large_tables.into_iter().chain(small_tables).for_each(|size| author.create_table(size));
+    large_tables.into_iter().chain(small_tables).for_each(|size| author.create_table(size, false));
+    (0..3).filter(|_| is_star).for_each(|_| author.create_table(6, true));
     (0..views).for_each(|_| author.create_view());
     for _ in 0..ticks {
         author.tick();
@@ -45,7 +48,7 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
             5..8 => author.create_siblings(),
             8..10 => author.drop_view(),
             10..12 => author.ask(),
-            12 => author.create_table(10),
+            12 => author.create_table(10, false),
             13..16 if seed % 4 != 3 => author.create_views_together(),
             _ => {}
         }
@@ -61,6 +64,8 @@ struct Author<'a> {
     tables: Vec<Table>,
     views: Vec<View>,
     names: usize,
+    /// Whether some tables are dimensions, and queries join several of them.
+    is_star: bool,
     steps: Vec<Step>,
 }
 
@@ -72,8 +77,8 @@ struct View {
 }
 
 impl Author<'_> {
-    fn create_table(&mut self, size: usize) {
-        let table = Table::random(self.dice, format!("t{}", self.tables.len()), size);
+    fn create_table(&mut self, size: usize, is_dimension: bool) {
+        let table = Table::random(self.dice, format!("t{}", self.tables.len()), size, is_dimension);
         self.steps.push(Step::CreateTable(table.definition.clone()));
         self.tables.push(table);
     }
@@ -158,7 +163,7 @@ impl Author<'_> {
         });
         let views = self.views.iter().filter(|view| view.comparison == Comparison::Rows && self.dice.percent(35));
         let sources = tables.chain(views.map(|view| view.query.as_source(view.name.clone())));
-        Writer::new(self.dice, sources.collect())
+        Writer { is_star: self.is_star, ..Writer::new(self.dice, sources.collect()) }
     }
 
     fn fresh_name(&mut self) -> String {

@@ -56,6 +56,8 @@ pub(super) struct Writer<'a> {
     /// Whether to write as people mostly do: bare columns, joins on keys, the latest row first, filters like
     /// `hub = 7`. Those are the shapes that the planner has shortcuts for, and chance alone rarely hits them.
     pub(super) plain: bool,
+    /// Whether to group and rank more often, over several lookups that start from a large table.
+    pub(super) is_star: bool,
     /// What its aggregates are over, if they are window functions.
     pub(super) window: Option<String>,
     /// How many aliases the whole query has used.
@@ -74,6 +76,7 @@ impl<'a> Writer<'a> {
             depth,
             budget,
             plain: dice.percent(50),
+            is_star: false,
             window: None,
             aliases: Rc::default(),
         }
@@ -129,7 +132,8 @@ impl<'a> Writer<'a> {
 
     /// A query whose columns are of the `wanted` kinds, or of any.
     pub(super) fn query(&self, wanted: Option<&[Kind]>) -> Query {
-        match self.dice.roll(29) {
+        match if self.is_star && self.dice.percent(70) { self.dice.within(3..=16) as usize } else { self.dice.roll(29) }
+        {
             26.. if self.depth > 0 => self.over_sorted_subquery(wanted),
             20..24 if wanted.is_none() => self.windowed(),
             24 if wanted.is_none() && self.depth > 0 => self.recursive(),

@@ -23,15 +23,21 @@ pub(super) struct Table {
 }
 
 impl Table {
-    pub(super) fn random(dice: &Dice, name: String, size: usize) -> Self {
+    /// A random table. If it `is_dimension`, it has a key of one column and no event time, and is often replicated.
+    pub(super) fn random(dice: &Dice, name: String, size: usize, is_dimension: bool) -> Self {
         let mut kinds = vec![dice.pick(&[Kind::Int, Kind::Int, Kind::Text]), Kind::Int];
         kinds.extend(dice.several(1..=3, || Kind::random(dice)));
         // Rows that leave only by expiring let the planner keep less, so such tables get more than their share.
-        let is_events = dice.percent(35);
-        let timed = is_events || dice.percent(50);
+        let is_events = !is_dimension && dice.percent(35);
+        let timed = is_events || !is_dimension && dice.percent(50);
         kinds.extend(timed.then_some(Kind::Time));
-        let (key_width, append_only) =
-            if is_events { (0, true) } else { (dice.pick(&[0, 0, 1, 1, 1, 2]), dice.percent(30)) };
+        let (key_width, append_only) = if is_events {
+            (0, true)
+        } else if is_dimension {
+            (1, false)
+        } else {
+            (dice.pick(&[0, 0, 1, 1, 1, 2]), dice.percent(30))
+        };
         let event_time = timed.then_some(kinds.len() - 1);
         let retention = event_time.filter(|_| dice.percent(70)).map(|column| (column, dice.pick(&[3, 6, 10, 20])));
         let nullable = (0..kinds.len())
@@ -50,7 +56,7 @@ impl Table {
             event_time.map(|column| format!("event_time = 'c{column}'")),
             retention.map(|(_, seconds)| format!("retention = '{seconds} seconds'")),
             dice.percent(35).then(|| format!("partition_by = 'c{}'", dice.pick(&[0, 0, 1, 2]))),
-            dice.percent(20).then(|| "replicated = true".into()),
+            dice.percent(if is_dimension { 60 } else { 20 }).then(|| "replicated = true".into()),
         ];
         let definition = TableDefinition {
             name,

@@ -1,0 +1,32 @@
+# Dimensions are joined last
+
+**Problem.** Marrow's joins were built as `latest JOIN (manifests JOIN routes)`, with the inner join stored. One changed route rewrote a row for each of its
+parcels, even if no view read the changed column, and every view of parcels waited. With a billion scans held, a change to the busiest route took 1.2 to 1.5 s.
+
+**Options.**
+
+| option | a changed column | an inserted or deleted route | why not |
+| --- | --- | --- | --- |
+| [skip unread columns in running joins](unread-columns.md), as before | each parcel of the route | each parcel | the stored join is rewritten anyway |
+| delta joins, which store no intermediate result | each parcel, if the column is read | each parcel | the rows still reach every aggregate |
+| group by the foreign key below the join, in every view | groups | groups | a view by customer, kind and service would get about a group for each parcel |
+| one shared join with the routes' keys, and groups above it | groups | each parcel, for every view | views that need not wait would share the operator |
+| group below the join, but join only the keys where that would add much work and no column is read (chosen) | groups | each parcel, in the views that join the keys | |
+
+The last two were judged from their plans and not measured against each other. The chosen one costs a second lookup for each scan.
+
+**How it works.** `crates/plan/src/lower/dimensions` flattens a query's inner, left, semi and anti joins, and takes out the dimensions. Whatever the rest of the query reads of the
+other tables becomes a key, and the sums, extremes or first rows of each key are computed before the dimensions are joined. Counts and `DISTINCT` need no operator of their own for
+this: an arrangement of the keys holds each combination once, with its number of copies, and needs no exchange. A distinct count is added up from those of the routes if each value
+belongs to one route, as a parcel does. The partial top-k uses the whole order of the final one, tie-breaks included, so the answer is the same as without the rule.
+
+**Wrong guesses.**
+
+- We expected views that read no column of the routes to share one join with the routes' keys. Their filters were too selective for that join to be built, so each made its own. Those
+  with a selective filter now join the routes last too, on top of the join that the other views have.
+- The older rule for grouping below a join fired first on the joins with keys alone, and grouped bookings by customer, service and route, which reduced nothing. It now gives way wherever the
+  rows are stored for other queries anyway.
+
+**What is left.** The partial top-k runs before a filter on the dimension, so a view of the newest mishaps ranks every scan. An argument that can fail is not summed early, since
+the join might have removed the row on which it fails. Among hundreds of different queries, a table that is not known to be small is left where it was, because
+[grouping early cost those 60% more](sharing-and-narrowing.md).
