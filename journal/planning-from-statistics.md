@@ -66,5 +66,7 @@ are in brackets. "After" also includes [everyday numerics](everyday-numerics.md)
 | `text_keyed_network.py` | 47.8 (143) | 42.2 (138) | 44.7 (133) |
 | `marrow.py` | 8.9 (93) | 9.9 (93) | 9.1 (93) |
 
+In a profile of `marrow.py`, updating the sketches took about 0.5% of the engine's samples, counting the extra hashing.
+
 Measured figures thus give these workloads nothing. They pay for storing the stream again for each window and each small table's key, and for a first
 phase of top-k that removes nothing when each group has only a few rows.

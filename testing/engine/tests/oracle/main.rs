@@ -96,7 +96,7 @@ fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
         attempt(&format!("on {shards:?}, {root_shards} of them root shards, {with} faults"), || {
             let mut rig = Rig::layered(shards, root_shards, Dice::new(seed), generate::START);
             rig.per_query_threshold = [None, Some(0), None, Some(8)][seed as usize % 4];
-            rig.statistics_seed = (seed % 3 != 0).then_some(seed);
+            rig.statistics_seed = (!seed.is_multiple_of(3)).then_some(seed);
             let records = actual::from_engine(&expected.script, rig, faults);
             records
                 .iter()
