@@ -13,6 +13,7 @@ use std::time::Duration;
 use deltaflow_catalog::{CatalogChange, Edit};
 use deltaflow_ir::{Statistics, TableStatistics};
 use deltaflow_log::Position;
+use deltaflow_model::containment::contain;
 use deltaflow_model::{CommitTime, Result, ViewId};
 use deltaflow_plan::{propose_replan, tables_to_measure};
 
@@ -114,7 +115,12 @@ impl Replanner {
             return Vec::new();
         }
         let catalog = head.catalog.clone();
-        let (edits, measured) = offload(move || (propose_replan(&catalog, &measured), measured)).await;
+        let (proposal, measured) = offload(move || (contain(|| propose_replan(&catalog, &measured)), measured)).await;
+
+        // A bug in the planner must not end the gateway. The views then keep the plans that they have.
+        let edits = proposal
+            .inspect_err(|reason| tracing::warn!("the plans could not be reviewed: {reason}"))
+            .unwrap_or_default();
         self.reviewed = edits.is_empty().then_some((head.catalog.version(), measured));
         edits
     }

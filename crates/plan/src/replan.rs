@@ -44,7 +44,8 @@ pub fn propose_replan(catalog: &Catalog, measured: &Statistics) -> Vec<Edit> {
 
 /// Plans the views of `old` again in a draft, and returns the edits if their new plans are worth it.
 fn try_replan(catalog: &Catalog, planner: &mut Planner, old: &Choice, measured: &Statistics) -> Option<Vec<Edit>> {
-    let views = Vec::from_iter(old.views().filter(|&view| catalog.view(view).is_some()));
+    let views =
+        Vec::from_iter(old.views().filter(|&view| catalog.view(view).is_some() && catalog.suspension(view).is_none()));
     let begin = Edit::BeginReplan(views.clone());
     let mut draft = catalog.clone();
     draft.edit(&begin).ok()?;
@@ -68,9 +69,9 @@ fn try_replan(catalog: &Catalog, planner: &mut Planner, old: &Choice, measured: 
     (TO_REPLAN.prefers(new_work, old_work) && !would_go_back).then(|| [vec![begin], plans].concat())
 }
 
-/// The prepared query of one of the choice's views, and the query that computes all of them.
+/// The prepared query of one of the choice's running views, and the query that computes all of them.
 fn queries_of(catalog: &Catalog, choice: &Choice) -> Option<(Relation, Relation)> {
-    let view = choice.views().find_map(|view| catalog.view(view))?;
+    let view = choice.views().filter(|&view| catalog.suspension(view).is_none()).find_map(|view| catalog.view(view))?;
     let instance = prepare(&view.relation, None);
     let whole = ParameterizedPlan::from_choice(choice, view.id, &instance)?.relation;
     Some((instance, whole))
