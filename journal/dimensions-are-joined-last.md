@@ -20,6 +20,30 @@ other tables becomes a key, and the sums, extremes or first rows of each key are
 this: an arrangement of the keys holds each combination once, with its number of copies, and needs no exchange. A distinct count is added up from those of the routes if each value
 belongs to one route, as a parcel does. The partial top-k uses the whole order of the final one, tie-breaks included, so the answer is the same as without the rule.
 
+**Measurements.** One run each, on a shared machine with a load average above 100, so trust the counts more than the times. The builds also differ by a few other changes.
+
+These are the updates that Marrow's 600 views take, on 2 workers, when the route of all the parcels changes. The parcels are at 400 hubs.
+
+| parcels | column | before | after |
+| --- | --- | --- | --- |
+| 20,000 | `region` | 724,859 | 6,479 |
+| 200,000 | `region` | 7,580,604 | 16,043 |
+| 200,000 | `dest_hub` | 7,581,825 | 38,445 |
+| 200,000 | `planned_minutes`, which no view of parcels reads | 7,615,736 | 93 |
+
+The count still grows a little. A join reads a combination of keys once from each run of an arrangement that holds it, and the larger table was loaded in more batches. With one batch,
+`testing/engine/tests/work.rs` finds the same count for 300 parcels and for 30,000.
+
+Ordinary traffic costs more than before, which we had hoped to avoid:
+
+| workload, on 4 workers | operators | updates | state | CPU |
+| --- | --- | --- | --- | --- |
+| Marrow, 2.5 million rows at 100,000 a second | 351 to 377 | 174 to 181 million | 190 to 184 MB | 17.3 to 19.2 s |
+| `depot_dashboards.py`, 17 s at 30,000 a second | 1,232 to 1,377 | 209 to 188 million | 308 to 315 MB | |
+| `text_keyed_network.py`, 17 s at 10,000 a second | 1,138 to 1,227 | 49 to 54 million | 278 to 240 MB | |
+
+In Marrow, the extra work is the second lookup and the two views that compare a scan's hub with its route's ends. They now store each pair of route and hub, where they used to filter at once.
+
 **Wrong guesses.**
 
 - We expected views that read no column of the routes to share one join with the routes' keys. Their filters were too selective for that join to be built, so each made its own. Those

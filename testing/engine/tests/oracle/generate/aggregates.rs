@@ -10,6 +10,35 @@ impl Writer<'_> {
         self.grouped(wanted, self.dice.pick(&[0, 1, 1, 1, 2]))
     }
 
+    /// Groups facts by a column of a dimension, which they reach directly or through a second table. The aggregates mix
+    /// columns of all three, which chance alone rarely does over joins that find many matches.
+    pub(super) fn by_dimension(&self) -> Option<Query> {
+        let tables = self.sources.iter().filter(|source| source.name.starts_with('t') && source.size <= self.budget);
+        let keyed = tables.clone().filter(|source| source.unique_first && source.kinds[0] == Kind::Int);
+        let facts = self.dice.among(tables)?;
+        let mut from = format!("FROM {} f", facts.name);
+        let mut aliases = vec!["f"];
+        for alias in self.dice.pick(&[&["d"][..], &["e", "d"]]) {
+            let kind = self.dice.pick(&["", "", "LEFT"]);
+            let table = &self.dice.among(keyed.clone())?.name;
+            from += &format!(" {kind} JOIN {table} {alias} ON {alias}.c0 = {}.c1", self.dice.pick(&aliases));
+            aliases.push(alias);
+        }
+        let call = || {
+            let [this, that] = [(); 2].map(|()| self.dice.pick(&aliases));
+            match self.dice.roll(5) {
+                0 | 1 => format!("count(DISTINCT {this}.c0)"),
+                2 => format!("sum({this}.c1)::bigint"),
+                3 => format!("count(*) FILTER (WHERE {this}.c1 <= {that}.c1)"),
+                _ => format!("max({this}.c1)"),
+            }
+        };
+        let key = self.dice.pick(&["d.c1", "d.c1 % 2", "(f.c1 <= d.c1)::int"]).to_owned();
+        let list = [key].into_iter().chain(self.dice.several(1..=3, call));
+        let terms = list.map(|sql| Term { sql, kind: Kind::Int }).collect_vec();
+        Some(Query::new(&terms, &format!("{from} GROUP BY 1"), facts.size))
+    }
+
     /// Groups by as many of the first columns as `keys` says.
     pub(super) fn grouped(&self, wanted: Option<&[Kind]>, keys: usize) -> Query {
         let (from, inner, size) = self.rows();

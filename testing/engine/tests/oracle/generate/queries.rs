@@ -132,6 +132,13 @@ impl<'a> Writer<'a> {
 
     /// A query whose columns are of the `wanted` kinds, or of any.
     pub(super) fn query(&self, wanted: Option<&[Kind]>) -> Query {
+        if self.is_star
+            && wanted.is_none()
+            && self.dice.percent(40)
+            && let Some(query) = self.by_dimension()
+        {
+            return query;
+        }
         match if self.is_star && self.dice.percent(70) { self.dice.within(3..=16) as usize } else { self.dice.roll(29) }
         {
             26.. if self.depth > 0 => self.over_sorted_subquery(wanted),
