@@ -97,3 +97,35 @@ fn lifetimes(rows: &Chunk) -> impl Iterator<Item = (CommitTime, CommitTime)> {
 fn without_bounds(rows: &Chunk) -> Chunk {
     rows.project(0..rows.width() - 2)
 }
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::{Layout, diffs};
+
+    use super::*;
+    use crate::arrangement::{MemoryBudget, RunFormat};
+
+    #[test]
+    fn a_shorter_window_misses_no_retraction_when_the_clock_leaps() {
+        let format = RunFormat::schedule(&[Layout::Word]);
+        let schedule = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+        let mut longer = TemporalOperator::new(&schedule, CommitTime(0));
+        let mut shorter = SharedTemporalOperator::new(&schedule, 500, CommitTime(0));
+        let total = |operator: &mut dyn PhysicalOperator, now: u64, until_ms: i64| -> i64 {
+            let columns = [now as i64, i64::MIN, 1000 * until_ms].map(|word| vec![word].into());
+            let changes = vec![vec![Chunk::new(columns.into(), vec![1])], Vec::new()];
+            operator.step(CommitTime(now), changes).map(|piece| diffs::sum(piece.diffs())).sum()
+        };
+        let mut visible = 0;
+        for now in 1..100 {
+            total(&mut longer, now, 1000);
+            visible += total(&mut shorter, now, 500);
+        }
+        assert_eq!(visible, 99);
+
+        // The longer window has passed the leap when the shorter one lets the earlier runs merge.
+        total(&mut longer, 5000, 9000);
+        shorter.advance_to(CommitTime(5000));
+        assert_eq!(visible + total(&mut shorter, 5000, 8500), 1);
+    }
+}
