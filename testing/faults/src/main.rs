@@ -14,7 +14,7 @@ enum Command {
     /// Runs the engine under load and faults, and checks the record
     Run {
         #[command(flatten)]
-        options: Options,
+        options: Box<Options>,
         /// How many engines to break at once, each with the next seed and the next 150 ports
         #[arg(long, default_value_t = 1, conflicts_with = "http")]
         jobs: u16,
