@@ -71,6 +71,21 @@ tick, so sequencers with different budgets still agree. One careless client can 
 
 With `--memory 512MiB`, the same two million now take at most 335 MB: 65,535 are accepted, and the others get 413.
 
+## What it did
+
+The machine was shared, with about six runnable threads for each core, so the times say little. Under `--memory 512MiB`, none of the review's careless views took more than 526 MB.
+
+The fault suite's `expensive-views` then ran for some minutes on each shape. A view counts as late if it has not answered 3 s after it was asked.
+
+| engine | right | late | suspended | wrong | bystander's longest wait in each twenty views: least, median, most | killed at 1.1 times the budget |
+| --- | --- | --- | --- | --- | --- | --- |
+| `serve`, 1 GiB | 299 | 166 | 35 | 0 | 0.5, 1.3, 5.5 s | once |
+| 12 nodes, 512 MiB | 78 | 49 | 13 | 0 | 0.4, 0.7, 1.3 s | once |
+
+**So the property does not hold yet.** Both kills came amid several views of rows of about 100 kB. A likely cause is that neither a reservation nor the output that waits in an
+operator evicts pages before it is allocated. With two shards the run failed at its first crash: answers went on, but a restarted replica does not report that it has caught
+up until its messages to other shards are current or two minutes have passed, and one slow backfill holds those back.
+
 ## What was kept
 
 The check for a view that has made a thousand times its tables' rows and still stands still is no longer needed for memory or for fairness. It stays because

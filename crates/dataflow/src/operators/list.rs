@@ -7,7 +7,7 @@ use deltaflow_model::{Chunk, Column, CommitTime, Layout, Value, ValueRef};
 
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
-use super::workspace::{Allowance, BatchTooLarge, Workspace, working_bytes};
+use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, working_bytes};
 use super::{Intake, PhysicalOperator, Pieces, first_input};
 use crate::arrangement::{Arrangement, Groups, RunFormat};
 
@@ -76,7 +76,7 @@ impl ListState {
         &self,
         time: CommitTime,
         changed: &Groups,
-        allowance: &mut Allowance<'_>,
+        allowance: &mut PieceAllowance<'_>,
     ) -> Result<Chunk, BatchTooLarge> {
         let old = allowance.lookup(&self.lists.latest(), changed)?.rows;
         let found = allowance.lookup(&self.entries.latest(), changed)?;

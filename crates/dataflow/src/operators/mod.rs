@@ -13,7 +13,7 @@ mod distinct;
 mod join;
 mod list;
 mod number;
-mod pacing;
+mod piece_sizer;
 mod ranking;
 mod recursion;
 mod rowwise;

@@ -7,7 +7,7 @@ use deltaflow_ir::Ranking;
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
 
 use super::ranking::PlaceCounter;
-use super::workspace::{Allowance, BatchTooLarge, Workspace};
+use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
 use super::{PhysicalOperator, Pieces, first_input};
 use crate::arrangement::{Arrangement, Groups, RunFormat};
 
@@ -44,7 +44,7 @@ impl NumberOperator {
         &self,
         time: CommitTime,
         changes: &Groups,
-        allowance: &mut Allowance<'_>,
+        allowance: &mut PieceAllowance<'_>,
     ) -> Result<Chunk, BatchTooLarge> {
         let format = &self.unnumbered;
         let old = allowance.lookup(&self.output.latest(), changes)?.rows;

@@ -19,9 +19,9 @@ use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, Type
 use deltaflow_scalar::{Expr, Map, PreparedMap};
 
 use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
-use super::pacing::Pacer;
+use super::piece_sizer::PieceSizer;
 use super::sort_buffer::SortBuffer;
-use super::workspace::{Allowance, BatchTooLarge, Workspace};
+use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
 use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces, rowwise};
 use crate::arrangement::{Arrangement, Groups, Picks, RunFormat, Snapshot};
 
@@ -52,8 +52,8 @@ pub(super) struct RecursionOperator {
     edges: Arrangement,
     /// The work that is left at the current time.
     unsettled: Rc<RefCell<Unsettled>>,
-    /// The pacers of `keying` and of `step`.
-    pacers: [Pacer; 2],
+    /// The piece sizers of `keying` and of `step`.
+    sizers: [PieceSizer; 2],
     workspace: Workspace,
 }
 
@@ -151,7 +151,7 @@ impl RecursionOperator {
             reached,
             edges,
             unsettled: Rc::new(unsettled.into()),
-            pacers: [Pacer::new(&workspace), Pacer::new(&workspace)],
+            sizers: [PieceSizer::new(&workspace), PieceSizer::new(&workspace)],
             workspace,
         }
     }
@@ -169,7 +169,7 @@ impl RecursionOperator {
         let width = self.width;
         let edge = self.reached.format().layouts.len();
         let step = Rc::clone(&self.step);
-        let mapped = self.pacers[1].clone().map(pairs, move |pairs| {
+        let mapped = self.sizers[1].clone().map(pairs, move |pairs| {
             let mapped = step.apply(&pairs.project((0..width).chain(edge..pairs.width()).chain([width])));
             (mapped.rows, rowwise::failures(&pairs.project([]), mapped.failures))
         });
@@ -205,7 +205,7 @@ impl RecursionOperator {
     /// Records changes to the reached `rows`, each of which is followed by its depth, and follows their edges.
     fn reach(&self, time: CommitTime, rows: Chunk) -> Pieces {
         let keying = Rc::clone(&self.keying);
-        let keyed = self.pacers[0].clone().map(std::iter::once(rows), move |rows| keying.apply(&rows).rows);
+        let keyed = self.sizers[0].clone().map(std::iter::once(rows), move |rows| keying.apply(&rows).rows);
         let reached = self.reached.clone();
         let edges = self.edges.clone();
         let pairs = in_bounded_pieces(keyed).flat_map(move |keyed| {
@@ -222,7 +222,7 @@ impl RecursionOperator {
         time: CommitTime,
         depth: i64,
         rows: &Groups,
-        allowance: &mut Allowance<'_>,
+        allowance: &mut PieceAllowance<'_>,
     ) -> Result<Chunk, BatchTooLarge> {
         let Self { width, all, ref ledger, .. } = *self;
         let found = allowance.lookup(&ledger.latest(), rows)?;

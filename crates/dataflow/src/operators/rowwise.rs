@@ -6,7 +6,7 @@ use deltaflow_ir::Node;
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings, diffs};
 use deltaflow_scalar::PreparedMap;
 
-use super::pacing::Pacer;
+use super::piece_sizer::PieceSizer;
 use super::workspace::Workspace;
 use super::{Intake, PhysicalOperator, Pieces};
 
@@ -14,7 +14,7 @@ use super::{Intake, PhysicalOperator, Pieces};
 #[derive(Clone)]
 pub(super) struct RowwiseOperator {
     work: Rc<RowwiseWork>,
-    pacer: Pacer,
+    sizer: PieceSizer,
 }
 
 /// What a stateless node does to its rows.
@@ -33,12 +33,12 @@ impl RowwiseOperator {
             Node::Repeat { .. } => RowwiseWork::Repeat,
             _ => RowwiseWork::PassOn,
         };
-        Self { work: Rc::new(work), pacer: Pacer::new(workspace) }
+        Self { work: Rc::new(work), sizer: PieceSizer::new(workspace) }
     }
 
     /// Applies the node to `input` lazily.
     pub(super) fn pieces(self, input: impl Iterator<Item = Chunk> + 'static) -> Pieces {
-        Box::new(self.pacer.map(input, move |rows| apply(&self.work, rows)))
+        Box::new(self.sizer.map(input, move |rows| apply(&self.work, rows)))
     }
 }
 

@@ -13,7 +13,7 @@ use deltaflow_ir::{Losers, Ranking};
 use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs};
 
 use super::ranking::PlaceCounter;
-use super::workspace::{Allowance, BatchTooLarge, Workspace};
+use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
 use super::{PhysicalOperator, Pieces, Preparation, first_input};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot, TopKCandidates};
@@ -98,7 +98,7 @@ impl TopOperator {
         &self,
         time: CommitTime,
         changes: &Groups,
-        allowance: &mut Allowance<'_>,
+        allowance: &mut PieceAllowance<'_>,
     ) -> Result<Chunk, BatchTooLarge> {
         let format = self.winners.format();
         // Settle each changed group from its old winners and its changes alone.
@@ -239,7 +239,7 @@ impl<'a> WinnerSelection<'a> {
         retained: &Snapshot,
         changes: &Groups,
         now: CommitTime,
-        allowance: &mut Allowance<'_>,
+        allowance: &mut PieceAllowance<'_>,
     ) -> Result<Vec<Chunk>, BatchTooLarge> {
         const MANY_GROUPS: usize = 4;
         const SMALL_ROWS: usize = 64;
@@ -279,7 +279,7 @@ impl<'a> WinnerSelection<'a> {
         retained: &Snapshot,
         changes: &Groups,
         now: CommitTime,
-        allowance: &mut Allowance<'_>,
+        allowance: &mut PieceAllowance<'_>,
     ) -> Result<Chunk, BatchTooLarge> {
         let format = retained.format();
         let group = group as usize;

@@ -1,8 +1,8 @@
 //! The memory that an operator needs only while it computes one piece of output.
 //!
-//! Most work can be divided into batches of groups, and an [`Allowance`] tells an operator when a batch is too large.
-//! Some work cannot be divided, such as the list that one group aggregates to. That reserves its memory first, from a
-//! part of the budget that the process's workers share. If it needs more than all of that part, its view fails.
+//! Most work can be divided into batches of groups, and a [`PieceAllowance`] tells an operator when a batch is too
+//! large. Some work cannot be divided, such as the list that one group aggregates to. That reserves its memory first,
+//! from a part of the budget that the process's workers share. If it needs more than all of that part, its view fails.
 //!
 //! Invariant: a thread holds at most one reservation, and only while it computes one piece. So a worker that waits for
 //! room gets it soon, and whether a view fails does not depend on what other views are doing. See
@@ -19,8 +19,8 @@ use crate::PIECE_WEIGHT;
 use crate::arrangement::{Found, Groups, MemoryBudget, RunFormat, Snapshot};
 use crate::wiring::Meter;
 
-/// This fraction of the budget can be reserved. It fits above the arrangements even when they are full, since they
-/// leave a sixteenth of the budget free and a process may pass its budget by a tenth.
+/// This fraction of the budget can be reserved. It is about the margin above full arrangements, which aim to leave a
+/// sixteenth of the budget free while a process may pass its budget by a tenth.
 const RESERVABLE_FRACTION: usize = 6;
 /// This much can be reserved however small the budget is. The program itself takes about as much.
 const MIN_RESERVABLE_BYTES: usize = 64 << 20;
@@ -55,7 +55,7 @@ pub(super) struct Reservation<'a> {
 }
 
 /// Counts the memory that computing one piece takes.
-pub(super) struct Allowance<'a> {
+pub(super) struct PieceAllowance<'a> {
     workspace: &'a Workspace,
     /// What the memory is for, as the subject of a sentence.
     purpose: &'static str,
@@ -128,8 +128,8 @@ impl Workspace {
     }
 
     /// An allowance for work that cannot be divided.
-    pub(super) fn allowance(&self, purpose: &'static str) -> Allowance<'_> {
-        Allowance { workspace: self, purpose, is_divisible: false, taken_bytes: 0, reservation: None }
+    pub(super) fn allowance(&self, purpose: &'static str) -> PieceAllowance<'_> {
+        PieceAllowance { workspace: self, purpose, is_divisible: false, taken_bytes: 0, reservation: None }
     }
 
     /// Applies `work` lazily to batches of the groups of `changes`, in order, halving each batch that is too large.
@@ -141,7 +141,7 @@ impl Workspace {
         format: &Arc<RunFormat>,
         changes: Groups,
         purpose: &'static str,
-        mut work: impl FnMut(&Groups, &mut Allowance<'_>) -> Result<Chunk, BatchTooLarge> + 'static,
+        mut work: impl FnMut(&Groups, &mut PieceAllowance<'_>) -> Result<Chunk, BatchTooLarge> + 'static,
     ) -> Pieces {
         let workspace = self.clone();
         let format = Arc::clone(format);
@@ -149,7 +149,7 @@ impl Workspace {
         in_bounded_pieces(std::iter::from_fn(move || {
             loop {
                 let batch = waiting.pop()?;
-                let mut allowance = Allowance { is_divisible: batch.len() > 1, ..workspace.allowance(purpose) };
+                let mut allowance = PieceAllowance { is_divisible: batch.len() > 1, ..workspace.allowance(purpose) };
                 if let Ok(output) = work(&batch, &mut allowance) {
                     return Some(output);
                 }
@@ -168,7 +168,7 @@ impl Drop for Reservation<'_> {
     }
 }
 
-impl Allowance<'_> {
+impl PieceAllowance<'_> {
     /// Accounts for `bytes` that are about to be allocated.
     pub(super) fn take(&mut self, bytes: usize) -> Result<(), BatchTooLarge> {
         self.taken_bytes = self.taken_bytes.saturating_add(bytes);

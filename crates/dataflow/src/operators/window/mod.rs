@@ -31,7 +31,7 @@ use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
 use self::stretch::Stretch;
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
-use super::workspace::{Allowance, BatchTooLarge, Workspace};
+use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
 use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces};
 use crate::arrangement::{Arrangement, Groups, RowMark, RunFormat, Snapshot};
 
@@ -242,7 +242,7 @@ impl Windows {
     }
 
     /// Recomputes every group that `changes` touch, and returns the changes to the state.
-    fn revise_wholly(&self, changes: &Groups, allowance: &mut Allowance<'_>) -> Result<Chunk, BatchTooLarge> {
+    fn revise_wholly(&self, changes: &Groups, allowance: &mut PieceAllowance<'_>) -> Result<Chunk, BatchTooLarge> {
         let old = allowance.lookup(&self.state.latest(), changes)?.rows;
         let stretch = self.changed(&old, &changes.rows, [false; 2], allowance)?;
         Ok(Chunk::concat(&[old.negate(), stretch.state(0..stretch.len(), None)]))
@@ -253,7 +253,7 @@ impl Windows {
         &self,
         state: &Snapshot,
         group: &mut GroupSweep,
-        allowance: &mut Allowance<'_>,
+        allowance: &mut PieceAllowance<'_>,
     ) -> Result<Chunk, BatchTooLarge> {
         let key = state.mark_of(&group.key, 0);
         let width = self.input.layouts.len();
@@ -342,7 +342,7 @@ impl Windows {
         old: &Chunk,
         changes: &Chunk,
         is_truncated: [bool; 2],
-        allowance: &mut Allowance<'_>,
+        allowance: &mut PieceAllowance<'_>,
     ) -> Result<Stretch<'_>, BatchTooLarge> {
         allowance.take_rows(changes)?;
         allowance.take_repeats(changes)?;

@@ -30,12 +30,12 @@ const MAX_GROWTH: usize = 4;
 
 /// Remembers how many rows to take for the next piece of one computation. Clones share that number.
 #[derive(Clone)]
-pub(super) struct Pacer {
+pub(super) struct PieceSizer {
     piece_rows: Rc<Cell<usize>>,
     workspace: Workspace,
 }
 
-impl Pacer {
+impl PieceSizer {
     pub(super) fn new(workspace: &Workspace) -> Self {
         Self { piece_rows: Rc::new(Cell::new(FIRST_PIECE_ROWS)), workspace: workspace.clone() }
     }
