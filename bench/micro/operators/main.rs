@@ -34,7 +34,7 @@ const SAMPLE_EVERY_MS: u64 = 40_000;
 #[derive(Parser)]
 struct Options {
     /// Play this file from bench/workloads/record.py, in place of Marrow's traffic
-    #[arg(long, conflicts_with_all = ["rate", "retention"])]
+    #[arg(long, conflicts_with_all = ["rate", "retention", "barcodes"])]
     recording: Option<PathBuf>,
     /// Scans in each second of commit time
     #[arg(long, default_value_t = 400_000)]
@@ -56,14 +56,17 @@ struct Options {
     /// Leave out the tables' `partition_by` and `replicated`
     #[arg(long)]
     no_hints: bool,
+    /// Identify parcels by text in no order, in place of serial numbers
+    #[arg(long)]
+    barcodes: bool,
     /// In seconds
     #[arg(long, default_value_t = MarrowSchema::default().retention_s)]
     retention: u32,
     /// State that doesn't fit in this much goes to the temporary folder
     #[arg(long, default_value_t = ByteSize::pib(1))]
     memory: ByteSize,
-    /// Plot the cost of a scan against the scans held, in this SVG file
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["recording", "retention"])]
+    /// Plot the cost of a scan against the scans sent, in this SVG file
+    #[arg(long, value_name = "FILE", conflicts_with = "recording")]
     plot: Option<PathBuf>,
     /// How many operators to list
     #[arg(long, default_value_t = 30)]
@@ -78,7 +81,7 @@ fn main() {
     let seconds = options.warmup + options.seconds;
     let Script { sql, batches } = match &options.recording {
         Some(path) => Script::recorded(path),
-        None => Script::marrow(options.rate, options.retention, seconds),
+        None => Script::marrow(options.rate, options.retention, options.barcodes, seconds),
     };
     let catalog = bind(&sql, !options.no_hints);
     let sharding = Sharding { leaves: options.leaves, root_shards: options.root_shards };
@@ -103,7 +106,7 @@ fn main() {
         scans += batches.iter().filter(|batch| Some(batch.0) == scans_table).map(|batch| batch.2.len()).sum::<usize>();
         latencies.push(rig.tick(now, batches));
         if options.plot.is_some() && (tick * options.tick_ms).is_multiple_of(SAMPLE_EVERY_MS) {
-            samples.push(Sample::new(scans, &rig.stats()));
+            samples.push(Sample::new(scans, options.rate * u64::from(options.retention), &rig.stats()));
         }
     }
     if let Some(path) = &options.plot {

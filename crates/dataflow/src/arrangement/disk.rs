@@ -1,8 +1,8 @@
 //! Reads pages' bodies from a checkpoint's files, and provides scratch space for what must leave memory unsaved.
 //!
 //! The blocks of a page that is gone are used for another of its size, or punched out of their file once too many lie
-//! unused. Scratch files have no names and die with the process: it is checkpoints that make state durable. The system is told
-//! not to cache either kind, since what is worth having in memory is kept there within the budget.
+//! unused. Scratch files have no names and die with the process: it is checkpoints that make state durable. The system
+//! is told not to cache either kind, since what is worth having in memory is kept there within the budget.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};

@@ -1,21 +1,23 @@
 //! Says whether a page may hold a rank, without reading the page.
 //!
-//! A key is looked up in every run and is in few of them, so the usual answer is "not here". A filter gives that answer,
-//! and it is the only part of a page whose size follows the number of keys and that stays in memory. It has no false
-//! negatives. There are two forms:
+//! A key is looked up in every run and is in few of them, so the usual answer is "not here". A filter gives that
+//! answer, and it is the only part of a page whose size follows the number of keys and that stays in memory. It has no
+//! false negatives. There are two forms:
 //!
 //! - Ranks that lie close together, as serial numbers do, get a bitmap with a bit for each possible rank. It is exact.
-//! - Other ranks are hashed to a *bucket* and a 16-bit *fingerprint*. The fingerprints are listed bucket by bucket:
+//! - Other ranks are hashed to a *bucket* and a 20-bit *fingerprint*. The fingerprints are listed bucket by bucket.
+//!   Their last four bits are in a list of their own, which is read only if the first sixteen match:
 //!
 //! ```text
 //! bucket           0                 1          2       end
 //! starts           0                 3          5        6
 //! fingerprints     9f3a 0c11 77d0    e402 5b5b  1a09
+//! extra bits       7    e    0       3    3     b
 //! ```
 //!
-//! That takes 18 bits for each distinct rank, and passes one absent rank in 8,000. A new key meets the filters of about
-//! 50 runs, so a Bloom filter of 10 bits, which passes one in 100, would send every other one to the disk. See
-//! `journal/state-in-files.md`.
+//! That takes 22 bits for each distinct rank, and passes one absent rank in 130,000. A row's keys meet about 200
+//! filters in all, so Bloom filters of 10 bits, which pass one in 100, would cost two reads from disk for every row.
+//! See `journal/state-in-files.md`.
 
 use std::sync::Arc;
 
@@ -40,7 +42,7 @@ pub(super) struct RankFilter {
     pub(super) last: KeyRank,
     /// The number of buckets, or zero for a bitmap.
     buckets: u32,
-    /// The bitmap, or else 16-bit words: the starts, the fingerprints, and a window of padding.
+    /// The bitmap, or else 16-bit words: the starts, the fingerprints, a window of padding, and the extra bits.
     #[serde(serialize_with = "serialize_bytes", deserialize_with = "deserialize_bytes")]
     bytes: Arc<[u8]>,
 }
@@ -61,41 +63,64 @@ impl RankFilter {
 
         // This is a counting sort. First each start is set to the end of its bucket.
         let buckets = distinct.len().div_ceil(RANKS_PER_BUCKET);
-        let mut words = vec![0u16; buckets + 1 + distinct.len() + WINDOW];
-        let (starts, fingerprints) = words.split_at_mut(buckets + 1);
+        let mut words = vec![0u16; buckets + 1 + distinct.len() + WINDOW + distinct.len().div_ceil(4)];
+        let (starts, rest) = words.split_at_mut(buckets + 1);
+        let (fingerprints, extras) = rest.split_at_mut(distinct.len() + WINDOW);
         distinct.iter().for_each(|&rank| starts[hash(rank, buckets).0] += 1);
         (0..buckets).for_each(|bucket| starts[bucket + 1] += starts[bucket]);
         // Then each bucket is filled from its end, which leaves its start in place.
         for &rank in distinct {
-            let (bucket, fingerprint) = hash(rank, buckets);
+            let (bucket, fingerprint, extra) = hash(rank, buckets);
             starts[bucket] -= 1;
-            fingerprints[usize::from(starts[bucket])] = fingerprint;
+            let at = usize::from(starts[bucket]);
+            fingerprints[at] = fingerprint;
+            extras[at / 4] |= extra << (at % 4 * 4);
         }
         let bytes = Vec::from_iter(words.into_iter().map(u16::to_le_bytes));
         Self { first, last, buckets: buckets as u32, bytes: bytes.as_flattened().into() }
     }
 
+    /// Whether the filter is a bitmap, which is probed with one load.
+    #[inline]
+    pub(super) fn is_bitmap(&self) -> bool {
+        self.buckets == 0
+    }
+
+    /// Loads into the CPU cache what [`may_hold`](Self::may_hold) will need, provided that the caller uses the result.
+    #[inline]
+    pub(super) fn warm(&self, rank: KeyRank) -> u8 {
+        let (words, _) = self.bytes.as_chunks::<2>();
+        let word = |at: usize| words.get(at).copied().unwrap_or_default();
+        let start = u16::from_le_bytes(word(hash(rank, self.buckets as usize).0));
+        let first = self.buckets as usize + 1 + usize::from(start);
+        word(first)[0] ^ word(first + WINDOW - 1)[0]
+    }
+
     /// Whether the page may hold `rank`, which must lie between its first and last ranks.
     #[inline]
     pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
-        if self.buckets == 0 {
+        if self.is_bitmap() {
             let distance = rank.wrapping_sub(self.first) as usize;
             return self.bytes[distance / 8] >> (distance % 8) & 1 != 0;
         }
         let (words, _) = self.bytes.as_chunks::<2>();
-        let (bucket, fingerprint) = hash(rank, self.buckets as usize);
-        let start = u16::from_le_bytes(words[bucket]);
-        let len = u16::from_le_bytes(words[bucket + 1]) - start;
-        let fingerprints = &words[self.buckets as usize + 1 + usize::from(start)..];
-        if usize::from(len) > WINDOW {
-            return fingerprints[..len.into()].contains(&fingerprint.to_le_bytes());
+        let buckets = self.buckets as usize;
+        let (bucket, fingerprint, extra) = hash(rank, buckets);
+        let start_of = |bucket: usize| usize::from(u16::from_le_bytes(words[bucket]));
+        let mut positions = start_of(bucket)..start_of(bucket + 1);
+        let fingerprints = &words[buckets + 1..];
+        // A window from the bucket's start rules out nearly every absent rank. The compiler turns this loop into a few
+        // vector instructions.
+        let window = fingerprints[positions.start..][..WINDOW].iter();
+        let is_in_window = window.fold(false, |is_found, &word| is_found | (u16::from_le_bytes(word) == fingerprint));
+        if !is_in_window && positions.len() <= WINDOW {
+            return false;
         }
-        // The compiler turns this into a few vector instructions. With no branch, the misses of many probes overlap.
-        let mut is_found = false;
-        for (at, &word) in fingerprints[..WINDOW].iter().enumerate() {
-            is_found |= (u16::from_le_bytes(word) == fingerprint) & ((at as u16) < len);
-        }
-        is_found
+        let extras = &fingerprints[start_of(buckets) + WINDOW..];
+        positions.any(|at| {
+            u16::from_le_bytes(fingerprints[at]) == fingerprint
+                && u16::from_le_bytes(extras[at / 4]) >> (at % 4 * 4) & 15 == extra
+        })
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
@@ -103,13 +128,13 @@ impl RankFilter {
     }
 }
 
-/// The bucket and the fingerprint of a rank. Checkpoints hold filters, so a change here needs a new `STATE_VERSION`.
+/// A rank's bucket, fingerprint and extra bits. Checkpoints hold filters, so a change here needs a new `STATE_VERSION`.
 #[inline]
-fn hash(rank: KeyRank, buckets: usize) -> (usize, u16) {
+fn hash(rank: KeyRank, buckets: usize) -> (usize, u16, u16) {
     let product = u128::from(rank as u64) * 0x9e37_79b9_7f4a_7c15;
     let mixed = (product as u64 ^ (product >> 64) as u64).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let bucket = ((mixed >> 40) * buckets as u64) >> 24;
-    (bucket as usize, (mixed >> 24) as u16)
+    (bucket as usize, (mixed >> 24) as u16, (mixed >> 20) as u16 & 15)
 }
 
 fn serialize_bytes<S: Serializer>(bytes: &Arc<[u8]>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -136,11 +161,11 @@ mod tests {
         for ranks in [scattered, evenly_spaced, clustered, dense, vec![5]] {
             let filter = RankFilter::new(&ranks);
             assert!(ranks.iter().all(|&rank| filter.may_hold(rank)));
-            assert!(8 * filter.heap_bytes() <= 19 * ranks.len());
+            assert!(8 * filter.heap_bytes() <= 23 * ranks.len());
 
             let probes = (0..400_000).map(|_| random.i64(filter.first..=filter.last));
             let false_positives = probes.filter(|rank| filter.may_hold(*rank) && ranks.binary_search(rank).is_err());
-            assert!(false_positives.count() < 100, "about 50 are expected");
+            assert!(false_positives.count() < 15, "about 3 are expected");
         }
     }
 }

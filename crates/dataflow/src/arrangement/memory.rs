@@ -33,7 +33,8 @@ pub struct MemoryBudget {
     used_bytes: AtomicUsize,
     /// The part of that which is the bodies of pages that could be evicted.
     loose_bytes: AtomicUsize,
-    /// The size of the bodies that are only on disk. Threads may report out of order, so for a moment it can be negative.
+    /// The size of the bodies that are only on disk. Threads may report out of order, so for a moment it can be
+    /// negative.
     cold_bytes: AtomicIsize,
     /// Counts the pages that have joined `evictable`.
     clock: AtomicU64,

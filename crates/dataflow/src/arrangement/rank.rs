@@ -17,8 +17,9 @@ const MIXED_BITS: u32 = 42;
 const STEP_BITS: u32 = 10;
 /// How many bits of the key's hash are added to the rank, if the key has only words.
 const SPREAD_BITS: u32 = 24;
-/// How many bits of the hash are added if the key has text, which only the hash tells apart.
-const SPREAD_BITS_WITH_TEXT: u32 = 32;
+/// How many bits of the hash are added if the key has text, which only the hash tells apart. A new key that has an old
+/// key's rank costs a read from disk. With 60 million keys in a worker, this width makes that one key in 1,100.
+const SPREAD_BITS_WITH_TEXT: u32 = 36;
 
 /// Computes the rank of each row's `key`. A key of one word is its own rank. Any other key's rank is the sum of its
 /// shifted words and the high bits of its hash. The low bits are avoided because they route rows to workers.

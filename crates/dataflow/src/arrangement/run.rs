@@ -17,6 +17,10 @@ use super::memory::MemoryBudget;
 use super::page::{PAGE_ROWS, Page, PageBody};
 use super::rank::KeyRank;
 
+/// How many filter probes are loaded ahead. Each needs up to three cache lines, and all must fit in the first-level
+/// cache.
+const PROBES_AT_ONCE: usize = 128;
+
 /// One sorted part of an arrangement. Once built it never changes, so other threads may read it, and checkpoints save
 /// it only once.
 #[derive(Debug)]
@@ -142,8 +146,8 @@ impl Run {
     }
 
     /// Looks up the ascending `ranks`, without reading the disk. For each one that is present, calls `found` with its
-    /// index in `ranks`, its page, and its rows in that page. A rank that spans several pages is reported once per page.
-    /// The rows are `None` if the page is on disk, in which case only its filter has said that it has the rank.
+    /// index in `ranks`, its page, and its rows in that page. A rank that spans several pages is reported once per
+    /// page. The rows are `None` if the page is on disk, in which case only its filter has said that it has the rank.
     ///
     /// Nearly all of the cost is cache misses, so each kind of load has a loop of its own, in which they overlap.
     #[inline]
@@ -206,19 +210,42 @@ impl Run {
         let mut page = 0;
         let mut index = 0;
         let mut len = 0;
+        let mut has_fingerprints = false;
         while let Some(&next) = ranks.get(index) {
             // Skip the pages that end before the next rank, and then the ranks that come before that page.
             page = gallop(page..self.outlines.len(), |page| self.outlines[page].0.last < next);
             let Some((filter, _)) = self.outlines.get(page) else { break };
             index = gallop(index..ranks.len(), |index| ranks[index] < filter.first);
+            has_fingerprints |= !filter.is_bitmap();
             for &rank in ranks[index..].iter().take_while(|&&rank| rank <= filter.last) {
                 likely[len] = (index as u32, page as u32);
-                len += usize::from(filter.may_hold(rank));
+                len += usize::from(!filter.is_bitmap() || filter.may_hold(rank));
                 index += 1;
             }
             page += 1;
         }
-        &likely[..len]
+        if !has_fingerprints {
+            return &likely[..len];
+        }
+
+        // Fingerprints take two dependent loads, which overlap with those of other probes only in a short loop.
+        let probe = |(index, page): (u32, u32)| (&self.outlines[page as usize].0, ranks[index as usize]);
+        let mut kept = 0;
+        for start in (0..len).step_by(PROBES_AT_ONCE) {
+            let probes = start..len.min(start + PROBES_AT_ONCE);
+            black_box(
+                likely[probes.clone()]
+                    .iter()
+                    .map(|&it| probe(it))
+                    .fold(0, |sum, (filter, rank)| sum ^ filter.warm(rank)),
+            );
+            for at in probes {
+                let (filter, rank) = probe(likely[at]);
+                likely[kept] = likely[at];
+                kept += usize::from(filter.may_hold(rank));
+            }
+        }
+        &likely[..kept]
     }
 
     /// Returns the first of `positions` at which `before` rejects the comparison of the row with `mark`. So
