@@ -37,6 +37,16 @@ fn a_worker_whose_disk_fills_while_state_is_spilled_costs_no_view() {
 }
 
 #[test]
+fn one_process_recovers_from_damaged_and_missing_files_of_state() {
+    keeps_its_promises(with_harm_to_state(options(Shape::Serve, 6)));
+}
+
+#[test]
+fn a_cluster_recovers_from_damaged_and_missing_files_of_state() {
+    keeps_its_promises(with_harm_to_state(options(Shape::Cluster, 7)));
+}
+
+#[test]
 fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
     keeps_its_promises(Options { faults: vec!["clock-jump".to_owned()], seconds: 0, ..options(Shape::Serve, 9) });
 }
@@ -75,6 +85,12 @@ fn the_suite_notices_when_batches_are_acknowledged_unsynced() {
 fn keeps_its_promises(options: Options) {
     let verdict = run(&options).unwrap();
     assert!(verdict.violations.is_empty(), "{verdict}");
+}
+
+/// The budget is so small that nearly every page is read from a file each time that it is needed.
+fn with_harm_to_state(options: Options) -> Options {
+    let faults = ["rot-state", "rot-state", "lose-state-file"].map(String::from).into();
+    Options { faults, memory: "1MiB".to_owned(), seconds: 30, ..options }
 }
 
 fn options(shape: Shape, seed: u16) -> Options {

@@ -1,5 +1,6 @@
 //! The protocol in which gateways and other workers send requests to a worker.
 
+use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -158,6 +159,26 @@ impl ReplicaConfig {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RestoreFailure {
     pub(crate) reason: String,
-    /// Whether the process's own disk would not take the checkpoint, in which case no other could be fetched either.
-    pub(crate) lacks_disk: bool,
+    pub(crate) obstacle: RestoreObstacle,
+}
+
+/// What kept a process from restoring a checkpoint, which decides what is tried next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RestoreObstacle {
+    /// The process's own disk would not take the checkpoint, so no other could be fetched either.
+    NoDiskSpace,
+    /// A file on the process's own disk was damaged and has been deleted. Another node may be able to supply it.
+    DamagedFile,
+    /// The checkpoint is unusable, or its holder did not deliver it.
+    Checkpoint,
+}
+
+impl From<io::ErrorKind> for RestoreObstacle {
+    fn from(kind: io::ErrorKind) -> Self {
+        match kind {
+            io::ErrorKind::StorageFull => Self::NoDiskSpace,
+            io::ErrorKind::InvalidData => Self::DamagedFile,
+            _ => Self::Checkpoint,
+        }
+    }
 }

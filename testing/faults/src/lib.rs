@@ -69,7 +69,7 @@ pub struct Options {
     /// Adds a Kafka source and two sinks, with a broker that is run from the jars in this folder. Needs `java`
     #[arg(long, value_name = "DIR", conflicts_with = "http")]
     pub kafka: Option<PathBuf>,
-    /// Only these faults [default: all that apply, but for lagging-view, slow-worker, full-worker, expensive-views, lose-every-disk and lying-disks]
+    /// Only these faults [default: all that apply, but for lagging-view, slow-worker, full-worker, expensive-views, rot-state, lose-state-file, lose-every-disk and lying-disks]
     #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(FAULTS.iter().map(|fault| fault.name)))]
     pub faults: Vec<String>,
     /// Decides the faults, their victims and the rows, though not the timing

@@ -1,8 +1,8 @@
 //! Saves a replica's state as it runs, so that a restart replays seconds of the log and recomputes nothing.
 //!
 //! A checkpoint has one part for each process. A part is a manifest that points into data files, which it shares with
-//! earlier parts. State consists of immutable runs and updates, so only the new ones are written. Workers read their cold
-//! pages from these same files, and after a restart every page is cold.
+//! earlier parts. State consists of immutable runs and updates, so only the new ones are written. Workers read their
+//! cold pages from these same files, and after a restart every page is cold.
 //!
 //! Invariant: a checkpoint only saves time, and is never the only copy of anything. Every byte is checked when it is
 //! read. A checkpoint with a defect that shows when it is opened is skipped. A page that proves damaged later ends the

@@ -32,8 +32,8 @@ const PIECE_BYTES: usize = 4 << 20;
 /// Records where the contents of the last saved or loaded part are stored, so that the next save can reuse them.
 #[derive(Default)]
 pub(crate) struct CheckpointLedger {
-    /// Where views' bases, runs, groups of updates and outbox chunks are stored, by the address of the object (for a group,
-    /// of its last update). The `Weak` keeps the allocator from reusing that address.
+    /// Where views' bases, runs, groups of updates and outbox chunks are stored, by the address of the object (for a
+    /// group, of its last update). The `Weak` keeps the allocator from reusing that address.
     stored: HashMap<usize, (Weak<dyn Any + Send + Sync>, Stored)>,
     /// The ranges of pages that have been written, by the address of their first page.
     stretches: HashMap<usize, Arc<SavedPages>>,

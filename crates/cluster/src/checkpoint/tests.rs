@@ -99,8 +99,8 @@ impl Bench {
 }
 
 impl CheckpointFolder {
-    /// Overwrites the bodies of all pages, and leaves sound whatever loading reads. Returns `false` if the folder has no
-    /// part, or one that lacks a file.
+    /// Overwrites the bodies of all pages, and leaves sound whatever loading reads. Returns `false` if the folder has
+    /// no part, or one that lacks a file.
     pub(crate) fn damage_every_page(&self) -> bool {
         let parts = self.names().filter_map(|name| PartId::from_name(&name));
         let Ok(parts) = parts.map(|part| self.open(part)).collect::<io::Result<Vec<_>>>() else { return false };

@@ -85,9 +85,8 @@ pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut S
             error
         }
         Ending::Failed(error) => error,
-        Ending::CannotRestore(RestoreFailure { reason, lacks_disk }) => {
-            skipped.lacks_disk = lacks_disk;
-            skipped.unusable.extend(config.start_from.as_ref().map(|choice| choice.checkpoint));
+        Ending::CannotRestore(RestoreFailure { reason, obstacle }) => {
+            config.start_from.as_ref().inspect(|choice| skipped.note_failure(choice.checkpoint, obstacle));
             Error::new(Code::Unavailable, format!("skipping a checkpoint: {reason}"))
         }
     }
@@ -170,7 +169,7 @@ async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -
             restored.map_err(|error| {
                 Ending::CannotRestore(RestoreFailure {
                     reason: format!("{checkpoint}, held by {sources:?}: {error}"),
-                    lacks_disk: error.kind() == std::io::ErrorKind::StorageFull,
+                    obstacle: error.kind().into(),
                 })
             })?
         }

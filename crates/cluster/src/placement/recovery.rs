@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::WorkerNode;
 use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, CheckpointId, Download, Incarnation, PartId, choose};
-use crate::protocol::{WorkerRequest, WorkerResponse};
+use crate::protocol::{RestoreObstacle, WorkerRequest, WorkerResponse};
 use deltaflow_model::CommitTime;
 
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -19,11 +19,26 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct SkippedCheckpoints {
     /// The checkpoints that could not be restored.
-    pub(super) unusable: HashSet<CheckpointId>,
+    unusable: HashSet<CheckpointId>,
     /// Other shards no longer have the exchange messages after this time, so no checkpoint at or before it can be used.
     pub(super) messages_lost_after: Option<CommitTime>,
     /// Whether the last attempt failed because a member's disk would not take the checkpoint that it was fetching.
-    pub(super) lacks_disk: bool,
+    lacks_disk: bool,
+    /// The checkpoints that have failed once because of a damaged file.
+    retried: HashSet<CheckpointId>,
+}
+
+impl SkippedCheckpoints {
+    /// Records that `checkpoint` could not be restored.
+    ///
+    /// A transfer leaves out the pieces that are here already, so it can fail through no fault of the sender's. It is
+    /// tried once more, since the alternative may be to compute every view again.
+    pub(super) fn note_failure(&mut self, checkpoint: CheckpointId, obstacle: RestoreObstacle) {
+        self.lacks_disk = obstacle == RestoreObstacle::NoDiskSpace;
+        if obstacle != RestoreObstacle::DamagedFile || !self.retried.insert(checkpoint) {
+            self.unusable.insert(checkpoint);
+        }
+    }
 }
 
 /// Chooses the checkpoint that a new replica starts from, or `None` if it is to start from the log's tables.
@@ -43,7 +58,9 @@ pub(super) async fn choose_start(
     loop {
         let mut held = parts_held(node, shard).await;
         held.retain(|(_, part)| Some(part.checkpoint.time) > skipped.messages_lost_after);
-        skipped.unusable.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
+        for checkpoints in [&mut skipped.unusable, &mut skipped.retried] {
+            checkpoints.retain(|id| held.iter().any(|(_, part)| part.checkpoint == *id));
+        }
         held.retain(|(holder, part)| !only_own_parts || members.get(part.process) == Some(holder));
         let choice = choose(replica, members, &held, &skipped.unusable);
         if choice.is_some() || node.host.place.is_whole() || !node.slot_assignment.has_senior(node).await {

@@ -104,6 +104,9 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("full-worker", Needs::DrivesInCluster, 0, degraded::full_worker),
     // This holds every process to `--memory`, which the other faults may have made it pass.
     fault("expensive-views", Needs::Nothing, 0, expensive::create_at_random),
+    // These two find little unless `--memory` is so small that pages are read from the checkpoints' files.
+    fault("rot-state", Needs::Nothing, 0, disks::rot_state),
+    fault("lose-state-file", Needs::Nothing, 0, disks::lose_state_file),
     // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
     fault("lying-disks", Needs::Drives, 0, drives::lie),

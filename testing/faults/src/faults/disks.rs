@@ -1,10 +1,11 @@
 //! Faults of disks.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use fastrand::Rng;
 use itertools::Itertools;
 use rustix::io::Errno;
 use rustix::process::Signal;
@@ -132,6 +133,37 @@ pub(super) fn rot(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.recover()?;
     // Only a node that starts has a way to say that it is whole again.
     nemesis.kill(&[store]);
+    Ok(())
+}
+
+/// Overwrites bytes all over the files that hold a running worker's pages. It finds out only as it reads them.
+pub(super) fn rot_state(nemesis: &mut Nemesis) -> Result<()> {
+    harm_state_files(nemesis, disk::damage_in_place)
+}
+
+/// Deletes about half of the files that hold a running worker's pages.
+pub(super) fn lose_state_file(nemesis: &mut Nemesis) -> Result<()> {
+    harm_state_files(nemesis, |file, rng| Ok(if rng.bool() { fs::remove_file(file) } else { Ok(()) }?))
+}
+
+/// Harms each data file of one worker's checkpoints. The worker then either runs on or is killed, and in neither case
+/// is it allowed to exit by itself.
+fn harm_state_files(nemesis: &mut Nemesis, harm: fn(&Path, &mut Rng) -> Result<()>) -> Result<()> {
+    let node = nemesis.victim(&["worker"]);
+    let folder = nemesis.node(node).data.join("checkpoints");
+    let has_extension = |file: &PathBuf, wanted: &str| file.extension().is_some_and(|extension| extension == wanted);
+    // A spare has no checkpoint, and the fault then does nothing.
+    wait_until(Duration::from_secs(10), || disk::files(&folder).iter().any(|file| has_extension(file, "manifest")));
+    nemesis.node(node).pause();
+    for file in disk::files(&folder).iter().filter(|file| has_extension(file, "data")) {
+        harm(file, &mut nemesis.rng)?;
+    }
+    if nemesis.rng.bool() {
+        nemesis.kill(&[node]);
+    } else {
+        nemesis.node(node).signal(Signal::CONT);
+        nemesis.sleep(1_000..3_000);
+    }
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! The operations on a node's folder that the disk faults use.
 
 use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -61,6 +61,16 @@ pub(crate) fn damage(file: &Path, how: Damage, rng: &mut Rng) -> Result<usize> {
     }
     overwrite(file, &bytes)?;
     Ok(place)
+}
+
+/// Overwrites a byte in every 20 KB or so of a file, which stays the same file to whoever has it open.
+pub(crate) fn damage_in_place(file: &Path, rng: &mut Rng) -> Result<()> {
+    let file = File::options().write(true).open(file)?;
+    let len = file.metadata()?.len();
+    for _ in 0..len.div_ceil(20_000) {
+        file.write_all_at(&[rng.u8(..)], rng.u64(..len))?;
+    }
+    Ok(file.sync_all()?)
 }
 
 pub(crate) fn overwrite(file: &Path, bytes: &[u8]) -> Result<()> {
