@@ -48,6 +48,9 @@ Damage now shows late, in a worker that is already answering. The page's checksu
 checkpoint again. A list of bad checkpoints would have to be stored, and to cover every later checkpoint that shares the page. So the damaged file is deleted instead. Every
 manifest that needs it then fails to open, in this process or the next, and the usual order of resort applies. `serve` starts its replica again without exiting.
 
+The new fault `rot-state` found that a merge could meet the damaged page inside a destructor of the trace, while the worker was already unwinding, which aborted the process.
+Merges now record such a failure, and the operator raises it outside the trace.
+
 ## Local files or shared storage
 
 State stays in files on the worker's disk. Shared storage was not built or measured, so this is a judgement from the figures above. A lookup that misses the cache holds

@@ -7,10 +7,12 @@
 
 use std::cell::{Ref, RefCell};
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_model::CommitTime;
+use deltaflow_model::containment::{contain, describe};
 use differential_dataflow::trace::implementations::spine_fueled::{Merger, SpineBatch};
 use timely::progress::frontier::AntichainRef;
 
@@ -48,6 +50,9 @@ pub(super) struct RunList {
     pub(super) is_compactable: bool,
     /// Why a merge failed. The runs are then left as they were, which is still correct, and are never merged again.
     pub(super) failure: Option<String>,
+    /// Why the disk could not supply a page for a merge. Unlike a `failure`, this is no view's fault, and ends the
+    /// worker.
+    pub(super) disk_failure: Option<String>,
 }
 
 impl RunBatch {
@@ -62,6 +67,7 @@ impl RunBatch {
             since: CommitTime::default(),
             is_compactable: false,
             failure: None,
+            disk_failure: None,
         }
         .into()
     }
@@ -78,7 +84,7 @@ impl RunBatch {
     #[inline]
     pub(super) fn run_list(&self) -> Ref<'_, RunList> {
         if self.0.borrow().merging.iter().any(|(_, merge)| merge.is_over()) {
-            self.0.borrow_mut().settle();
+            self.0.borrow_mut().without_unwinding(RunList::settle);
         }
         self.0.borrow()
     }
@@ -110,6 +116,18 @@ impl RunList {
         self.merging.last().filter(|_| self.runs.len() > MAX_RUNS).map(|(_, merge)| Arc::clone(merge))
     }
 
+    /// Does `work`, which may read pages, and records its failure in place of unwinding.
+    ///
+    /// The spine calls this module in the middle of its own changes, and also from the destructors of its readers and
+    /// its writer. To unwind from there would leave it broken, or abort the process.
+    fn without_unwinding(&mut self, work: fn(&mut Self)) {
+        match catch_unwind(AssertUnwindSafe(|| contain(|| work(self)))) {
+            Ok(Ok(())) => {}
+            Ok(Err(reason)) => self.failure = Some(reason),
+            Err(escalation) => self.disk_failure = Some(describe(&*escalation).to_owned()),
+        }
+    }
+
     fn settle(&mut self) {
         while let Some(at) = self.merging.iter().position(|(_, merge)| merge.is_over()) {
             self.finish(at);
@@ -121,7 +139,12 @@ impl RunList {
         let Self { runs, format, since, .. } = self;
         let is_due =
             || runs.len() >= format.fan_in || is_worth_merging(format, runs, *since, MAX_REWRITES_PER_DEAD_ROW);
-        if self.merging.is_empty() && self.failure.is_none() && runs.len() > 1 && is_due() {
+        if self.merging.is_empty()
+            && self.failure.is_none()
+            && self.disk_failure.is_none()
+            && runs.len() > 1
+            && is_due()
+        {
             let merge = Arc::new(Merge::new(format, runs, *since));
             self.merging.push((0..runs.len(), Arc::clone(&merge)));
             if merge.weight < MIN_BACKGROUND_WEIGHT { self.finish(0) } else { merge_thread::hand_over(&merge) }
@@ -164,8 +187,9 @@ impl Merger<RunBatch> for JoinedBatches {
             since: self.0,
             is_compactable: true,
             failure: older.failure.clone().or_else(|| newer.failure.clone()),
+            disk_failure: older.disk_failure.clone().or_else(|| newer.disk_failure.clone()),
         });
-        run_list.merge_if_due();
+        run_list.without_unwinding(RunList::merge_if_due);
     }
 
     fn done(self) -> Option<RunBatch> {

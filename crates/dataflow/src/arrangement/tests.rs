@@ -330,3 +330,25 @@ fn pages_keep_no_wide_row_in_memory_and_can_still_be_searched_within_one_key() {
     let [first, last] = [123, 345].map(|row| RowMark::of_row(snapshot.format(), rank, &rows, row, 2));
     assert!(tally(snapshot.between(&first, &last)) == tally([rows.slice(123..346)]));
 }
+
+#[test]
+fn a_merge_that_meets_a_lost_page_fails_the_worker_but_never_a_destructor() {
+    let memory = MemoryBudget::unbounded();
+    let format = || RunFormat::new(&[Layout::Word], &[0], &[]);
+    let saved = Arrangement::new(format(), &memory, CommitTime(0), Vec::new());
+    saved.apply(CommitTime(1), &serial_numbers(0..100));
+    // The run is opened from a file that has none of its bodies.
+    let directory = PageBlock::new(saved.latest().runs[0].pages()).unwrap().directory;
+    let directory: PageDirectory = postcard::from_bytes(&postcard::to_stdvec(&directory).unwrap()).unwrap();
+    let lease = Lease { file: PageFile::new(tempfile::tempfile().unwrap(), Default::default()), start: 0 };
+    let mut run = Run::new(&memory);
+    directory.open(&Arc::new(lease)).into_iter().for_each(|page| run.push_page(page));
+
+    let arrangement = Arrangement::new(format(), &memory, CommitTime(1), vec![Arc::new(run)]);
+    let reader = arrangement.reader(CommitTime(1));
+    (2..40).for_each(|time| _ = arrangement.apply(CommitTime(time), &serial_numbers(0..100)));
+    // Dropping the reader lets the runs merge.
+    drop(reader);
+    let failure = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| arrangement.merge_failure())).unwrap_err();
+    assert!(deltaflow_model::containment::describe(&*failure).contains("is damaged"));
+}

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltaflow_model::CommitTime;
+use deltaflow_model::containment::escalate;
 use differential_dataflow::operators::arrange::{TraceAgent, TraceWriter};
 use differential_dataflow::trace::implementations::spine_fueled::Spine;
 use differential_dataflow::trace::{Description, Span, Trace as _, TraceReader};
@@ -168,8 +169,13 @@ impl Trace {
         size
     }
 
-    /// Why a merge failed, if one has.
+    /// Why a merge failed, if one has. If the disk was the cause, this fails the worker instead.
     pub(super) fn merge_failure(&self) -> Option<String> {
+        let mut disk_failure = None;
+        self.for_each_run_list(|run_list| disk_failure = disk_failure.take().or_else(|| run_list.disk_failure.clone()));
+        if let Some(reason) = disk_failure {
+            escalate(reason);
+        }
         let mut failure = self.own.aged.borrow().failure().cloned();
         self.for_each_run_list(|run_list| failure = failure.take().or_else(|| run_list.failure.clone()));
         failure
