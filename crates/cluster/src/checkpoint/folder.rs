@@ -33,6 +33,9 @@ const READS_IN_FLIGHT: usize = 64;
 /// The manifest of a checkpoint part, followed by pieces that it points to, all still encoded and checksummed.
 pub(crate) type PieceStream = BoxStream<'static, io::Result<Bytes>>;
 
+/// Reads the piece at one position of a part's extents.
+type PieceReader = fn(&[(Arc<PageFile>, Extent)], usize) -> io::Result<Bytes>;
+
 /// A checkpoint part whose files are open, so that it can be read to the end even if a sweep deletes them.
 pub(super) struct OpenPart {
     pub(super) manifest: Bytes,
@@ -185,7 +188,7 @@ impl CheckpointFolder {
 impl OpenPart {
     /// Streams the manifest, and then what `read` gives for each position in the extents. A background thread reads
     /// ahead, and stops at the first error.
-    pub(super) fn stream(self, read: fn(&[(Arc<PageFile>, Extent)], usize) -> io::Result<Bytes>) -> PieceStream {
+    pub(super) fn stream(self, read: PieceReader) -> PieceStream {
         let (pass_on, mut pieces) = mpsc::channel(PIECES_READ_AHEAD);
         tokio::task::spawn_blocking(move || {
             // The whole part is moved here, so that its leases last until the reading ends.
