@@ -32,6 +32,29 @@ Beyond that it goes through an external merge sort. The result is immutable, so 
   the view again and again. Both now pin the history, within limits. Sending such a subscriber one difference, from its opening to the present, would
   have needed no history, but it would have moved changes away from their stamps.
 - **Blocks have a least size.** At first they shrank with the budget. Under a tiny budget a block then packed into far less than the 4 KiB that it takes on disk.
+- **A burst of events is limited by time.** It was limited to 64 batches, and during a wide change another view then waited 1.4 s. With a limit of 5 ms it waited 0.9 s.
+- **The limit on size had also stopped exploding joins.** Without it, the fault suite's view of 64 billion rows was not suspended, since the rule for a step that
+  does not end counted only the rows that operators take in. It now counts a view's output too.
+
+## What it did
+
+A view joined 50 million rows with one dimension row, under `--memory 2GiB`. A hundred subscribers then read it at 128 kB a second, two of whom later sped up and counted all the rows of its
+opening and of the change. Each figure is from one run, on a machine with 32 cores and a load average of 140 to 240, so the times say little.
+
+| peak resident MiB | `serve`, 4 workers | a worker of 12 nodes | a gateway of 12 nodes |
+| --- | --- | --- | --- |
+| Creating the view | 1,532 | 1,512 | 182 |
+| A hundred slow subscribers | 1,485 | 1,464 | 345 |
+| Changing every row, while in the cluster one replica was killed | 1,513 | 1,465 | 341 |
+| Rebuilding without checkpoints | 1,833 | 1,945 | 187 |
+| Restoring from a backup | 1,745 | 1,776 | 188 |
+
+Most of a worker's memory is the table's pages, which take whatever is free.
+
+## What is left
+
+The collector is one thread, and took 0.4 µs for each row, so it limits the speed of a wide change. A change that takes more than 100 s still gets its view suspended for lag. That
+happened on two shards on this busy machine, where the others took 50 to 75 s, and once 199 s. Another view's worst wait was 0.9 to 4 s, which has yet to be measured on a quiet machine.
 
 A subscriber still encodes a long line for itself, so a hundred subscribers cost a hundred times the CPU of one. Sharing the encoded pieces would help
 only those who read at the same speed.

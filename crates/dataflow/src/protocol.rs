@@ -98,9 +98,8 @@ pub enum EngineReport {
     /// dropped, since they will reach a time that they never complete. A view may be reported more than once, and even
     /// after it was dropped.
     ViewsFailed(Vec<(ViewId, String)>),
-    /// The changes to this view at one time have come to so many unpacked bytes in this shard, and may grow further. It
-    /// is reported only for large changes.
-    Growing(ViewId, usize),
+    /// A view's changes at one time are large in this shard, and may grow further.
+    Growing(ViewId, OutputSize),
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
     /// Every replica of the shard `to` needs this message in its [`Inbox`](crate::Inbox), or the equivalent message
@@ -135,6 +134,17 @@ pub enum EngineReport {
     /// The engine has failed: a peer process was lost, a table or the disk failed, or a panic could not be attributed
     /// to a view. Nothing more will be completed.
     Failed(String),
+}
+
+/// How much a view has produced so far for a time that is not yet complete.
+#[derive(Clone, Copy, Debug)]
+pub struct OutputSize {
+    /// The time of the changes.
+    pub time: CommitTime,
+    /// The number of rows, including those that will cancel.
+    pub rows: usize,
+    /// The unpacked size of the rows that have not cancelled yet.
+    pub bytes: usize,
 }
 
 /// A view's consolidated changes at one time, however many. Its whole content is its changes from empty.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_dataflow::{ChangeSet, Command, EngineReport, Opening};
+use deltaflow_dataflow::{ChangeSet, Command, EngineReport, Opening, OutputSize};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::Migration;
 use parking_lot::Mutex;
@@ -25,6 +25,8 @@ pub(super) struct Publisher {
     pub(super) applied: watch::Receiver<CommitTime>,
     sinks: Arc<Mutex<HashMap<ViewId, ReportSink>>>,
     failed: Arc<Mutex<Vec<(ViewId, String)>>>,
+    /// The largest output that each view has been seen to produce for a time that may be incomplete.
+    outputs: Arc<Mutex<HashMap<ViewId, OutputSize>>>,
 }
 
 /// Where a view's next report goes.
@@ -43,9 +45,11 @@ impl Publisher {
         let (note_applied, applied) = watch::channel(CommitTime::default());
         let sinks = Arc::default();
         let failed = Arc::default();
-        let publisher = Self { feed: feed.clone(), exchange: exchange.clone(), applied, sinks, failed };
+        let publisher =
+            Self { feed: feed.clone(), exchange: exchange.clone(), applied, sinks, failed, outputs: Arc::default() };
         let sinks = publisher.sinks.clone();
         let failed = publisher.failed.clone();
+        let outputs = publisher.outputs.clone();
         let publish = move |report| match report {
             EngineReport::Applied(time) => {
                 let period = |time: CommitTime| u128::from(time.0) / HEARTBEAT_EVERY.as_millis();
@@ -59,11 +63,16 @@ impl Publisher {
                 feed.pulse();
             }
             EngineReport::ViewsFailed(views) => failed.lock().extend(views),
-            // Rows may yet cancel, but a query that has made twice the limit is stopped before it fills the disk.
-            EngineReport::Growing(query, bytes) if query.0 >= FIRST_ID && bytes > 2 * MAX_ANSWER_BYTES => {
-                failed.lock().push((query, format!("its answer takes more than {} MiB", MAX_ANSWER_BYTES >> 20)));
+            EngineReport::Growing(view, size) => {
+                // Rows may yet cancel, but a query that has made twice the limit is stopped before it fills the disk.
+                if view.0 >= FIRST_ID && size.bytes > 2 * MAX_ANSWER_BYTES {
+                    failed.lock().push((view, format!("its answer takes more than {} MiB", MAX_ANSWER_BYTES >> 20)));
+                }
+                // Later times may grow too, but it is the one with the most rows that may never end.
+                let mut outputs = outputs.lock();
+                let largest = outputs.entry(view).or_insert(size);
+                *largest = std::cmp::max_by_key(*largest, size, |it| it.rows);
             }
-            EngineReport::Growing(..) => {}
             EngineReport::Message { to, message } => exchange.send(to, &message),
             EngineReport::Exchanged { sent_before, received_before } => {
                 exchange.note_progress(sent_before, received_before)
@@ -103,6 +112,13 @@ impl Publisher {
     /// The views and queries that the engine has given up on since the last call, and why.
     pub(super) fn take_failed(&self) -> Vec<(ViewId, String)> {
         std::mem::take(&mut self.failed.lock())
+    }
+
+    /// How many rows each view has produced for a time that is still `pending`, if they are many.
+    pub(super) fn output_rows(&self, pending: impl Fn(ViewId, CommitTime) -> bool) -> HashMap<ViewId, usize> {
+        let mut outputs = self.outputs.lock();
+        outputs.retain(|&view, size| pending(view, size.time));
+        outputs.iter().map(|(&view, size)| (view, size.rows)).collect()
     }
 
     pub(super) fn expect_answer(&self, query: ViewId, answer: oneshot::Sender<Result<Content>>) {

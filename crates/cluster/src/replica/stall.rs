@@ -48,6 +48,11 @@ impl Stall {
         Self { absorbed: absorbed().sum(), absorbed_by_busiest: absorbed().max().unwrap_or(0), table_rows, taken }
     }
 
+    /// Counts the `rows` that have left the view's last operator, which no other operator takes in.
+    pub(super) fn with_output(self, rows: usize) -> Self {
+        Self { absorbed_by_busiest: self.absorbed_by_busiest.max(rows), ..self }
+    }
+
     /// The reason to stop the view, if there is one.
     pub(super) fn over_budget(&self) -> Option<String> {
         let Self { absorbed_by_busiest: made, table_rows, taken, .. } = *self;
@@ -81,5 +86,11 @@ mod tests {
         assert!(!is_over(4_000, 100_000_000, 10));
         assert!(!is_over(1_000_000_000, 20_000_000_000, 86_400));
         assert!(!is_over(0, 100, 86_400));
+    }
+
+    #[test]
+    fn the_rows_that_leave_the_last_operator_count_too() {
+        let stall = Stall { absorbed: 0, absorbed_by_busiest: 0, table_rows: 4_000, taken: Duration::from_secs(60) };
+        assert!(stall.with_output(100_000_000).over_budget().is_some());
     }
 }

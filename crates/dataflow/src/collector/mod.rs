@@ -26,7 +26,7 @@ use crate::context::EngineContext;
 use crate::shard_exchange::ExchangeChannel;
 use crate::worker::WorkerCommand;
 use crate::worker_commands::WorkerCommands;
-use crate::{EngineReport, RowStore};
+use crate::{EngineReport, OutputSize, RowStore};
 
 /// Rows on their way to another shard take up to this many times their size on a disk: the sender keeps them in its
 /// outbox and in a checkpoint, and it receives as much from each of two replicas.
@@ -49,7 +49,7 @@ struct Collector {
     exports: HashMap<ViewId, Vec<SinkId>>,
     store: RowStore,
     /// The views whose changes at one time are large and have grown since the last report, with their size.
-    growing: BTreeMap<ViewId, usize>,
+    growing: BTreeMap<ViewId, OutputSize>,
     /// The views that have failed since the last report, and why.
     failed: Vec<(ViewId, String)>,
 }
@@ -92,8 +92,9 @@ pub(crate) fn run(
     commands: WorkerCommands,
     shared: &EngineContext,
 ) {
-    /// Events come in bursts, and one report serves for a whole burst.
-    const BURST: usize = 64;
+    /// Events come in bursts, and one report serves for a whole burst. The burst of a wide change never ends, so it is
+    /// cut off after a tenth of a tick.
+    const MAX_BURST: Duration = Duration::from_millis(5);
     let store = RowStore::new(&shared.memory);
     let router = Router::new(shared.place, workers, commands.clone(), &shared.memory);
     let mut collector = Collector {
@@ -118,7 +119,8 @@ pub(crate) fn run(
             first => first.ok(),
         };
         let began = Instant::now();
-        first.into_iter().chain(events.try_iter().take(BURST)).flatten().for_each(|event| collector.handle(event));
+        let more = std::iter::from_fn(|| (began.elapsed() < MAX_BURST).then(|| events.try_recv().ok())?);
+        first.into_iter().chain(more).flatten().for_each(|event| collector.handle(event));
         collector.report_views(began.elapsed(), report);
         timeout = collector.router.dispatch(report);
         collector.report_tables(report);
@@ -265,7 +267,10 @@ impl Collector {
         let sink = self.sinks.get_mut(&id).expect("a sink is announced before it is used");
         for (time, rows) in sink.incomplete.extract_if(..before, |_, _| true) {
             sink.incomplete_bytes -= rows.iter().map(Chunk::heap_bytes).sum::<usize>();
-            for (instance, rows) in split(&Chunk::concat(&rows).consolidate(), id.instance_width) {
+            // The pieces of a wide change are consolidated when they are sorted, unless they have to be sent first.
+            let is_consolidated = time < sink.frontier || !self.router.is_whole();
+            let rows = if is_consolidated { Chunk::concat(&rows).consolidate() } else { Chunk::concat(&rows) };
+            for (instance, rows) in split(&rows, id.instance_width) {
                 for reader in sink.readers.get(&instance).into_iter().flatten().filter(|reader| reader.from <= time) {
                     let view = self.views.get_mut(&reader.view).expect("a reader goes with its view");
                     if view.has_failed {
@@ -280,13 +285,16 @@ impl Collector {
                             // The view's owner sorts the rows, so there is no need to keep them here.
                             self.router.send_share_ahead(reader.view, time, &rows, share);
                             self.store.check_room(COPIES_OF_EXCHANGED_ROWS * share.sent_packed_bytes);
-                        } else {
+                        } else if is_consolidated {
                             share.sorter(&self.store, &rows).push_consolidated(rows.clone());
+                        } else {
+                            share.sorter(&self.store, &rows).push(rows.clone());
                         }
                     });
+                    share.produced_rows += rows.len();
                     let bytes = share.value_bytes();
                     if bytes > self.store.small_bytes() {
-                        self.growing.insert(reader.view, bytes);
+                        self.growing.insert(reader.view, OutputSize { time, rows: share.produced_rows, bytes });
                     }
                     if let Err(reason) = outcome {
                         view.has_failed = true;
@@ -312,7 +320,7 @@ impl Collector {
         }
         self.router.deliver_arrivals(&self.ticks, &mut completed);
         self.router.outputs.merge_some(merge_for, &mut completed);
-        std::mem::take(&mut self.growing).into_iter().for_each(|(id, bytes)| report(EngineReport::Growing(id, bytes)));
+        std::mem::take(&mut self.growing).into_iter().for_each(|(id, size)| report(EngineReport::Growing(id, size)));
         completed.into_iter().for_each(|(time, views)| report(EngineReport::Completed { time, views }));
     }
 
@@ -340,6 +348,9 @@ impl ViewState {
 
 /// Splits `rows` by instance. Returns the values of the first `width` columns with the remaining columns of their rows.
 fn split(rows: &Chunk, width: usize) -> Vec<(Vec<Value>, Chunk)> {
+    if width == 0 {
+        return Vec::from_iter((!rows.is_empty()).then(|| (Vec::new(), rows.clone())));
+    }
     let (firsts, instances) = rows.group(0..width);
     let mut shares = vec![Vec::new(); firsts.len()];
     rows.positions().zip(instances).for_each(|(row, instance)| shares[instance as usize].push(row));

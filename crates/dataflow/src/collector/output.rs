@@ -30,6 +30,8 @@ pub(super) struct PartialChanges {
     /// Rows of an error's code and message.
     pub(super) errors: Vec<Chunk>,
     error_bytes: usize,
+    /// How many rows the workers have produced.
+    pub(super) produced_rows: usize,
     /// Rows from the exchange that have yet to be given to the sorter.
     received: Vec<ReceivedRows>,
     /// The packed size of the rows that have been sent ahead to the view's owner.

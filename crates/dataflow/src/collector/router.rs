@@ -144,6 +144,11 @@ impl Router {
         }
     }
 
+    /// Whether this is the only shard.
+    pub(super) fn is_whole(&self) -> bool {
+        self.place.is_whole()
+    }
+
     /// Whether this shard's changes to `view` go through the exchange, on their way to being added up.
     pub(super) fn is_exchanged(&self, view: ViewId) -> bool {
         !self.unshared.contains(&view)

@@ -86,8 +86,12 @@ impl Driver {
         let rows = by_node(nodes(), |node| node.rows);
         let absorbed = by_node(nodes(), |node| node.absorbed as usize);
         let stalled = self.positions.iter().filter(|(_, (_, since))| *since < self.running);
-        let survey =
-            |(&id, &(_, since))| (id, Stall::of(&self.footprints[&id], &rows, &absorbed, self.running - since));
+        let is_pending = |view, time| self.positions.get(&view).is_some_and(|&(complete, _)| complete < Some(time));
+        let outputs = self.publisher.output_rows(is_pending);
+        let survey = |(&id, &(_, since))| {
+            let stall = Stall::of(&self.footprints[&id], &rows, &absorbed, self.running - since);
+            (id, stall.with_output(outputs.get(&id).copied().unwrap_or(0)))
+        };
         stalled.map(survey).collect()
     }
 
