@@ -24,3 +24,14 @@ values. The price is that the check must write a timestamp as the API does.
 **Loading a history that is already expiring.** The load used to need a guess of how long it would take, and a guess that was too short left a hole in the history.
 Now it goes on until it reaches the clock. Several lanes load each stretch together, manifests first and then scans. Without that wait, a lane that ran ahead would send scans
 whose manifests another lane had yet to send, and `scans_without_manifest` would grow with the drift between lanes.
+
+**Measurements.** A release build checked the ledger of a steady run with barcodes, in which 500 million scans were held after ten minutes of streaming. It was confined to 8 cores of a machine that others
+kept full, so the CPU time is the figure to go by. No run of 11.5 billion has been checked yet.
+
+| live parcels | CPU seconds | peak memory |
+| --- | --- | --- |
+| 2 million | 257 | 2.3 GB |
+| 100 million | 680 | 1.4 GB |
+
+**A wrong guess.** We took the pause between the load and the stream to be negligible. With two lanes it was 7 s, and a run that asked for 10 million scans held 9.66 million.
+A steady history is now 10 s longer than was asked for.

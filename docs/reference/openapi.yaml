@@ -389,6 +389,13 @@ components:
       properties:
         time: { $ref: "#/components/schemas/Time" }
         columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
+        notices:
+          description: Warnings about the cost of the views that the script created. It is absent if there are none.
+          type: array
+          items:
+            type: object
+            required: [message, hint]
+            properties: { message: { type: string }, hint: { type: string } }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
 
     Acknowledgement:

@@ -4,6 +4,8 @@ use deltaflow_model::Type;
 use deltaflow_scalar::Expr;
 use serde::{Deserialize, Serialize};
 
+use crate::Percentile;
+
 /// One call of an aggregate function. Its expressions read the input of the aggregation.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
@@ -38,6 +40,13 @@ pub enum AggregateFunction {
     List,
     /// The sum of partial counts or partial sums of integers, as a `bigint`. Only the planner uses it.
     Total,
+    /// The value at a position in the order of the values.
+    Percentile(Percentile),
+    /// The most frequent value.
+    Mode {
+        /// Whether the greatest of several equally frequent values is chosen, rather than the least.
+        descending: bool,
+    },
 }
 
 impl Aggregate {
@@ -91,7 +100,7 @@ impl AggregateFunction {
             (Self::Total, _) => (argument == Int8).then_some(Int8),
             (Self::List, _) => Some(Text),
             (Self::Min | Self::Max, Varchar(_)) => Some(Text),
-            (Self::Min | Self::Max, _) => Some(argument),
+            (Self::Min | Self::Max | Self::Percentile(_) | Self::Mode { .. }, _) => Some(argument),
         }
     }
 }

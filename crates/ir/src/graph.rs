@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltaflow_model::Layout;
 use serde::{Deserialize, Serialize};
 
-use crate::{JoinKind, Node, NodeId, Route, Tier, Top};
+use crate::{Band, JoinKind, Node, NodeId, Route, Tier, Top};
 
 /// A physical plan, for one query or many. Equal sub-plans have equal ids, and so are stored once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +77,7 @@ impl Graph {
             Node::Table(table) if !table.key.is_empty() => Some(table.key.clone()),
             Node::Arrange { key, .. } => Some(key.clone()),
             Node::List { .. } => Some((0..self.layouts(id).len() - 1).collect()),
+            Node::Percentiles { input, .. } => Some((0..self.layouts(input.node).len() - 1).collect()),
             Node::Sum { keys, .. } => Some((0..*keys).collect()),
             Node::Top { top: Top { group, .. }, .. } | Node::Number { group, .. } => Some(group.clone()),
             _ => None,
@@ -145,6 +146,16 @@ impl Graph {
             Node::Union(inputs) => self.layouts(inputs[0]).to_vec(),
             Node::Join { left, right, kind: JoinKind::Inner } => [self.layouts(*left), self.layouts(*right)].concat(),
             Node::Join { left, .. } => self.layouts(*left).to_vec(),
+            Node::BandJoin { points, intervals, .. } => {
+                let keys = self.arranged_by(*intervals).expect("a band join's inputs are arranged").len();
+                let intervals = self.layouts(*intervals);
+                let kept = Band::output_columns(keys, intervals.len()).map(|column| intervals[column]);
+                self.layouts(*points).iter().copied().chain(kept).collect()
+            }
+            Node::Percentiles { input, percentiles } => {
+                let (value, keys) = self.layouts(input.node).split_last().expect("percentiles are of a column");
+                [keys, &vec![*value; percentiles.len()], &vec![Layout::Word; 2 + percentiles.len()]].concat()
+            }
             Node::Arrange { input, .. } | Node::Distinct { input } | Node::Top { input, .. } | Node::List { input } => {
                 all_but(input.node, 0)
             }

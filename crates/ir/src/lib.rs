@@ -1,8 +1,8 @@
 //! The intermediate representations of a query, as plain data.
 //!
 //! A [`Relation`] is a logical plan: the binder produces it, and the catalog stores it. A [`Graph`] of [`Node`]s is a
-//! physical plan: the planner produces it, and workers run it. A [`Route`] and a [`Sharding`] say which worker and which
-//! shard each row belongs to.
+//! physical plan: the planner produces it, and workers run it. A [`Route`] and a [`Sharding`] say which worker and
+//! which shard each row belongs to.
 //!
 //! Invariant: nothing here plans or runs a query, so the log can store plans and partition rows without the planner.
 //!
@@ -14,6 +14,7 @@ mod choice;
 mod frames;
 mod graph;
 mod node;
+mod ordered;
 mod readers;
 mod relation;
 mod route;
@@ -27,6 +28,7 @@ pub use choice::{Choice, Parameters, QueryTemplate, SharedThresholds, SharingCan
 pub use frames::{Edge, Fold, Framed, Framing};
 pub use graph::Graph;
 pub use node::{JoinKind, Node, NodeId, Recursion, RoutedInput, Selection, ViewPlan};
+pub use ordered::{Band, BandEdge, Percentile, PercentileRounding};
 pub use relation::{JoinType, Operator, Relation, Window};
 pub use route::{Among, AssignedWorker, Route};
 pub use sharding::{Place, Sharding};

@@ -14,7 +14,7 @@ use deltaflow_model::{Layout, SortKey, Table, Value};
 use deltaflow_scalar::{Expr, Map, work};
 use serde::{Deserialize, Serialize};
 
-use crate::{AssignedWorker, Framing, Ranking, Route, Top};
+use crate::{AssignedWorker, Band, Framing, Percentile, Ranking, Route, Top};
 
 /// One operator of a physical plan. Each variant's comment describes the rows that it outputs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,6 +169,28 @@ pub enum Node {
         /// How much sooner that end comes here than in `longer`. It is positive.
         sooner_ms: u64,
     },
+    /// Matches each point with the intervals that have its key and contain it. It has no state.
+    ///
+    /// The output is the point's columns followed by the interval's, without its length class and its bounds.
+    BandJoin {
+        /// A [`Node::Arrange`] whose columns are the key, the point, and any others. No point is null.
+        points: NodeId,
+        /// A [`Node::Arrange`] whose columns are the key, the length class, the lower and the upper bound, and any
+        /// others.
+        intervals: NodeId,
+        /// Which bounds the intervals have.
+        band: Band,
+    },
+    /// For each group: its key columns, and each percentile of the values in the last column, leaving out nulls.
+    ///
+    /// The operator's own state follows: the number of rows, the number of values, and for each percentile the number
+    /// of values below it.
+    Percentiles {
+        /// The rows, which are grouped by all columns but the last.
+        input: RoutedInput,
+        /// The percentiles to compute.
+        percentiles: Vec<Percentile>,
+    },
 }
 
 /// Follows edges from some seed rows until no new row can be reached.
@@ -249,9 +271,11 @@ impl Node {
             Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![*input],
             Self::SharedTemporal { input, longer, .. } => vec![*input, *longer],
             Self::Union(inputs) => inputs.clone(),
-            Self::Join { left, right, .. } => vec![*left, *right],
+            Self::Join { left, right, .. } | Self::BandJoin { points: left, intervals: right, .. } => {
+                vec![*left, *right]
+            }
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![input.node],
-            Self::Top { input, .. } | Self::Number { input, .. } => vec![input.node],
+            Self::Top { input, .. } | Self::Number { input, .. } | Self::Percentiles { input, .. } => vec![input.node],
             Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => vec![input.node],
             Self::Series { input, .. } | Self::Broadcast { input } | Self::OnWorker { input, .. } => vec![*input],
         }
@@ -261,7 +285,9 @@ impl Node {
     pub fn route(&self) -> Option<&Route> {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(&input.route),
-            Self::Top { input, .. } | Self::Number { input, .. } => Some(&input.route),
+            Self::Top { input, .. } | Self::Number { input, .. } | Self::Percentiles { input, .. } => {
+                Some(&input.route)
+            }
             Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => Some(&input.route),
             _ => None,
         }
@@ -271,7 +297,7 @@ impl Node {
     pub fn input_mut(&mut self) -> Option<&mut RoutedInput> {
         match self {
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => Some(input),
-            Self::Top { input, .. } | Self::Number { input, .. } => Some(input),
+            Self::Top { input, .. } | Self::Number { input, .. } | Self::Percentiles { input, .. } => Some(input),
             Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => Some(input),
             _ => None,
         }
@@ -286,9 +312,11 @@ impl Node {
             Self::Repeat { input } | Self::Temporal { input } | Self::Clock { input, .. } => vec![input],
             Self::SharedTemporal { input, longer, .. } => vec![input, longer],
             Self::Union(inputs) => inputs.iter_mut().collect(),
-            Self::Join { left, right, .. } => vec![left, right],
+            Self::Join { left, right, .. } | Self::BandJoin { points: left, intervals: right, .. } => vec![left, right],
             Self::Arrange { input, .. } | Self::Distinct { input } | Self::Sum { input, .. } => vec![&mut input.node],
-            Self::Top { input, .. } | Self::Number { input, .. } => vec![&mut input.node],
+            Self::Top { input, .. } | Self::Number { input, .. } | Self::Percentiles { input, .. } => {
+                vec![&mut input.node]
+            }
             Self::Window { input, .. } | Self::Recursion { input, .. } | Self::List { input } => vec![&mut input.node],
             Self::Series { input, .. } | Self::Broadcast { input } | Self::OnWorker { input, .. } => vec![input],
         };

@@ -106,7 +106,7 @@ fn max_branches_in_plan(graph: &Graph) -> usize {
 }
 
 /// Puts a table in place of each materialized view, whose own plan was paid for when the view was created.
-fn with_views_as_tables(relation: &Relation) -> Relation {
+pub(crate) fn with_views_as_tables(relation: &Relation) -> Relation {
     relation.rewrite(|_, operator| match operator {
         Operator::View { id, types } => {
             let field = |ty: Type| Field { name: String::new(), ty, nullable: true };

@@ -70,7 +70,7 @@ impl Estimate {
             }
             Node::Distinct { .. } => inputs[0].grouped(inputs[0].distinct.len()),
             Node::Sum { keys, .. } => inputs[0].grouped(*keys),
-            Node::List { .. } => inputs[0].grouped(inputs[0].distinct.len() - 1),
+            Node::List { .. } | Node::Percentiles { .. } => inputs[0].grouped(inputs[0].distinct.len() - 1),
             Node::Top { top, .. } => {
                 let groups = inputs[0].combinations(&top.group).unwrap_or(inputs[0].rows);
                 Self { rows: inputs[0].rows.min(groups * top.limit.max(1) as f64), ..inputs[0].clone() }
@@ -227,7 +227,8 @@ fn compared_with_literal(term: &Expr) -> Option<usize> {
     }
 }
 
-/// The estimated work per second of each node that `roots` need. The unit is the work of passing one row through a join.
+/// The estimated work per second of each node that `roots` need. The unit is the work of passing one row through a
+/// join.
 pub(crate) fn work_by_node(
     graph: &Graph,
     roots: impl IntoIterator<Item = NodeId>,
@@ -248,7 +249,7 @@ pub(crate) fn work_by_node(
         let taken: f64 = node.inputs().iter().map(|input| facts[input].estimate.rate).sum();
         let given = own.estimate.rate;
         let units = match (node, node.route()) {
-            (Node::Join { .. }, _) => taken + given,
+            (Node::Join { .. } | Node::BandJoin { .. }, _) => taken + given,
             (Node::Sum { .. } | Node::Distinct { .. }, _) => taken * EVALUATE + given * STORE,
             (Node::Temporal { .. } | Node::Clock { .. }, _) | (_, Some(Route::Stay)) => taken * STORE,
             (_, Some(Route::All)) => taken * STORE * WORKERS,

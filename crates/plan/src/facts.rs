@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use deltaflow_ir::{
-    AssignedWorker, Expiry, Graph, JoinKind, Node, NodeId, Ranking, Route, RoutedInput, Statistics, TableStatistics,
-    Top,
+    AssignedWorker, Band, Expiry, Graph, JoinKind, Node, NodeId, Ranking, Route, RoutedInput, Statistics,
+    TableStatistics, Top,
 };
 use deltaflow_model::{Table, Value};
 use deltaflow_scalar::{Expr, Map};
@@ -90,6 +90,18 @@ impl Facts {
                 facts(*left).joined(&key(*left), facts(*right), &key(*right))
             }
             Node::Join { left, .. } => Self { only_expires: false, ..facts(*left).clone() },
+            Node::BandJoin { points, intervals, .. } => {
+                let key = graph.arranged_by(*points).expect("a band join's inputs are arranged");
+                let kept = Vec::from_iter(Band::output_columns(key.len(), graph.layouts(*intervals).len()));
+                let intervals = facts(*intervals);
+                let nullable = kept.iter().map(|&column| intervals.nullable[column]).collect();
+                let output = Self { nullable, ..intervals.moved(|column| kept.iter().position(|&at| at == column)) };
+                facts(*points).joined(&key, &output, &key)
+            }
+            Node::Percentiles { input, .. } => {
+                let keys = graph.layouts(input.node).len() - 1;
+                routed(input).grouped(keys, keys).extended(width, true)
+            }
             Node::Distinct { input } => routed(input).grouped(width, width),
             Node::Sum { input, keys, .. } => Self { only_expires: false, ..routed(input).grouped(*keys, width) },
             Node::List { input } => routed(input).grouped(width - 1, width - 1).extended(width, true),

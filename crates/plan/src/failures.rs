@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_ir::{Graph, JoinKind, Node, NodeId, Route, RoutedInput};
+use deltaflow_ir::{Band, Graph, JoinKind, Node, NodeId, Route, RoutedInput};
 use deltaflow_scalar::{Expr, Map};
 
 use crate::exprs::{as_column, inline, opaque_columns};
@@ -64,7 +64,19 @@ fn blame_inputs(graph: &Graph, id: NodeId, blame: &Blame) -> Vec<(NodeId, Blame)
             };
             vec![(*left, moved(&|column| (column < split).then_some(column))), (*right, moved(&on_right))]
         }
-        Node::Sum { input, .. } | Node::Top { input, .. } | Node::Number { input, .. } | Node::List { input } => {
+        Node::BandJoin { points, intervals, .. } => {
+            let keys = graph.arranged_by(*points).unwrap_or_default().len();
+            let split = graph.layouts(*points).len();
+            let kept = Vec::from_iter(Band::output_columns(keys, graph.layouts(*intervals).len()));
+            let of_intervals =
+                |column: usize| if column < keys { Some(column) } else { Some(kept[column.checked_sub(split)?]) };
+            vec![(*points, moved(&|column| (column < split).then_some(column))), (*intervals, moved(&of_intervals))]
+        }
+        Node::Sum { input, .. }
+        | Node::Top { input, .. }
+        | Node::Number { input, .. }
+        | Node::List { input }
+        | Node::Percentiles { input, .. } => {
             let group = graph.arranged_by(id).unwrap_or_default();
             vec![(input.node, moved(&|column| group.contains(&column).then_some(column)))]
         }

@@ -6,9 +6,9 @@
 //!                                 columns                   or narrow         come from
 //! ```
 //!
-//! Start reading at [`Planner::follow`]. Decisions that depend on other views or on the data are made beforehand by [`choose_plans`],
-//! and recorded in the catalog. Nothing here does I/O or reads a clock, so the same catalog always gives the same
-//! nodes. The plans' data types are in `deltaflow_ir`.
+//! Start reading at [`Planner::follow`]. Decisions that depend on other views or on the data are made beforehand by
+//! [`choose_plans`], and recorded in the catalog. Nothing here does I/O or reads a clock, so the same catalog always
+//! gives the same nodes. The plans' data types are in `deltaflow_ir`.
 
 mod choice;
 mod clock;
@@ -19,12 +19,14 @@ mod exprs;
 mod facts;
 mod failures;
 mod lower;
+mod notices;
 mod parameterized;
 mod planner;
 mod prepare;
 mod replan;
 mod rescale;
 mod sharding;
+mod shortcuts;
 mod statistics;
 mod windows;
 
@@ -32,6 +34,7 @@ pub use choice::{choose_plans, choose_plans_with_threshold};
 pub use cost::{check_cost, check_heights, check_union_branches};
 pub use explain::{ExplainOptions, NodeLabels, OperatorUsage, explain};
 pub use lower::aggregate_over_frame;
+pub use notices::{CostNotice, cost_notices};
 pub use planner::{Migration, Planner};
 pub use replan::propose_replan;
 pub use rescale::rescaling_routes;

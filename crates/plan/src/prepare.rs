@@ -1,7 +1,8 @@
 //! Rewrites a bound query into the form that the rest of the planner expects.
 //!
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
-//! it, a costly select list is computed after its `LIMIT`, and a [`Operator::Number`] whose ranks are only wanted up to some bound reads a [`Operator::Top`].
+//! it, a costly select list is computed after its `LIMIT`, and a [`Operator::Number`] whose ranks are only wanted up to
+//! some bound reads a [`Operator::Top`].
 
 use deltaflow_ir::{JoinType, Operator, Relation, Window};
 use deltaflow_model::{CommitTime, Type, Value};
@@ -9,6 +10,7 @@ use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
 use crate::exprs::{as_column, conjuncts};
+use crate::shortcuts::{aggregate_before_clock, limit_early};
 
 /// Puts `relation` in normal form. If `now` is given, it replaces every `now()`.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
@@ -26,9 +28,14 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
                 let right = cap_all(right, left.width(), &terms);
                 left.join(right, kind, Expr::and(terms))
             }
-            Operator::Top { input, window, offset, limit: Some(limit) } if window.group.is_empty() => {
-                limit_first(input, window, offset, limit)
+            Operator::Top { input, window, offset, limit: Some(limit) } => {
+                let input = limit_early(input, &window, offset.saturating_add(limit));
+                if window.group.is_empty() {
+                    return limit_first(input, window, offset, limit);
+                }
+                Operator::Top { input, window, offset, limit: Some(limit) }.into()
             }
+            Operator::Aggregate { input, keys, aggregates } => aggregate_before_clock(input, keys, aggregates),
             other => other.into(),
         }
     })
@@ -106,7 +113,7 @@ fn cap_all(relation: Relation, first: usize, terms: &[Expr]) -> Relation {
 /// If `column` is a rank that a `Number` computes, limits that operator's input to the first `max` ranks.
 ///
 /// This turns `WHERE rank <= 3` into a top-3 below the `Number`, which then ranks three rows of each group and not all.
-fn cap(relation: &Relation, column: usize, max: u64) -> Option<Relation> {
+pub(crate) fn cap(relation: &Relation, column: usize, max: u64) -> Option<Relation> {
     Some(match relation.operator() {
         Operator::Number { input, window } if column == input.width() => {
             let top = Operator::Top { input: input.clone(), window: window.clone(), offset: 0, limit: Some(max) };

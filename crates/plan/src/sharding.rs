@@ -44,7 +44,7 @@ impl Rewriting<'_> {
         self.facts.insert(id, Facts::of(id, self.old, &Statistics::new(), |input| &self.facts[&input]));
         let node = self.old.node(id);
         let new = match node {
-            Node::Join { .. } | Node::Union(_) => {
+            Node::Join { .. } | Node::BandJoin { .. } | Node::Union(_) => {
                 let tier = self.meeting_place(node);
                 let node = node.with_inputs(|input| self.brought_to(tier, input));
                 self.new.add(node)
@@ -54,8 +54,8 @@ impl Rewriting<'_> {
         self.rewritten.insert(id, new);
     }
 
-    /// Moves a node to the merging tier if its output is probably much smaller than its input. A node's tier must not depend
-    /// on one view's statistics, so the guess goes by the kind of operator. A wrong guess only costs speed.
+    /// Moves a node to the merging tier if its output is probably much smaller than its input. A node's tier must not
+    /// depend on one view's statistics, so the guess goes by the kind of operator. A wrong guess only costs speed.
     fn suited_tier(&self, node: &Node) -> Tier {
         let from = node.inputs().first().map_or(Tier::Every, |&input| self.tier(input));
         let is_table = |id| matches!(self.old.node(id), Node::Table(_));

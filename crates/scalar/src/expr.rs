@@ -183,7 +183,7 @@ impl Expr {
     /// Converts values that will be compared with each other, so that they are equal exactly when their stored bytes
     /// are. Numerics whose scales are all known are padded to the largest scale, which usually changes only the
     /// literals.
-    pub(crate) fn canonical_together(all: Vec<Self>) -> Vec<Self> {
+    pub fn canonical_together(all: Vec<Self>) -> Vec<Self> {
         let scales: Option<Vec<i32>> = all.iter().map(|each| scale_of(each.ty())).collect();
         let largest = scales.and_then(|scales| scales.into_iter().max());
         let canonical = |each: Self| match (each.ty(), largest) {

@@ -26,7 +26,7 @@ impl Expr {
 fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
     use Function::*;
     match function {
-        Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical => true,
+        Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical | LengthClass => true,
         FitLength | Raise(_) => false,
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),

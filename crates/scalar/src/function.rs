@@ -62,6 +62,9 @@ pub enum Function {
     List(ListFunction),
     /// A function of arrays.
     Array(ArrayFunction),
+    /// The number of bits in the distance from one word up to another, or zero if the second is not greater. A band
+    /// join sorts its intervals by it.
+    LengthClass,
 }
 
 /// The functions of arrays, which have one dimension.

@@ -127,3 +127,41 @@ async fn assert_cheap(engine: &Client) {
     let updates: u64 = counts.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum();
     assert!((1..MAX_UPDATES).contains(&updates), "the views took {updates} updates");
 }
+
+#[tokio::test]
+async fn a_view_in_which_one_row_costs_the_whole_table_is_created_with_a_notice() {
+    let engine = Engine::with("CREATE TABLE s (id bigint PRIMARY KEY, g int, v int, ts timestamptz)").await;
+    let ranks = Some("rank or running total of every later row");
+    let views = [
+        ("SELECT q, max(v) FROM (SELECT v, ntile(4) OVER (ORDER BY v) AS q FROM s) t GROUP BY q", ranks),
+        (
+            "SELECT v FROM (SELECT v, row_number() OVER (ORDER BY v) AS r, count(*) OVER () AS n FROM s) t
+              WHERE r = (n + 1) / 2",
+            ranks,
+        ),
+        (
+            "SELECT g, min(v) FROM (SELECT g, v, cume_dist() OVER (PARTITION BY g ORDER BY v) AS c FROM s) t
+              WHERE c >= 0.95 GROUP BY g",
+            ranks,
+        ),
+        ("SELECT v FROM s ORDER BY v OFFSET 500000 LIMIT 1", Some("OFFSET")),
+        ("SELECT g, avg(now() - ts) FROM s GROUP BY g", Some("every tick")),
+        ("SELECT count(*) FROM s WHERE v % 7 <> (SELECT count(*) FROM s) % 7", Some("every row of the other side")),
+        ("SELECT g, percentile_cont(0.5) WITHIN GROUP (ORDER BY v), max(now() - ts) FROM s GROUP BY g", None),
+        ("SELECT count(*) FROM s WHERE v > (SELECT avg(v) FROM s)", None),
+        ("SELECT id, count(*) OVER () FROM s ORDER BY id LIMIT 10", None),
+        ("SELECT id, rank() OVER (ORDER BY v) AS r FROM s ORDER BY r LIMIT 10", None),
+        ("SELECT g, count(*), count(*) / sum(count(*)) OVER () AS share FROM s GROUP BY g", None),
+    ];
+    for (number, (view, problem)) in views.into_iter().enumerate() {
+        let answer = engine.sql(&format!("CREATE MATERIALIZED VIEW v{number} AS {view}")).await.expect(200);
+        let notices = answer.get("notices").map(ToString::to_string);
+        assert_eq!(notices.is_some(), problem.is_some(), "{view}: {notices:?}");
+        assert!(notices.unwrap_or_default().contains(problem.unwrap_or_default()), "{view}: {answer}");
+    }
+
+    let create = "CREATE MATERIALIZED VIEW ages AS SELECT avg(now() - ts) FROM s";
+    let output = crate::postgres::psql(&engine, "", &[create]).output().await.unwrap();
+    let printed = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && printed.contains(r#"NOTICE:  00000: in materialized view "ages""#), "{printed}");
+}

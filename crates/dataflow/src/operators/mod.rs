@@ -4,15 +4,17 @@
 //! proportional to the rows that change, not to the rows that it holds. It keeps all its state in [`Arrangement`]s, and
 //! knows nothing of other workers.
 //!
-//! Invariant: an operator does its work as its output is drawn, and each piece takes little time and memory. What cannot
-//! be divided reserves its memory first (`workspace`).
+//! Invariant: an operator does its work as its output is drawn, and each piece takes little time and memory. What
+//! cannot be divided reserves its memory first (`workspace`).
 
 mod arrange;
+mod band_join;
 mod clock;
 mod distinct;
 mod join;
 mod list;
 mod number;
+mod percentiles;
 mod piece_sizer;
 mod ranking;
 mod recursion;
@@ -93,8 +95,8 @@ pub(crate) enum Intake {
     AsItComes,
     /// Times in order, beginning before they are complete. Retractions come after the additions that they undo.
     InParts,
-    /// Like [`InParts`](Self::InParts), but only once a time is complete, and the operator is told which part is the last. This is for
-    /// operators that would redo much of their work for each part.
+    /// Like [`InParts`](Self::InParts), but only once a time is complete, and the operator is told which part is the
+    /// last. This is for operators that would redo much of their work for each part.
     WholeTimes,
     /// Times in order, once they are complete. Chunks come as they were sent, in the order in which they were.
     InOrder,
@@ -114,12 +116,14 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<RunFormat> {
         Node::Distinct { .. } => vec![distinct::format(layouts)],
         Node::Sum { keys, .. } => vec![sum::format(layouts, *keys)],
         Node::List { .. } => list::formats(layouts),
+        Node::Percentiles { input, .. } => percentiles::formats(layouts, graph.layouts(input.node)),
         Node::Top { top, .. } => top::formats(layouts, top),
         Node::Number { group, order, .. } => vec![RunFormat::new(layouts, group, order)],
         Node::Window { framing, .. } => vec![window::format(layouts, framing)],
         Node::Recursion { input, recursion } => recursion::formats(graph.layouts(input.node), recursion),
         Node::Constant { .. } | Node::Map { .. } | Node::Failures { .. } | Node::Series { .. } => Vec::new(),
         Node::Repeat { .. } | Node::Union(_) | Node::Join { .. } | Node::SharedTemporal { .. } => Vec::new(),
+        Node::BandJoin { .. } => Vec::new(),
         Node::Broadcast { .. } | Node::OnWorker { .. } => Vec::new(),
     }
 }
@@ -155,6 +159,11 @@ pub(crate) fn build<'a>(
             let [left, right] = [left, right].map(|&side| arrangements(side)[0].reader(now));
             Box::new(join::JoinOperator::new(left, right, *kind))
         }
+        Node::BandJoin { points, intervals, band } => {
+            let [points, intervals] = [points, intervals].map(|&side| arrangements(side)[0].reader(now));
+            Box::new(band_join::BandJoinOperator { points, intervals, band: *band })
+        }
+        Node::Percentiles { percentiles, .. } => Box::new(percentiles::PercentilesOperator::new(percentiles, own)),
         node @ (Node::Constant { .. }
         | Node::Map { .. }
         | Node::Failures { .. }
@@ -201,7 +210,8 @@ pub(crate) fn content(
         Node::Distinct { .. } => Box::new(state(id).scan().map(|counts| distinct::content(&counts))),
         Node::Join { left, right, kind } => join::content(&state(*left), state(*right), *kind),
         Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => Box::new(state(id).scan()),
-        Node::Recursion { .. } | Node::List { .. } => Box::new(state(id).scan()),
+        Node::BandJoin { points, intervals, band } => band_join::content(&state(*points), state(*intervals), *band),
+        Node::Recursion { .. } | Node::List { .. } | Node::Percentiles { .. } => Box::new(state(id).scan()),
         Node::Window { framing, .. } => {
             let calls = framing.calls.len();
             Box::new(state(id).scan().map(move |rows| window::output(&rows, calls)))
@@ -222,6 +232,7 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
     match graph.node(id) {
         Node::Table(table) => table::content(table, &state[0], now),
         Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::List { .. } => Box::new(fullest.scan()),
+        Node::Percentiles { .. } => Box::new(fullest.scan()),
         Node::Top { .. } => {
             let format = std::sync::Arc::clone(fullest.format());
             Box::new(fullest.scan().map(move |rows| top::present(&format, rows, now)))

@@ -11,6 +11,7 @@ use serde_json::json;
 use crate::budget::Allowance;
 use crate::listing::RowListing;
 use crate::read::{Answer, outward};
+use crate::session::SqlNotice;
 
 const PIECE_BYTES: usize = 128 << 10;
 
@@ -27,8 +28,13 @@ struct AnswerPieces {
 ///
 /// If the rows cannot be read after the first piece, the connection is broken off, so the client cannot mistake what it
 /// has for the whole answer.
-pub(super) async fn respond(answer: Answer, bigints: Bigints, room: Option<Allowance>) -> Result<Response> {
-    let opening = opening(&answer);
+pub(super) async fn respond(
+    answer: Answer,
+    notices: &[SqlNotice],
+    bigints: Bigints,
+    room: Option<Allowance>,
+) -> Result<Response> {
+    let opening = opening(&answer, notices);
     let listing = RowListing::new(&answer.rows);
     let pieces = AnswerPieces { fields: answer.fields, bigints, listing, has_rows: false, _room: room };
     let body = match pieces.write(opening).await? {
@@ -63,11 +69,15 @@ impl AnswerPieces {
     }
 }
 
-fn opening(Answer { time, fields, .. }: &Answer) -> Vec<u8> {
+fn opening(Answer { time, fields, .. }: &Answer, notices: &[SqlNotice]) -> Vec<u8> {
     let columns: Vec<_> =
         fields.iter().map(|field| json!({"name": field.name, "type": outward(field.ty).to_string()})).collect();
     let mut out = format!(r#"{{"time":{time},"columns":"#).into_bytes();
     json::any(&columns, &mut out);
+    if !notices.is_empty() {
+        out.extend_from_slice(br#","notices":"#);
+        json::any(notices, &mut out);
+    }
     out.extend_from_slice(br#","rows":["#);
     out
 }

@@ -156,7 +156,7 @@ async fn read_view(
             answer => {
                 let answer = answer.map_err(HttpFailure::of_view)?;
                 let room = gateway.room_to_send(&caller, &answer.rows)?;
-                return Ok(answer::respond(answer, options.bigint, room).await?);
+                return Ok(answer::respond(answer, &[], options.bigint, room).await?);
             }
         }
     }

@@ -40,13 +40,12 @@ pub(super) async fn run(
     let script = body::read(request, session::MAX_SCRIPT_BYTES, &mut allowance).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
-    let answer = run_script(script, SqlSession::new(gateway, caller, Settings::default()))
-        .await
-        .map_err(HttpFailure::of_statement)?;
-    Ok(answer::respond(answer, options.bigint, None).await?)
+    let mut session = SqlSession::new(gateway, caller, Settings::default());
+    let answer = run_script(script, &mut session).await.map_err(HttpFailure::of_statement)?;
+    Ok(answer::respond(answer, &session.notices, options.bigint, None).await?)
 }
 
-async fn run_script(script: String, mut session: SqlSession) -> Result<Answer> {
+async fn run_script(script: String, session: &mut SqlSession) -> Result<Answer> {
     let calls = session.parse(script).await?;
     let Some((last, earlier)) = calls.split_last() else {
         return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));

@@ -1,7 +1,8 @@
 //! Runs one statement and sends its result, for both the simple and the extended protocol.
 
 use deltaflow_model::{Field, Result};
-use futures::FutureExt;
+use futures::{FutureExt, SinkExt};
+use pgwire::error::ErrorInfo;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::extendedquery::PortalSuspended;
 
@@ -11,13 +12,21 @@ use super::rows::{Formats, PIECE_BYTES};
 use super::socket::Stop;
 use super::subscribe;
 use crate::read::Answer;
-use crate::session::{StatementCall, StatementOutcome};
+use crate::session::{SqlNotice, StatementCall, StatementOutcome};
+
+/// The SQLSTATE of a notice.
+const SUCCESSFUL_COMPLETION: &str = "00000";
 
 impl Connection {
     /// Runs one statement, including the data of a `COPY FROM`. A request commits before its last statement is
     /// answered, so that a client is never told "UPDATE 1" and then that the commit failed.
     pub(super) async fn run_call(&mut self, call: &StatementCall, is_last: bool) -> Result<StatementOutcome, Stop> {
         let outcome = if is_last { self.session.execute_last(call).await? } else { self.session.execute(call).await? };
+        for SqlNotice { message, hint } in std::mem::take(&mut self.session.notices) {
+            let mut info = ErrorInfo::new("NOTICE".into(), SUCCESSFUL_COMPLETION.into(), message);
+            info.hint = Some(hint.into());
+            self.socket.feed(Backend::NoticeResponse(info.into())).await?;
+        }
         let StatementOutcome::CopyIn(copy) = outcome else { return Ok(outcome) };
         let count = self.copy_in(copy).await?;
         if is_last {

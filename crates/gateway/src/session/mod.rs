@@ -2,8 +2,8 @@
 //!
 //! Invariant: what a transaction defines and changes is held here, unseen by others, until it commits. Outside `BEGIN`
 //! and `COMMIT`, a run of such statements is a transaction too, which commits at the next read or at
-//! [`SqlSession::finish`]. Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED` does.
-//! See `journal/transactions-held-in-the-gateway.md`.
+//! [`SqlSession::finish`]. Each read sees all that was committed before it began, as PostgreSQL's `READ COMMITTED`
+//! does. See `journal/transactions-held-in-the-gateway.md`.
 
 mod call;
 mod changes;
@@ -21,7 +21,7 @@ mod transaction;
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Edit, Privilege};
+use deltaflow_catalog::{Edit, Item, Privilege};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, ViewId};
 use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, WriteStatement};
@@ -32,7 +32,7 @@ pub(crate) use deltaflow_sql::Settings;
 
 pub(crate) use self::call::{MAX_SCRIPT_BYTES, StatementCall};
 pub(crate) use self::changes::too_large;
-pub(crate) use self::state::{Block, SqlSession, StatementOutcome, Subscribe, check_name};
+pub(crate) use self::state::{Block, SqlNotice, SqlSession, StatementOutcome, Subscribe, check_name};
 
 impl SqlSession {
     /// Executes one statement. After an error from here, or from anywhere else in the client's request, call
@@ -86,7 +86,9 @@ impl SqlSession {
                     return Err(Error::new(Code::NotSupported, "PURGE cannot run inside a transaction")
                         .with_hint("Send it by itself."));
                 }
+                let notices = cost_notices(&edits).await;
                 self.transaction.define(call.clone(), edits)?;
+                self.notices.extend(notices);
                 if is_purge {
                     self.finish().await?;
                 }
@@ -220,4 +222,22 @@ impl SqlSession {
 fn aborted() -> Error {
     let message = "current transaction is aborted, commands ignored until end of transaction block";
     Error::new(Code::TransactionFailed, message).with_hint("Send ROLLBACK.")
+}
+
+/// Returns the warnings about the materialized views that `edits` create.
+async fn cost_notices(edits: &[Edit]) -> Vec<SqlNotice> {
+    let mut notices = Vec::new();
+    for edit in edits {
+        if let Edit::Create(Item::View(view)) | Edit::Replace(view) = edit
+            && view.materialized
+        {
+            let relation = view.relation.clone();
+            let found = tokio::task::spawn_blocking(move || deltaflow_plan::cost_notices(&relation)).await;
+            notices.extend(found.into_iter().flatten().map(|notice| SqlNotice {
+                message: format!("in materialized view \"{}\", {}", view.name, notice.problem),
+                hint: notice.hint,
+            }));
+        }
+    }
+    notices
 }

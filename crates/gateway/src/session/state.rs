@@ -6,6 +6,7 @@ use deltaflow_catalog::View;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_sql::{CopyIn, Settings, Spelling};
+use serde::Serialize;
 use tokio::sync::watch;
 
 use super::transaction::Transaction;
@@ -26,8 +27,17 @@ pub(crate) struct SqlSession {
     pub(super) settings_on_rollback: Settings,
     /// The savepoints of the open transaction, oldest first.
     pub(super) savepoints: Vec<Savepoint>,
+    /// Warnings that the protocol has yet to send.
+    pub notices: Vec<SqlNotice>,
     /// Set to cancel the statement that is running.
     pub cancelled: watch::Sender<bool>,
+}
+
+/// A warning about a statement that has succeeded.
+#[derive(Serialize)]
+pub(crate) struct SqlNotice {
+    pub message: String,
+    pub hint: &'static str,
 }
 
 /// The result of a statement, which the protocol must send or act on.
@@ -96,6 +106,7 @@ impl SqlSession {
             settings_on_rollback: settings.clone(),
             settings,
             savepoints: Vec::new(),
+            notices: Vec::new(),
             cancelled: watch::Sender::new(false),
         }
     }

@@ -33,7 +33,6 @@ pub async fn run(mut options: BenchOptions) -> Result<()> {
     }
     ensure!(target.kill_after.is_none_or(|after| after < load.seconds), "--kill-after must be less than --seconds");
     ensure!(load.producers.is_none_or(|count| count >= load.lane.count), "there must be a producer for each lane");
-    ensure!(!load.steady || load.hold >= 10 * load.rate, "--steady needs a --hold of at least ten seconds of scans");
     if !load.lane.is_first() {
         return lanes::assist(load, target).await;
     }

@@ -149,6 +149,9 @@ pub(super) struct EngineOptions {
 pub(super) const MAX_RATE: u64 = 5_000_000;
 /// Even at the lowest rate, the journey of one among this many parcels is a number of seconds that a table can retain.
 const MAX_LIVE_PARCELS: u64 = 10_000_000_000;
+/// A steady history is this much longer than `--hold` asks. It makes up for the pause between the load and the stream,
+/// which was 7 s with two lanes on a busy machine.
+const STEADY_MARGIN_MS: u64 = 10_000;
 
 impl TrafficOptions {
     pub(super) fn traffic(&self) -> ParcelTraffic {
@@ -197,6 +200,6 @@ impl TrafficOptions {
 
     /// Returns the length of traffic that contains the scans which `--hold` loads first.
     pub(super) fn history_ms(&self) -> u64 {
-        self.hold * 1000 / self.rate
+        self.hold * 1000 / self.rate + if self.steady { STEADY_MARGIN_MS } else { 0 }
     }
 }

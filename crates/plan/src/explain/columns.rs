@@ -17,7 +17,7 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use deltaflow_ir::{Fold, Framed, Graph, JoinKind, Node, NodeId, Ranking};
+use deltaflow_ir::{Band, Fold, Framed, Graph, JoinKind, Node, NodeId, PercentileRounding, Ranking};
 use deltaflow_model::Value;
 use deltaflow_scalar::{Expr, Function};
 
@@ -44,7 +44,7 @@ impl ColumnNames {
     pub(super) fn of(graph: &Graph, roots: impl IntoIterator<Item = NodeId>) -> Self {
         let mut names = Self(HashMap::new());
         for id in graph.reachable(roots) {
-            let columns = made_distinct(names.derive(graph.node(id)));
+            let columns = made_distinct(names.derive(graph, graph.node(id)));
             debug_assert_eq!(columns.len(), graph.layouts(id).len(), "every column of {id} needs a name");
             names.0.insert(id, columns);
         }
@@ -57,7 +57,7 @@ impl ColumnNames {
     }
 
     /// The names of a node's columns, of which some may be alike. The node's inputs must have been named.
-    fn derive(&self, node: &Node) -> Vec<ColumnName> {
+    fn derive(&self, graph: &Graph, node: &Node) -> Vec<ColumnName> {
         let inputs: Vec<&[ColumnName]> = node.inputs().iter().map(|input| &self.0[input][..]).collect();
         let input = inputs.first().copied().unwrap_or_default();
         let followed_by = |name: &str| [input, &[ColumnName::computed(name)]].concat();
@@ -92,6 +92,25 @@ impl ColumnNames {
                 let (keys, summed) = input.split_at(*keys);
                 let sums = summed.iter().map(|column| column.after("sum"));
                 keys.iter().cloned().chain([ColumnName::computed("count")]).chain(sums).collect()
+            }
+            Node::BandJoin { intervals, .. } => {
+                let keys = graph.arranged_by(*intervals).unwrap_or_default().len();
+                let kept = Band::output_columns(keys, inputs[1].len()).map(|column| inputs[1][column].clone());
+                input.iter().cloned().chain(kept).collect()
+            }
+            Node::Percentiles { percentiles, .. } => {
+                let (value, keys) = input.split_last().expect("percentiles are of a column");
+                let picks = Vec::from_iter(percentiles.iter().map(|percentile| {
+                    let order = if percentile.descending { "_desc" } else { "" };
+                    let rounding = match percentile.rounding {
+                        PercentileRounding::Discrete => "",
+                        PercentileRounding::Earlier => "_earlier",
+                        PercentileRounding::Later => "_later",
+                    };
+                    value.after(&format!("p{}{order}{rounding}", (100.0 * percentile.fraction()) as f32))
+                }));
+                let counts = [ColumnName::computed("count"), value.after("count")];
+                [keys, &picks, &counts, &Vec::from_iter(picks.iter().map(|pick| pick.after("below")))].concat()
             }
             Node::List { .. } => {
                 let (listed, keys) = input.split_last().expect("a list is made of a column");

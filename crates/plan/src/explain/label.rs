@@ -1,6 +1,8 @@
 //! Describes one node of a plan in one line, without its inputs.
 
-use deltaflow_ir::{Edge, Fold, Framed, Framing, Graph, JoinKind, Losers, Node, NodeId, Ranking, Route, Tier};
+use deltaflow_ir::{
+    BandEdge, Edge, Fold, Framed, Framing, Graph, JoinKind, Losers, Node, NodeId, Ranking, Route, Tier,
+};
 use deltaflow_model::{SortKey, Value};
 use deltaflow_scalar::{Expr, Map};
 use itertools::Itertools;
@@ -65,6 +67,19 @@ impl<'a> NodeLabels<'a> {
             Node::Arrange { key, .. } => format!("Arrange by {}", input.list(key)),
             Node::Join { kind: JoinKind::Inner, .. } => "Join".to_owned(),
             Node::Join { kind, .. } => format!("{kind:?} join"),
+            Node::BandJoin { points, intervals, band } => {
+                let keys = self.graph.arranged_by(*points).unwrap_or_default().len();
+                let bounds = &self.columns.shown(*intervals)[keys + 1..];
+                let terms = [(band.lower, ">", &bounds[0]), (band.upper, "<", &bounds[1])].into_iter();
+                let terms = terms.filter(|(edge, ..)| *edge != BandEdge::Unbounded).map(|(edge, sign, bound)| {
+                    format!("{} {sign}{} {bound}", input.0[keys], if edge == BandEdge::Inclusive { "=" } else { "" })
+                });
+                format!("Band join on {}", terms.format(" AND "))
+            }
+            Node::Percentiles { percentiles, .. } => {
+                let (keys, picks) = output.split_at(input.0.len() - 1);
+                format!("Percentiles by ({}) into ({})", keys.join(", "), picks[..percentiles.len()].join(", "))
+            }
             Node::Distinct { .. } => "Distinct".to_owned(),
             Node::List { .. } => format!("List {} into ({})", from_end(1), output[output.len() - 1]),
             Node::Sum { keys, .. } => {

@@ -1,9 +1,9 @@
 //! Rewrites views that differ by a bound or by a `LIMIT`, so that they share the nodes that see all the rows.
 //!
 //! With the bounds `delay > 5`, `delay > 15` and `delay > 30`, a row's *band* is the number of bounds that it passes.
-//! The rows are aggregated once, by their keys and their band. Each partial result is then repeated for each bound up to
-//! its band, and a view adds up the copies for its own. The views then differ only in a literal that they compare with
-//! `=`, so they become one parameterized plan.
+//! The rows are aggregated once, by their keys and their band. Each partial result is then repeated for each bound up
+//! to its band, and a view adds up the copies for its own. The views then differ only in a literal that they compare
+//! with `=`, so they become one parameterized plan.
 //!
 //! With `LIMIT 5`, `LIMIT 10` and `LIMIT 50`, each view takes its rows from one shared top 50.
 //!
@@ -198,7 +198,7 @@ fn can_merge(call: &Aggregate) -> bool {
         Sum | Avg => {
             !call.distinct && matches!(call.argument.ty(), Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric(_))
         }
-        List => false,
+        List | Percentile(_) | Mode { .. } => false,
     }
 }
 

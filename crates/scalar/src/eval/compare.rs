@@ -57,6 +57,10 @@ fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     }
 }
 
+pub(super) fn length_class(call: &Call<'_>) -> Evaluated {
+    call.map2(|lower: i64, upper: i64| i64::from(u64::BITS - upper.max(lower).abs_diff(lower).leading_zeros()))
+}
+
 pub(super) fn is_null(call: &Call<'_>) -> Evaluated {
     let column = &call.columns[0];
     let words =

@@ -240,6 +240,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Greatest => compare::extreme(std::cmp::Ordering::Greater, call),
         Function::Least => compare::extreme(std::cmp::Ordering::Less, call),
         Function::Canonical => compare::canonical(call),
+        Function::LengthClass => compare::length_class(call),
         Function::Cast => cast::cast(call),
         Function::FitLength => call.map(|text| crate::text::fit(text, call.ty)),
         Function::Add => arithmetic::add(1, call),

@@ -9,8 +9,8 @@ const NAMES: &str = "acosd acosh age array_dims array_fill array_ndims array_pos
     int8range isfinite json_populate_record json_to_record json_to_recordset jsonb_insert jsonb_path_exists \
     jsonb_path_match jsonb_path_query jsonb_path_query_array jsonb_path_query_first jsonb_populate_record \
     jsonb_populate_recordset jsonb_pretty jsonb_to_record jsonb_to_recordset justify_days justify_hours \
-    justify_interval lastval make_time min_scale mode nextval normalize num_nonnulls num_nulls numrange parse_ident \
-    percentile_cont percentile_disc pg_advisory_lock pg_advisory_unlock pg_advisory_xact_lock pg_backend_pid \
+    justify_interval lastval make_time min_scale nextval normalize num_nonnulls num_nulls numrange parse_ident \
+    pg_advisory_lock pg_advisory_unlock pg_advisory_xact_lock pg_backend_pid \
     pg_cancel_backend pg_column_size pg_current_wal_lsn pg_database_size pg_is_in_recovery pg_notify \
     pg_postmaster_start_time pg_sleep pg_terminate_backend pg_try_advisory_lock plainto_tsquery quote_literal \
     quote_nullable range_agg regexp_instr regexp_matches regr_avgx regr_avgy regr_count regr_intercept regr_r2 \

@@ -76,6 +76,19 @@ impl Binder<'_> {
     pub(super) fn access(&mut self, root: &ast::Expr, steps: &[AccessExpr]) -> Result<Expr> {
         match (root, steps) {
             (_, []) => self.expr(root),
+            // The first element of an `array_agg` is a minimum, which costs far less to maintain than the whole list.
+            (
+                ast::Expr::Nested(inner),
+                [AccessExpr::Subscript(Subscript::Index { index: index @ ast::Expr::Value(value) })],
+            ) if let ast::Expr::Function(call) = &**inner
+                && names::builtin(&call.name) == "array_agg"
+                && matches!(&value.value, ast::Value::Number(number, _) if number == "1") =>
+            {
+                let given = super::call::arguments(call)?;
+                let first = self.deeper(|binder| binder.list("array_agg", &given, call, AggregateFunction::Min))?;
+                let arguments = vec![first.into(), self.operand(index)?];
+                self.apply("subscript", arguments)
+            }
             (_, [earlier @ .., AccessExpr::Subscript(Subscript::Index { index })]) => {
                 let arguments = vec![self.deeper(|binder| binder.access(root, earlier))?.into(), self.operand(index)?];
                 self.apply("subscript", arguments)

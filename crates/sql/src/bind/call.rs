@@ -1,5 +1,6 @@
 //! Binds function calls by name, and dispatches aggregates and window functions to their modules.
 
+use deltaflow_ir::AggregateFunction;
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Coercion, Expr};
 use sqlparser::ast::{
@@ -9,6 +10,7 @@ use sqlparser::ast::{
 use super::Binder;
 use super::aggregate::aggregate_named;
 use super::operand::BoundOperand;
+use super::ordered_set::is_ordered_set;
 use super::series::gives_values;
 use super::spread::Spread;
 use super::window::WINDOW_FUNCTIONS;
@@ -45,9 +47,12 @@ impl Binder<'_> {
         if gives_values(&call.name) {
             return Ok(self.each_row_of(call)?.remove(0).1);
         }
+        if is_ordered_set(&name) {
+            return self.ordered_set(&name, call);
+        }
         let arguments = arguments(call)?;
         if matches!(&*name, "string_agg" | "jsonb_agg" | "array_agg") {
-            return self.list(&name, &arguments, call);
+            return self.list(&name, &arguments, call, AggregateFunction::List);
         }
         if let Some(spread) = Spread::named(&name) {
             return self.spread(spread, &name, &arguments, call);

@@ -13,7 +13,14 @@ use crate::algebra::equality::is_canonical;
 use crate::errors::{refuse_any, unsupported};
 
 impl Binder<'_> {
-    pub(super) fn list(&mut self, name: &str, arguments: &Arguments<'_>, call: &ast::Function) -> Result<Expr> {
+    /// Binds a call. The `function` that combines the entries is `List`, or `Min` for a list of only the first entry.
+    pub(super) fn list(
+        &mut self,
+        name: &str,
+        arguments: &Arguments<'_>,
+        call: &ast::Function,
+        function: AggregateFunction,
+    ) -> Result<Expr> {
         refuse_any(&[(call.over.is_some(), &format!("{name} as a window function"))])?;
         let text = |expr: Expr| expr.cast(Type::Text, Coercion::Explicit);
         let literal = |text| Expr::parse(text, Type::Text);
@@ -57,7 +64,7 @@ impl Binder<'_> {
             .as_ref()
             .map(|filter| self.in_clause(Clause::Filter, |binder| binder.condition(filter, "FILTER")));
         let mut list = Aggregate {
-            function: AggregateFunction::List,
+            function,
             argument: written.clone(),
             distinct: arguments.distinct,
             filter: filter.transpose()?,

@@ -18,6 +18,7 @@ mod input_order;
 mod list;
 mod operand;
 mod order;
+mod ordered_set;
 mod outputs;
 mod query;
 mod recursive;

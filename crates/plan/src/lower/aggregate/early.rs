@@ -8,7 +8,7 @@
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 
-use super::measures::{Measure, MeasureKind};
+use super::measures::Measure;
 use crate::exprs::{conjuncts, inline_map, intern};
 use crate::lower::context::Lowering;
 use crate::lower::dimensions::has_high_cardinality;
@@ -25,7 +25,7 @@ impl Lowering<'_> {
         wanted: Map,
         measures: &[Measure],
     ) -> Stream {
-        let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.kind == MeasureKind::List;
+        let needs_every_row = |measure: &Measure| measure.distinct.is_some() || measure.needs_every_row();
         if self.barriers.contains(input) || measures.iter().any(needs_every_row) {
             return self.lower(input, wanted);
         }

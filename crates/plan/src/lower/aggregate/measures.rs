@@ -6,7 +6,7 @@
 //! Invariant: each measure is exact, so a result depends on the current rows, and not on their order or on rows that
 //! have come and gone.
 
-use deltaflow_ir::{Aggregate, AggregateFunction, Fold};
+use deltaflow_ir::{Aggregate, AggregateFunction, Fold, Percentile};
 use deltaflow_model::{Type, float_to_word};
 use deltaflow_scalar::{Coercion, Comparison, Expr};
 
@@ -30,6 +30,11 @@ pub(in crate::lower) enum MeasureKind {
     Least,
     Greatest,
     List,
+    Percentile(Percentile),
+    /// The most frequent value. Of several, it is the greatest if `descending`, and otherwise the least.
+    Mode {
+        descending: bool,
+    },
 }
 
 /// Returns the measures, and each call as an expression over `keys` columns followed by one for each measure. In a
@@ -49,7 +54,9 @@ pub fn aggregate_over_frame(aggregate: &Aggregate, mut fold: impl FnMut(fn(usize
     let (measures, results) = decompose(std::slice::from_ref(aggregate), 0);
     let keep = |Measure { kind, of, .. }| match kind {
         MeasureKind::Sum => fold(Fold::Sum, of),
-        MeasureKind::List => unreachable!("a list is refused a window"),
+        MeasureKind::List | MeasureKind::Percentile(_) | MeasureKind::Mode { .. } => {
+            unreachable!("the binder refuses {kind:?} a window")
+        }
         MeasureKind::Least => fold(Fold::Least, of),
         MeasureKind::Greatest => fold(Fold::Greatest, of),
     };
@@ -64,7 +71,8 @@ impl Measure {
 
     /// Whether the measure has an element for each row, so that no rows can be combined ahead of it.
     pub(in crate::lower) fn needs_every_row(&self) -> bool {
-        self.kind == MeasureKind::List && self.distinct.is_none()
+        matches!(self.kind, MeasureKind::List | MeasureKind::Percentile(_) | MeasureKind::Mode { .. })
+            && self.distinct.is_none()
     }
 
     pub(in crate::lower) fn ty(&self) -> Type {
@@ -86,7 +94,7 @@ struct MeasureBuilder<'a> {
 impl MeasureBuilder<'_> {
     /// Adds the measures that `call` needs, and returns the expression that computes its result from them.
     fn call(mut self, call: &Aggregate) -> Expr {
-        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, List, Max, Min, Sum, Total};
+        use AggregateFunction::{Avg, BoolAnd, BoolOr, Count, List, Max, Min, Mode, Percentile, Sum, Total};
         let mut value = call.filtered_argument();
         let original = value.clone();
         if call.distinct && matches!(call.function, Count | Sum | Avg | List) {
@@ -101,6 +109,8 @@ impl MeasureBuilder<'_> {
         let result = match call.function {
             Count => return self.count(is_present),
             List => return self.measure(MeasureKind::List, value),
+            Percentile(percentile) => return self.measure(MeasureKind::Percentile(percentile), value),
+            Mode { descending } => return self.measure(MeasureKind::Mode { descending }, value),
             Min => return self.measure(MeasureKind::Least, value),
             Max => return self.measure(MeasureKind::Greatest, value),
             BoolAnd => !self.any(!value),

@@ -1,18 +1,19 @@
 //! Lowers `GROUP BY`. The plan has one `Sum` for all the plain sums, one more for each `DISTINCT` argument, and a `Top`
-//! for each minimum or maximum. Each of these has a row for every group, and they are joined on the keys.
+//! for each minimum or maximum, and a `Percentiles` for all those of one argument. Each of these has a row for every
+//! group, and they are joined on the keys.
 
 mod early;
 mod measures;
 
 use deltaflow_ir::{Aggregate, JoinKind, Node, Ranking, Relation, Window};
-use deltaflow_model::{Type, Value};
+use deltaflow_model::{SortKey, Type, Value};
 use deltaflow_scalar::{Expr, INTEGER_SUM_TYPE, Map};
 
 pub use self::measures::aggregate_over_frame;
 use self::measures::decompose;
 pub(super) use self::measures::{Measure, MeasureKind};
 use crate::clock::Bound;
-use crate::exprs::{conjuncts, inline, inline_map, intern};
+use crate::exprs::{case, conjuncts, inline, inline_map, intern};
 use crate::lower::context::Lowering;
 use crate::lower::dimensions::Reader;
 use crate::lower::join::Key;
@@ -99,6 +100,18 @@ impl Lowering<'_> {
                     Stream::of(lists, &keyed(vec![argument]).types())
                         .select((0..keys.len()).chain(positions.iter().map(|_| keys.len())))
                 }
+                (MeasureKind::Percentile(_), None) => {
+                    let percentile =
+                        |&at: &usize| if let MeasureKind::Percentile(it) = measures[at].kind { Some(it) } else { None };
+                    let percentiles = positions.iter().filter_map(percentile).collect();
+                    let input = self.gather(&keyed(vec![argument.clone()]), &Vec::from_iter(0..keys.len()));
+                    let node = self.add(Node::Percentiles { input, percentiles });
+                    Stream::of(node, &keyed(vec![argument; positions.len()]).types())
+                }
+                (MeasureKind::Mode { descending }, None) => {
+                    let modes = self.most_frequent(&keyed(vec![argument]), descending);
+                    modes.select((0..keys.len()).chain(positions.iter().map(|_| keys.len())))
+                }
                 (kind, None) => {
                     let window = Window::extreme((0..keys.len()).collect(), keys.len(), kind == MeasureKind::Greatest);
                     let best = self.top(&keyed(vec![argument]), &window, 1);
@@ -130,9 +143,35 @@ impl Lowering<'_> {
                 matches!(argument.ty(), Type::Int8 | Type::Numeric(_)) && !self.is_nullable(rows, argument)
             }
             MeasureKind::Least | MeasureKind::Greatest => true,
-            MeasureKind::List => false,
+            MeasureKind::List | MeasureKind::Percentile(_) | MeasureKind::Mode { .. } => false,
         };
         !rows.map.can_fail() && self.is_unique_on(rows, keys) && measures.iter().zip(arguments).all(is_its_value)
+    }
+
+    /// The most frequent value of the last column of `rows`, for each combination of the other columns. It counts each
+    /// value, and keeps the top one by its count.
+    fn most_frequent(&mut self, rows: &Stream, descending: bool) -> Stream {
+        let keys = rows.width() - 1;
+        let value = rows.column(keys);
+        let measure = |kind, of: &Expr| Measure { kind, of: of.clone(), distinct: None };
+
+        // Nulls count for nothing, so null wins only in a group without values. Equal values may differ in form, as 1.5
+        // and 1.50 do, and then the least form stands for them.
+        let weight = case(value.clone().test_null(), Expr::bigint(0), Expr::bigint(1));
+        let mut measures = vec![measure(MeasureKind::Sum, &weight)];
+        let canonical = value.clone().canonical();
+        measures.extend((canonical != value).then(|| measure(MeasureKind::Least, &value)));
+        let shown = if measures.len() > 1 { keys + 2 } else { keys };
+        let mut columns = rows.columns();
+        columns[keys] = canonical;
+        columns.extend(measures.iter().map(|measure| measure.of.clone()));
+        let arguments = self.project(rows.clone(), columns);
+        let counts = self.reduce(&arguments, &measures);
+
+        let by = |column, descending| SortKey { column, descending, nulls_first: false };
+        let order = vec![by(keys + 1, true), by(keys, descending)];
+        let window = Window { group: (0..keys).collect(), order, ranking: Ranking::RowNumber };
+        self.top(&counts, &window, 1).select((0..keys).chain([shown]))
     }
 
     /// Computes `measures` over the distinct values of the last column of `rows`. The other columns are the keys.
@@ -188,16 +227,26 @@ impl Lowering<'_> {
     }
 }
 
-/// Groups the positions of the measures that one node can keep: all plain sums, or all those of one `DISTINCT`
-/// argument.
+/// What a node keeps, by which the measures that can share one are recognized.
+#[derive(PartialEq)]
+enum MeasureKeeper<'a> {
+    Sums,
+    OverDistinct(&'a Expr),
+    Percentiles(&'a Expr),
+    Single(MeasureKind, &'a Expr),
+}
+
+/// Groups the positions of the measures that one node can keep: all plain sums, all those of one `DISTINCT` argument,
+/// or all percentiles of one argument.
 fn partition(measures: &[Measure], arguments: &[Expr]) -> Vec<Vec<usize>> {
     let mut keepers = Vec::new();
     let mut positions = Vec::new();
     for (at, measure) in measures.iter().enumerate() {
         let keeper = match (measure.kind, &measure.distinct) {
-            (_, Some(_)) => (None, Some(&arguments[at])),
-            (MeasureKind::Sum, None) => (Some(MeasureKind::Sum), None),
-            (kind, None) => (Some(kind), Some(&arguments[at])),
+            (_, Some(_)) => MeasureKeeper::OverDistinct(&arguments[at]),
+            (MeasureKind::Sum, None) => MeasureKeeper::Sums,
+            (MeasureKind::Percentile(_), None) => MeasureKeeper::Percentiles(&arguments[at]),
+            (kind, None) => MeasureKeeper::Single(kind, &arguments[at]),
         };
         let keeper = intern(&mut keepers, keeper);
         positions.resize(keepers.len(), Vec::new());

@@ -5,11 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_ir::{JoinKind, JoinType, Operator, Relation};
+use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_scalar::{Comparison, Expr, Map, work};
 
+use super::band::ConditionalJoin;
 use super::key::Key;
-use crate::exprs::{as_equality, conjuncts, inline, inline_map};
+use crate::exprs::{as_equality, columns_of, conjuncts, inline, inline_map};
 use crate::lower::context::Lowering;
 use crate::lower::request::{Needed, columns_read, take_filters};
 use crate::lower::stream::Stream;
@@ -98,7 +99,16 @@ impl Lowering<'_> {
         // The join enforces the equalities between the two parts, so they are no longer pending.
         block.pending.filter.retain(|term| Key::find(term, |c| left.has(c), |c| right.has(c)).is_none());
         let columns = Needed([left.columns.0, right.columns.0].concat());
-        let rows = self.join(left.rows, right.rows, step.keys, JoinKind::Inner);
+
+        // The join may enforce other terms as well, and then need not output the columns that only those read.
+        let is_local = |term: &Expr| term.columns().iter().all(|column| columns.0.contains(column));
+        let (local, later): (Vec<&Expr>, Vec<&Expr>) = block.pending.filter.iter().partition(|term| is_local(term));
+        let terms = Vec::from_iter(local.into_iter().map(|term| columns.relocate(term)));
+        let read = columns_of(later.into_iter().chain(&block.pending.project));
+        let read = (0..columns.0.len()).filter(|&at| read.contains(&columns.0[at])).collect();
+        let ConditionalJoin { pairs: rows, enforced } =
+            self.join_by_condition(left.rows, right.rows, step.keys, &terms, &read);
+        block.pending.filter.retain(|term| !(is_local(term) && enforced.contains(&columns.relocate(term))));
 
         // Apply the filters whose columns are now all present, and drop the columns that nothing else reads.
         let filter = take_filters(&mut block.pending, |column| columns.0.contains(&column));

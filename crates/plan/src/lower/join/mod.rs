@@ -1,5 +1,6 @@
-//! Lowers joins of every kind to the one physical join that `pair.rs` plans.
+//! Lowers joins of every kind to the physical joins that `pair.rs` and `band.rs` plan.
 
+mod band;
 mod block;
 mod key;
 mod order;

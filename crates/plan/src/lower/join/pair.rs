@@ -24,12 +24,12 @@ const BUSY_RATE: f64 = 50.0;
 const MULTIPLYING: f64 = 2.0;
 
 /// One input of a join.
-struct Side {
-    rows: Stream,
+pub(super) struct Side {
+    pub(super) rows: Stream,
     /// The join key, over the columns of the stream's node.
-    key: Vec<Expr>,
+    pub(super) key: Vec<Expr>,
     /// Whether the stream's filter may be applied after the join.
-    can_defer: bool,
+    pub(super) can_defer: bool,
 }
 
 /// The option of arranging a side's node with all its rows and columns, so that other queries can share it.
@@ -91,7 +91,7 @@ impl Lowering<'_> {
 
     /// Filters out the right rows with a null key, if the left key may be null too. A join node matches null with null,
     /// which SQL's `=` does not. Also returns whether a filter was added.
-    fn without_null_keys(&mut self, left: &Stream, right: Stream, keys: &[Key]) -> (Stream, bool) {
+    pub(super) fn without_null_keys(&mut self, left: &Stream, right: Stream, keys: &[Key]) -> (Stream, bool) {
         let could_meet =
             |key: &&Key| !key.nulls_match && self.is_nullable(left, &key.left) && self.is_nullable(&right, &key.right);
         let guards: Vec<Expr> = keys.iter().filter(could_meet).map(|key| !key.right.clone().test_null()).collect();
@@ -171,7 +171,7 @@ impl Lowering<'_> {
     }
 
     /// Chooses a route for each side that moves as few rows as possible. The routes name positions in the key.
-    fn routes(&self, [left, right]: &[Side; 2], kind: JoinKind) -> [Route; 2] {
+    pub(super) fn routes(&self, [left, right]: &[Side; 2], kind: JoinKind) -> [Route; 2] {
         // `placed` gives the positions in the key by which a side is already partitioned, if there are any.
         let placed = |side: &Side| -> Option<Vec<usize>> {
             let Placement::Hashed(by) = &self.facts(&side.rows).placement else { return None };
@@ -208,10 +208,12 @@ impl Lowering<'_> {
         is_busy && !self.facts(rows).is_unique_on(&key.iter().filter_map(as_column).collect::<Vec<_>>())
     }
 
-    /// Whether a few copies of the `right` side cost little beside the `left` side's rows. They do not if the join looks
-    /// up rows of a second stream, which is a side whose rows expire or that changes nearly as fast as the left one.
+    /// Whether a few copies of the `right` side cost little beside the `left` side's rows. They do not if the join
+    /// looks up rows of a second stream, which is a side whose rows expire or that changes nearly as fast as the left
+    /// one.
     fn is_cheap_to_copy(&self, right: &Side, left: &Side) -> bool {
-        /// Salting makes a few copies of each change, so below this ratio of rates they would outnumber the left side's changes.
+        /// Salting makes a few copies of each change, so below this ratio of rates they would outnumber the left side's
+        /// changes.
         const MIN_RATIO: f64 = 4.0;
         let facts = self.facts(&right.rows);
         let is_lookup = facts.is_unique_on(&right.key.iter().filter_map(as_column).collect::<Vec<_>>());

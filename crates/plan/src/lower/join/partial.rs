@@ -9,6 +9,7 @@ use std::ops::Range;
 use deltaflow_ir::{JoinKind, JoinType, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 
+use super::band::ConditionalJoin;
 use super::block::{JoinBlock, JoinStep};
 use super::key::{Key, take_left_terms, take_right_terms};
 use crate::exprs::{as_equality, columns_of, conjuncts, same, simplify};
@@ -85,7 +86,7 @@ impl Lowering<'_> {
     ) -> Stream {
         let terms = self.simplify_condition(&left, &right, terms.into_iter());
         let branches = match kind {
-            JoinType::Inner => vec![self.join_on(left, right, &terms)],
+            JoinType::Inner => vec![self.join_on(left.clone(), right.clone(), &terms, left.width() + right.width())],
             JoinType::Semi => vec![self.matching(left, right, terms, JoinKind::Semi)],
             JoinType::Anti => vec![self.matching(left, right, terms, JoinKind::Anti)],
             JoinType::Left | JoinType::Full => self.outer_branches(&left, &right, &terms, kind),
@@ -104,7 +105,7 @@ impl Lowering<'_> {
     /// The inner join, followed by the unmatched rows of each side that the join preserves, padded with nulls.
     fn outer_branches(&mut self, left: &Stream, right: &Stream, terms: &[Expr], kind: JoinType) -> Vec<Stream> {
         let nulls = |side: &Stream| side.types().into_iter().map(Expr::null).collect::<Vec<_>>();
-        let mut branches = vec![self.join_on(left.clone(), right.clone(), terms)];
+        let mut branches = vec![self.join_on(left.clone(), right.clone(), terms, left.width() + right.width())];
         let alone = self.matching(left.clone(), right.clone(), terms.to_vec(), JoinKind::Anti);
         branches.push(self.project(alone, [left.columns(), nulls(right)].concat()));
         if kind == JoinType::Full {
@@ -115,14 +116,17 @@ impl Lowering<'_> {
         branches
     }
 
-    /// The pairs of rows that pass `terms`, which read the left columns followed by the right ones.
-    fn join_on(&mut self, left: Stream, right: Stream, terms: &[Expr]) -> Stream {
+    /// The pairs of rows that pass `terms`, which read the left columns followed by the right ones. Only the
+    /// first `read` columns of the pairs are sure to be filled in.
+    pub(super) fn join_on(&mut self, left: Stream, right: Stream, terms: &[Expr], read: usize) -> Stream {
         let mut terms = conjuncts(terms.iter().cloned());
         let split = left.width();
         let left = self.filter(left, take_left_terms(&mut terms, split));
         let right = self.filter(right, take_right_terms(&mut terms, split));
         let keys = Key::take_all(&mut terms, split);
-        let pairs = self.join(left, right, keys, JoinKind::Inner);
+        let ConditionalJoin { pairs, enforced } =
+            self.join_by_condition(left, right, keys, &terms, &(0..read).collect());
+        terms.retain(|term| !enforced.contains(term));
         self.filter(pairs, terms)
     }
 
@@ -139,6 +143,7 @@ impl Lowering<'_> {
 
         // A condition beyond equalities is first reduced to equalities with the values that have a match.
         if !residue.is_empty() {
+            let right = self.loosest_bounds(right, &keys, &residue, left.width());
             let (matched, terms) = self.matched_values(&left, right, &terms);
             return self.matching(left, matched, terms, kind);
         }
@@ -161,7 +166,12 @@ impl Lowering<'_> {
         let (of_left, of_right) = needed.0.split_at(needed.0.partition_point(|&column| column < left.width()));
         let values = self.distinct(left.select(of_left.iter().copied()));
         let right = right.select(of_right.iter().map(|column| column - left.width()));
-        let pairs = self.join_on(values, right, &terms.iter().map(|term| needed.relocate(term)).collect::<Vec<_>>());
+        let pairs = self.join_on(
+            values,
+            right,
+            &terms.iter().map(|term| needed.relocate(term)).collect::<Vec<_>>(),
+            of_left.len(),
+        );
         let finds = |(at, &column)| same(left.column(column), pairs.column(at).remap(|at| left.width() + at));
         (pairs.select(0..of_left.len()), of_left.iter().enumerate().map(finds).collect())
     }

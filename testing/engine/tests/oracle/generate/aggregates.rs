@@ -90,6 +90,7 @@ impl Writer<'_> {
             {
                 format!("count(DISTINCT {})", key.sql)
             }
+            _ if self.window.is_none() && self.dice.percent(15) => self.ordered_set(kind),
             (Kind::Bool, _) => call(self.dice.pick(&["bool_and", "bool_or"]), kind),
             (Kind::Text, 0 | 1) if self.window.is_none() => self.list(),
             (Kind::Int, 0 | 1) => self.aggregate_call("count", "*"),
@@ -112,6 +113,26 @@ impl Writer<'_> {
             _ => extreme(),
         };
         Term { sql, kind }
+    }
+
+    /// A percentile, a mode, or the first element of an ordered array.
+    fn ordered_set(&self, kind: Kind) -> String {
+        // A float is interpolated by a share that is exact in binary, so that later sums do not depend on their order.
+        let fraction = self.dice.pick(&["0", "0.25", "0.5", "0.5", "0.75", "1"]);
+        let direction = self.dice.pick(&["", "", " DESC"]);
+        let (function, value) = match (kind, self.dice.roll(4)) {
+            (Kind::Float, 0..3) => (format!("percentile_cont({fraction})"), self.term(Kind::Int).sql),
+            (Kind::Int, 0) => {
+                let value = format!("({})::bigint", with_fixed_literals(&self.term(kind).sql));
+                let order = self.total_order([self.any_term().sql, value.clone()]);
+                return format!("(array_agg({value} ORDER BY {order}))[1]");
+            }
+            (_, 1) => ("mode()".into(), self.term(kind).sql),
+            _ => (format!("percentile_disc({})", self.dice.pick(&[fraction, "0.1", "0.95"])), self.term(kind).sql),
+        };
+        let filter = clause("WHERE", &if self.dice.percent(18) { self.condition() } else { String::new() });
+        let filter = if filter.is_empty() { filter } else { format!(" FILTER ({filter})") };
+        format!("{function} WITHIN GROUP (ORDER BY {value}{direction}){filter}")
     }
 
     /// Kept short by a digest, since it may be grouped by, joined on and listed again.

@@ -47,7 +47,19 @@ impl Writer<'_> {
     /// A comparison, most often `=`, of one of this query's columns with one of `others`.
     fn link(&self, others: &[Term]) -> Option<String> {
         let (this, that) = self.pair(others)?;
-        Some(format!("{this} {} {that}", if self.dice.percent(75) { "=" } else { self.comparator() }))
+        // A second column of the other side makes a band or a choice.
+        let kind = others.iter().find(|other| other.sql == that)?.kind;
+        let second = &self.dice.among(others.iter().filter(|other| other.kind == kind))?.sql;
+        let (this_again, that_again) = self.pair(others)?;
+        let [above, below] = [[">", ">="], ["<", "<="]].map(|signs| self.dice.pick(&signs));
+        Some(match self.dice.roll(20) {
+            0 | 1 => format!("({this} {above} {that} AND {this} {below} {second})"),
+            2 if kind == Kind::Int => format!("{this} BETWEEN {that} % 1000 - 1 AND {second} % 1000 + 2"),
+            3 => format!("({this} = {that} OR {this_again} = {that_again})"),
+            4 => format!("{this} IN ({that}, {second})"),
+            5..9 => format!("{this} {} {that}", self.comparator()),
+            _ => format!("{this} = {that}"),
+        })
     }
 
     pub(super) fn pair(&self, others: &[Term]) -> Option<(String, String)> {

@@ -62,7 +62,9 @@ impl Writer<'_> {
         let alias = self.alias("o");
         let columns = columns_of(&alias, &query.kinds);
         let over_it = Self { columns: columns.clone(), depth: 0, ..self.clone() };
-        let filter = clause("WHERE", &if self.dice.percent(40) { over_it.condition() } else { String::new() });
+        // PostgreSQL would turn a bare `EXISTS` or `IN` into a join, which may reorder the rows.
+        let condition = self.dice.percent(40).then(|| format!("coalesce({}, false)", over_it.condition()));
+        let filter = clause("WHERE", &condition.unwrap_or_default());
         if self.dice.percent(70) {
             return Query::new(&columns[..width], &format!("FROM ({}) {alias}{filter}", query.sql), query.size);
         }

@@ -1,0 +1,334 @@
+//! Joins points with the intervals that contain them, and keeps no state of its own.
+//!
+//! Under each key, the points are stored in order, so a changed interval reads only the points inside it. The intervals
+//! are stored by length class and then by lower bound, so a changed point reads only those that start shortly before
+//! it.
+//!
+//! The bounds are not output. An interval that moves therefore cancels with its old self where the two overlap, and a
+//! moving threshold reads only the points that it passes. See `journal/reading-in-order.md`.
+
+use std::cmp::Ordering;
+use std::iter;
+use std::ops::Range;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use deltaflow_ir::{Band, BandEdge};
+use deltaflow_model::{Chunk, Column, CommitTime, Diff, Value, diffs};
+use itertools::Itertools;
+
+use super::join::by_key;
+use super::{Intake, PhysicalOperator, Pieces};
+use crate::PIECE_WEIGHT;
+use crate::arrangement::{ArrangementReader, Found, Groups, RowCut, RowMark, Snapshot};
+
+/// A key with at most this many stored updates is read whole, in one lookup with others. Searching one key's rows costs
+/// as much as reading dozens of them.
+const SMALL_KEY_UPDATES: usize = 64;
+/// A key's intervals are also read whole if there are at most this many for each changed point, since each point might
+/// take a search of its own.
+const INTERVALS_PER_SEARCH: usize = 16;
+/// How many keys are looked up at once. Up to this many are also sized by searching, which unlike a lookup does not
+/// visit every page of a large key.
+const KEYS_AT_ONCE: usize = 256;
+
+pub(super) struct BandJoinOperator {
+    pub(super) points: ArrangementReader,
+    pub(super) intervals: ArrangementReader,
+    pub(super) band: Band,
+}
+
+/// A place in the order of points, between two values.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum PointCut {
+    Start,
+    /// Just before a value, or just after it.
+    Beside {
+        value: Value,
+        is_after: bool,
+    },
+    End,
+}
+
+/// A stretch in which every point matches `copies` intervals whose output columns are those of `row`.
+#[derive(Clone)]
+struct CoveredStretch {
+    cuts: Range<PointCut>,
+    row: usize,
+    copies: Diff,
+}
+
+/// Some adjacent points, each of which matches `copies` intervals like that of `row`.
+struct MatchedPoints {
+    points: Range<usize>,
+    row: usize,
+    copies: Diff,
+}
+
+impl PhysicalOperator for BandJoinOperator {
+    /// As in any join, the output is `Δpoints ⋈ intervals as they are now` plus `points as they were ⋈ Δintervals`.
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let [points, intervals]: [Vec<Chunk>; 2] = changes.try_into().expect("a band join has two inputs");
+        let band = self.band;
+        let mut pieces: Vec<Pieces> = Vec::with_capacity(2);
+        if !points.is_empty() {
+            let format = Arc::clone(self.points.format());
+            let stored = self.intervals.before(time.next());
+            let groups = points.into_iter().map(move |rows| format.groups(format.as_sorted(rows)));
+            pieces.push(Box::new(groups.flat_map(move |changes| points_changed(changes, stored.clone(), band))));
+        }
+        if !intervals.is_empty() {
+            // An interval's retraction and its replacement may come in different chunks, and must meet to cancel.
+            let changes = by_key(self.intervals.format(), &Chunk::concat(&intervals));
+            pieces.push(intervals_changed(changes, self.points.before(time), band));
+        }
+        Box::new(pieces.into_iter().flatten())
+    }
+
+    fn intake(&self) -> Intake {
+        Intake::InOrder
+    }
+
+    fn release_inputs(&mut self) {
+        self.points.detach();
+        self.intervals.detach();
+    }
+
+    fn advance_to(&mut self, frontier: CommitTime) {
+        self.points.advance_to(frontier);
+        self.intervals.advance_to(frontier);
+    }
+}
+
+/// The whole result of joining two snapshots.
+pub(super) fn content(points: &Snapshot, intervals: Snapshot, band: Band) -> Pieces {
+    let format = Arc::clone(points.format());
+    Box::new(points.scan().flat_map(move |rows| points_changed(by_key(&format, &rows), intervals.clone(), band)))
+}
+
+/// The output changes that `changes` to the points cause.
+fn points_changed(changes: Groups, intervals: Snapshot, band: Band) -> Pieces {
+    let keys = changes.key.len();
+    let updates = stored_updates(&intervals, &changes);
+    let (small, large): (Vec<u32>, Vec<u32>) = (0..changes.len() as u32).partition(|&group| {
+        updates[group as usize] <= SMALL_KEY_UPDATES + INTERVALS_PER_SEARCH * changes.rows_of(group as usize).len()
+    });
+    let changes = Rc::new(changes);
+
+    // Find the intervals that may match: all those of a small key, and for a large key those near its points.
+    let every_column = (0..intervals.format().layouts.len()).collect();
+    let of_small =
+        intervals.clone().lookup_in_pieces(Rc::new(changes.select(&small)), every_column).map(move |found| Found {
+            groups: found.groups.iter().map(|&group| small[group as usize]).collect(),
+            rows: found.rows,
+        });
+    let points = Rc::clone(&changes);
+    let of_large = large.into_iter().flat_map(move |group| {
+        let ranges = ranges_near(&intervals, &points, group as usize, band);
+        let intervals = intervals.clone();
+        let pieces = ranges.into_iter().flat_map(move |range| {
+            iter::once(Chunk::empty(&intervals.format().layouts)).chain(intervals.read_range(&range))
+        });
+        pieces.map(move |rows| Found { groups: vec![group; rows.len()], rows })
+    });
+
+    Box::new(of_small.chain(of_large).flat_map(move |found| {
+        let matched = covered_stretches(&found.rows, keys, band).into_iter().map(|stretch| {
+            stretch.among(changes.rows.column(keys), changes.rows_of(found.groups[stretch.row] as usize))
+        });
+        pairs(changes.rows.clone(), &found.rows, keys, matched.collect())
+    }))
+}
+
+/// The output changes that `changes` to the intervals cause.
+fn intervals_changed(changes: Groups, points: Snapshot, band: Band) -> Pieces {
+    let keys = changes.key.len();
+    let group_of_row = Vec::from_iter((0..changes.len()).flat_map(|group| changes.rows_of(group).map(move |_| group)));
+    let mut by_group = vec![Vec::new(); changes.len()];
+    for stretch in covered_stretches(&changes.rows, keys, band) {
+        by_group[group_of_row[stretch.row]].push(stretch);
+    }
+    let updates = stored_updates(&points, &changes);
+    let affected = (0..).zip(by_group).filter(|(_, stretches)| !stretches.is_empty());
+    let (small, large): (Vec<(u32, _)>, Vec<_>) =
+        affected.partition(|&(group, _)| updates[group as usize] <= SMALL_KEY_UPDATES);
+    let changes = Rc::new(changes);
+
+    // The points of small keys are read whole, many keys at a time.
+    let intervals = Rc::clone(&changes);
+    let stored = points.clone();
+    let of_small = (0..small.len()).step_by(KEYS_AT_ONCE).flat_map(move |first| {
+        let batch = &small[first..small.len().min(first + KEYS_AT_ONCE)];
+        let found = stored.lookup(&intervals.select(&batch.iter().map(|&(group, _)| group).collect_vec()));
+        let values = found.rows.column(keys);
+        let matched = iter::zip(batch, found.by_group(batch.len())).flat_map(|((_, stretches), rows)| {
+            stretches.iter().map(move |stretch| stretch.among(values, rows.clone()))
+        });
+        pairs(found.rows.clone(), &intervals.rows, keys, matched.collect())
+    });
+
+    // Of a large key, exactly the points in each stretch are read.
+    let stretches = large.into_iter().flat_map(|(group, stretches)| iter::repeat(group).zip(stretches));
+    let of_large = stretches.flat_map(move |(group, CoveredStretch { cuts, row, copies })| {
+        let key = points.mark_of(&changes, group as usize);
+        let inside = points.read_range(&(cuts.start.under(&key)..cuts.end.under(&key)));
+        let intervals = Rc::clone(&changes);
+        iter::once(Chunk::empty(&points.format().layouts)).chain(inside).flat_map(move |rows| {
+            let all = MatchedPoints { points: 0..rows.len(), row, copies };
+            pairs(rows, &intervals.rows, keys, vec![all])
+        })
+    });
+    Box::new(of_small.chain(of_large))
+}
+
+/// An upper bound on the updates that `stored` has under each key of `groups`.
+fn stored_updates(stored: &Snapshot, groups: &Groups) -> Vec<usize> {
+    if groups.len() > KEYS_AT_ONCE {
+        return stored.updates(groups);
+    }
+    (0..groups.len()).map(|group| stored.updates_in(&stored.mark_of(groups, group).range())).collect()
+}
+
+/// Returns disjoint ranges of the `intervals` that include all those which contain one of a `group` of the `points`.
+///
+/// For example, an interval of class 4 is shorter than 16, so one that contains the point 100 starts from 85 to 100.
+fn ranges_near(intervals: &Snapshot, points: &Groups, group: usize, band: Band) -> Vec<Range<RowCut>> {
+    let key = intervals.mark_of(points, group);
+    let values = points.rows.column(points.key.len());
+    let rows = points.rows_of(group);
+    let mut ranges = Vec::new();
+    let mut unvisited = key.range();
+    while let Some(class) = intervals.least_value_in(&unvisited) {
+        let Value::Word(length_bits) = class else { unreachable!("a length class is a number") };
+        let cut = |more: &[Value], is_after| key.cut(iter::once(&class).chain(more).cloned(), is_after);
+        if band.lower == BandEdge::Unbounded {
+            // The lower bounds are all null, so these intervals are in the order of their upper bounds.
+            ranges.push(cut(&[Value::Null, values.get(rows.start).to_value()], false)..cut(&[], true));
+        } else if length_bits == Band::ANY_LENGTH {
+            ranges.push(cut(&[], false)..cut(&[values.get(rows.end - 1).to_value()], true));
+        } else {
+            let max_length = ((1_u64 << length_bits) - 1) as i64;
+            let starts = values.words()[rows.clone()].iter().map(|&point| (point.saturating_sub(max_length), point));
+            let merged =
+                starts.coalesce(|this, next| if next.0 <= this.1 { Ok((this.0, next.1)) } else { Err((this, next)) });
+            ranges.extend(merged.map(|(first, last)| cut(&[first.into()], false)..cut(&[last.into()], true)));
+        }
+        unvisited.start = cut(&[], true);
+    }
+    ranges
+}
+
+/// Adds up the `intervals` that have the same output columns, and returns the stretches in which the sum is not zero.
+///
+/// For example, when a threshold moves from 5 to 7, the changes are `-1 (5, ∞)` and `+1 (7, ∞)`, and their sum is the
+/// one stretch `-1 (5, 7]`.
+fn covered_stretches(intervals: &Chunk, keys: usize, band: Band) -> Vec<CoveredStretch> {
+    if intervals.is_empty() {
+        return Vec::new();
+    }
+    // Each interval raises the count of its kind at its start, and lowers it again at its end.
+    let (firsts, kinds) = intervals.group(Band::output_columns(keys, intervals.width()));
+    let mut steps = Vec::with_capacity(2 * intervals.len());
+    for (row, &copies) in intervals.diffs().iter().enumerate() {
+        let beside = |column: usize, is_after| PointCut::Beside {
+            value: intervals.column(column).get(row).to_value(),
+            is_after,
+        };
+        let start = match band.lower {
+            BandEdge::Unbounded => PointCut::Start,
+            edge => beside(keys + 1, edge == BandEdge::Exclusive),
+        };
+        let end = match band.upper {
+            BandEdge::Unbounded => PointCut::End,
+            edge => beside(keys + 2, edge == BandEdge::Inclusive),
+        };
+        if start < end {
+            let like = firsts[kinds[row] as usize] as usize;
+            steps.extend([(like, start, copies), (like, end, -copies)]);
+        }
+    }
+    steps.sort_unstable();
+
+    // The count returns to zero after the last step of each kind, so no stretch reaches into the next kind.
+    let mut stretches = Vec::new();
+    let mut copies = 0;
+    for ((row, start, step), (_, end, _)) in steps.iter().tuple_windows() {
+        copies = diffs::add(copies, *step);
+        if copies != 0 && start != end {
+            stretches.push(CoveredStretch { cuts: start.clone()..end.clone(), row: *row, copies });
+        }
+    }
+    stretches
+}
+
+/// The output rows for the `matched` points. It yields at least one piece, even an empty one, so that the worker can
+/// turn to other work during a long search without matches.
+fn pairs(
+    points: Chunk,
+    intervals: &Chunk,
+    keys: usize,
+    mut matched: Vec<MatchedPoints>,
+) -> impl Iterator<Item = Chunk> + use<> {
+    let intervals = intervals.project(Band::output_columns(keys, intervals.width()));
+    let mut is_done = false;
+    iter::from_fn(move || {
+        if is_done {
+            return None;
+        }
+        let mut point_rows = Vec::new();
+        let mut interval_rows = Vec::new();
+        let mut products = Vec::new();
+        while let Some(next) = matched.last_mut().filter(|_| products.len() < PIECE_WEIGHT) {
+            for point in next.points.by_ref().take(PIECE_WEIGHT - products.len()) {
+                point_rows.push(point as u32);
+                interval_rows.push(next.row as u32);
+                products.push(diffs::multiply(points.diffs()[point], next.copies));
+            }
+            matched.pop_if(|last| last.points.is_empty());
+        }
+        is_done = matched.is_empty();
+        Some(Chunk::new(
+            [points.gather_columns(&point_rows), intervals.gather_columns(&interval_rows)].concat(),
+            products,
+        ))
+    })
+}
+
+impl CoveredStretch {
+    /// Finds the stretch among some `rows` of the `points`, which ascend.
+    fn among(&self, points: &Column, rows: Range<usize>) -> MatchedPoints {
+        let start = self.cuts.start.position(points, rows.clone());
+        MatchedPoints {
+            points: start..self.cuts.end.position(points, start..rows.end),
+            row: self.row,
+            copies: self.copies,
+        }
+    }
+}
+
+impl PointCut {
+    /// The first of some `rows` of the ascending `points` that comes after this cut.
+    fn position(&self, points: &Column, mut rows: Range<usize>) -> usize {
+        let Self::Beside { value, is_after } = self else {
+            return if *self == Self::Start { rows.start } else { rows.end };
+        };
+        while !rows.is_empty() {
+            let middle = rows.start.midpoint(rows.end);
+            match points.get(middle).cmp(&value.as_ref()) {
+                Ordering::Less => rows.start = middle + 1,
+                Ordering::Equal if *is_after => rows.start = middle + 1,
+                _ => rows.end = middle,
+            }
+        }
+        rows.start
+    }
+
+    /// This cut among the stored points of `key`.
+    fn under(self, key: &RowMark) -> RowCut {
+        match self {
+            Self::Start => key.cut([], false),
+            Self::Beside { value, is_after } => key.cut([value], is_after),
+            Self::End => key.cut([], true),
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Exact percentiles, which cost the rows that change and not the size of their group.
+//!
+//! Each group's values are stored in order. For each percentile the operator remembers the value that it picked, and
+//! how many values are below that one. A change of n values moves the wanted position by at most n, so the new value is
+//! found by reading on from the old one, forwards or backwards. See `journal/reading-in-order.md`.
+
+use std::ops::Range;
+
+use deltaflow_ir::Percentile;
+use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, Value, ValueRef, diffs};
+
+use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
+use crate::PIECE_WEIGHT;
+use crate::arrangement::{Arrangement, RowMark, RunFormat, Snapshot};
+
+/// A group of up to this many rows is read whole, in one lookup with the others. Searching one group costs as much as
+/// reading dozens of rows.
+const SMALL_GROUP_ROWS: Diff = 32;
+/// How many rows of each run the first read of a search takes. Each further read takes four times as many.
+const FIRST_READ_ROWS: usize = 4;
+
+pub(super) struct PercentilesOperator {
+    percentiles: Vec<Percentile>,
+    /// The output: one row for each group, as [`deltaflow_ir::Node::Percentiles`] describes.
+    results: Arrangement,
+    /// The input, by group and then by value. Nulls come last.
+    values: Arrangement,
+}
+
+/// What the output says about one group.
+struct GroupPercentiles {
+    rows: Diff,
+    /// How many of the rows have a value.
+    count: Diff,
+    picks: Vec<PickedValue>,
+}
+
+/// A value, and how many of its group's values are less. The value is null if the group had none.
+#[derive(Clone)]
+struct PickedValue {
+    value: Value,
+    below: Diff,
+}
+
+const NOTHING_PICKED: PickedValue = PickedValue { value: Value::Null, below: 0 };
+
+/// The formats of the results and of the values.
+pub(super) fn formats(output: &[Layout], input: &[Layout]) -> Vec<RunFormat> {
+    let key = Vec::from_iter(0..input.len() - 1);
+    vec![RunFormat::new(output, &key, &[]).unique(), RunFormat::new(input, &key, &[])]
+}
+
+impl PhysicalOperator for PercentilesOperator {
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let format = self.values.format();
+        let changes = format.sort(&first_input(&changes));
+        self.values.insert(time, &changes);
+        let changes = format.groups(changes);
+        let values = self.values.latest();
+        let old = self.results.latest().lookup(&changes);
+
+        // Bring each group's counts up to date, and read the groups that were small.
+        let mut groups = Vec::from_iter(old.by_group(changes.len()).map(|mut row| self.stored(&old.rows, row.next())));
+        let small =
+            Vec::from_iter((0..changes.len() as u32).filter(|&at| groups[at as usize].rows <= SMALL_GROUP_ROWS));
+        let whole = values.lookup(&changes.select(&small));
+        let mut whole_groups = std::iter::zip(&small, whole.by_group(small.len())).peekable();
+        for (index, group) in groups.iter_mut().enumerate() {
+            group.count_changes(&changes.rows, changes.rows_of(index));
+            let in_whole = whole_groups.next_if(|&(&small, _)| small as usize == index).map(|(_, rows)| rows);
+
+            // Find the value that is now at each percentile's position.
+            for (pick, percentile) in group.picks.iter_mut().zip(&self.percentiles) {
+                *pick = match (group.count > 0).then(|| percentile.position(group.count)) {
+                    None => NOTHING_PICKED,
+                    Some(position) if let Some(rows) = in_whole.clone() => {
+                        find_forwards(&whole.rows, rows, &mut 0, position).expect("the group has the counted values")
+                    }
+                    Some(position) => search(&values, &values.mark_of(&changes, index), pick, position),
+                };
+            }
+        }
+
+        let remaining = Vec::from_iter((0..changes.len()).filter(|&index| groups[index].rows > 0));
+        let firsts = Vec::from_iter(remaining.iter().map(|&index| changes.rows_of(index).start as u32));
+        let keys = changes.rows.project(0..changes.key.len()).gather_columns(&firsts);
+        let new = self.output(keys, &Vec::from_iter(remaining.iter().map(|&index| &groups[index])));
+        one(self.results.apply(time, &Chunk::concat(&[old.rows.negate(), new])))
+    }
+
+    /// Equal values are counted before they are routed, so a frequent one costs one update from each worker.
+    fn preparation(&self) -> Preparation {
+        Box::new(|rows| rows.consolidate())
+    }
+}
+
+impl PercentilesOperator {
+    pub(super) fn new(percentiles: &[Percentile], arrangements: &[Arrangement]) -> Self {
+        Self { percentiles: percentiles.to_vec(), results: arrangements[0].clone(), values: arrangements[1].clone() }
+    }
+
+    /// Reads a group from its `row` of the `results`. Without a row, the group is empty.
+    fn stored(&self, results: &Chunk, row: Option<usize>) -> GroupPercentiles {
+        let picks = self.percentiles.len();
+        let Some(row) = row else { return GroupPercentiles { rows: 0, count: 0, picks: vec![NOTHING_PICKED; picks] } };
+        let first_value = self.values.format().key.len();
+        let word = |offset: usize| results.column(first_value + picks + offset).words()[row];
+        let pick =
+            |at| PickedValue { value: results.column(first_value + at).get(row).to_value(), below: word(2 + at) };
+        GroupPercentiles { rows: word(0), count: word(1), picks: (0..picks).map(pick).collect() }
+    }
+
+    /// The output rows of `groups`, whose keys are in `columns`.
+    fn output(&self, mut columns: Vec<Column>, groups: &[&GroupPercentiles]) -> Chunk {
+        let layout = self.values.format().layouts[columns.len()];
+        let words =
+            |of: &dyn Fn(&GroupPercentiles) -> Diff| Column::from(Vec::from_iter(groups.iter().map(|it| of(it))));
+        let picks = 0..self.percentiles.len();
+        let values = |at: usize| Column::from_values(layout, groups.iter().map(|group| group.picks[at].value.as_ref()));
+        columns.extend(picks.clone().map(values));
+        columns.extend([words(&|group| group.rows), words(&|group| group.count)]);
+        columns.extend(picks.map(|at| words(&|group| group.picks[at].below)));
+        Chunk::new(columns, vec![1; groups.len()])
+    }
+}
+
+impl GroupPercentiles {
+    /// Adjusts the counts for some `rows` of `changes`. The picked values stay, although they may have been deleted.
+    fn count_changes(&mut self, changes: &Chunk, rows: Range<usize>) {
+        let values = changes.column(changes.width() - 1);
+        for row in rows {
+            let value = values.get(row);
+            let diff = changes.diffs()[row];
+            self.rows = diffs::add(self.rows, diff);
+            if value != ValueRef::Null {
+                self.count = diffs::add(self.count, diff);
+                for pick in
+                    self.picks.iter_mut().filter(|pick| pick.value != Value::Null && value < pick.value.as_ref())
+                {
+                    pick.below = diffs::add(pick.below, diff);
+                }
+            }
+        }
+        assert!((0..=self.rows).contains(&self.count), "a group has {} values in {} rows", self.count, self.rows);
+    }
+}
+
+/// Finds the value at `position` in the group of `key`, by reading from the value that was picked before.
+///
+/// For example, the median of `1 3 5 7 9` is 5, with two values below it. After `0` and `2` are inserted there are four
+/// below it, and the wanted position is 3. So the search reads backwards from 5, and stops at the first value, 3.
+fn search(values: &Snapshot, key: &RowMark, from: &PickedValue, position: Diff) -> PickedValue {
+    let group = key.range();
+    let mut below = from.below;
+    let mut cut = if from.value == Value::Null { group.start.clone() } else { key.cut([from.value.clone()], false) };
+    let mut read_sizes = std::iter::successors(Some(FIRST_READ_ROWS), |rows| Some(PIECE_WEIGHT.min(4 * rows)));
+    if position >= below {
+        let mut cursor = values.read_range(&(cut..group.end));
+        let mut pieces =
+            read_sizes.map_while(|rows| cursor.next_piece(rows)).map(|piece| values.format().sort(&piece).rows);
+        let found = pieces.find_map(|piece| find_forwards(&piece, 0..piece.len(), &mut below, position));
+        return found.expect("the group has the counted values");
+    }
+    loop {
+        let rows = read_sizes.next().expect("the sizes do not end");
+        let near_end = values.value_near_end(&(group.start.clone()..cut.clone()), rows);
+        let is_last_read = near_end.is_none();
+        let start = key.cut(near_end, false);
+        let mut pieces = Vec::from_iter(values.read_range(&(start.clone()..cut)));
+        pieces.push(Chunk::empty(&values.format().layouts));
+        let piece = values.format().sort(&Chunk::concat(&pieces)).rows;
+        for row in (0..piece.len()).rev() {
+            below -= piece.diffs()[row];
+            if below <= position {
+                return PickedValue { value: piece.column(piece.width() - 1).get(row).to_value(), below };
+            }
+        }
+        assert!(!is_last_read, "the group has fewer values than were counted");
+        cut = start;
+    }
+}
+
+/// Finds the value at `position` among some sorted `rows`, before which there are `below` values. If it is not among
+/// them, adds their number to `below`.
+fn find_forwards(values: &Chunk, rows: Range<usize>, below: &mut Diff, position: Diff) -> Option<PickedValue> {
+    for row in rows {
+        if position - *below < values.diffs()[row] {
+            return Some(PickedValue { value: values.column(values.width() - 1).get(row).to_value(), below: *below });
+        }
+        *below += values.diffs()[row];
+    }
+    None
+}
