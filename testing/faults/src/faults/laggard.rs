@@ -16,6 +16,9 @@ use crate::{TIMEOUT, stalled};
 const LAG: Duration = Duration::from_secs(95);
 /// How many rows each new row joins. At 1,000 the view would count as exploding.
 const PARTNERS: i64 = 400;
+/// The subscriber stops listening only once it is within this many milliseconds of the present. A view that has caught
+/// up rightly forgets the times of over a minute ago, so the subscriber could not resume from the stamp of a long trial.
+const NEAR_PRESENT: Millis = 10_000;
 
 pub(super) fn crash_behind(nemesis: &mut Nemesis) -> Result<()> {
     let victims = if nemesis.rng.bool() { nemesis.everyone() } else { nemesis.workers() };
@@ -43,6 +46,8 @@ struct Laggard {
     view: String,
     rows: i64,
     stamp: Millis,
+    /// When `stamp` was acknowledged, which tells the engine's present time without reading its clock.
+    stamped: Instant,
     complete: Option<Millis>,
     pairs: i64,
 }
@@ -60,7 +65,7 @@ impl Laggard {
         execute(nemesis, &script)?;
         let partners = (0..PARTNERS).map(|n| format!("(1, {})", n + 1_000_000)).join(", ");
         let stamp = execute(nemesis, &format!("INSERT INTO {view}_partners VALUES {partners}"))?;
-        let mut laggard = Self { view, rows: 0, stamp, complete: None, pairs: 0 };
+        let mut laggard = Self { view, rows: 0, stamp, stamped: Instant::now(), complete: None, pairs: 0 };
         ensure!(laggard.follow(nemesis.load, LAG)?, stalled("a new view to begin"));
         Ok(laggard)
     }
@@ -69,6 +74,7 @@ impl Laggard {
     fn burden(&mut self, nemesis: &Nemesis, rows: i64) -> Result<Option<Duration>> {
         let values = (self.rows..self.rows + rows).map(|n| format!("(1, {n})")).join(", ");
         self.stamp = execute(nemesis, &format!("INSERT INTO {}_rows VALUES {values}", self.view))?;
+        self.stamped = Instant::now();
         self.rows += rows;
         let began = Instant::now();
         let load = nemesis.load;
@@ -99,7 +105,7 @@ impl Laggard {
                     bail!(Violation { promise: Promise::History, what });
                 }
             }
-            if self.complete >= Some(self.stamp) {
+            if self.is_current() {
                 let what = format!("a slow view counts {} pairs for {} rows", self.pairs, self.rows);
                 ensure!(self.pairs == self.rows * PARTNERS, Violation { promise: Promise::RightAnswer, what });
                 return Ok(());
@@ -108,9 +114,15 @@ impl Laggard {
         }
     }
 
+    /// Whether the subscriber has seen the last rows, and is near the present.
+    fn is_current(&self) -> bool {
+        let present = self.stamp + self.stamped.elapsed().as_millis() as Millis;
+        self.complete >= Some(self.stamp.max(present - NEAR_PRESENT))
+    }
+
     async fn listen(&mut self, client: &mut Client, mut stream: Stream) {
         let mut pairs = self.pairs;
-        while self.complete < Some(self.stamp)
+        while !self.is_current()
             && let Some(lines) = stream.next_lines(client).await
         {
             for line in lines {
