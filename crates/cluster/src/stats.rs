@@ -82,6 +82,8 @@ pub(crate) struct HealthReadings {
     pub(crate) condition: Condition,
     /// Whether another replica serves a view that this one has trouble with.
     pub(crate) is_degraded: bool,
+    /// Whether only stragglers were behind at the last review of troubles, so that `is_degraded` accounts for them all.
+    pub(crate) are_stragglers_reviewed: bool,
 }
 
 impl HealthReadings {

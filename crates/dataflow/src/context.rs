@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use deltaflow_ir::Place;
-use deltaflow_model::containment;
+use deltaflow_model::{CommitTime, ViewId, containment};
 
 use crate::operators::WorkingMemory;
 use crate::{EngineReport, MemoryBudget, TableSketches, WorkerStats};
@@ -20,6 +20,8 @@ pub(crate) struct EngineContext {
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) working_memory: Arc<WorkingMemory>,
     pub(crate) stats: Mutex<BTreeMap<usize, WorkerStats>>,
+    /// See [`Engine::sent_before`](crate::Engine::sent_before).
+    pub(crate) sent_before: Mutex<BTreeMap<ViewId, CommitTime>>,
     pub(crate) sketches: TableSketches,
     pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,
 }

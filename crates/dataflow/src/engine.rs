@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle, Thread};
 
 use deltaflow_ir::{Among, Node, NodeId, Place, Route};
-use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId};
+use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId, ViewId};
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
 use timely::communication::allocator::zero_copy::initialize::{CommsGuard, initialize_networking_from_sockets};
@@ -81,6 +81,7 @@ impl Engine {
     ) -> Self {
         assert!(restored.is_empty() || restored.len() == shape.threads, "each worker restores, or none does");
         let shared = Arc::new(EngineContext {
+            sent_before: Default::default(),
             place: shape.place,
             threads: shape.threads,
             stopping: false.into(),
@@ -174,6 +175,12 @@ impl Engine {
     /// The statistics of each worker of this process, which are at most a second old.
     pub fn stats(&self) -> Vec<WorkerStats> {
         lock(&self.shared.stats).values().cloned().collect()
+    }
+
+    /// For each view, the time before which this shard has sent all that other shards need for it. The figures are a
+    /// fraction of a second old. There are none if there is only one shard, or in any process but the replica's first.
+    pub fn sent_before(&self) -> BTreeMap<ViewId, CommitTime> {
+        lock(&self.shared.sent_before).clone()
     }
 
     /// A handle to this process's measurements of the tables, which are updated at every tick.

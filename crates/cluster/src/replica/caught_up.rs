@@ -19,15 +19,20 @@ const HEADS_AHEAD: usize = 16;
 /// How long a new replica waits for its views to finish backfilling before it can count as caught up, since one may
 /// never finish.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(120);
+/// Within this time the driver has checked the views, which it does once a second, and the result has been reviewed.
+const REVIEWED_WITHIN: Duration = Duration::from_secs(2);
 
 /// Keeps the replica's `current_as_of` up to date until the replica stops. `done` is the last tick that it has
 /// completed.
 pub(super) async fn keep_checking(replica: &Replica, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
-    tokio::time::timeout(OPENING_TIMEOUT, async {
-        tokio::join!(views_begun(&replica.feed), messages_current(replica, writer))
-    })
-    .await
-    .ok();
+    let exchange_ready = async {
+        tokio::select! {
+            () = messages_current(replica, writer) => {}
+            () = only_stragglers_remain(replica, writer, &mut done) => {}
+        }
+    };
+    let opening = async { tokio::join!(views_begun(&replica.feed), exchange_ready) };
+    tokio::time::timeout(OPENING_TIMEOUT, opening).await.ok();
     let (note, mut heads) = mpsc::channel(HEADS_AHEAD);
     let asking = async {
         while let Ok(room) = note.reserve().await {
@@ -65,6 +70,24 @@ async fn messages_current(replica: &Replica, writer: &Writer) {
     for _ in 0..2 {
         if let Ok(head) = writer.head().await {
             replica.exchange.sent(head.time).await;
+        }
+    }
+}
+
+/// Waits until the replica has applied the log to its head, and only a minority of views that lag far behind still have
+/// messages to send.
+///
+/// The replica need not wait for those views. If the other replica serves one of them, this one is degraded and does not
+/// count as caught up. If not, the view is late whichever of the two is lost.
+async fn only_stragglers_remain(replica: &Replica, writer: &Writer, done: &mut watch::Receiver<CommitTime>) {
+    loop {
+        let has_reached_head = match writer.head().await {
+            Ok(head) => done.wait_for(|&done| done >= head.time).await.is_ok(),
+            Err(_) => false,
+        };
+        tokio::time::sleep(REVIEWED_WITHIN).await;
+        if has_reached_head && replica.health.lock().are_stragglers_reviewed {
+            return;
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{Command, Engine, EngineReport, Inbox, Shape, WorkerState};
-use deltaflow_model::{Code, CommitTime, Error};
+use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use tokio::sync::mpsc;
 
 use crate::Host;
@@ -98,6 +98,11 @@ impl Process {
 
     pub(super) fn inbox(&self) -> Inbox {
         self.engine.as_ref().expect("the engine runs until dropped").inbox()
+    }
+
+    /// For each view, the time before which this shard has sent all that other shards need for it.
+    pub(super) fn sent_before(&self) -> BTreeMap<ViewId, CommitTime> {
+        self.engine.as_ref().expect("the engine runs until dropped").sent_before()
     }
 
     pub(super) fn note_stats(&self) {

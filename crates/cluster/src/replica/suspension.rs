@@ -39,6 +39,7 @@ pub(super) async fn keep_reviewing(health: &SharedHealth, writer: &Writer, other
 
         let verdict = policy.review(started.elapsed(), &own, others.as_deref());
         health.lock().is_degraded = verdict.is_degraded;
+        health.lock().are_stragglers_reviewed = own.has_only_stragglers;
         if !verdict.suspend.is_empty() {
             suspend(writer, &verdict.suspend).await;
         } else if let Some(reason) = verdict.resign {

@@ -24,6 +24,8 @@ pub(crate) struct Condition {
     /// The views that the replica has completed to within the last few seconds.
     pub(crate) fresh: BTreeSet<ViewId>,
     pub(crate) troubles: BTreeMap<ViewId, Trouble>,
+    /// Whether at least half of the views that have begun are fresh, and all the others are among the `troubles`.
+    pub(crate) has_only_stragglers: bool,
 }
 
 /// What is wrong with one view on one replica.

@@ -4,7 +4,12 @@ use super::*;
 const VIEW: ViewId = ViewId(1);
 
 fn healthy() -> Condition {
-    Condition { is_current: true, fresh: [VIEW, ViewId(2)].into(), troubles: BTreeMap::new() }
+    Condition {
+        has_only_stragglers: false,
+        is_current: true,
+        fresh: [VIEW, ViewId(2)].into(),
+        troubles: BTreeMap::new(),
+    }
 }
 
 fn troubled_by(view: ViewId, cause: Cause) -> Condition {

@@ -22,7 +22,7 @@ use foldhash::HashMap;
 pub(crate) use self::event::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
 use self::output::{Completed, PartialChanges};
 use self::router::Router;
-use crate::context::EngineContext;
+use crate::context::{EngineContext, lock};
 use crate::shard_exchange::ExchangeChannel;
 use crate::worker::WorkerCommand;
 use crate::worker_commands::WorkerCommands;
@@ -31,6 +31,8 @@ use crate::{EngineReport, OutputSize, RowStore};
 /// Rows on their way to another shard take up to this many times their size on a disk: the sender keeps them in its
 /// outbox and in a checkpoint, and it receives as much from each of two replicas.
 const COPIES_OF_EXCHANGED_ROWS: usize = 4;
+/// How often each view's progress in the exchange is published. Its reader looks once a second, and must see a change.
+const PUBLISH_EVERY: Duration = Duration::from_millis(200);
 
 struct Collector {
     workers: usize,
@@ -113,6 +115,7 @@ pub(crate) fn run(
     };
     let report = &*shared.report;
     let mut timeout = None;
+    let mut published = Instant::now();
     loop {
         let first = match events.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
             Err(RecvTimeoutError::Disconnected) => return,
@@ -123,6 +126,10 @@ pub(crate) fn run(
         first.into_iter().chain(more).flatten().for_each(|event| collector.handle(event));
         collector.report_views(began.elapsed(), report);
         timeout = collector.router.dispatch(report);
+        if !shared.place.is_whole() && published.elapsed() >= PUBLISH_EVERY {
+            published = Instant::now();
+            *lock(&shared.sent_before) = collector.sent_before();
+        }
         collector.report_tables(report);
         collector.failed.append(&mut collector.router.outputs.failed);
         if !collector.failed.is_empty() {
@@ -322,6 +329,11 @@ impl Collector {
         self.router.outputs.merge_some(merge_for, &mut completed);
         std::mem::take(&mut self.growing).into_iter().for_each(|(id, size)| report(EngineReport::Growing(id, size)));
         completed.into_iter().for_each(|(time, views)| report(EngineReport::Completed { time, views }));
+    }
+
+    fn sent_before(&self) -> BTreeMap<ViewId, CommitTime> {
+        let sent = |view, exports: &[SinkId]| self.router.sent_before(view, exports.iter().map(|sink| sink.node));
+        self.exports.iter().map(|(&view, exports)| (view, sent(view, exports))).collect()
     }
 
     fn report_tables(&mut self, report: &dyn Fn(EngineReport)) {

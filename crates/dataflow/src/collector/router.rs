@@ -82,6 +82,12 @@ impl Router {
         self.incoming.oldest().into_iter().chain(self.outgoing.oldest()).min()
     }
 
+    /// The time before which this shard has sent its partial changes to `view`, and the rows of these `exports`.
+    pub(super) fn sent_before(&self, view: ViewId, exports: impl Iterator<Item = NodeId>) -> CommitTime {
+        let channels = exports.map(ExchangeChannel::Node).chain([ExchangeChannel::View(view)]);
+        channels.filter_map(|channel| self.outgoing.next_if_open(channel)).fold(self.now, CommitTime::min)
+    }
+
     pub(super) fn add_export(&mut self, node: NodeId, route: Route, round: usize, first: CommitTime) {
         self.exports.insert(node, Export::new(self.place.sharding, route));
         self.outgoing.open(ExchangeChannel::Node(node), round, first);

@@ -126,6 +126,11 @@ impl Outgoing {
         self.channels.values().map(|sending| sending.next).chain(self.held.keys().next().map(|&(time, _)| time)).min()
     }
 
+    /// The first time that `channel` has not sent, or `None` if this shard does not send on it.
+    pub(crate) fn next_if_open(&self, channel: ExchangeChannel) -> Option<CommitTime> {
+        self.channels.get(&channel).map(|sending| sending.next)
+    }
+
     /// The first time that `channel` has not sent.
     pub(crate) fn next(&self, channel: ExchangeChannel) -> CommitTime {
         self.channels[&channel].next

@@ -36,7 +36,9 @@ impl Driver {
         }
         self.queries.sweep(&self.position.catalog, self.running);
         let fresh = self.lags().filter(|&(_, lag)| lag < CAUGHT_UP_WITHIN).map(|(view, _)| view).collect();
+        let has_only_stragglers = has_only_stragglers(&Vec::from_iter(self.lags().map(|(_, lag)| lag)));
         let condition = &mut self.health.lock().condition;
+        condition.has_only_stragglers = has_only_stragglers;
         condition.fresh = fresh;
         condition.troubles = troubles;
     }
@@ -71,10 +73,12 @@ impl Driver {
     /// Returns the views and queries that have not advanced since the last check, with the work that each has done.
     fn survey_stalls(&mut self, usages: &[Usage]) -> Vec<(ViewId, Stall)> {
         let views = self.publisher.feed.listing().views;
-        let sent_before = self.publisher.exchange.sent_before();
+        let sent_by_view = self.process.sent_before();
+        let all_sent_before = self.publisher.exchange.sent_before();
         let stands = self.footprints.keys().map(|&id| {
-            // For a view that another shard owns, the progress of this replica's outgoing messages stands in for its
+            // For a view that another shard owns, the progress of this replica's messages for it stands in for its
             // complete time.
+            let sent_before = sent_by_view.get(&id).copied().unwrap_or(all_sent_before);
             let elsewhere = (!self.host.place.is_owner_of(id)).then_some(sent_before);
             let complete = views.get(&id).map_or(elsewhere, |view| view.complete());
             let before = self.positions.get(&id).copied();
@@ -155,6 +159,13 @@ impl Driver {
         let reason = format!("it holds {} MiB on a node that is running out of {resource}", held >> 20);
         Some((dominant_view, Trouble { cause, reason }))
     }
+}
+
+/// Whether, of views with these `lags`, at least half are fresh and all the others are far enough behind to count as
+/// trouble.
+fn has_only_stragglers(lags: &[Duration]) -> bool {
+    let behind = Vec::from_iter(lags.iter().filter(|&&lag| lag >= CAUGHT_UP_WITHIN));
+    2 * behind.len() <= lags.len() && behind.into_iter().all(|&lag| lag > STRAGGLING_AFTER)
 }
 
 /// Sums a figure for each dataflow node over all worker threads.
