@@ -23,15 +23,25 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(120);
 const REVIEWED_WITHIN: Duration = Duration::from_secs(2);
 
 /// Keeps the replica's `current_as_of` up to date until the replica stops. `done` is the last tick that it has
-/// completed.
-pub(super) async fn keep_checking(replica: &Replica, writer: &Writer, mut done: watch::Receiver<CommitTime>) -> Error {
+/// completed. A replica that `is_from_tables` has no checkpoint to serve its views from, and first waits for them.
+pub(super) async fn keep_checking(
+    replica: &Replica,
+    writer: &Writer,
+    mut done: watch::Receiver<CommitTime>,
+    is_from_tables: bool,
+) -> Error {
+    let views_ready = async {
+        if is_from_tables {
+            views_begun(&replica.feed).await;
+        }
+    };
     let exchange_ready = async {
         tokio::select! {
             () = messages_current(replica, writer) => {}
             () = only_stragglers_remain(replica, writer, &mut done) => {}
         }
     };
-    let opening = async { tokio::join!(views_begun(&replica.feed), exchange_ready) };
+    let opening = async { tokio::join!(views_ready, exchange_ready) };
     tokio::time::timeout(OPENING_TIMEOUT, opening).await.ok();
     let (note, mut heads) = mpsc::channel(HEADS_AHEAD);
     let asking = async {

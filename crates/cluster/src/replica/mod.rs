@@ -121,6 +121,7 @@ impl ReplicaRunner {
     ) -> Error {
         let Self { replica, requests, parts_saved } = self;
         let Restored { part, ledger, progress } = restored;
+        let is_from_tables = part.head.is_none();
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
         let writer = Writer::start(host.log.clone(), host.link.clone());
         let (publisher, publish) = Publisher::new(replica.feed.clone(), replica.exchange.clone());
@@ -131,16 +132,19 @@ impl ReplicaRunner {
             Err(error) => return error,
         };
 
+        let is_only_replica = others.is_none();
+        let catalog_at_start = if is_only_replica { Some(build::head(&writer).await.catalog) } else { None };
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
-        let saving = checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone());
+        let saving =
+            checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone(), catalog_at_start);
         let superseded = build::until_superseded(&writer, opened.build);
         let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), replica.health.clone());
         tokio::select! {
             error = driver.run(reader, requests, &progress, done) => error,
             error = saving => error,
             error = suspension::keep_reviewing(&replica.health, &writer, others) => error,
-            error = caught_up::keep_checking(replica, &writer, done_watch) => error,
+            error = caught_up::keep_checking(replica, &writer, done_watch, is_from_tables) => error,
             error = superseded => error,
         }
     }

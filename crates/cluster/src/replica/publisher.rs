@@ -91,12 +91,13 @@ impl Publisher {
 
     /// Prepares for the reports that a migration will cause, and returns the commands that carry it out. The
     /// migration's views must already have been listed.
-    pub(super) fn migrate(&self, migration: Migration, opening: Opening) -> [Command; 2] {
+    pub(super) fn migrate(&self, migration: Migration, opening_of: impl Fn(ViewId) -> Opening) -> [Command; 2] {
         let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
         let listed = self.feed.listing().views;
         let mut sinks = self.sinks.lock();
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
         let views = views.into_iter().map(|(id, plan)| {
+            let opening = opening_of(id);
             sinks.extend(listed.get(&id).cloned().map(|view| match opening {
                 Opening::Content => (id, ReportSink::Content(view)),
                 Opening::Changes => (id, ReportSink::Changes(view)),

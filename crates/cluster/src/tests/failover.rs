@@ -352,3 +352,30 @@ async fn an_overflow_among_several_shards_suspends_its_view_and_no_other() {
     auditor.audit(&mut world).await;
     cluster.whole().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shards_catch_up_after_a_crash_and_the_loss_of_a_disk_although_one_view_lags() {
+    let mut world = TestWorld::new().await;
+    // The view has no work until there are parcels, and then has more than it can ever do.
+    world
+        .define(
+            "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM parcels;
+             CREATE MATERIALIZED VIEW highest AS SELECT max(id) FROM parcels;
+             CREATE MATERIALIZED VIEW slow AS SELECT count(*) FROM parcels, generate_series(1, 100000) n
+               WHERE md5(repeat((id + n)::text, 3000)) <> ''",
+        )
+        .await;
+    let mut cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    let stamp = auditor.audit(&mut world).await;
+
+    (0..4).for_each(|worker| cluster.kill(worker));
+    until(async || std::fs::remove_dir_all(world.checkpoints("worker-1")).is_ok()).await;
+    (0..4).for_each(|worker| cluster.revive(&world, worker));
+    cluster.whole().await;
+    let slow = world.view(&gateway, "slow").await.unwrap();
+    assert_eq!(world.writer.head().await.unwrap().catalog.suspension(slow.id()), None);
+    assert!(slow.complete() < Some(stamp));
+    auditor.audit(&mut world).await;
+}

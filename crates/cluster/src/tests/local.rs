@@ -265,3 +265,42 @@ async fn a_view_that_makes_the_planner_panic_is_suspended_and_the_replica_carrie
     let stamp = auditor.audit(&mut world).await;
     world.checkpointed("replica", stamp).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checkpoints_go_on_during_a_backfill_and_a_restart_halfway_begins_only_the_backfill_again() {
+    let mut world = TestWorld::new().await;
+    let replicas = start(&world, "replica", 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
+    let stamp = auditor.audit(&mut world).await;
+
+    // Double the work until a backfill outlasts two checkpoints, whatever the speed of the machine.
+    let mut copies = 100;
+    let (name, created) = loop {
+        let name = format!("slow_{copies}");
+        let query = format!(
+            "SELECT hub, count(*) / {copies} FROM parcels, generate_series(1, {copies}) n
+             WHERE md5((id + n)::text) <> '' GROUP BY hub"
+        );
+        let created = world.define(&format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await;
+        let view = world.view(&replicas, &name).await.unwrap();
+        world.checkpointed("replica", created.next()).await;
+        copy_folder(&world.checkpoints("replica"), &world.checkpoints(&name));
+        if view.is_backfilling() && !world.host(&name).folder.parts().await.is_empty() {
+            break (name, created);
+        }
+        world.define(&format!("DROP MATERIALIZED VIEW {name}")).await;
+        copies *= 2;
+        assert!(copies < 100_000, "checkpoints wait for the backfill");
+    };
+    drop(replicas);
+
+    // The old view has kept its history, and the new one begins at the checkpoint.
+    let replicas = start(&world, &name, 2);
+    auditor.resume(&world, &replicas).await;
+    let slow = world.view(&replicas, &name).await.unwrap();
+    let content = with_timeout(slow.read(created)).await.unwrap();
+    assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(stamp));
+    let stamp = auditor.audit(&mut world).await;
+    let content = with_timeout(slow.read(stamp)).await.unwrap();
+    assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(stamp));
+}

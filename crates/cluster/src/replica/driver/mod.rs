@@ -26,6 +26,7 @@ use super::queries::{Queries, QueryRequest};
 use super::stall::BackfillProgress;
 use super::superseded;
 use crate::Host;
+use crate::feed::ViewFeed;
 use crate::stats::SharedHealth;
 use crate::threads::blocking;
 
@@ -37,8 +38,13 @@ const MAX_CONSTANT_BYTES: usize = 16 << 20;
 /// Work that the driver starts between two ticks.
 pub(super) enum DriverRequest {
     Query(QueryRequest),
-    /// Starts a checkpoint, and is answered with the position in the log at which it is taken.
-    Checkpoint(oneshot::Sender<Position>),
+    /// Starts a checkpoint.
+    Checkpoint {
+        /// The views to leave out, if they are still backfilling.
+        optional: Vec<Arc<ViewFeed>>,
+        /// Gets the position in the log at which the checkpoint is taken, and the views that were left out.
+        answer: oneshot::Sender<(Position, Vec<ViewId>)>,
+    },
 }
 
 /// The event loop of a replica's first process.
@@ -124,8 +130,8 @@ impl Driver {
                 Some(request) = requests.recv(), if !self.lookahead.is_leaving_out() => match request {
                     DriverRequest::Query(query) => self.begin_query(query).await,
                     // The request was left over from before the replica was superseded.
-                    DriverRequest::Checkpoint(answer) if answer.is_closed() => {}
-                    DriverRequest::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
+                    DriverRequest::Checkpoint { answer, .. } if answer.is_closed() => {}
+                    DriverRequest::Checkpoint { optional, answer } => drop(answer.send(self.begin_checkpoint(&optional))),
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
@@ -180,7 +186,8 @@ impl Driver {
             self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
         }
         self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
-        self.publisher.migrate(migration, Opening::Content).into_iter().for_each(|command| self.process.send(command));
+        let commands = self.publisher.migrate(migration, |_| Opening::Content);
+        commands.into_iter().for_each(|command| self.process.send(command));
     }
 
     /// Plans an ad-hoc query. With one shard it is installed at once, and with several it is proposed to the log.
@@ -214,9 +221,12 @@ impl Driver {
         }
     }
 
-    fn begin_checkpoint(&mut self) -> Position {
-        self.process.send(Command::Checkpoint { views: self.planner.views().collect() });
-        self.position.clone()
+    fn begin_checkpoint(&mut self, optional: &[Arc<ViewFeed>]) -> (Position, Vec<ViewId>) {
+        let withheld = optional.iter().filter(|view| view.withhold_before(self.position.time));
+        let left_out = Vec::from_iter(withheld.map(|view| view.id()));
+        let views = self.planner.views().filter(|view| !left_out.contains(view)).collect();
+        self.process.send(Command::Checkpoint { views });
+        (self.position.clone(), left_out)
     }
 
     /// Stops an ad-hoc query, and gives its caller the `reason` if the caller is still waiting.

@@ -115,7 +115,9 @@ impl Driver {
 
     /// The views that lag and have stopped gaining on their input, each with the reason for stopping it.
     fn runaways(&mut self) -> Vec<(ViewId, String)> {
-        let views: Vec<_> = self.publisher.feed.positions().into_iter().collect();
+        // A view that is withheld from its readers counts too, or it could lag for ever.
+        let listed = self.publisher.feed.listing().views;
+        let views = Vec::from_iter(listed.values().filter_map(|view| Some((view.id(), view.computed()?))));
         let applied = self.publisher.exchange.applied_elsewhere().min(*self.publisher.applied.borrow());
         let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
         self.backpressure
