@@ -518,6 +518,8 @@ components:
               complete: { type: [integer, "null"], format: int64 }
               changes_per_s: { type: integer }
               absorbed_rows: { type: [integer, "null"], description: The progress of a backfill in rows. }
+              backfill_percent: { type: [integer, "null"], description: The share of its input that a backfill has read. }
+              backfill_seconds_left: { type: [integer, "null"], description: An estimate of the time that a backfill still needs. }
               trouble: { type: [string, "null"] }
         connectors:
           type: array

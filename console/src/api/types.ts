@@ -27,6 +27,8 @@ export type ViewStatus = {
   complete: number | null;
   changes_per_s: number;
   absorbed_rows: number | null;
+  backfill_percent: number | null;
+  backfill_seconds_left: number | null;
   trouble: string | null;
 };
 export type WorkerNode = {

@@ -177,7 +177,10 @@ function Detail({ line, item, sharing, status }: { line: Line; item: Item; shari
   );
 }
 
-function standing({ trouble, complete, absorbed_rows, lagMs }: Line) {
+function standing({ trouble, complete, absorbed_rows, backfill_percent, backfill_seconds_left, lagMs }: Line) {
   if (trouble) return "stopped";
-  return complete === null ? `backfilling: ${roughly(absorbed_rows ?? 0)} rows` : span(lagMs);
+  if (complete !== null) return span(lagMs);
+  const done = backfill_percent === null ? `${roughly(absorbed_rows ?? 0)} rows` : `${backfill_percent}%`;
+  const left = backfill_seconds_left === null ? "" : `, about ${span(backfill_seconds_left * 1000)} left`;
+  return `backfilling: ${done}${left}`;
 }

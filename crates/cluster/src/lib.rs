@@ -23,7 +23,9 @@ mod stats;
 mod threads;
 mod topology;
 
-pub use deltaflow_dataflow::{ChangeSet, Changes, NodeStats, RowSet, RowSorter, RowStore, RowStream, WorkerStats};
+pub use deltaflow_dataflow::{
+    BackfillStats, ChangeSet, Changes, NodeStats, RowSet, RowSorter, RowStore, RowStream, WorkerStats,
+};
 pub use deltaflow_ir::Sharding;
 pub use feed::{Advance, Content, Feed, FeedSubscription, Update, ViewFeed};
 pub use host::Host;

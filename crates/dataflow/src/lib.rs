@@ -29,8 +29,8 @@ pub use buffer::{Buffer, BufferPool, Spillable};
 pub use engine::{Engine, Shape};
 pub use inbox::Inbox;
 pub use protocol::{
-    ChangeSet, Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, OutputSize, RescalingState,
-    STATE_VERSION, TraceId, WorkerState, WorkerStats,
+    BackfillStats, ChangeSet, Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, OutputSize,
+    RescalingState, STATE_VERSION, TraceId, WorkerState, WorkerStats,
 };
 pub use row_set::{EncodedRows, RowSet, RowSorter, RowStore, RowStream, SortedRun, SortedRunBuilder};
 pub use shard_exchange::ExchangeMessage;

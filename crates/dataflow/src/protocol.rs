@@ -241,6 +241,32 @@ pub struct WorkerStats {
     pub updates: u64,
     /// The statistics of each node that is running.
     pub nodes: Vec<NodeStats>,
+    /// The backfills that are reading rows, each with the views that were installed together.
+    pub backfills: Vec<(Vec<ViewId>, BackfillStats)>,
+}
+
+/// The progress of a backfill on one worker. A plan with several stages adds each stage's rows when that stage begins.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BackfillStats {
+    /// The rows that there are to read.
+    pub rows: u64,
+    /// The rows that have been read, which are fewer.
+    pub rows_read: u64,
+    /// The time since the reading began.
+    pub elapsed: Duration,
+}
+
+impl BackfillStats {
+    /// The share of the rows that has been read, from 0 to 1.
+    pub fn share_read(&self) -> f64 {
+        self.rows_read as f64 / self.rows as f64
+    }
+
+    /// How long the other rows will take at the speed so far, or `None` if none has been read.
+    pub fn time_left(&self) -> Option<Duration> {
+        let ratio = self.rows.saturating_sub(self.rows_read) as f64 / self.rows_read as f64;
+        Duration::try_from_secs_f64(self.elapsed.as_secs_f64() * ratio).ok()
+    }
 }
 
 /// The resource use of one node on one worker.

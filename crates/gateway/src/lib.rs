@@ -11,6 +11,7 @@
 //! log refuses a request instead of answering from stale information.
 
 mod access;
+mod backfills;
 mod budget;
 mod decoding;
 mod explain;

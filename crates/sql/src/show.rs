@@ -84,6 +84,13 @@ pub(crate) fn connector_fields(kind: ConnectorKind) -> Vec<Field> {
     columns.map(|(name, ty, nullable)| Field { name: name.into(), ty, nullable }).collect()
 }
 
+/// The columns of `SHOW BACKFILLS`. The gateway makes the rows from the workers' statistics.
+pub(crate) fn backfill_fields() -> Vec<Field> {
+    let progress = ["rows", "percent", "seconds_left"].map(|name| (name, Type::Int8, true));
+    let columns = [("name", Type::Text, false)].into_iter().chain(progress);
+    columns.map(|(name, ty, nullable)| Field { name: name.into(), ty, nullable }).collect()
+}
+
 pub(crate) fn answer<const WIDTH: usize>(
     columns: [(&str, Type); WIDTH],
     rows: impl Iterator<Item = [Value; WIDTH]>,

@@ -67,6 +67,8 @@ pub enum Statement {
         /// The columns of the result.
         fields: Vec<Field>,
     },
+    /// `SHOW BACKFILLS`, with the columns of its result.
+    ListBackfills(Vec<Field>),
     /// A statement about the session or its transaction.
     Session(Control),
 }

@@ -187,3 +187,28 @@ async fn a_group_that_cannot_be_divided_and_does_not_fit_suspends_its_view_but_a
     while client.get("/v1/views/running").await.status == 503 {}
     assert_eq!(client.rows("TABLE running").await, json!([[8000]]));
 }
+
+#[tokio::test]
+async fn a_long_backfill_shows_its_progress_until_the_view_is_suspended() {
+    let engine = Engine::with(TABLE).await;
+    let rows = String::from_iter((0..100_000).map(|n| format!("1,{n}\n")));
+    engine.csv("t", &format!("hub,n\n{rows}")).await.expect(200);
+    let query = "SELECT count(*) FROM t WHERE md5(repeat(n::text, 10000)) <> ''";
+    engine.sql(&format!("CREATE MATERIALIZED VIEW slow AS {query}")).await.expect(200);
+
+    let backfill = loop {
+        let listed = engine.rows("SHOW BACKFILLS").await;
+        let slow = listed.as_array().unwrap().iter().find(|row| row[0] == "slow").expect("the backfill takes minutes");
+        if !slow[3].is_null() {
+            break slow.clone();
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    };
+    assert!(backfill[2].as_u64().unwrap() < 100 && backfill[3].as_u64().unwrap() > 0, "{backfill}");
+    let status = engine.get("/v1/status").await.expect(200);
+    assert!(status["views"].as_array().unwrap().iter().any(|view| view["backfill_percent"].is_u64()), "{status}");
+
+    engine.sql("ALTER MATERIALIZED VIEW slow SUSPEND").await.expect(200);
+    engine.rows("SELECT * FROM bystander").await;
+    assert_eq!(engine.rows("SHOW BACKFILLS").await, json!([]));
+}

@@ -55,6 +55,11 @@ impl Snapshot {
         &self.format
     }
 
+    /// The number of updates in the runs, including those that cancel.
+    pub(crate) fn stored_updates(&self) -> usize {
+        self.runs.iter().map(|run| run.len()).sum()
+    }
+
     /// Reads every row.
     pub(crate) fn scan(&self) -> MergeCursor {
         MergeCursor::new(&self.format, &self.runs, |run| 0..run.len())

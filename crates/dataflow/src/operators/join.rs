@@ -92,11 +92,10 @@ impl PhysicalOperator for JoinOperator {
     }
 }
 
-/// The whole result of joining two snapshots.
-pub(super) fn content(left: &Snapshot, right: Snapshot, kind: JoinKind) -> Pieces {
-    let format = Arc::clone(left.format());
-    let read = ColumnsRead::all([left.format(), right.format()]);
-    Box::new(left.scan().flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind, read.clone())))
+/// The whole result of joining the `left` rows, which are in this `format`, with a snapshot.
+pub(super) fn content(format: Arc<RunFormat>, left: Pieces, right: Snapshot, kind: JoinKind) -> Pieces {
+    let read = ColumnsRead::all([&format, right.format()]);
+    Box::new(left.flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind, read.clone())))
 }
 
 /// Sorts `rows` and groups them by the key of `format`.

@@ -19,6 +19,7 @@ mod piece_sizer;
 mod ranking;
 mod recursion;
 mod rowwise;
+mod scan_progress;
 mod schedule;
 mod series;
 mod sort_buffer;
@@ -30,11 +31,14 @@ mod window;
 mod workspace;
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
 
 use deltaflow_ir::{Graph, Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime};
 use itertools::Either;
 
+pub(crate) use self::scan_progress::ScanProgress;
 pub(crate) use self::table::{Narrow, content as table_content};
 pub(crate) use self::workspace::{WorkingMemory, Workspace};
 use crate::PIECE_WEIGHT;
@@ -193,28 +197,32 @@ pub(crate) fn content(
     state: &dyn Fn(NodeId) -> Snapshot,
     worker: usize,
     workspace: &Workspace,
+    progress: &Rc<ScanProgress>,
 ) -> Pieces {
-    let of = |input: NodeId| content(graph, input, now, state, worker, workspace);
+    let of = |input: NodeId| content(graph, input, now, state, worker, workspace, progress);
+    let scan = |source: NodeId| progress.track(&state(source), state(source).scan());
     match graph.node(id) {
         Node::Constant { layouts, rows } => {
             let share = if worker == 0 { &rows[..] } else { &[] };
             one(Chunk::from_rows(layouts, share.iter().map(|row| (row, 1))))
         }
-        Node::Table(table) => table::content(table, &state(id), now),
+        Node::Table(table) => progress.track(&state(id), table::content(table, &state(id), now)),
         Node::Temporal { input } | Node::SharedTemporal { input, .. } => {
             Box::new(of(*input).map(move |rows| temporal::visible(&rows, now)))
         }
         &Node::Clock { grain_ms, .. } => {
-            Box::new(state(id).scan().map(move |rows| clock::beside(&rows, clock::reading(now, grain_ms))))
+            Box::new(scan(id).map(move |rows| clock::beside(&rows, clock::reading(now, grain_ms))))
         }
-        Node::Distinct { .. } => Box::new(state(id).scan().map(|counts| distinct::content(&counts))),
-        Node::Join { left, right, kind } => join::content(&state(*left), state(*right), *kind),
-        Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => Box::new(state(id).scan()),
+        Node::Distinct { .. } => Box::new(scan(id).map(|counts| distinct::content(&counts))),
+        Node::Join { left, right, kind } => {
+            join::content(Arc::clone(state(*left).format()), scan(*left), state(*right), *kind)
+        }
+        Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => scan(id),
         Node::BandJoin { points, intervals, band } => band_join::content(&state(*points), state(*intervals), *band),
-        Node::Recursion { .. } | Node::List { .. } | Node::Percentiles { .. } => Box::new(state(id).scan()),
+        Node::Recursion { .. } | Node::List { .. } | Node::Percentiles { .. } => scan(id),
         Node::Window { framing, .. } => {
             let calls = framing.calls.len();
-            Box::new(state(id).scan().map(move |rows| window::output(&rows, calls)))
+            Box::new(scan(id).map(move |rows| window::output(&rows, calls)))
         }
         Node::Broadcast { input } | Node::OnWorker { input, .. } => of(*input),
         &Node::Series { input, count } => Box::new(of(input).flat_map(move |rows| series::expand(rows, count))),
@@ -234,7 +242,7 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
         Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::List { .. } => Box::new(fullest.scan()),
         Node::Percentiles { .. } => Box::new(fullest.scan()),
         Node::Top { .. } => {
-            let format = std::sync::Arc::clone(fullest.format());
+            let format = Arc::clone(fullest.format());
             Box::new(fullest.scan().map(move |rows| top::present(&format, rows, now)))
         }
         Node::Number { .. } => Box::new(fullest.scan().map(|rows| rows.project(0..rows.width() - 1))),

@@ -45,7 +45,10 @@ impl Worker {
         new.retain(|&id| !self.graph.contains(id));
         new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, rescaling_routes.get(&id).cloned()));
         self.installs += 1;
+        let ids = views.iter().map(|&(view, ..)| view).collect();
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));
+        self.backfills.retain(|(_, progress)| progress.strong_count() > 0);
+        self.backfills.push((ids, Rc::downgrade(&std::mem::take(&mut self.scan_progress))));
         self.note_columns_read();
         self.restored.clear();
         self.rescaling = None;
@@ -231,8 +234,10 @@ impl Worker {
         let sources =
             operators::content_sources(&self.graph, id).into_iter().map(|source| (source, &self.nodes[&source]));
         let workspace = Workspace::new(&self.working_memory, meter);
-        let read: ContentReader =
-            Box::new(move |graph, state, worker| operators::content(graph, id, now, state, worker, &workspace));
+        let progress = Rc::clone(&self.scan_progress);
+        let read: ContentReader = Box::new(move |graph, state, worker| {
+            operators::content(graph, id, now, state, worker, &workspace, &progress)
+        });
         self.snapshots.backfill(backfill, read, now, sources);
         rows
     }

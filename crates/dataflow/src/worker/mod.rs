@@ -14,7 +14,7 @@ mod table_versions;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -32,7 +32,7 @@ use crate::arrangement::Arrangement;
 use crate::buffer::BufferPool;
 use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::context::EngineContext;
-use crate::operators::WorkingMemory;
+use crate::operators::{ScanProgress, WorkingMemory};
 use crate::shard_exchange::Arrival;
 use crate::wiring::{Multiplexer, Network, Outlet, Running, Scheduler};
 use crate::{EngineReport, MemoryBudget, Opening, RescalingState, Run, TableSketches, TraceId, WorkerState};
@@ -114,6 +114,10 @@ struct Worker {
     /// State from a checkpoint that was taken with another number of workers, until the first install claims it.
     rescaling: Option<RescalingState>,
     installs: u64,
+    /// Counts the rows that the backfills of the next install read.
+    scan_progress: Rc<ScanProgress>,
+    /// The views of earlier installs, with the progress of their backfills for as long as those run.
+    backfills: Vec<(Vec<ViewId>, Weak<ScanProgress>)>,
     /// The events for the collector, until the mailbox takes them.
     events: Rc<RefCell<SinkOutbox>>,
     /// The updates that nodes took in before they were dropped.
@@ -177,6 +181,8 @@ impl Worker {
             restored: state.traces.into_iter().collect(),
             rescaling: state.rescaling,
             installs: 0,
+            scan_progress: Rc::default(),
+            backfills: Vec::new(),
             events: Rc::new(RefCell::new(SinkOutbox::new(index, pool.queue_bytes()))),
             scheduler: Scheduler::new(pool),
             retired_updates: 0,

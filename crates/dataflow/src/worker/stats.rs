@@ -12,12 +12,15 @@ use crate::{NodeStats, WorkerStats};
 
 pub(super) fn gather(worker: &Worker, uptime: Duration) -> WorkerStats {
     let nodes: Vec<_> = worker.nodes.iter().map(|(&id, node)| node_stats(id, node, worker.now)).collect();
+    let backfills =
+        worker.backfills.iter().filter_map(|(views, progress)| Some((views.clone(), progress.upgrade()?.stats()?)));
     WorkerStats {
         worker: worker.index,
         uptime,
         busy: merge_thread_busy() + clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default(),
         updates: worker.retired_updates + nodes.iter().map(|node| node.updates).sum::<u64>(),
         nodes,
+        backfills: backfills.collect(),
     }
 }
 

@@ -27,7 +27,7 @@ impl Rights {
                 privileges(*verb).iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
                 self.check_source(source, catalog)
             }
-            Statement::ListConnectors { .. } => self.check_admin(),
+            Statement::ListConnectors { .. } | Statement::ListBackfills(_) => self.check_admin(),
             // `EXPLAIN` is for administrators, because a plan shows the operators that it shares with other views.
             Statement::Explain { .. } | Statement::Verify(_) | Statement::Define { .. } | Statement::Issue(_) => {
                 self.check_admin()

@@ -117,6 +117,11 @@ impl SqlSession {
                 let rows = deltaflow_connectors::list(head, self.transaction.catalog(), kind, &fields);
                 Ok(StatementOutcome::Rows(Answer { time: head.time, fields, rows: rows.into() }))
             }
+            Statement::ListBackfills(fields) => {
+                let catalog = self.transaction.catalog().clone();
+                let rows = self.gateway.list_backfills(&catalog).await;
+                Ok(StatementOutcome::Rows(Answer { time: self.time(), fields, rows: rows.into() }))
+            }
             Statement::Explain { relation, verbose, analyze } => {
                 let catalog = self.transaction.catalog().clone();
                 let plan =

@@ -63,6 +63,8 @@ pub(crate) enum Syntax {
     Access(AccessSyntax),
     Connector(ConnectorStatement),
     ListConnectors(ConnectorKind),
+    /// `SHOW BACKFILLS`.
+    ListBackfills,
     Copy(CopySyntax),
     Verify(ast::ObjectName),
     /// `PURGE FROM table WHERE condition`.
@@ -222,6 +224,8 @@ fn own_statement(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError>
         Ok(Syntax::Access(access))
     } else if let Some(syntax) = connector::parse(parser)? {
         Ok(syntax)
+    } else if take_words(parser, &["show", "backfills"]) {
+        Ok(Syntax::ListBackfills)
     } else if let Some(listing) = listing(parser)? {
         Ok(Syntax::List(listing))
     } else if let Some(session) = session::parse(parser)? {

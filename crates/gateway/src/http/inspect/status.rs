@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::Gateway;
+use crate::backfills::BackfillReport;
 
 #[derive(Default, Serialize)]
 struct OperatorCost {
@@ -56,12 +57,14 @@ pub(super) async fn input(State(gateway): State<Gateway>) -> Json<Value> {
 fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessStats]) -> Value {
     let feed = gateway.replicas.view_if_heard(view.id);
     let ending = feed.as_ref().and_then(|feed| feed.ending()).filter(|error| error.code != Code::UndefinedTable);
-    let absorbed = processes.iter().flat_map(|process| &process.backfilling).filter(|(id, _)| *id == view.id);
+    let backfill = BackfillReport::of(view.id, processes);
     json!({
         "name": view.name,
         "complete": feed.as_ref().and_then(|feed| feed.complete()),
         "changes_per_s": feed.map_or(0, |feed| feed.changes_per_second()),
-        "absorbed_rows": absorbed.map(|&(_, rows)| rows).max(),
+        "absorbed_rows": backfill.rows,
+        "backfill_percent": backfill.percent,
+        "backfill_seconds_left": backfill.seconds_left,
         "trouble": latest.catalog.suspension(view.id).map(String::from).or(ending.map(|error| error.message)),
     })
 }
