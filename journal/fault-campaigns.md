@@ -5,7 +5,7 @@ This entry records each campaign of [the fault suite](../docs/internals/faults.m
 ## The campaign at `9aabc99`
 
 This check was made by someone who wrote none of the code. **No answer was wrong, and nothing that had been acknowledged was lost.** But
-**`lagging-view` fails in two ways that are not mended**, both of which delay `cluster up` until a slow view is suspended.
+**`lagging-view` failed in two ways**, both of which delayed `cluster up` until a slow view is suspended.
 
 The 25 runs dealt 1,648 faults of 66 kinds, and recomputed 4.57 million answers over 754,000 batches. Each had a virtual machine of 8 cores to
 itself, and lasted 480 s unless it was aimed at a few faults. Every seed but 1 was new.
@@ -40,7 +40,11 @@ checkpoint. We pinned both workers to one core for the first 25 s of seed 1, and
 
 **The fault has a mistake of its own.** It sizes its work by trial. If a trial takes between 68 and 95 s, the subscriber stops listening as soon as it has seen that trial's
 stamp, and later resumes from a time that the view has rightly forgotten. Of five runs with unequal workers, two ended in a 410 and three in the slow recovery above. That this mistake
-caused the 410s is an inference: a run that printed its trials showed one of 78 s that left the subscriber 76 s behind, though that run resumed before the history was trimmed. The subscriber should listen until it is near the present. The fault has not been changed.
+caused the 410s is an inference: a run that printed its trials showed one of 78 s that left the subscriber 76 s behind, though that run resumed before the history was trimmed. The subscriber now listens until it is near the present.
+
+**Both delays have since been mended.** A replica now knows how far it has sent each view's messages, and does not wait for a minority of views that are over 10 s behind. If the other
+replica serves such a view, this one still does not count as caught up. A checkpoint that is fetched from the other replica is now written to the worker's own disk, and counts as its own.
+Seed 9129 on `shards` and seed 12 on `serve` then passed, once each on a shared machine. The runs with unequal workers have not been repeated.
 
 **An earlier failure of seed 1 on an overloaded machine** had one worker suspend the view before the crash, after which the fault doubled its rows until they were refused.
 With unequal workers `ca97f49` fails in just that way, because one slow worker could then suspend a view alone. None of the runs of `9aabc99` did.
@@ -55,9 +59,9 @@ All 30 were run, and 34 of their 37 checks failed as they should. The three that
 | `overtaken-source-commits` | The Kafka test, in three runs of five, since it depends on a race. | The patch names the log's own test, which has no race. |
 | `store-is-not-repaired` | The fault suite, rightly: repair has gained a second path, which the patch left working. | The patch breaks both paths. |
 
-**One more was caught for the wrong reason, and that is not mended.** With `store-confirms-before-writing`, `stalled-syncs` no longer reports a batch that was acknowledged while syncs hung.
-In two runs only the check of disk use failed. The cause is not known. We guess that the stalled writes of the heavier load now take all of a store's turns to write, so that the
-probing batch waits too. The simulation still catches the bug.
+**One more was caught for the wrong reason.** With `store-confirms-before-writing`, `stalled-syncs` no longer reported a batch that was acknowledged while syncs hung.
+In two runs only the check of disk use failed. We guessed that the stalled writes of the heavier load took all of a store's turns to write, but a probe of one row was not acknowledged
+either. Its answers showed the cause: a writer asks the stores a second time whether they hold its blob, and the patch had left that answer honest. The patch now breaks both answers.
 
 ## The campaign at `79182f6`
 
