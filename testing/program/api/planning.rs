@@ -88,7 +88,8 @@ async fn a_view_whose_tables_fill_later_gets_a_new_plan_and_keeps_its_history() 
     let mut count = 799;
     let is_first_plan = async || engine.rows("EXPLAIN v").await == first_plan;
     let has_shadow_views = async || engine.rows("SELECT count(*) FROM pg_matviews").await != json!([[2]]);
-    while stamps.len() < 5 || has_shadow_views().await || is_first_plan().await {
+    // `EXPLAIN` also changes when a shadow view begins to share nodes, so the shadow views are looked for second.
+    while stamps.len() < 5 || is_first_plan().await || has_shadow_views().await {
         assert!(stamps.len() < 1000, "the view has kept its plan");
         engine.clock.set(NOON.saturating_add(Duration::from_secs(stamps.len() as u64 + 1)));
         stamps.push(engine.csv("parcels", "id,src,dst\n0,1,11").await.time());
@@ -98,6 +99,7 @@ async fn a_view_whose_tables_fill_later_gets_a_new_plan_and_keeps_its_history() 
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 
+    assert!(stamps.len() > 60, "the view was switched after {} s, before it had a minute of history", stamps.len());
     // A subscriber that left a minute before the switch can still resume.
     let [left, next] = [61, 60].map(|ago| stamps[stamps.len() - ago]);
     let changes = engine.subscribe(&format!("views=v&after={left}")).await.changes_through(next).await;

@@ -140,7 +140,7 @@ impl AdmissionControl {
 
     fn forget_silent_reporters(&mut self, now: Instant) {
         let expired = self.replicas.iter().filter(|(_, it)| !self.still_pins(it, now)).map(|(&id, _)| id);
-        expired.collect_vec().iter().for_each(|id| drop(self.replicas.remove(id)));
+        expired.collect_vec().iter().for_each(|id| _ = self.replicas.remove(id));
     }
 
     /// Whether the log is still kept for `reporter`. It is kept for longer for one of a pair of replicas, for as long
