@@ -198,8 +198,8 @@ impl Lowering<'_> {
         let is_worth_deferring =
             has_few_groups || read.clone().all(|dimension| self.is_cheap_to_defer(star, dimension));
         let keys = has_few_groups.then(|| star.reader_keys(reader));
-        let stays =
-            |it: &Dimension| !is_worth_deferring || !is_read(it) && self.is_best_in_place(star, it, keys.as_deref());
+        let is_best_in_place = |it: &Dimension| self.is_best_in_place(star, it, reader, keys.as_deref());
+        let stays = |it: &Dimension| !is_worth_deferring || !is_read(it) && is_best_in_place(it);
         let stays: Vec<bool> = star.dimensions.iter().map(stays).collect();
         let does_any_stay = stays.contains(&true);
 
@@ -227,12 +227,21 @@ impl Lowering<'_> {
     /// Changes to its other columns then cost nothing, but inserting or deleting a row costs the rows that refer to it.
     ///
     /// `keys` are those by which the reader groups the core, if it makes few groups.
-    fn is_best_in_place(&self, star: &SplitStar, dimension: &Dimension, keys: Option<&[Expr]>) -> bool {
+    fn is_best_in_place(
+        &self,
+        star: &SplitStar,
+        dimension: &Dimension,
+        reader: Reader<'_>,
+        keys: Option<&[Expr]>,
+    ) -> bool {
         let Some(host) = star.host_of(dimension) else { return false };
         let is_simple = star.dimensions.len() <= MAX_FOREIGN_KEYS;
         let Some(keys) = keys else { return !(is_simple && self.is_cheap_to_defer(star, dimension)) };
         let adds_no_groups = dimension.foreign_key.iter().all(|part| keys.contains(part));
-        let adds_little_work = self.filtered_rate(star) <= self.cost_in_place(star, host);
+        // A top-k for each foreign key reads the k winners of every key that changes. With many keys that is k rows for
+        // nearly every change, where a top-k of few groups rejects most changes by one comparison.
+        let rereads_winners = matches!(reader, Reader::Top(_, limit) if limit > 1);
+        let adds_little_work = !rereads_winners && self.filtered_rate(star) <= self.cost_in_place(star, host);
 
         // A host that may be a dimension itself could not be deferred later if this one stayed attached to it.
         !(is_simple && (adds_no_groups || adds_little_work) || self.is_looked_up(&star.core, &star.probes, host))
