@@ -206,7 +206,8 @@ impl Chunk {
         // Hash collisions are rare, so group by hash alone and then verify the result one column at a time.
         let (firsts, groups) = group(&hashes, |_, _| true);
         let leaders: Vec<u32> = groups.iter().map(|&group| firsts[group as usize]).collect();
-        if firsts.len() == self.len() || columns.clone().into_iter().all(|at| self.column(at).repeats(&leaders)) {
+        let agrees = |at: usize| self.column(at).equals_gathered(self.column(at), &leaders);
+        if firsts.len() == self.len() || columns.clone().into_iter().all(agrees) {
             return (firsts, groups);
         }
         let order = RowOrder::by_columns(self, self, columns);

@@ -129,15 +129,23 @@ impl Column {
         builder.finish()
     }
 
-    /// Whether each row has the same value as the row whose position `others` gives for it.
-    pub(crate) fn repeats(&self, others: &[u32]) -> bool {
-        fn all(others: &[u32], same: impl Fn(usize, usize) -> bool) -> bool {
-            others.iter().enumerate().fold(true, |all, (row, &other)| all & same(row, other as usize))
+    /// Whether this column equals what [`gather`](Self::gather) would take from `source` at `rows`.
+    pub fn equals_gathered(&self, source: &Self, rows: &[u32]) -> bool {
+        fn all(rows: &[u32], same: impl Fn(usize, usize) -> bool) -> bool {
+            rows.iter().enumerate().fold(true, |all, (this, &that)| all & same(this, that as usize))
         }
-        self.nulls().is_none_or(|nulls| all(others, |row, other| nulls[row] == nulls[other]))
+        assert_eq!(rows.len(), self.len(), "each value is compared with one of the source");
+        let has_nulls = self.nulls().or(source.nulls()).is_some();
+        (!has_nulls || all(rows, |this, that| self.is_null(this) == source.is_null(that)))
             && match self.values() {
-                Values::Words(words) => all(others, |row, other| words[row] == words[other]),
-                Values::Strings(strings) => all(others, |row, other| strings.compare(row, strings, other).is_eq()),
+                Values::Words(words) => {
+                    let others = source.words();
+                    all(rows, |this, that| words[this] == others[that])
+                }
+                Values::Strings(strings) => {
+                    let others = source.strings();
+                    all(rows, |this, that| strings.is_equal(this, others, that))
+                }
             }
     }
 

@@ -6,6 +6,8 @@
 //!
 //! Invariant: whoever holds a [`ArrangementReader`](super::ArrangementReader) finds every change in the trace.
 
+use std::hint::black_box;
+
 use deltaflow_model::{Chunk, Diff, RowOrder};
 
 use super::format::{RunFormat, Sorted};
@@ -114,14 +116,33 @@ impl Cache {
 
     /// Returns the position in the cache of each row's key. A key that is not cached is appended, with a diff of 0.
     fn slots_of(&mut self, format: &RunFormat, asked: &Chunk) -> Vec<u32> {
-        let known = self.rows.len();
         let hashes = asked.hashes(format.key.iter().copied());
-        self.make_room(known + asked.len());
+        self.make_room(self.rows.len() + asked.len());
+        // A probe takes two dependent loads, which overlap with those of other probes only in a loop without branches.
+        if let Some(last) = self.entries.len().checked_sub(1) {
+            let mask = self.table.len() - 1;
+            let entry = |&hash: &u64| &self.entries[last.min(self.table[first_slot(hash, mask)] as usize)];
+            black_box(hashes.iter().map(entry).fold(0, |sum, entry| sum ^ entry.hash));
+        }
+
+        // Hash collisions are rare, so match by hash alone and then verify the result one column at a time. A key that
+        // this appends has a new hash, so it is rightly appended even if the verification fails.
+        let slots = self.probe(asked, &hashes, &[]);
+        if format.key.iter().all(|&key| asked.column(key).equals_gathered(self.rows.column(key), &slots)) {
+            return slots;
+        }
+        self.probe(asked, &hashes, &format.key)
+    }
+
+    /// Returns for each row the position of the first entry that has its hash and agrees with it in `columns`. If there
+    /// is none, the row is appended. The table must have room for all the rows.
+    fn probe(&mut self, asked: &Chunk, hashes: &[u64], columns: &[usize]) -> Vec<u32> {
+        let known = self.rows.len();
         let [with_known, with_asked] =
-            [&self.rows, asked].map(|other| RowOrder::by_columns(asked, other, format.key.iter().copied()));
+            [&self.rows, asked].map(|other| RowOrder::by_columns(asked, other, columns.iter().copied()));
         let mask = self.table.len() - 1;
         let mut added = Vec::<u32>::new();
-        let slots = asked.positions().zip(hashes).map(|(row, hash)| {
+        let slots = asked.positions().zip(hashes).map(|(row, &hash)| {
             let mut at = first_slot(hash, mask);
             while let Some(entry) = self.entries.get(self.table[at] as usize) {
                 let slot = self.table[at] as usize;
@@ -129,7 +150,7 @@ impl Cache {
                     None => with_known.equal(row as usize, slot),
                     Some(new) => with_asked.equal(row as usize, added[new] as usize),
                 };
-                if entry.hash == hash && is_equal() {
+                if entry.hash == hash && (columns.is_empty() || is_equal()) {
                     return self.table[at];
                 }
                 at = (at + 1) & mask;
@@ -163,4 +184,34 @@ impl Cache {
 /// low bits and may be sorted by the high bits.
 fn first_slot(hash: u64, mask: usize) -> usize {
     (hash >> 16) as usize & mask
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::Layout;
+
+    use super::*;
+
+    #[test]
+    fn keys_with_the_same_hash_get_their_own_rows() {
+        let keys = |firsts: &[i64], seconds: &[i64]| {
+            Chunk::new(vec![firsts.to_vec().into(), seconds.to_vec().into()], vec![1; firsts.len()])
+        };
+        // The second column is XORed into the hash of the first, so it can cancel a difference between two hashes.
+        let of_first = keys(&[1, 2], &[0, 0]).hashes([0]);
+        let twin = (of_first[0] ^ of_first[1]) as i64;
+        let both = keys(&[1, 2, 3, 2, 1], &[0, twin, 0, twin, 0]);
+        assert_eq!(both.hashes([0, 1])[0], both.hashes([0, 1])[1]);
+
+        // The keys collide within one chunk, or else with a key that was cached before.
+        let format = RunFormat::new(&[Layout::Word; 2], &[0, 1], &[]).unique();
+        for cached in [0, 1] {
+            let mut cache = Cache::new(&format, true);
+            cache.slots_of(&format, &both.slice(0..cached));
+            let slots = cache.slots_of(&format, &both);
+            assert_eq!(cache.rows.gather_columns(&slots), both.columns());
+            assert_eq!(cache.slots_of(&format, &both), slots);
+            assert_eq!(cache.rows.len(), 3);
+        }
+    }
 }
