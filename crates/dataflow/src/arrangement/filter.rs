@@ -47,6 +47,31 @@ pub(super) struct RankFilter {
     bytes: Arc<[u8]>,
 }
 
+/// The fingerprints from the start of a rank's bucket on, and the rank's own fingerprint.
+#[derive(Clone, Copy)]
+pub(super) struct FingerprintWindow<'a> {
+    listed: &'a [u8; 2 * WINDOW],
+    fingerprint: u16,
+}
+
+impl FingerprintWindow<'_> {
+    /// A window that always matches.
+    pub(super) const MATCHING: Self = Self { listed: &[0; 2 * WINDOW], fingerprint: 0 };
+    /// A window that never matches.
+    const EMPTY: Self = Self { fingerprint: 1, ..Self::MATCHING };
+
+    /// Whether any fingerprint in the window is the rank's. This passes one absent rank in 4,000, and has no branch.
+    #[inline]
+    pub(super) fn matches(self) -> bool {
+        // Each 64-bit word has four 16-bit lanes. After the XOR a matching lane is zero. Subtracting one from every
+        // lane then sets a top bit that was clear if, and only if, some lane was zero.
+        const ONES: u64 = 0x0001_0001_0001_0001;
+        let (words, _) = self.listed.as_chunks::<8>();
+        let differences = words.iter().map(|&word| u64::from_le_bytes(word) ^ (u64::from(self.fingerprint) * ONES));
+        differences.fold(0, |borrows, lanes| borrows | (lanes.wrapping_sub(ONES) & !lanes)) & (ONES << 15) != 0
+    }
+}
+
 impl RankFilter {
     /// Builds the filter of some `distinct` ranks, which ascend. There must be at least one, and fewer than 2^16.
     pub(super) fn new(distinct: &[KeyRank]) -> Self {
@@ -86,14 +111,21 @@ impl RankFilter {
         self.buckets == 0
     }
 
-    /// Loads into the CPU cache what [`may_hold`](Self::may_hold) will need, provided that the caller uses the result.
+    /// Finds the window of fingerprints in which `rank` would be, without reading it. If the filter is a bitmap, or the
+    /// rank's bucket is longer than a window, the rank is tested at once, and the window only carries the answer.
     #[inline]
-    pub(super) fn warm(&self, rank: KeyRank) -> u8 {
+    pub(super) fn window(&self, rank: KeyRank) -> FingerprintWindow<'_> {
+        let tested = || if self.may_hold(rank) { FingerprintWindow::MATCHING } else { FingerprintWindow::EMPTY };
+        if self.is_bitmap() {
+            return tested();
+        }
         let (words, _) = self.bytes.as_chunks::<2>();
-        let word = |at: usize| words.get(at).copied().unwrap_or_default();
-        let start = u16::from_le_bytes(word(hash(rank, self.buckets as usize).0));
-        let first = self.buckets as usize + 1 + usize::from(start);
-        word(first)[0] ^ word(first + WINDOW - 1)[0]
+        let buckets = self.buckets as usize;
+        let (bucket, fingerprint, _) = hash(rank, buckets);
+        let end = usize::from(u16::from_le_bytes(words[bucket + 1]));
+        let start = usize::from(u16::from_le_bytes(words[bucket]));
+        let listed = self.bytes[2 * (buckets + 1 + start)..].first_chunk().expect("a window of padding follows");
+        if end - start <= WINDOW { FingerprintWindow { listed, fingerprint } } else { tested() }
     }
 
     /// Whether the page may hold `rank`, which must lie between its first and last ranks.
@@ -109,13 +141,6 @@ impl RankFilter {
         let start_of = |bucket: usize| usize::from(u16::from_le_bytes(words[bucket]));
         let mut positions = start_of(bucket)..start_of(bucket + 1);
         let fingerprints = &words[buckets + 1..];
-        // A window from the bucket's start rules out nearly every absent rank. The compiler turns this loop into a few
-        // vector instructions.
-        let window = fingerprints[positions.start..][..WINDOW].iter();
-        let is_in_window = window.fold(false, |is_found, &word| is_found | (u16::from_le_bytes(word) == fingerprint));
-        if !is_in_window && positions.len() <= WINDOW {
-            return false;
-        }
         let extras = &fingerprints[start_of(buckets) + WINDOW..];
         positions.any(|at| {
             u16::from_le_bytes(fingerprints[at]) == fingerprint
@@ -161,11 +186,16 @@ mod tests {
         for ranks in [scattered, evenly_spaced, clustered, dense, vec![5]] {
             let filter = RankFilter::new(&ranks);
             assert!(ranks.iter().all(|&rank| filter.may_hold(rank)));
+            assert!(ranks.iter().all(|&rank| filter.window(rank).matches()));
             assert!(8 * filter.heap_bytes() <= 23 * ranks.len());
 
             let probes = (0..400_000).map(|_| random.i64(filter.first..=filter.last));
-            let false_positives = probes.filter(|rank| filter.may_hold(*rank) && ranks.binary_search(rank).is_err());
-            assert!(false_positives.count() < 15, "about 3 are expected");
+            let absent = Vec::from_iter(probes.filter(|rank| ranks.binary_search(rank).is_err()));
+            assert!(absent.iter().filter(|&&rank| filter.may_hold(rank)).count() < 15, "about 3 are expected");
+            assert!(
+                absent.iter().filter(|&&rank| filter.window(rank).matches()).count() < 200,
+                "about 100 are expected"
+            );
         }
     }
 }

@@ -112,14 +112,22 @@ impl Page {
     /// again from state that is sound.
     #[inline]
     pub(super) fn body(self: &Arc<Self>) -> Arc<PageBody> {
+        self.used_at.store(self.memory().clock(), Relaxed);
         self.body_if_in_memory().unwrap_or_else(|| self.read_from_disk())
     }
 
-    /// The body, unless it would have to be read from disk. Either way the page counts as used.
+    /// The body, unless it would have to be read from disk. The page does not count as used, so that a search
+    /// that finds nothing in it does not keep it in memory.
     #[inline]
     pub(super) fn body_if_in_memory(&self) -> Option<Arc<PageBody>> {
-        self.used_at.store(self.memory().clock(), Relaxed);
         if self.is_in_memory() { self.body.lock().clone() } else { None }
+    }
+
+    /// Loads into the CPU cache what [`body_if_in_memory`](Self::body_if_in_memory) reads first, provided that the
+    /// caller uses the result.
+    #[inline]
+    pub(super) fn warm(&self) -> bool {
+        self.is_in_memory() ^ self.body.is_locked()
     }
 
     /// Starts reading the body from disk if it is not in memory, so that many reads can overlap.

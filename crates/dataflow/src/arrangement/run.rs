@@ -9,7 +9,7 @@ use std::sync::Arc;
 use deltaflow_model::Chunk;
 
 use super::Size;
-use super::filter::RankFilter;
+use super::filter::{FingerprintWindow, RankFilter};
 use super::format::{RunFormat, Sorted};
 use super::index::{bisect, gallop};
 use super::mark::RowMark;
@@ -17,9 +17,8 @@ use super::memory::MemoryBudget;
 use super::page::{PAGE_ROWS, Page, PageBody};
 use super::rank::KeyRank;
 
-/// How many filter probes are loaded ahead. Each needs up to three cache lines, and all must fit in the first-level
-/// cache.
-const PROBES_AT_ONCE: usize = 128;
+/// How many filter probes are prepared before any is finished. It is more than a core keeps in flight.
+const PROBES_AT_ONCE: usize = 64;
 
 /// One sorted part of an arrangement. Once built it never changes, so other threads may read it, and checkpoints save
 /// it only once.
@@ -157,8 +156,14 @@ impl Run {
         scratch: &mut [(u32, u32)],
         mut found: impl FnMut(usize, &'a Arc<Page>, Option<Range<usize>>),
     ) {
-        let mut by_page = Vec::new();
-        for likely in self.filter_ranks(ranks, scratch).chunk_by(|this, that| this.1 == that.1) {
+        let likely = self.filter_ranks(ranks, scratch);
+        if likely.is_empty() {
+            return;
+        }
+        // Taking a page's lock stops later loads from starting, so the pages are brought into the cache beforehand.
+        black_box(likely.iter().fold(false, |sum, &(_, page)| sum ^ self.pages[page as usize].warm()));
+        let mut by_page = Vec::with_capacity(likely.len().min(self.pages.len()));
+        for likely in likely.chunk_by(|this, that| this.1 == that.1) {
             let page = likely[0].1 as usize;
             by_page.push((page, self.pages[page].body_if_in_memory(), likely.iter().map(|&(index, _)| index as usize)));
         }
@@ -178,7 +183,10 @@ impl Run {
                 }
             }
             // The inner pages of a key with very many rows are not read just to count them.
-            None => found(index, page, (page.filter.first == page.filter.last).then_some(0..page.len)),
+            None if page.filter.may_hold(ranks[index]) => {
+                found(index, page, (page.filter.first == page.filter.last).then_some(0..page.len));
+            }
+            None => {}
         };
         for (first_page, body, indices) in by_page {
             let last_rank = self.outlines[first_page].0.last;
@@ -196,16 +204,22 @@ impl Run {
     /// Calls `held` with the index of each of the ascending `ranks` that is here, and of a very few that are not. This
     /// reads only filters.
     pub(super) fn for_each_held(&self, ranks: &[KeyRank], mut held: impl FnMut(usize)) {
-        self.filter_ranks(ranks, &mut vec![(0, 0); ranks.len()]).iter().for_each(|&(index, _)| held(index as usize));
+        for &(index, page) in self.filter_ranks(ranks, &mut vec![(0, 0); ranks.len()]) {
+            if self.outlines[page as usize].0.may_hold(ranks[index as usize]) {
+                held(index as usize);
+            }
+        }
     }
 
     /// Whether the run may hold `rank`. This reads only a filter.
     pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
-        !self.filter_ranks(&[rank], &mut [(0, 0)]).is_empty()
+        let page = self.outlines.partition_point(|(filter, _)| filter.last < rank);
+        self.outlines.get(page).is_some_and(|(filter, _)| filter.first <= rank && filter.may_hold(rank))
     }
 
-    /// Returns, for each of the ascending `ranks` that passes a page's filter, its index and the first page that could
-    /// hold it. `likely` is scratch space with room for every rank.
+    /// Returns, for each of the ascending `ranks` that passes the quick test of a page's filter, its index and the
+    /// first page that could hold it. The page's index, or else its whole filter, must confirm each of them. `likely`
+    /// is scratch space with room for every rank.
     fn filter_ranks<'a>(&self, ranks: &[KeyRank], likely: &'a mut [(u32, u32)]) -> &'a [(u32, u32)] {
         let mut page = 0;
         let mut index = 0;
@@ -228,21 +242,17 @@ impl Run {
             return &likely[..len];
         }
 
-        // Fingerprints take two dependent loads, which overlap with those of other probes only in a short loop.
-        let probe = |(index, page): (u32, u32)| (&self.outlines[page as usize].0, ranks[index as usize]);
+        // Fingerprints take two dependent loads. Each has a short loop, in which it overlaps with those of other probes.
+        let mut windows = [FingerprintWindow::MATCHING; PROBES_AT_ONCE];
         let mut kept = 0;
         for start in (0..len).step_by(PROBES_AT_ONCE) {
             let probes = start..len.min(start + PROBES_AT_ONCE);
-            black_box(
-                likely[probes.clone()]
-                    .iter()
-                    .map(|&it| probe(it))
-                    .fold(0, |sum, (filter, rank)| sum ^ filter.warm(rank)),
-            );
-            for at in probes {
-                let (filter, rank) = probe(likely[at]);
+            for (window, &(index, page)) in windows.iter_mut().zip(&likely[probes.clone()]) {
+                *window = self.outlines[page as usize].0.window(ranks[index as usize]);
+            }
+            for (window, at) in windows.iter().zip(probes) {
                 likely[kept] = likely[at];
-                kept += usize::from(filter.may_hold(rank));
+                kept += usize::from(window.matches());
             }
         }
         &likely[..kept]
