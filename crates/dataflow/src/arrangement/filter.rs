@@ -135,6 +135,13 @@ impl RankFilter {
             let distance = rank.wrapping_sub(self.first) as usize;
             return self.bytes[distance / 8] >> (distance % 8) & 1 != 0;
         }
+        self.has_fingerprint(rank)
+    }
+
+    /// Whether the bucket of `rank` lists all 20 bits of its fingerprint. Keeping this apart lets the test of a bitmap
+    /// be inlined into a short loop, in which the cache misses overlap.
+    #[inline(never)]
+    fn has_fingerprint(&self, rank: KeyRank) -> bool {
         let (words, _) = self.bytes.as_chunks::<2>();
         let buckets = self.buckets as usize;
         let (bucket, fingerprint, extra) = hash(rank, buckets);

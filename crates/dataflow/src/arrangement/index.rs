@@ -112,6 +112,12 @@ impl Index {
         }
     }
 
+    /// Loads into the CPU cache the block of `rank`, on which the loads of [`warm`](Self::warm) depend.
+    #[inline]
+    pub(super) fn warm_block(&self, rank: KeyRank) -> i64 {
+        self.blocks[self.address(rank).block] as i64
+    }
+
     /// Loads into the CPU cache what [`find`](Self::find) will need. It has no branches, so in a loop the misses
     /// overlap.
     #[inline]

@@ -167,13 +167,10 @@ impl Run {
             let page = likely[0].1 as usize;
             by_page.push((page, self.pages[page].body_if_in_memory(), likely.iter().map(|&(index, _)| index as usize)));
         }
-        let mut warmed = 0;
-        for (_, body, indices) in &by_page {
-            if let Some(body) = body {
-                warmed = indices.clone().fold(warmed, |sum, index| sum ^ body.index.warm(ranks[index]));
-            }
-        }
-        black_box(warmed);
+        let in_memory = by_page.iter().filter_map(|(_, body, indices)| Some((&body.as_ref()?.index, indices.clone())));
+        let probes = in_memory.flat_map(|(index, indices)| indices.map(move |at| (index, ranks[at])));
+        black_box(probes.clone().fold(0, |sum, (index, rank)| sum ^ index.warm_block(rank)));
+        black_box(probes.fold(0, |sum, (index, rank)| sum ^ index.warm(rank)));
 
         let mut report = |index: usize, page: &'a Arc<Page>, body: Option<&PageBody>| match body {
             Some(body) => {
@@ -242,7 +239,8 @@ impl Run {
             return &likely[..len];
         }
 
-        // Fingerprints take two dependent loads. Each has a short loop, in which it overlaps with those of other probes.
+        // Fingerprints take two dependent loads. Each has a short loop, in which it overlaps with those of other
+        // probes.
         let mut windows = [FingerprintWindow::MATCHING; PROBES_AT_ONCE];
         let mut kept = 0;
         for start in (0..len).step_by(PROBES_AT_ONCE) {
