@@ -107,11 +107,7 @@ impl Planner {
         now: Option<CommitTime>,
         measured: Statistics,
     ) -> Result<(Graph, ViewPlan)> {
-        /// A literal is copied into the prepared query, its parameterized form, the graph, and each worker's operator.
-        const COPIES_OF_LITERALS: usize = 4;
         self.check_sources(relation)?;
-        let literal_bytes: usize = relation.parts().into_iter().map(|part| part.operator().literal_bytes()).sum();
-        deltaflow_scalar::meter::spend(COPIES_OF_LITERALS * literal_bytes);
         let alone = ParameterizedPlan::alone(prepare(relation, now));
         let statistics = self.statistics_for(&alone.relation, Statistics::new(), measured, || &self.graph);
         let context = self.context(Sharing::Existing(&self.graph), false, &statistics);
