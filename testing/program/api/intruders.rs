@@ -88,7 +88,10 @@ async fn a_short_text_does_not_swell_beyond_its_roles_memory() {
         format!("SELECT 'a' IN ({})", ["$1"; 1000].join(",")),
         format!("SELECT {} FROM by_hub", ["$1 || hub"; 50].join(",")),
     ] {
-        assert!(is_too_large(wall.query(&copies, &[&"x".repeat(100_000)]).await.err()));
+        let refusal = wall.query(&copies, &[&"x".repeat(100_000)]).await.err();
+        // Copying the parameter is charged both as memory and as work, so either limit may be the one to refuse it.
+        let code = refusal.as_ref().and_then(|refusal| refusal.code());
+        assert!(code == Some(&SqlState::STATEMENT_TOO_COMPLEX) || is_too_large(refusal), "{}", &copies[..50]);
     }
     wall.batch_execute(&format!("SELECT repeat('x', 100) FROM {rows}")).await.unwrap();
 }
