@@ -2,6 +2,7 @@
 
 use std::net::TcpListener;
 use std::process::Command;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use deltaflow_faults::{Options, Promise, Shape, run};
 
@@ -111,15 +112,18 @@ fn options(shape: Shape, seed: u16) -> Options {
         rate: 5_000,
         memory: "1GiB".to_owned(),
         bystander_ms: 60_000,
-        base_port: free_ports(seed),
+        base_port: free_ports(),
         out: env!("CARGO_TARGET_TMPDIR").into(),
     }
 }
 
-/// A run's 150 in a row, below those that the kernel hands out. Each test looks in places of its own.
-fn free_ports(test: u16) -> u16 {
+/// Finds 150 free ports in a row, below those that the kernel hands out. No range is offered twice, since a run that
+/// has been given one may not be listening yet.
+fn free_ports() -> u16 {
+    static NEXT: AtomicU16 = AtomicU16::new(29_000);
     let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    (30_500 + 150 * test..32_600).step_by(750).find(|&base| (base..base + 150).all(is_free)).unwrap()
+    let mut bases = std::iter::repeat_with(|| NEXT.fetch_add(150, Ordering::Relaxed)).take_while(|&base| base < 32_600);
+    bases.find(|&base| (base..base + 150).all(is_free)).unwrap()
 }
 
 fn can_isolate() -> bool {
