@@ -60,7 +60,15 @@ impl Log {
 
     /// Whether the log has a tick. Until then, a log that is being restored looks like an empty one.
     pub async fn has_begun(&self) -> Result<bool> {
-        Ok(self.head().await? > 0)
+        if self.head().await? == 0 {
+            return Ok(false);
+        }
+        // The head may count a tick that only one witness holds so far, and the next look could then find the log empty
+        // again. Reading the tick waits until it is committed.
+        match self.entries(0).try_next().await {
+            Err(error) if error.code != Code::HistoryGone => Err(error),
+            _ => Ok(true),
+        }
     }
 
     /// Restores this log from the backup of that `time`, or else from the latest, and returns the backup's time.
