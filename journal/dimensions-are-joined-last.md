@@ -42,7 +42,7 @@ Ordinary traffic costs more than before, which we had hoped to avoid:
 | `depot_dashboards.py`, 17 s at 30,000 a second | 1,232 to 1,377 | 209 to 188 million | 308 to 315 MB | |
 | `text_keyed_network.py`, 17 s at 10,000 a second | 1,138 to 1,227 | 49 to 54 million | 278 to 240 MB | |
 
-In Marrow, the extra work is the second lookup and the two views that compare a scan's hub with its route's ends. They now store each pair of route and hub, where they used to filter at once.
+Much of the extra work in Marrow proved to be [a top 25 for each route](winning-back-cpu.md). The rest includes the second lookup, and two views that now store each pair of route and hub, where they used to filter at once.
 
 **Wrong guesses.**
 
