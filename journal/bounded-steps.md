@@ -82,8 +82,8 @@ The fault suite's `expensive-views` then ran for some minutes on each shape. A v
 | `serve`, 1 GiB | 299 | 166 | 35 | 0 | 0.5, 1.3, 5.5 s | once |
 | 12 nodes, 512 MiB | 78 | 49 | 13 | 0 | 0.4, 0.7, 1.3 s | once |
 
-**So the property does not hold yet.** Both kills came amid several views of rows of about 100 kB. A likely cause is that neither a reservation nor the output that waits in an
-operator evicts pages before it is allocated. With two shards the run failed at its first crash: answers went on, but a restarted replica does not report that it has caught
+**So the property did not hold yet.** Both kills came amid several views of rows of about 100 kB. [Another entry](keeping-the-budget.md) has the causes.
+With two shards the run failed at its first crash: answers went on, but a restarted replica does not report that it has caught
 up until its messages to other shards are current or two minutes have passed, and one slow backfill holds those back.
 
 ## What was kept

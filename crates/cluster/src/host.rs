@@ -65,5 +65,7 @@ pub(crate) fn memory_budget(data: &Path, memory_bytes: usize) -> Arc<MemoryBudge
     if let Err(error) = std::fs::create_dir_all(&spill_folder) {
         tracing::warn!("all state will stay in memory, since {} can't be made: {error}", spill_folder.display());
     }
-    MemoryBudget::new(memory_bytes, spill_folder)
+    let memory = MemoryBudget::new(memory_bytes, spill_folder);
+    memory.watch_process();
+    memory
 }

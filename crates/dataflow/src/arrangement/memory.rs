@@ -4,6 +4,7 @@
 //! keep the budget too. The budget is for the whole process: the thread sees how much else is resident, and leaves the
 //! arrangements what remains. See `journal/spilling.md`.
 
+use std::ffi::c_long;
 use std::io;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,8 @@ const CANDIDATES: usize = 16;
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// Writing no more between syncs keeps each burst short, for the sake of the log's own syncs on the same disk.
 const BURST_BYTES: usize = 8 << 20;
+/// The allocator keeps freed blocks of less than this size for a while, to use them again. This is its own default.
+const USUAL_KEPT_KIB: c_long = 32 << 10;
 
 /// The memory that all the runs of a process share.
 #[derive(Debug)]
@@ -67,6 +70,12 @@ impl MemoryBudget {
         Self::new(usize::MAX, PathBuf::new())
     }
 
+    /// Starts the eviction thread, unless it is running. It otherwise starts when something must first be spilled,
+    /// which is too late for a process's own budget: freed memory that the allocator keeps can fill that sooner.
+    pub fn watch_process(self: &Arc<Self>) {
+        self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
+    }
+
     /// The limit on the memory of the whole process, not only of its arrangements.
     pub fn budget_bytes(&self) -> usize {
         self.budget_bytes
@@ -79,14 +88,14 @@ impl MemoryBudget {
 
     /// Writes `bytes` that are no arrangement's to disk, unless the disk will not have them.
     pub(crate) fn spill(self: &Arc<Self>, bytes: Vec<u8>) -> Option<Spilled> {
-        self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
+        self.watch_process();
         self.disk.write(bytes)
     }
 
     /// Reads back a page's body, or what [`spill`](Self::spill) wrote.
     pub(crate) fn read_spilled(self: &Arc<Self>, spilled: &Spilled) -> io::Result<Vec<u8>> {
         // The eviction thread also clears what was read from the system's cache.
-        self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
+        self.watch_process();
         spilled.read(&self.disk)
     }
 
@@ -131,7 +140,7 @@ impl MemoryBudget {
         let used = self.used_bytes.fetch_add(bytes, Relaxed) + bytes;
         let share = self.share_bytes.load(Relaxed);
         if used > share {
-            self.eviction_thread.call_once(|| start_eviction_thread(Arc::downgrade(self)));
+            self.watch_process();
             self.evict_down_to(share + self.budget_bytes / SLACK, 2 * bytes);
         }
         if self.is_worth_evicting(body_bytes) {
@@ -178,14 +187,17 @@ impl MemoryBudget {
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
         let sample = MemorySample { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
         self.share_bytes.store(sample.next_share(self.share_bytes.load(Relaxed)), Relaxed);
-        if sample.excess() > 0 {
+        if sample.excess() > 0 || sample.is_near_limit() {
             // The program's allocator would give back only whole huge pages, which is faster, but pages die one here,
             // one there.
             mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, 64);
         }
-        if sample.excess() > budget / SLACK / 2 {
-            // The allocator keeps freed memory for a second or more. Wide rows can free a large part of the budget in
-            // that time, in blocks of sizes that are not asked for again.
+        // The allocator keeps freed memory for a second or more. Wide rows can free a large part of the budget between
+        // two looks, in blocks of sizes that are not asked for again. So near the limit each block is given back as it
+        // is freed, which costs page faults, and so is all that was freed before.
+        let kept_kib = if sample.is_near_limit() { 0 } else { USUAL_KEPT_KIB };
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_immediate_size, kept_kib);
+        if sample.is_near_limit() {
             mimalloc::collect(true);
         }
     }

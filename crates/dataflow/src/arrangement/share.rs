@@ -7,6 +7,14 @@
 pub(super) const SLACK: usize = 16;
 /// At each look the share shrinks by this fraction of the excess.
 const SHRINK_DIVISOR: usize = 8;
+/// The room to allow for a burst. With wide rows on three workers the resident size grew by up to 174 MiB between two
+/// looks, and freed memory that the allocator has begun to use again cannot be given back. 192 MiB proved too little.
+const GROWTH_BYTES: usize = 320 << 20;
+/// Rows lose this many bytes of their minimum for each byte by which the process is over its budget. So they are down
+/// from a quarter of the budget to a sixteenth before the process is a twentieth over.
+const OVERRUN_PENALTY: usize = 4;
+/// An overrun does not take rows below this size, since less would spare little beside the size of the program itself.
+const LEAST_ROW_BYTES: usize = 64 << 20;
 
 /// All in bytes.
 #[derive(Clone, Copy)]
@@ -23,13 +31,29 @@ impl MemorySample {
         self.resident.saturating_sub(self.target())
     }
 
+    /// Whether the process could pass its budget by a tenth in a burst, or is well above its target.
+    pub(super) fn is_near_limit(self) -> bool {
+        let limit = self.budget.saturating_add(self.budget / 10);
+        self.resident > limit.saturating_sub(GROWTH_BYTES).max(self.budget / 2)
+            || self.excess() > self.budget / SLACK / 2
+    }
+
     /// What the arrangements should be brought down to, or may grow to, if that was `share` until now.
     pub(super) fn next_share(self, share: usize) -> usize {
         let next = match self.target().checked_sub(self.resident) {
             Some(room) => self.used + room,
             None => share.min(self.used).saturating_sub(self.excess() / SHRINK_DIVISOR),
         };
-        next.max(self.pinned + min_row_bytes(self.budget))
+        next.max(self.pinned + self.row_floor())
+    }
+
+    /// What is left to the bodies of pages, however little room there is. It gives way once the process is over its
+    /// budget, since being slow is better than being killed.
+    fn row_floor(self) -> usize {
+        let usual = min_row_bytes(self.budget);
+        let least = LEAST_ROW_BYTES.max(self.budget / 16).min(usual);
+        let overrun = self.resident.saturating_sub(self.budget);
+        usual.saturating_sub(OVERRUN_PENALTY * overrun).max(least)
     }
 
     fn target(self) -> usize {
@@ -37,8 +61,8 @@ impl MemorySample {
     }
 }
 
-/// Rows get this much even if it overruns the budget. With less, pages go before a checkpoint has saved them, the
-/// engine falls behind, and its queues take what was spared.
+/// Rows get this much as long as the process is within its budget. With less, pages go before a checkpoint has saved
+/// them, and the engine falls behind.
 pub(super) fn min_row_bytes(budget: usize) -> usize {
     const ENOUGH_BYTES: usize = 640 << 20;
     ENOUGH_BYTES.clamp(budget / 8, budget / 4)
@@ -53,6 +77,25 @@ mod tests {
     #[test]
     fn state_may_grow_into_whatever_is_free() {
         assert_eq!(ROOMY.next_share(300), 1000);
+    }
+
+    #[test]
+    fn rows_give_up_most_of_their_minimum_before_the_budget_is_passed_by_a_tenth() {
+        let settled_mib = |resident: usize| {
+            let sample =
+                MemorySample { budget: 2048 << 20, resident: resident << 20, used: 1300 << 20, pinned: 700 << 20 };
+            (0..1000).fold(usize::MAX, |share, _| sample.next_share(share)) >> 20
+        };
+        assert_eq!([2048, 2080, 2150, 4000].map(settled_mib), [700 + 512, 700 + 384, 700 + 128, 700 + 128]);
+    }
+
+    #[test]
+    fn a_small_budget_is_near_its_limit_sooner_than_a_large_one() {
+        let is_near = |budget: usize, percent: usize| {
+            MemorySample { budget, resident: budget / 100 * percent, ..ROOMY }.is_near_limit()
+        };
+        assert!(!is_near(1 << 30, 75) && is_near(1 << 30, 80));
+        assert!(!is_near(8 << 30, 95) && is_near(8 << 30, 98));
     }
 
     #[test]

@@ -36,7 +36,7 @@ pub(super) fn fold(
             let column = rows.column(column);
             let pick =
                 |mut frame: Range<usize>| so_far.or_else(|| frame.nth(index as usize).map(|row| column.get(row)));
-            Column::from_values(column.layout(), frames.map(|frame| pick(frame).unwrap_or(ValueRef::Null)))
+            column_sharing_repeats(column.layout(), frames.map(|frame| pick(frame).unwrap_or(ValueRef::Null)))
         }
         Fold::Last { column, marker } => {
             let column = rows.column(column);
@@ -47,9 +47,29 @@ pub(super) fn fold(
                 latest = (std::mem::replace(&mut seen, frame.end)..frame.end).rfind(is_marked).or(latest);
                 latest.filter(|row| frame.contains(row)).map_or(earlier, |row| column.get(row))
             };
-            Column::from_values(column.layout(), frames.map(pick))
+            column_sharing_repeats(column.layout(), frames.map(pick))
         }
     }
+}
+
+/// Builds a column of `values`, in which neighbours that borrow the same string share one copy of it.
+///
+/// One row can supply the value of every frame that it is in. With a copy for each, a string of 100 kB in frames of
+/// 10,000 rows would take 1 GB, although the operator has reserved memory only for the rows that it read.
+fn column_sharing_repeats<'a>(layout: Layout, values: impl Iterator<Item = ValueRef<'a>>) -> Column {
+    if layout == Layout::Word {
+        return Column::from_values(layout, values);
+    }
+    let mut distinct = Vec::new();
+    let mut positions = Vec::new();
+    for value in values {
+        match (distinct.last(), value) {
+            (Some(&ValueRef::Bytes(previous)), ValueRef::Bytes(string)) if std::ptr::eq(previous, string) => {}
+            _ => distinct.push(value),
+        }
+        positions.push(distinct.len() as u32 - 1);
+    }
+    Column::from_values(layout, distinct).gather(&positions)
 }
 
 /// Sums each frame as the difference of two prefix sums, plus `base`.
@@ -77,5 +97,5 @@ fn extremes(
         let best = unbeaten.front().map(|&row| column.get(row));
         best.filter(|best| earlier == ValueRef::Null || best.cmp(&earlier) == better).unwrap_or(earlier)
     };
-    Column::from_values(column.layout(), frames.map(best))
+    column_sharing_repeats(column.layout(), frames.map(best))
 }

@@ -1,7 +1,7 @@
 //! Compares a window operator that must work in tiny pieces with one that computes each group from scratch.
 
 use deltaflow_ir::Ranking;
-use deltaflow_model::{SortKey, Value};
+use deltaflow_model::{Column, SortKey, Value, ValueRef};
 
 use super::*;
 use crate::MemoryBudget;
@@ -104,4 +104,22 @@ fn a_running_total_is_built_and_changed_in_one_pass_of_small_pieces() {
     check(2, chunk([([0, -1, 1], 1)]), 2 * ROWS);
     check(3, chunk(scattered(1).map(|row| (row, 1))), 3 * ROWS - 2);
     check(4, chunk(scattered(0).chain(scattered(1)).map(|row| (row, -1))), 2 * ROWS);
+}
+
+#[test]
+fn a_long_string_that_is_the_value_of_many_frames_is_stored_once() {
+    const ROWS: usize = 1_000;
+    let long = vec![b'z'; 100_000];
+    let strings = (0..ROWS).map(|row| ValueRef::Bytes(if row == 0 { &long } else { b"a" }));
+    let rows = Chunk::new(vec![Column::from_values(Layout::Bytes, strings)], vec![1; ROWS]);
+    let cases = [
+        (Fold::Greatest(0), ROWS),
+        (Fold::Nth { column: 0, index: 0 }, ROWS),
+        (Fold::Last { column: 0, marker: None }, 1),
+    ];
+    for (fold, end) in cases {
+        let values = folds::fold(fold, &rows, &[], std::iter::repeat_n(0..end, ROWS), None);
+        assert!((0..ROWS).all(|row| values.get(row) == ValueRef::Bytes(&long)));
+        assert!(Chunk::new(vec![values], vec![1; ROWS]).heap_bytes() < 2 * long.len(), "{fold:?} made copies");
+    }
 }
