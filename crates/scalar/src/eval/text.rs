@@ -63,6 +63,7 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         }),
         Replace => call.map3(replace),
         Translate => call.map3(|text: &str, from: &str, to: &str| {
+            work::spend(from.len() * size_of::<(char, Option<char>)>() + text.len());
             // The sort is stable, so the first mention of a character is the one that is kept.
             let mut table = Vec::from_iter(from.chars().zip(to.chars().map(Some).chain(std::iter::repeat(None))));
             table.sort_by_key(|&(known, _)| known);
