@@ -84,14 +84,15 @@ async fn a_short_text_does_not_swell_beyond_its_roles_memory() {
     ] {
         assert!(is_too_large(wall.batch_execute(&query).await.err()), "{}", &query[..50]);
     }
-    for copies in [
-        format!("SELECT 'a' IN ({})", ["$1"; 1000].join(",")),
-        format!("SELECT {} FROM by_hub", ["$1 || hub"; 50].join(",")),
+    // The role's memory refuses the first of these, the limit on literals the second, and the budget of work the third.
+    let concatenations = |copies| format!("SELECT {} FROM by_hub", vec!["$1 || hub"; copies].join(","));
+    for (query, parameter_bytes, code) in [
+        (format!("SELECT 'a' IN ({})", ["$1"; 1000].join(",")), 100_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
+        (concatenations(5), 1_000_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
+        (concatenations(50), 100_000, SqlState::STATEMENT_TOO_COMPLEX),
     ] {
-        let refusal = wall.query(&copies, &[&"x".repeat(100_000)]).await.err();
-        // Copying the parameter is charged both as memory and as work, so either limit may be the one to refuse it.
-        let code = refusal.as_ref().and_then(|refusal| refusal.code());
-        assert!(code == Some(&SqlState::STATEMENT_TOO_COMPLEX) || is_too_large(refusal), "{}", &copies[..50]);
+        let refusal = wall.query(&query, &[&"x".repeat(parameter_bytes)]).await.unwrap_err();
+        assert_eq!(refusal.code(), Some(&code), "{}: {refusal:?}", &query[..50]);
     }
     wall.batch_execute(&format!("SELECT repeat('x', 100) FROM {rows}")).await.unwrap();
 }
