@@ -5,6 +5,7 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use deltaflow_model::{CommitTime, Op};
 use deltaflow_tests::rig::{Batch, Rig, Size};
@@ -75,6 +76,7 @@ fn work_of_each_view(views: &[(&str, &str)], rows: u64) -> Vec<u64> {
         rig.settle();
         let costs = (0..CHANGES).map(|_| {
             next_id += 1;
+            wait_for_background_merges();
             let before = ALLOCATED_BYTES.load(Relaxed);
             rig.tick(rig.time().next(), &[batch(table, next_id - 1..next_id, rows)]);
             rig.settle();
@@ -85,6 +87,18 @@ fn work_of_each_view(views: &[(&str, &str)], rows: u64) -> Vec<u64> {
         quartile
     };
     views.iter().map(work).collect()
+}
+
+/// Waits until the process has nearly stopped allocating. A backfill leaves many runs, which are merged on other
+/// threads, one round after each change. Until that is over, a change pays for reading them all.
+fn wait_for_background_merges() {
+    loop {
+        let before = ALLOCATED_BYTES.load(Relaxed);
+        std::thread::sleep(Duration::from_millis(10));
+        if ALLOCATED_BYTES.load(Relaxed) - before < 10_000 {
+            return;
+        }
+    }
 }
 
 /// Makes rows whose values are scattered from 0 to `spread`, so that they are equally dense in tables of any size.
