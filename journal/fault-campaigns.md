@@ -2,6 +2,79 @@
 
 This entry records each campaign of [the fault suite](../docs/internals/faults.md). It uses [the words of its time](words.md).
 
+## The campaign from `3695c93` to `dd63c4b`
+
+This check was made by someone who wrote none of the code. **No answer was wrong, nothing that had been acknowledged was lost, and no node exited by itself.** But
+**three kinds of run failed, and none of them is mended**. In each, a view was suspended or late.
+
+Code was still landing, so the campaign used four builds: `3695c93` (seeds 151xx and 152xx), `316440a` (153xx and 154xx), `d7b2f4c` (155xx) and `dd63c4b` (156xx).
+On the first three, 38 runs of the suite dealt 1,136 faults and recomputed over 3.6 million answers. They lasted up to 400 s, one to four at a time on virtual machines of 8 cores. Every seed was new.
+
+| seed | engine | faults | violations |
+| --- | --- | --- | --- |
+| 15101, 15301, 15102, 15505, 15106, 15302 | `cluster`: twice plain, twice `--secure`, with Kafka, and with both | 70, 77, 59, 55, 72, 75 | none |
+| 15103, 15303, 15503 | `shards`: plain, and twice with `--isolate --drives` | 55, 47, 35 | none |
+| 15108 | `root-shards` with `--isolate --drives`, secured and with Kafka | 75 | none |
+| 15510 | `serve --drives` with Kafka | 41 | none |
+| 15311 | `--isolate --drives` with 128MiB | 65 | none |
+| 15114, 15504, 15131, 15310 | 1 to 16MiB, with damaged state and crashes but no `overload`: twice `cluster`, `shards` and `wide-cluster` | 40, 98, 55, 96 | none |
+| 15109, 15304, 15501 | `lagging-view` on `shards` | 2 each | none |
+| 15113, 15305, 15511, 15306 | `lagging-view`: three times on `cluster`, and on `serve` | 2 each | none |
+| 15134, 15133 | `slow-worker`; `full-worker` | 2, 2 | none |
+| 15104, 15105, 15107 | every fault with 4, 16 and 8MiB: `serve`, `cluster` and `shards` | 38, 1, 4 | **`overload` suspended a view** |
+| 15121, 15125, 15309, 15124, 15502 | only `overload`: three times with 16MiB, with 64MiB and with 256MiB | 1 each | **the same** |
+| 15115 | only `overload`, on `shards` with 8MiB | 2 | none |
+| 15132 | `serve` with 4MiB | 11 | **`full-disk` suspended a view** |
+| 15110 | `expensive-views` | 22 | none |
+| 15307, 15507 | `expensive-views`: on `shards`, and on `cluster` | 9, 11 | **a bystander waited too long** |
+
+The referee passed seeds 15111 and 15508 on `marrow.py`, and 15112 and 15308 on `marrow_replanned.py`, at 50,000 rows a second with its six kinds of fault.
+The simulation, the planted bugs, a bucket and `many-shards` were not run, and no fault was dealt to a whole machine.
+
+### What failed
+
+**Overload suspends a view whose state has spilled, and this is new.** The contract says that overload alone suspends nothing. The view is `waves`, which counts distinct
+values by two integers. It falls behind while its table keeps up, input does not wait for one slow view, and after 90 s it is suspended for gaining no ground. This happened in
+eight of the ten runs that dealt `overload` with 256MiB or less, and in none with 1GiB. With 16MiB, a build from before `9aabc99` got through the fault in 46 and 47 s, and `9aabc99` had taken 83 s in the last campaign.
+
+In one failing run a worker read 19.8 GB in 1.7 million calls within 80 s, and wrote 0.7 GB. Half of its CPU time was in system calls, mostly `fadvise` and `pread`. We guess, but have not shown, that most
+of those reads are for keys that are absent. A key of two small integers has only about 2^24 possible ranks, so among millions of keys a new one often has an old one's rank, and no filter can rule it out.
+
+**`expensive-views` delays its bystander for more than the second that it allows.** That happened four times in 40 rounds of twenty views, for 1.2 to 2.7 s. The contract lists such delays as a known gap.
+The largest process took 1,117 MiB of its 1,024, which is within the tenth.
+
+**A full disk suspends the largest view of a single server that has spilled.** The contract allows this, and the suite does not. One of the two must change.
+
+### A second checker
+
+A script that is not in the repository aimed at what had been rewritten. It followed every view with a subscriber that resumed at either gateway, compared reads and
+resumptions from up to 48 s ago with that subscriber's sums, and recomputed those sums in DuckDB. It killed, paused and emptied workers, and killed gateways, sequencers and everything at once.
+
+| aim | runs | faults | answers recomputed | violations |
+| --- | --- | --- | --- | --- |
+| Dimensions joined last, shared windows whose longest is dropped, shared bounds, percentiles and band joins, on one and two shards | 5 | 156 | 18,000 | none |
+| A view that is planned again and switched amid those faults (three of those runs were set up for it) | | | | none |
+| A view of a million rows under 128MiB on two shards. A third of it changes, or a table is sent between shards, within 1.2 s before each fault | 2 | 15 | 257 | none |
+| `serve`, killed during a long backfill and just after it | 1 | 3 | 183 | none |
+
+With one replica away for 125 s and its peer then killed, the view answered rightly 3.1 s after the first came back, from its old checkpoint. No shard was rebuilt.
+
+The script had two mistakes of its own, and the runs that they spoiled are not counted. It buffered small subscriptions for too long, and it compared windows at times that no view had declared.
+One virtual machine was lost with two of its runs, for a reason that we do not know. When they were repeated with their memory watched, no process took more than 274 MiB.
+
+A bad join order that three views shared, over a table with a primary key, was never planned again. With one view and no key it was. We did not find out which difference matters.
+
+### The tests that were changed
+
+| change | is it as strict as before? |
+| --- | --- |
+| The oracle's new shapes and made-up statistics | Yes. A third of the seeds still plan without statistics, and every comparison remains. |
+| The oracle's budgets | Yes, though a third of the replicas now have ample memory, where two thirds had. The first run of each script is unchanged. |
+| The oracle's filter over a sorted subquery is wrapped in `coalesce` | **Not quite.** It keeps PostgreSQL from reordering the rows, but the engine no longer meets a bare condition there either. Only `EXISTS` and `IN` needed it. |
+| The checkpoint tests | Yes. One bound on memory moved to a test of its own, and went from a half to a twentieth. |
+| `suspension()` in the API tests retries status 503 | **Not quite.** It still demands 409 with the reason, but has no deadline, so a view that is never suspended hangs the test instead of failing it. |
+| The subscriber of `lagging-view` listens until it is near the present | Yes. The lag, the limits and the checks are the same, and the view must now also come within 10 s of the present. |
+
 ## The campaign at `9aabc99`
 
 This check was made by someone who wrote none of the code. **No answer was wrong, and nothing that had been acknowledged was lost.** But
