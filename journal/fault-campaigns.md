@@ -27,6 +27,10 @@ On the first three, 38 runs of the suite dealt 1,136 faults and recomputed over 
 | 15132 | `serve` with 4MiB | 11 | **`full-disk` suspended a view** |
 | 15110 | `expensive-views` | 22 | none |
 | 15307, 15507 | `expensive-views`: on `shards`, and on `cluster` | 9, 11 | **a bystander waited too long** |
+| 15602, 15603, 15604, 15610 | the last build, for 100 s: `--secure`, `shards` with `--isolate --drives`, 2MiB with damaged state, and `serve --drives` | 17, 40, 44, 34 | none |
+| 15605, 15606 | the last build: `lagging-view` on `shards`; `expensive-views` | 2, 8 | none |
+| 15607, 15609 | the last build: only `overload`, which took 63 s with 512MiB and 15 s with 1GiB | 2, 2 | none |
+| 15608 | the last build: only `overload`, with 256MiB | 1 | **it suspended a view** |
 
 The referee passed seeds 15111 and 15508 on `marrow.py`, and 15112 and 15308 on `marrow_replanned.py`, at 50,000 rows a second with its six kinds of fault.
 The simulation, the planted bugs, a bucket and `many-shards` were not run, and no fault was dealt to a whole machine.
@@ -35,12 +39,12 @@ The simulation, the planted bugs, a bucket and `many-shards` were not run, and n
 
 **Overload suspends a view whose state has spilled, and this is new.** The contract says that overload alone suspends nothing. The view is `waves`, which counts distinct
 values by two integers. It falls behind while its table keeps up, input does not wait for one slow view, and after 90 s it is suspended for gaining no ground. This happened in
-eight of the ten runs that dealt `overload` with 256MiB or less, and in none with 1GiB. With 16MiB, a build from before `9aabc99` got through the fault in 46 and 47 s, and `9aabc99` had taken 83 s in the last campaign.
+nine of the eleven runs that dealt `overload` with 256MiB or less, and in none with more. With 16MiB, a build from before `9aabc99` got through the fault in 46 and 47 s, and `9aabc99` had taken 83 s in the last campaign.
 
 In one failing run a worker read 19.8 GB in 1.7 million calls within 80 s, and wrote 0.7 GB. Half of its CPU time was in system calls, mostly `fadvise` and `pread`. We guess, but have not shown, that most
 of those reads are for keys that are absent. A key of two small integers has only about 2^24 possible ranks, so among millions of keys a new one often has an old one's rank, and no filter can rule it out.
 
-**`expensive-views` delays its bystander for more than the second that it allows.** That happened four times in 40 rounds of twenty views, for 1.2 to 2.7 s. The contract lists such delays as a known gap.
+**`expensive-views` delays its bystander for more than the second that it allows.** That happened four times in the 39 rounds of twenty views on the first three builds, for 1.2 to 2.7 s. The contract lists such delays as a known gap.
 The largest process took 1,117 MiB of its 1,024, which is within the tenth.
 
 **A full disk suspends the largest view of a single server that has spilled.** The contract allows this, and the suite does not. One of the two must change.
@@ -52,8 +56,8 @@ resumptions from up to 48 s ago with that subscriber's sums, and recomputed thos
 
 | aim | runs | faults | answers recomputed | violations |
 | --- | --- | --- | --- | --- |
-| Dimensions joined last, shared windows whose longest is dropped, shared bounds, percentiles and band joins, on one and two shards | 5 | 156 | 18,000 | none |
-| A view that is planned again and switched amid those faults (three of those runs were set up for it) | | | | none |
+| Dimensions joined last, shared windows whose longest is dropped, shared bounds, percentiles and band joins, on one and two shards | 6 | 175 | over 18,000 | none |
+| A view that is planned again and switched amid those faults (four of those runs were set up for it) | | | | none |
 | A view of a million rows under 128MiB on two shards. A third of it changes, or a table is sent between shards, within 1.2 s before each fault | 2 | 15 | 257 | none |
 | `serve`, killed during a long backfill and just after it | 1 | 3 | 183 | none |
 
