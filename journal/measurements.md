@@ -149,6 +149,42 @@ And earlier, on 8:
 
 [Flink and Feldera's engine](../docs/internals/comparison.md) are run beside it on the same data, queries and cores. [Larger clusters](../docs/operations/scale.md) have a page of their own.
 
+## After bounding work and moving state to files
+
+**The main job with rows expiring**, by the referee with `--seed 7711 --rate 400000 --warmup 25 --seconds 30 --lateness 15 --retention 20 --max-checks 1`, on a quiet
+32-core machine. The two commits took turns, and all six runs passed. f7ca246 has backpressure, the new scheduler and checked arithmetic, but not yet the files or the new plans.
+
+| commit | p50, ms | p99 | worst | cores |
+| --- | --- | --- | --- | --- |
+| ca97f49 | 81, 84, 80 | 117, 118, 113 | 161, 135, 127 | 6.0, 6.4, 5.8 |
+| f7ca246 | 85, 87, 85 | 122, 125, **238** | 172, 170, **488** | 6.7, 7.1, 6.6 |
+
+The cause of the third run's stall was not found. Later changes made the job dearer still, and [some of that was won back](winning-back-cpu.md).
+
+**Routes that change**, by the referee with `marrow_replanned.py --seed 7712 --rate 400000 --warmup 10 --seconds 60 --max-checks 1`, again in turns on a quiet 32-core machine:
+
+| commit | p50, ms | p99 | worst | cores | |
+| --- | --- | --- | --- | --- | --- |
+| ca97f49 | 80, 80, 79 | **1,313, 713, 814** | **1,822, 1,226, 1,332** | 5.4, 5.3, 5.3 | missed |
+| 0c5fd33 | 85, 84, 87 | 122, 123, 127 | 243, 282, 289 | 6.7, 6.6, 6.9 | met |
+
+The remaining runs were each made once, by `deltaflow bench` on an 8-core virtual machine that also ran the load, with a build from between f739e42 and ec635b6. All 600 answers were
+right in each. That build is older than [the fixes to the budget](keeping-the-budget.md).
+
+**Two new views over history** (`--hold 100000000 --rate 200000 --seconds 240 -- --memory 4GiB --workers 5`). One grouped 120 million scans by device and kind, and the other had ten million groups.
+Both had finished within 81 s. Meanwhile the 600 had a p99 of 673 ms and no row over 758 ms, against p99s of 250 and 205 ms in the minutes before and after. Memory peaked at 4,231 MB, within the budget.
+
+**Barcodes with expiry, at a quarter of the rate** (`--barcodes --hold 125000000 --rate 100000 --retention 1250 --lateness 1000 --seconds 300 -- --workers 4`), which held 100 million scans:
+
+| `--memory` | p50, ms | p99 | worst | cores | peak, MB | state, bytes a scan | read, GB a minute |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 GiB | 309 | 683 | **1,014** | 4.8 | 4,302 | 71 to 77 | 1.1 to 2.9 |
+| 2 GiB | 322 | **3,597** | **4,516** | 5.0 | **2,998** | 72 to 79 | 6.6 to 16 |
+| 2 GiB, at 1eb10e5, before the filters were lengthened | 70 to 1,883 | **7,841** in the fourth minute | **8,421** | 4.1 | over 2,660 | 68 to 77 | 4.6 rising to 81 |
+
+So the goal for the whole day is far off. With 4 GiB the disk is hardly read, and yet 100,000 scans a second saturate four workers. The CPU that a scan costs at this size is the
+next thing to profile.
+
 ## The outside review
 
 A reviewer measured ca97f49 with the referee and seed 4242, on virtual machines of 32 cores. In steady state the three runs had a p99 of 132, **327** and 220 ms, on

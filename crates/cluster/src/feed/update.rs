@@ -16,7 +16,7 @@ const FIXED_COST_ROWS: usize = 16;
 ///
 /// The rows are packed into a single buffer, since a minute of 600 views is most of a million updates, and most of
 /// those are a few rows each. The rows of a large update are in runs instead, which may be on disk. Those are not
-/// serialized with the update: they are sent or saved in parts, and [attached](Self::attach_runs) afterwards.
+/// serialized with the update: they are sent or saved in parts, and attached afterwards.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Update {
     time: CommitTime,
@@ -139,7 +139,7 @@ impl Update {
         self.rows
     }
 
-    /// The [weight](deltaflow_model::weight) of the changes, estimated from their packed size.
+    /// The [weight] of the changes, estimated from their packed size.
     pub fn weight(&self) -> usize {
         weight(self.rows, self.bytes())
     }

@@ -5,7 +5,8 @@
 //! slow one holds back no other.
 //!
 //! Backpressure crosses it in two ways. A receiver whose operator's queue is full says so, and then the senders of that
-//! one exchange wait. And each pair of workers has a window of [`Credit`], which bounds what is in flight meanwhile.
+//! one exchange wait. And each pair of workers has a window of [`Credit`](super::Credit), which bounds what is in
+//! flight meanwhile.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
