@@ -124,6 +124,8 @@ impl ReplicaRunner {
         let is_from_tables = part.head.is_none();
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
         let writer = Writer::start(host.log.clone(), host.link.clone());
+        // If the replica is being led again, its feed has already let through queries that need this time.
+        let reached_before = replica.feed.listing().time;
         let (publisher, publish) = Publisher::new(replica.feed.clone(), replica.exchange.clone());
         let (mut process, saver) =
             Process::start(host, incarnation, shape, part.workers, ledger, &replica.health, publish);
@@ -141,7 +143,7 @@ impl ReplicaRunner {
         let superseded = build::until_superseded(&writer, opened.build);
         let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), replica.health.clone());
         tokio::select! {
-            error = driver.run(reader, requests, &progress, done) => error,
+            error = driver.run(reader, requests, reached_before, &progress, done) => error,
             error = saving => error,
             error = suspension::keep_reviewing(&replica.health, &writer, others) => error,
             error = caught_up::keep_checking(replica, &writer, done_watch, is_from_tables) => error,

@@ -106,10 +106,12 @@ impl Driver {
     }
 
     /// Runs until the replica fails or its build is superseded. It publishes the last completed tick in `done`.
+    /// Requests wait until the replica has read the log up to the time `requests_from`.
     pub(super) async fn run(
         mut self,
         mut reader: LogReader,
         requests: &mut mpsc::Receiver<DriverRequest>,
+        requests_from: CommitTime,
         progress: &Progress,
         done: watch::Sender<CommitTime>,
     ) -> Error {
@@ -120,6 +122,7 @@ impl Driver {
             let decision = self.review_backpressure();
             done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done);
             progress.applied(decision.applied);
+            let takes_requests = self.position.time >= requests_from && !self.lookahead.is_leaving_out();
             tokio::select! {
                 error = self.process.failed() => return error,
                 tick = reader.next(), if decision.has_room => match tick {
@@ -127,7 +130,7 @@ impl Driver {
                     Ok(tick) => self.apply(tick).await,
                     Err(error) => return error,
                 },
-                Some(request) = requests.recv(), if !self.lookahead.is_leaving_out() => match request {
+                Some(request) = requests.recv(), if takes_requests => match request {
                     DriverRequest::Query(query) => self.begin_query(query).await,
                     // The request was left over from before the replica was superseded.
                     DriverRequest::Checkpoint { answer, .. } if answer.is_closed() => {}
