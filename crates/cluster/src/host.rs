@@ -55,7 +55,10 @@ impl Host {
         if used.saturating_sub(budget) > MIN_GRACE_BYTES.max(budget / 2) {
             return Some(Resource::Memory);
         }
-        (spilled_bytes as u64 > self.memory.free_disk_bytes()?).then_some(Resource::Disk)
+        // After a restart, pages stay in the checkpoint until they are read. They need no disk of their own while all
+        // the state would fit in the quarter of the budget that is left to pages.
+        let needs_disk = used + spilled_bytes > budget / 4;
+        (needs_disk && spilled_bytes as u64 > self.memory.free_disk_bytes()?).then_some(Resource::Disk)
     }
 }
 
