@@ -199,8 +199,8 @@ mod tests {
         };
         // The second column is XORed into the hash of the first, so it can cancel a difference between two hashes.
         let of_first = keys(&[1, 2], &[0, 0]).hashes([0]);
-        let twin = (of_first[0] ^ of_first[1]) as i64;
-        let both = keys(&[1, 2, 3, 2, 1], &[0, twin, 0, twin, 0]);
+        let colliding = (of_first[0] ^ of_first[1]) as i64;
+        let both = keys(&[1, 2, 3, 2, 1], &[0, colliding, 0, colliding, 0]);
         assert_eq!(both.hashes([0, 1])[0], both.hashes([0, 1])[1]);
 
         // The keys collide within one chunk, or else with a key that was cached before.
