@@ -21,7 +21,7 @@ most of them a few rows. The same minute must reach each gateway from two twins,
 
 **Measured.** `perf record` for 8 s, on `deltaflow serve` with 600 views and 8 workers while `deltaflow bench --hold` loaded
 it, on a busy 32-core machine: the thread that splits families, packs changes and appends them had 1.9% of the process's
-samples, and the one that moves bases and trims 0.8%. In the 24-node run of `twins.md`, two gateways that each mirrored both twins,
+samples, and the one that moves bases and trims 0.8%. In the 24-node run of `two-replicas.md`, two gateways that each mirrored both twins,
 at 38,000 changes a second, used 0.28 cores between them for all their work.
 
 **Wrong guesses.** We meant to keep the checksum of each tick's changes, and compare twins tick by tick. But `Chunk::checksum`

@@ -259,7 +259,7 @@ deltaflow bench --http GATEWAYS --rate 4000000 --seconds 180 --lateness 50 --ret
 So eight times the machines give 5.7 times the rate, or **71% efficiency**, and without hints 4.5 times, or **56%**. We wanted 70% and 50%.
 **Both margins are within the noise of these machines.** The runs on four were made eight at a time, each on other workers' machines,
 and 750,000 was not tried with the longer tick. Slightly earlier builds held 450,000 on four without hints, which would make it 50%,
-and on 32 they missed at 4,000,000 (1,070 ms) and at 1,800,000 without hints (1,245). [The journal](a-share-for-each-cell.md) has every run.
+and on 32 they missed at 4,000,000 (1,070 ms) and at 1,800,000 without hints (1,245). [The journal](a-share-for-each-shard.md) has every run.
 
 At 4,000,000 a second the log was folded to within 2.6 s of its head throughout, and each store's disk levelled off at 7.5 GB.
 

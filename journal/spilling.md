@@ -77,7 +77,7 @@ Pages, indexes and updates of similar sizes and very different lifetimes share t
 - Punching a hole for each dead page made 400,000 discards in four minutes. Spill blocks are now used again, and a checkpoint's holes are at least 256 KiB.
 - A checkpoint wrote each new run whole, so a merge that passed over gigabytes of cold pages had them all read and written again. It now reuses stretches of 64 pages.
 - We took the worst tick of a long run, 11.3 s, for a merge. It was one row: a busy route had changed.
-- "Loading slows down as state grows" was mostly not about state. [The cells stood idle between helpings](backlogs-are-paced-by-the-cells.md).
+- "Loading slows down as state grows" was mostly not about state. [The cells stood idle between helpings](backlogs-are-paced-by-the-replicas.md).
 
 **Text keys.** `bench/workloads/text_keys.py` at 100,000 rows a second, for four minutes, on an 8-core VM (`d33087c`). Left alone, it took 3,290 MiB and 3.0 cores, with a p99 of 194 ms. Given 1,536 MiB, it
 peaked at 1,555 and took 3.7 cores, with a p99 of 188. But its reads had reached 3,000 a second and were rising, as they must where keys have no order.

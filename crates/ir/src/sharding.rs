@@ -7,7 +7,7 @@
 //!
 //! Every shard knows the whole graph, and runs the nodes of its [`Tier`] on its partition of the rows. Wherever rows
 //! move between workers they may also move between shards, so a plan of any depth can be sharded. See
-//! `journal/the-cut.md`.
+//! `journal/sharding-a-plan.md`.
 //!
 //! Invariant: what one shard sends to another depends on the log and the [`Sharding`], and not on its number of
 //! workers.

@@ -1,4 +1,4 @@
-//! The defaults for a cluster's shape. The figures are from `journal/squads.md`.
+//! The defaults for a cluster's shape. The figures are from `journal/shards.md`.
 
 use crate::config::{MAX_PROCESSES_PER_REPLICA, TICKS_MS};
 

@@ -2,7 +2,7 @@
 //!
 //! A gateway partitions each segment's rows among the leaf shards as it packs them. So a store can hand a shard its
 //! share alone, and what a shard fetches and decodes doesn't grow with the number of shards. See
-//! `journal/a-share-for-each-cell.md`.
+//! `journal/a-share-for-each-shard.md`.
 //!
 //! Invariant: rows that may replace or delete each other are in one share, in the order in which they were sent.
 

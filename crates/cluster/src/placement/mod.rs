@@ -7,7 +7,7 @@
 //!
 //! Placement needs neither consensus nor a disk. All replicas compute the same results from the same log, so a wrong
 //! number of replicas costs only time or cores. The one requirement is that two replicas' processes never mix: a worker
-//! has one slot, and every socket and checkpoint names its incarnation. See `journal/twins.md`.
+//! has one slot, and every socket and checkpoint names its incarnation. See `journal/two-replicas.md`.
 
 mod formation;
 mod membership;

@@ -9,7 +9,7 @@
 //! Rows are measured by their [weight](deltaflow_model::weight), so a limit of 250,000 is that many narrow rows, or 64
 //! MB of wide ones.
 //!
-//! See `journal/backlogs-are-paced-by-the-cells.md`.
+//! See `journal/backlogs-are-paced-by-the-replicas.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 
 **Problem.** Each cell fetched each segment whole, unpacked it, and kept its own rows. So the stores sent the rate times the number
 of cells, and no cell's work fell below that of decoding the whole stream. Thirty-two cells at 4,000,000 scans a second read 50 MB/s
-each, which took twenty stores, and a thousand nodes did not hold 1,000,000. See [squads.md](squads.md).
+each, which took twenty stores, and a thousand nodes did not hold 1,000,000. See [shards.md](shards.md).
 
 **Options.**
 

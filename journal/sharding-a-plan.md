@@ -2,7 +2,7 @@
 
 **Problem.** One cell stops being useful at about 16 processes, and fails as a whole. A thousand nodes must run any SQL that
 one cell runs, with every worker on its share, and a failure must stay local. How the nodes are grouped and connected is in
-[squads.md](squads.md). This is about what they compute.
+[shards.md](shards.md). This is about what they compute.
 
 ## Where a plan is cut
 

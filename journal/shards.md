@@ -2,7 +2,7 @@
 
 **Problem.** One cell and its twin use 32 workers at most. We want 1,000, with no process in touch with more than 128 others,
 20 threads and 64 MB for an idle worker, failures that stay local, and workers that come and go under load.
-[the-cut.md](the-cut.md) is about what the cells compute. This is about who forms them, and who talks to whom.
+[sharding-a-plan.md](sharding-a-plan.md) is about what the cells compute. This is about who forms them, and who talks to whom.
 
 ## Grouping
 
@@ -31,7 +31,7 @@ with S squads:
 
 So there is no tree. It took one change to the wire, a client that hangs up when unused, and a listener that tries a squad's
 workers one at a time until it hears two leaders. The price was that each cell read every segment and kept its share,
-until segments were [dealt](a-share-for-each-cell.md).
+until segments were [dealt](a-share-for-each-shard.md).
 
 Fifty squads make cells of eight, and that is as far as timely goes within 20 threads, since it takes two for each peer. We wanted
 to serve all of a cell's sockets from one pair of threads, but the constructor that this needs is private to timely, and we don't
@@ -68,7 +68,7 @@ and the rest, and the default tick is as long as keeps that to about two fifths 
 | option | what it costs | |
 | --- | --- | --- |
 | a second whole layout beside the first, and gateways that follow both | Twice the peers and the memory for a while, and all state rebuilt from the log. | not built |
-| more squads, with partitions handed over at a tick that the log names | See the-cut.md: some state can't be split. | not built |
+| more squads, with partitions handed over at a tick that the log names | See sharding-a-plan.md: some state can't be split. | not built |
 | the same squads, with larger or smaller cells, one twin at a time (chosen) | Growth ends at 16 processes a cell. For some seconds a squad has no twin. | |
 
 We had expected to record the layout in the log. But what a cell sends doesn't depend on how many workers it has, so there is
@@ -94,7 +94,7 @@ outlasts 25 ms, each is made three times. We didn't count the reads.
 | four stores, hedging after three times the usual read (chosen; a later build) | 1,713 |
 | twenty stores | 1,067 |
 | twenty stores, the later build, and ticks of 100 ms | 918 |
-| segments split by squad, so that a cell reads only its share | [built later](a-share-for-each-cell.md) |
+| segments split by squad, so that a cell reads only its share | [built later](a-share-for-each-shard.md) |
 
 The last is the real cure. The sequencer's limits on rows in flight had also been set for one cell, and made a backlog load at
 420,000 rows a second on any number of machines. They now grow with the squads, and it loads at 2,000,000.
