@@ -12,6 +12,7 @@ mod backup;
 mod base;
 mod duckdb;
 mod file_store;
+mod key_filter;
 mod layers;
 mod manifest;
 mod needed;

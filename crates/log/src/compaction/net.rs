@@ -12,6 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use deltaflow_model::{Chunk, Diff, RowOrder, Table, ValueRef};
 use serde::{Deserialize, Serialize};
 
+use super::key_filter::{KeyFilter, WantedKeys};
+
 /// The rows that a series of changes removes from a table, and those that it adds.
 pub(super) struct NetChanges {
     /// The columns that say which row a change is about.
@@ -54,6 +56,16 @@ impl NetChanges {
         wanted.sort_unstable();
         let wanted = wanted.into_iter().map(|(hash, change, copies)| (hash, change, copies.into())).collect();
         Self { identity, changes: changes.clone(), wanted, added }
+    }
+
+    /// The keys of the rows to remove, in the form that a [`KeyFilter`] is tested against.
+    pub(super) fn wanted_keys(&self) -> WantedKeys {
+        WantedKeys::new(self.identity.clone(), self.wanted.iter().map(|&(hash, ..)| hash).collect())
+    }
+
+    /// The filter of the keys of some earlier `rows`.
+    pub(super) fn filter_of(&self, rows: &Chunk) -> KeyFilter {
+        KeyFilter::new(self.identity.clone(), rows.hashes(self.identity.iter().copied()))
     }
 
     /// Returns the earlier `rows` that the changes do not remove. Each removal is used only once, even across calls

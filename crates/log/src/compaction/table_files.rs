@@ -15,6 +15,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::file_store::FileStore;
+use super::key_filter::{KeyFilter, WantedKeys};
 use super::net::{KeySpan, NetChanges};
 use super::periods::Periods;
 use super::size::{FILE_BYTES, MIN_ROW_BYTES, RowSizes, estimate};
@@ -51,6 +52,9 @@ struct RowFile {
     keys: KeySpan,
     /// The latest event time in the file, or the largest possible time if the table has no retention.
     newest: EventTime,
+    /// The filter of the file's keys, if this compactor has read the file for changes that did not hit it.
+    #[serde(skip)]
+    filter: Option<Arc<KeyFilter>>,
 }
 
 /// A file of deferred changes.
@@ -115,11 +119,8 @@ impl TableFiles {
         if let Some(hits) = self.deferred.iter().map(|changes| changes.hits).reduce(KeySpan::union) {
             self.apply(Chunk::empty(&writer.table.layouts()), hits, writer).await?;
         }
-        let rewrite = |file| {
-            let purge = purge.clone();
-            writer.rewrite(file, move |rows| purge.remove_from(rows))
-        };
-        let rewrites = std::mem::take(&mut self.files).into_iter().map(rewrite).collect();
+        let rewrites = std::mem::take(&mut self.files).into_iter().map(|file| writer.purge(file, purge.clone()));
+        let rewrites = rewrites.collect();
         self.files.extend(writer.together(rewrites).await?.into_iter().flatten());
         Ok(self)
     }
@@ -143,13 +144,14 @@ impl TableFiles {
         }
         changes.push(latest);
         let table = writer.table.clone();
-        let net = Arc::new(offload(move || NetChanges::of(&table, &Chunk::concat(&changes))).await);
+        let (wanted, net) = offload(move || {
+            let net = NetChanges::of(&table, &Chunk::concat(&changes));
+            (Arc::new(net.wanted_keys()), Arc::new(net))
+        })
+        .await;
 
         let hit = self.files.extract_if(.., |file| file.keys.overlaps(hits));
-        let rewrites = hit.map(|file| {
-            let net = net.clone();
-            writer.rewrite(file, move |rows| net.remove_from(rows)).boxed()
-        });
+        let rewrites = hit.map(|file| writer.remove(file, net.clone(), wanted.clone()).boxed());
         let jobs = [writer.write(net.added.clone()).boxed()].into_iter().chain(rewrites).collect();
         self.files.extend(writer.together(jobs).await?.into_iter().flatten());
         Ok(())
@@ -177,14 +179,31 @@ impl TableWriter {
         self.file_store.read(&self.table, blob).await
     }
 
-    /// Returns the files that replace `file`, given a function that leaves out some of its rows.
-    async fn rewrite(
-        &self,
-        file: RowFile,
-        keep: impl FnOnce(&Chunk) -> Chunk + Send + 'static,
-    ) -> Result<Vec<RowFile>> {
+    /// Returns the files that hold the rows of `file` that the changes in `net` do not remove.
+    async fn remove(&self, file: RowFile, net: Arc<NetChanges>, wanted: Arc<WantedKeys>) -> Result<Vec<RowFile>> {
+        if let Some(filter) = file.filter.clone()
+            && offload(move || filter.rules_out(&wanted)).await
+        {
+            return Ok(vec![file]);
+        }
         let rows = self.read(&file.blob).await?;
-        let survivors = offload(move || keep(&rows)).await;
+        let (survivors, filter) = offload(move || {
+            let survivors = net.remove_from(&rows);
+            let filter = (survivors.len() == rows.len()).then(|| Arc::new(net.filter_of(&rows)));
+            (survivors, filter)
+        })
+        .await;
+        self.replace(RowFile { filter, ..file }, survivors).await
+    }
+
+    /// Returns the files that hold the rows of `file` that are not purged.
+    async fn purge(&self, file: RowFile, purge: Arc<Purge>) -> Result<Vec<RowFile>> {
+        let rows = self.read(&file.blob).await?;
+        self.replace(file, offload(move || purge.remove_from(&rows)).await).await
+    }
+
+    /// Returns the files that hold the `survivors` among the rows of `file`, which is that file if all survive.
+    async fn replace(&self, file: RowFile, survivors: Chunk) -> Result<Vec<RowFile>> {
         if survivors.len() == file.rows {
             return Ok(vec![file]);
         }
@@ -207,7 +226,8 @@ impl TableWriter {
             (KeySpan::of(&table, &rows), periods.newest(&rows), estimate(&rows), rows)
         })
         .await;
-        Ok(RowFile { blob: self.file_store.write_rows(&self.table, rows).await?, rows: count, bytes, keys, newest })
+        let blob = self.file_store.write_rows(&self.table, rows).await?;
+        Ok(RowFile { blob, rows: count, bytes, keys, newest, filter: None })
     }
 
     async fn together<T>(&self, jobs: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {

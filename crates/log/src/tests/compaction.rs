@@ -97,6 +97,27 @@ async fn text_keys_that_come_in_order_leave_earlier_files_alone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_keys_that_come_in_no_order_read_an_earlier_file_once_and_an_old_key_still_finds_it() {
+    let (stores, server) = start(Table { key: vec![0], append_only: false, lateness: None, ..scans() }).await;
+    let scattered = |number: i64| (number.wrapping_mul(0x1E37_79B9_7F4A_7C15), START);
+    let upsert = async |numbers: std::ops::Range<i64>| {
+        server.writer.submit(batch(rows(numbers.map(scattered)))).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+    };
+    upsert(0..1000).await;
+    let first = stores.names("tables").remove(0);
+    for round in 1..5 {
+        upsert(1000 * round..1000 * (round + 1)).await;
+    }
+    assert_eq!(stores.reads_of(&first), 1);
+
+    upsert(7..8).await;
+    sleep(UNTIL_COMPACTED).await;
+    assert_eq!(base(&stores).await.rows(), 5000);
+    assert!(!stores.names("tables").contains(&first));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_few_changes_to_a_large_table_are_deferred_and_then_collapse() {
     for key in [vec![0], vec![]] {
         let (stores, server) = start(Table { key, append_only: false, lateness: None, ..scans() }).await;

@@ -28,6 +28,7 @@ pub(super) struct Memory {
 struct Contents {
     blobs: BTreeMap<BlobName, Bytes>,
     deleted: BTreeMap<BlobName, Bytes>,
+    reads: BTreeMap<BlobName, usize>,
     ticks: Vec<Bytes>,
     trimmed: TickIndex,
 }
@@ -58,6 +59,11 @@ impl Memory {
             let blobs = contents.blobs.iter().chain(&contents.deleted);
             blobs.filter(|(name, _)| name.as_str().starts_with(folder)).map(|(_, bytes)| bytes.len()).max().unwrap()
         })
+    }
+
+    /// How many times a blob has been read.
+    pub(super) fn reads_of(&self, name: &BlobName) -> usize {
+        self.with(|contents| contents.reads.get(name).copied().unwrap_or(0))
     }
 
     pub(super) fn names(&self, folder: &str) -> Vec<BlobName> {
@@ -91,6 +97,7 @@ impl BlobStore for Memory {
             tokio::time::sleep(self.reads_take).await;
         }
         Ok(self.with(|contents| {
+            *contents.reads.entry(name.clone()).or_default() += 1;
             contents.blobs.get(name).or_else(|| contents.deleted.get(name).filter(|_| self.sees_everything)).cloned()
         }))
     }
