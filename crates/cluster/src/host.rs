@@ -9,13 +9,10 @@ use deltaflow_ir::Place;
 use deltaflow_log::{Log, SequencerLink};
 
 use crate::checkpoint::CheckpointFolder;
-use crate::stats::{Resource, Usage};
+use crate::stats::Usage;
 
 /// The interval between checkpoints. A restart replays about this much of the log, which is most of its cost.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
-/// Pages' filters never spill, so they can exceed the memory budget. An excess is tolerated up to half of the budget or
-/// this many bytes, whichever is more.
-const MIN_GRACE_BYTES: usize = 256 << 20;
 
 /// A node's connection to the log, its checkpoint folder and its memory budget.
 #[derive(Clone)]
@@ -42,23 +39,12 @@ impl Host {
     }
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {
-        let nodes: Vec<_> = workers.iter().flat_map(|worker| worker.nodes.clone()).collect();
-        // Waiting changes are on disk, except for the few that the workers' pools hold.
-        let spilled_bytes = nodes.iter().map(|node| node.spilled_bytes + node.waiting_bytes).sum();
-        Usage { shortage: self.shortage(spilled_bytes), nodes }
-    }
-
-    /// The resource that the node is about to run out of, if any, given how much state has spilled to disk.
-    fn shortage(&self, spilled_bytes: usize) -> Option<Resource> {
-        let used = self.memory.used_bytes();
-        let budget = self.memory.budget_bytes();
-        if used.saturating_sub(budget) > MIN_GRACE_BYTES.max(budget / 2) {
-            return Some(Resource::Memory);
+        Usage {
+            nodes: workers.iter().flat_map(|worker| worker.nodes.clone()).collect(),
+            used_bytes: self.memory.used_bytes() as u64,
+            budget_bytes: self.memory.budget_bytes() as u64,
+            free_disk_bytes: self.memory.free_disk_bytes(),
         }
-        // After a restart, pages stay in the checkpoint until they are read. They need no disk of their own while all
-        // the state would fit in the quarter of the budget that is left to pages.
-        let needs_disk = used + spilled_bytes > budget / 4;
-        (needs_disk && spilled_bytes as u64 > self.memory.free_disk_bytes()?).then_some(Resource::Disk)
     }
 }
 

@@ -48,15 +48,11 @@ impl ProcessStats {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub(crate) nodes: Vec<NodeStats>,
-    /// The resource that the process's machine is running out of, if any.
-    pub(crate) shortage: Option<Resource>,
-}
-
-/// What a machine can run out of.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Resource {
-    Memory,
-    Disk,
+    /// The memory that the state takes. It passes the budget only if it cannot go to disk.
+    pub(crate) used_bytes: u64,
+    pub(crate) budget_bytes: u64,
+    /// The free space on the process's disk, where the system says.
+    pub(crate) free_disk_bytes: Option<u64>,
 }
 
 /// The health readings that a process's tasks share and update.

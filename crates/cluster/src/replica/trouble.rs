@@ -43,7 +43,7 @@ pub(crate) enum Cause {
     Lagging,
     /// The view holds most of the state on a node with too little disk. It is still served, from memory.
     Disk,
-    /// The view is well behind, and its lag keeps growing.
+    /// The view is well behind, and there is no more room for the input that waits for it.
     Slow,
     /// The view has failed, or passed a limit on its work or its size.
     Failed,

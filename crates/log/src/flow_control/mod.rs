@@ -45,4 +45,4 @@ pub(crate) mod batcher;
 mod linger;
 mod views;
 
-pub use self::views::{BackpressureDecision, OtherShards, RUNAWAY_AFTER, STRAGGLING_AFTER, ViewBackpressure};
+pub use self::views::{BackpressureDecision, OtherShards, STRAGGLING_AFTER, ViewBackpressure};

@@ -34,12 +34,6 @@ const TIME_PER_WEIGHT: Duration = Duration::from_micros(20);
 const LONE_IN: usize = 100;
 /// A view is straggling if it has not completed a tick this long after the tick was sent.
 pub const STRAGGLING_AFTER: Duration = Duration::from_secs(10);
-/// How often a straggler's lag is measured.
-const MEASURE_EVERY: Duration = Duration::from_secs(30);
-/// A straggler is a runaway once this many measurements in a row have found its lag no smaller.
-const MAX_FAILED_CHECKS: u32 = 3;
-/// How long a straggler may fail to reduce its lag before it is a runaway.
-pub const RUNAWAY_AFTER: Duration = MEASURE_EVERY.saturating_mul(MAX_FAILED_CHECKS);
 
 /// Turns the progress of a replica's views into the progress that the replica reports to the sequencers.
 ///
@@ -48,7 +42,6 @@ pub struct ViewBackpressure {
     /// The recent ticks sent to the dataflow, by rising time. There is always at least one.
     sent: VecDeque<SentTick>,
     views: HashMap<ViewId, ViewProgress>,
-    stragglers: HashMap<ViewId, Straggler>,
 }
 
 /// What was seen of a view at the last review.
@@ -66,13 +59,6 @@ struct SentTick {
     next: TickIndex,
     weight_so_far: usize,
     at: Duration,
-}
-
-#[derive(Clone, Copy)]
-struct Straggler {
-    measured_at: Duration,
-    lag: Duration,
-    failed_checks: u32,
 }
 
 struct LagWindow {
@@ -110,7 +96,7 @@ impl ViewBackpressure {
     /// Starts at a position in the log, given by the `time` of its last tick and the index of the `next`.
     pub fn new(time: CommitTime, next: TickIndex) -> Self {
         let sent = [SentTick { time, next, weight_so_far: 0, at: Duration::ZERO }].into();
-        Self { sent, views: HashMap::new(), stragglers: HashMap::new() }
+        Self { sent, views: HashMap::new() }
     }
 
     /// Records that the tick at `time`, which precedes tick `next`, was sent to the dataflow with rows of this
@@ -181,26 +167,6 @@ impl ViewBackpressure {
         let is_left_behind = applied.since(complete) > CAUGHT_UP_LAG
             && (before.is_none_or(|before| before.is_left_behind) || complete < overdue || is_stuck());
         ViewProgress { complete, advanced_at, is_left_behind }
-    }
-
-    /// The views that have straggled for [`RUNAWAY_AFTER`] without reducing their lag. No view is reported while the
-    /// tables lag as well, since then the whole replica is stuck.
-    pub fn runaways(&mut self, now: Duration, applied: CommitTime, views: &[(ViewId, CommitTime)]) -> Vec<ViewId> {
-        let overdue = self.overdue(now);
-        let last = self.last().time;
-        let before = std::mem::take(&mut self.stragglers);
-        let mut runaways = Vec::new();
-        for &(view, complete) in views.iter().filter(|&&(_, complete)| complete < overdue && applied >= overdue) {
-            let fresh = Straggler { measured_at: now, lag: last.since(complete), failed_checks: 0 };
-            let straggler = match before.get(&view) {
-                Some(&then) if now < then.measured_at + MEASURE_EVERY => then,
-                Some(then) if fresh.lag >= then.lag => Straggler { failed_checks: then.failed_checks + 1, ..fresh },
-                _ => fresh,
-            };
-            runaways.extend((straggler.failed_checks >= MAX_FAILED_CHECKS).then_some(view));
-            self.stragglers.insert(view, straggler);
-        }
-        runaways
     }
 
     /// The latest time that a view should have completed by now.

@@ -6,21 +6,18 @@ fn at(second: u64) -> CommitTime {
     CommitTime(1000 * second)
 }
 
-/// Runs for `seconds`, with each view complete at a function of the time. Returns the last decision, and the runaways.
-fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> (BackpressureDecision, Vec<ViewId>) {
+/// Runs for `seconds`, with each view complete at a function of the time. Returns the last decision.
+fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> BackpressureDecision {
     let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
-    let mut runaways = Vec::new();
     let mut decision = None;
     for second in 1..=seconds {
         let now = Duration::from_secs(second);
         let applied = at(tables(second));
         backpressure.note_sent(now, at(second), second, 50_000);
         let times: Vec<_> = (0..).map(ViewId).zip(views.iter().map(|view| at(view(second)))).collect();
-        runaways.extend(backpressure.runaways(now, applied, &times));
         decision = Some(backpressure.review(now, applied, times.into_iter(), OtherShards::NONE));
     }
-    runaways.dedup();
-    (decision.unwrap(), runaways)
+    decision.unwrap()
 }
 
 const PROMPT: fn(u64) -> u64 = |now| now;
@@ -30,41 +27,32 @@ const NEW_AND_BEHIND: fn(u64) -> u64 = |now| now.saturating_sub(8);
 
 #[test]
 fn input_waits_for_several_views_that_are_a_little_behind_but_not_for_one() {
-    let (decision, runaways) = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, BEHIND, BEHIND]);
-    assert_eq!((decision.done, runaways), (at(292), vec![]));
-    assert_eq!(run(300, PROMPT, &[PROMPT, BEHIND]).0.done, at(300));
+    let decision = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, BEHIND, BEHIND]);
+    assert_eq!(decision.done, at(292));
+    assert_eq!(run(300, PROMPT, &[PROMPT, BEHIND]).done, at(300));
 }
 
 #[test]
 fn only_a_bulk_load_waits_for_views_that_have_never_caught_up() {
-    let (decision, _) = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, NEW_AND_BEHIND, NEW_AND_BEHIND]);
+    let decision = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, NEW_AND_BEHIND, NEW_AND_BEHIND]);
     assert_eq!(decision.applied, AppliedTicks { by_tables: 300, by_most_views: 300, by_slow_views: 292 });
-    assert_eq!(run(300, PROMPT, &[NEW_AND_BEHIND]).0.done, at(292));
+    assert_eq!(run(300, PROMPT, &[NEW_AND_BEHIND]).done, at(292));
 }
 
 #[test]
-fn a_stuck_view_soon_holds_back_nothing_and_is_later_suspended() {
-    let (decision, runaways) = run(20, PROMPT, &[PROMPT, STUCK]);
-    assert_eq!(
-        (decision, runaways),
-        (BackpressureDecision { has_room: true, done: at(20), applied: AppliedTicks::before(20) }, vec![])
-    );
-    assert_eq!(run(120, PROMPT, &[PROMPT, STUCK]).1, [ViewId(1)]);
+fn a_stuck_view_soon_holds_back_nothing() {
+    let decision = run(20, PROMPT, &[PROMPT, STUCK]);
+    assert_eq!(decision, BackpressureDecision { has_room: true, done: at(20), applied: AppliedTicks::before(20) });
 }
 
 #[test]
 fn when_most_views_are_stuck_input_waits_but_ticks_do_not() {
-    let (decision, _) = run(2000, PROMPT, &[PROMPT, STUCK, STUCK]);
+    let decision = run(2000, PROMPT, &[PROMPT, STUCK, STUCK]);
     assert_eq!((decision.has_room, decision.done), (true, at(5)));
 }
 
 #[test]
-fn a_view_that_is_gaining_is_never_suspended_however_far_behind() {
-    assert_eq!(run(600, PROMPT, &[PROMPT, |now| if now < 70 { 0 } else { (now - 70) * 11 / 10 }]).1, []);
-}
-
-#[test]
-fn a_replica_that_is_stuck_as_a_whole_stops_taking_ticks_and_blames_no_view() {
-    let (decision, runaways) = run(300, STUCK, &[STUCK, STUCK]);
-    assert_eq!((decision.has_room, runaways), (false, vec![]));
+fn a_replica_that_is_stuck_as_a_whole_stops_taking_ticks() {
+    let decision = run(300, STUCK, &[STUCK, STUCK]);
+    assert!(!decision.has_room);
 }

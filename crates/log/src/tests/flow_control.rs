@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use super::*;
 use crate::TICK;
 use crate::flow_control::batcher::{Batcher, Effect, Event, Outcome};
-use crate::flow_control::{OtherShards, ViewBackpressure};
+use crate::flow_control::{OtherShards, STRAGGLING_AFTER, ViewBackpressure};
 use crate::ledger::Ledger;
 use crate::link::Message;
 use crate::progress::Report;
@@ -55,8 +55,8 @@ struct FlowMeasurements {
     max_tick_interval: Duration,
     /// When the last batch of the backlog had its receipt.
     backlog_finished_at: Option<Duration>,
-    /// The first view that was found to be a runaway, and when.
-    runaway: Option<(ViewId, Duration)>,
+    /// The furthest that the slow views were behind the present.
+    max_slow_view_lag: Duration,
 }
 
 /// A model of a dataflow, which applies one tick after another at a fixed speed.
@@ -254,9 +254,7 @@ impl FlowSimulation {
         let slow = self.slow_view.complete_at(now);
         views.iter_mut().take(self.scenario.slow_views).for_each(|(_, complete)| *complete = slow);
         self.measured.max_staleness = self.measured.max_staleness.max(START.saturating_add(now).since(applied));
-        if let Some(&view) = self.backpressure.runaways(now, applied, &views).first() {
-            self.measured.runaway.get_or_insert((view, now));
-        }
+        self.measured.max_slow_view_lag = self.measured.max_slow_view_lag.max(START.saturating_add(now).since(slow));
 
         let decision = self.backpressure.review(now, applied, views.into_iter(), OtherShards::NONE);
         let report = Report { replica: 1, shard: 0, applied: Some(decision.applied), keep_from: None };
@@ -326,12 +324,11 @@ fn with_slow_views(slow_views: usize, slow_view_speed: usize, scenario: FlowScen
 }
 
 #[test]
-fn a_slow_view_holds_back_no_live_rows_at_any_load_and_becomes_a_runaway() {
-    for (speed, load, runaway_at) in [(5000, 10_000, 109), (200_000, 400_000, 109), (1000, 400_000, 100)] {
+fn a_slow_view_holds_back_no_live_rows_at_any_load() {
+    for (speed, load) in [(5000, 10_000), (200_000, 400_000), (1000, 400_000)] {
         let measured = with_slow_views(1, speed, live(125, load));
         assert_eq!((measured.rows_refused, measured.max_tick_interval), (0, TICK));
         assert!(measured.max_live_wait <= Duration::from_millis(120), "{measured:?}");
-        assert_eq!(measured.runaway.map(|(view, at)| (view, at.as_secs())), Some((ViewId(0), runaway_at)));
     }
 }
 
@@ -343,10 +340,10 @@ fn several_stuck_views_are_left_behind_before_any_row_is_refused() {
 }
 
 #[test]
-fn several_views_that_are_a_little_too_slow_are_an_overload_and_are_not_suspended() {
+fn several_views_that_are_a_little_too_slow_are_an_overload_and_do_not_straggle() {
     let measured = with_slow_views(4, 300_000, live(125, 400_000));
     assert!((36_000_000..39_000_000).contains(&measured.live_rows_accepted), "{measured:?}");
-    assert_eq!(measured.runaway, None);
+    assert!(measured.max_slow_view_lag < STRAGGLING_AFTER, "{measured:?}");
 }
 
 #[test]
@@ -360,6 +357,6 @@ fn light_input_is_admitted_even_if_most_views_are_stuck() {
 fn a_bulk_load_waits_for_a_slow_view_while_live_rows_do_not() {
     let measured = with_slow_views(1, 100_000, FlowScenario { backlog_rows: 12_000_000, ..live(140, 10_000) });
     assert!(measured.backlog_finished_at.is_some_and(|at| at.as_secs() > 120), "{measured:?}");
-    assert_eq!(measured.runaway, None);
+    assert!(measured.max_slow_view_lag < STRAGGLING_AFTER, "{measured:?}");
     assert!(measured.max_live_wait <= Duration::from_millis(300), "{measured:?}");
 }

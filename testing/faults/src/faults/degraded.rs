@@ -13,7 +13,7 @@ use super::{Nemesis, meanwhile};
 use crate::record::{Exchange, Promise, Violation, clock};
 use crate::{TIMEOUT, wait_until};
 
-/// Half as long again as the 100 s after which a replica gives up on a view that keeps falling behind.
+/// Long enough for the slow worker to fall well over a minute behind.
 const SLOW_FOR: Duration = Duration::from_secs(150);
 /// Several of the one-second rounds in which a replica looks at its disk.
 const FULL_FOR: Duration = Duration::from_secs(10);

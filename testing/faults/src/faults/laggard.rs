@@ -12,7 +12,7 @@ use crate::load::{Client, Load, Stream};
 use crate::record::{Event, Millis, Promise, Protocol, Violation, clock};
 use crate::{TIMEOUT, stalled};
 
-/// Past the 70 s for which the log keeps its snapshots, and short of the 100 s after which a view is suspended.
+/// Past the 70 s for which the log keeps its snapshots.
 const LAG: Duration = Duration::from_secs(95);
 /// How many rows each new row joins. At 1,000 the view would count as exploding.
 const PARTNERS: i64 = 400;

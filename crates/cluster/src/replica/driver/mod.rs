@@ -23,6 +23,7 @@ use super::opening::Opened;
 use super::process::{Process, STATS_EVERY};
 use super::publisher::Publisher;
 use super::queries::{Queries, QueryRequest};
+use super::resources::LogVolume;
 use super::stall::BackfillProgress;
 use super::superseded;
 use crate::Host;
@@ -59,6 +60,7 @@ pub(super) struct Driver {
     /// The dataflow nodes of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
     backpressure: ViewBackpressure,
+    log_volume: LogVolume,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
     running: Duration,
     woke: Instant,
@@ -88,6 +90,7 @@ impl Driver {
             process,
             publisher,
             backpressure: ViewBackpressure::new(position.time, position.next),
+            log_volume: LogVolume::default(),
             position,
             planner,
             build,
@@ -161,6 +164,7 @@ impl Driver {
         let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
         let weight = batches.iter().map(|(.., rows)| rows.weight()).sum();
         self.backpressure.note_sent(self.running, position.time, position.next, weight);
+        self.log_volume.note_tick(position.time, batches.iter().map(|(.., rows)| rows.value_bytes()).sum());
         if change.is_some() {
             // The list must change before the tick is sent, or a dropped view might become complete at the very time at
             // which another of the same name begins.

@@ -1,19 +1,19 @@
 //! The driver's checks that run once a second. They record the replica's health, and find the views and queries that
-//! have failed or are over their budget of time or memory.
+//! have failed or are over their share of memory or disk.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use deltaflow_dataflow::NodeStats;
 use deltaflow_ir::NodeId;
-use deltaflow_log::flow_control::{RUNAWAY_AFTER, STRAGGLING_AFTER};
+use deltaflow_log::flow_control::STRAGGLING_AFTER;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 
 use super::Driver;
-use crate::replica::memory;
+use crate::replica::resources;
 use crate::replica::stall::Stall;
 use crate::replica::trouble::{Cause, Trouble};
-use crate::stats::{CAUGHT_UP_WITHIN, Resource, Usage};
+use crate::stats::{CAUGHT_UP_WITHIN, Usage};
 
 impl Driver {
     pub(super) fn run_periodic_checks(&mut self, done: CommitTime) {
@@ -57,9 +57,10 @@ impl Driver {
         let caused = |cause| move |(view, reason)| (view, Trouble { cause, reason });
         let mut troubles =
             Vec::from_iter(lagging.map(|(view, _)| (view, "it lags".into())).map(caused(Cause::Lagging)));
-        troubles.extend(self.runaways().into_iter().map(caused(Cause::Slow)));
+        troubles.extend(self.lag_troubles(usages));
         troubles.extend(exploding.chain(failed).map(caused(Cause::Failed)));
-        troubles.extend(usages.iter().filter_map(|usage| self.dominant_view(usage)));
+        let footprints = Vec::from_iter(self.footprints.iter().map(|(&id, footprint)| (id, &footprint.nodes[..])));
+        troubles.extend(usages.iter().filter_map(|usage| resources::state_trouble(usage, &footprints)));
         // Collecting into a map keeps the last entry for each view, which after sorting is the most severe.
         troubles.sort_by_key(|(_, trouble)| trouble.cause);
         troubles.into_iter().collect()
@@ -113,18 +114,21 @@ impl Driver {
             self.backfill_progress.iter().map(|(&view, progress)| (view, progress.rows as u64)).collect();
     }
 
-    /// The views that lag and have stopped gaining on their input, each with the reason for stopping it.
-    fn runaways(&mut self) -> Vec<(ViewId, String)> {
+    /// The views that are so far behind their tables that there is no more room for their input. While the tables lag
+    /// as well, the whole replica is stuck, and no view is blamed for that.
+    fn lag_troubles(&mut self, usages: &[Usage]) -> Vec<(ViewId, Trouble)> {
         // A view that is withheld from its readers counts too, or it could lag for ever.
         let listed = self.publisher.feed.listing().views;
         let views = Vec::from_iter(listed.values().filter_map(|view| Some((view.id(), view.computed()?))));
         let applied = self.publisher.exchange.applied_elsewhere().min(*self.publisher.applied.borrow());
-        let reason = format!("it fell behind its input, and gained no ground in {} s", RUNAWAY_AFTER.as_secs());
-        self.backpressure
-            .runaways(self.running, applied, &views)
-            .into_iter()
-            .map(|view| (view, reason.clone()))
-            .collect()
+        self.log_volume.forget_before(views.iter().map(|&(_, computed)| computed).fold(applied, CommitTime::min));
+        let trouble = |(view, computed): (ViewId, CommitTime)| {
+            let lag = Some(applied.since(computed)).filter(|&lag| lag > STRAGGLING_AFTER)?;
+            let nodes = &self.footprints.get(&view)?.nodes;
+            let log_bytes = self.log_volume.between(computed, applied);
+            Some((view, usages.iter().find_map(|usage| resources::lag_trouble(usage, nodes, lag, log_bytes))?))
+        };
+        views.into_iter().filter_map(trouble).collect()
     }
 
     /// The queries that hold more memory than their role allows. A query is charged for all the nodes that it keeps
@@ -146,20 +150,6 @@ impl Driver {
             (held as u64 > max_bytes).then(|| (query, format!("it holds more than its role's {} MB", max_bytes >> 20)))
         };
         limits.into_iter().filter_map(verdict).collect()
-    }
-
-    /// The view to blame, if the process with this `usage` is running out of memory or disk and one view holds most of
-    /// its state.
-    fn dominant_view(&self, usage: &Usage) -> Option<(ViewId, Trouble)> {
-        let (cause, resource) = match usage.shortage? {
-            Resource::Memory => (Cause::Memory, "memory"),
-            Resource::Disk => (Cause::Disk, "disk"),
-        };
-        let footprints: Vec<_> = self.footprints.iter().map(|(&id, footprint)| (id, footprint.nodes.clone())).collect();
-        let bytes = by_node(&usage.nodes, |node| node.bytes + node.spilled_bytes + node.waiting_bytes);
-        let (dominant_view, held) = memory::dominant_view(&bytes, &footprints)?;
-        let reason = format!("it holds {} MiB on a node that is running out of {resource}", held >> 20);
-        Some((dominant_view, Trouble { cause, reason }))
     }
 }
 
