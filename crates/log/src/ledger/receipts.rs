@@ -27,7 +27,9 @@ const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 /// and a sequencer holds two ledgers while it compacts.
 const BUDGET_BYTES_PER_PRODUCER: usize = 8 << 10;
 /// There is room for this many producers under any budget.
-const MIN_PRODUCERS: usize = 50_000;
+const MIN_PRODUCERS: usize = 62_500;
+/// One part in this many of the room is kept for producers that have an [owner](owner_of).
+const RESERVED_FRACTION: usize = 5;
 /// This many gaps between ranges of sequences count as one producer, since they take as much memory.
 const GAPS_PER_PRODUCER: usize = 64;
 /// Batches that are sent at once may arrive in any order, so a producer may always have this many ranges.
@@ -35,13 +37,20 @@ const FREE_RANGES: usize = 64;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Receipts {
-    /// The ranges that producers have beyond [`FREE_RANGES`]. It follows from `producers`, so it is not saved.
+    /// The room that the producers take. It follows from `producers`, so it is not saved.
     #[serde(skip)]
-    gaps: usize,
+    taken: RoomTaken,
     producers: HashMap<String, Producer>,
     /// Recent batches of which every row was refused, by producer and sequence, with the time by which they were
     /// judged.
     refused: HashMap<(String, i64), CommitTime>,
+}
+
+/// The room that some producers take, counted in gaps.
+#[derive(Default)]
+struct RoomTaken {
+    total: usize,
+    by_owner: HashMap<String, usize>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -82,30 +91,38 @@ impl Receipts {
 
     /// Whether a batch that has no [`objection`](Self::objection) can be remembered within a process's `budget_bytes`,
     /// besides the `earlier` ones of the same tick. A batch that follows on from its producer's others always can.
+    ///
+    /// An owner may take more only while it has less than is left, so no owner can keep the others out. For example, of
+    /// room for 1,000 producers, one owner gets at most 500, and a second then gets 250.
     pub(crate) fn has_room_for(&self, origin: &Origin, earlier: &Self, budget_bytes: usize) -> bool {
         let is_free = |producer: &Producer| producer.applied.len() < FREE_RANGES || producer.adjoins(origin.sequence);
-        let taken = self.producers.len() + self.gaps / GAPS_PER_PRODUCER + earlier.producers.len();
-        taken < MIN_PRODUCERS.max(budget_bytes / BUDGET_BYTES_PER_PRODUCER)
+        let room = GAPS_PER_PRODUCER * MIN_PRODUCERS.max(budget_bytes / BUDGET_BYTES_PER_PRODUCER);
+        let left = room.saturating_sub(self.taken.total + earlier.taken.total);
+        let to_leave = match owner_of(&origin.producer) {
+            Some(owner) => [self, earlier].iter().filter_map(|receipts| receipts.taken.by_owner.get(owner)).sum(),
+            None => room / RESERVED_FRACTION,
+        };
+        left > to_leave
             || [self, earlier].iter().find_map(|receipts| receipts.producers.get(&origin.producer)).is_some_and(is_free)
     }
 
     /// Records a batch to which there was no [`objection`](Self::objection).
     pub(crate) fn record(&mut self, batch: &BatchHeader, stamp: Stamp, running: Duration) {
-        let Some(Origin { ref producer, sequence, digest }) = batch.origin else { return };
+        let Some(Origin { producer: ref name, sequence, digest }) = batch.origin else { return };
         if batch.weight == 0 {
-            self.refused.insert((producer.clone(), sequence), stamp.judged_at);
+            self.refused.insert((name.clone(), sequence), stamp.judged_at);
             return;
         }
-        let producer = match self.producers.get_mut(producer) {
+        let producer = match self.producers.get_mut(name) {
             Some(known) => known,
-            None => self.producers.entry(producer.clone()).or_default(),
+            None => self.producers.entry(name.clone()).or_default(),
         };
-        self.gaps -= producer.gaps();
+        let room_before = producer.room();
         if !producer.is_remembered(stamp.time) {
             *producer = Producer { since: stamp.time, applied: BTreeMap::new(), recent: VecDeque::with_capacity(1) };
         }
         producer.mark_applied(sequence);
-        self.gaps += producer.gaps();
+        self.taken.change(name, room_before, producer.room());
         producer.forget_old(running, LATEST_KEPT - 1);
         producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs() });
     }
@@ -118,7 +135,7 @@ impl Receipts {
             producer.recent.shrink_to(2 * producer.recent.len());
             producer.is_remembered(now.time)
         });
-        self.count_gaps();
+        self.count_room();
     }
 
     /// How many of the receipts were stamped before `time`.
@@ -136,7 +153,8 @@ impl Receipts {
                 (name.clone(), Producer { since: producer.since, applied, recent })
             })
         };
-        Self { producers: self.producers.iter().filter_map(slice).collect(), refused: self.refused.clone(), gaps: 0 }
+        let producers = self.producers.iter().filter_map(slice).collect();
+        Self { producers, refused: self.refused.clone(), taken: RoomTaken::default() }
     }
 
     /// Adds the [`slice`](Self::slice) of the next span of time.
@@ -151,12 +169,30 @@ impl Receipts {
                 _ => drop(self.producers.insert(name, later)),
             }
         }
-        self.count_gaps();
+        self.count_room();
     }
 
-    fn count_gaps(&mut self) {
-        self.gaps = self.producers.values().map(Producer::gaps).sum();
+    fn count_room(&mut self) {
+        self.taken = RoomTaken::default();
+        self.producers.iter().for_each(|(name, producer)| self.taken.change(name, 0, producer.room()));
     }
+}
+
+impl RoomTaken {
+    /// Notes that the producer of this `name` took the room `before`, and now takes the room `after`.
+    fn change(&mut self, name: &str, before: usize, after: usize) {
+        self.total = self.total + after - before;
+        if let Some(owner) = owner_of(name).filter(|_| before != after) {
+            let taken = self.by_owner.entry(owner.to_owned()).or_default();
+            *taken = *taken + after - before;
+        }
+    }
+}
+
+/// The part of a producer's name before its first slash, if it has one. A role's token may use only its own name, or
+/// names that it owns in this sense.
+fn owner_of(name: &str) -> Option<&str> {
+    name.split_once('/').map(|(owner, _)| owner)
 }
 
 impl Producer {
@@ -170,8 +206,9 @@ impl Producer {
         self.recent.partition_point(|kept| kept.stamp.time < time)
     }
 
-    fn gaps(&self) -> usize {
-        self.applied.len().saturating_sub(FREE_RANGES)
+    /// The room that the producer takes, counted in gaps. It takes none until it has applied a sequence.
+    fn room(&self) -> usize {
+        if self.applied.is_empty() { 0 } else { GAPS_PER_PRODUCER + self.applied.len().saturating_sub(FREE_RANGES) }
     }
 
     /// Whether applying `sequence` would extend a range, and not start one.

@@ -202,3 +202,25 @@ async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothi
     assert_eq!(submit(&server, 0, 1_000).await.unwrap_err().code, Code::TooLarge);
     assert!(!submit(&server, 0, 631).await.unwrap().duplicate, "consecutive sequences take no room");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
+    let log = Memory::default().log();
+    let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(START), 0);
+    let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
+    server.create(Table { lateness: None, ..scans() }).await;
+    let applied = async |prefix: &str, producers: usize| {
+        let submit = |number| {
+            let origin = Some(Origin { producer: format!("{prefix}{number}"), sequence: 0, digest: 0 });
+            server.writer.submit(Batch { origin, ..batch(rows([(1, START)])) })
+        };
+        let mut applied = 0;
+        for first in (0..producers).step_by(1_000) {
+            applied += join_all((first..first + 1_000).map(submit)).await.iter().flatten().count();
+        }
+        applied
+    };
+    assert_eq!(applied("careless/", 33_000).await, 31_250);
+    assert_eq!(applied("unowned-", 20_000).await, 18_750);
+    assert_eq!(applied("careful/", 1_000).await, 1_000);
+}
