@@ -30,6 +30,10 @@ const HEDGE_AFTER: Duration = Duration::from_millis(400);
 /// How many workers are asked for their statistics at a time. They are asked only on demand.
 const STATS_AT_ONCE: usize = 4;
 const STATS_TIMEOUT: Duration = Duration::from_millis(500);
+/// A view that the disk had no room for is fetched again after this long. The wait doubles while that keeps failing,
+/// since each attempt sends the view whole and begins the other transfers again.
+const MIN_REFETCH_WAIT: Duration = Duration::from_secs(5);
+const MAX_REFETCH_WAIT: Duration = Duration::from_secs(320);
 
 /// Follows every owner shard's replicas, and forwards ad-hoc queries to them.
 pub(crate) struct Mirror {
@@ -51,6 +55,7 @@ impl Mirror {
         for (shard, feed) in sharding.owners().zip(Feed::several(sharding.owners().len(), &store)) {
             let leaders = Leaders::default();
             owners.push((feed.clone(), leaders.clone()));
+            tasks.spawn(keep_refetching(feed.clone()));
             tasks.spawn(leaders.keep_listening(topology.clone(), shard, move |leader| follow(leader, feed.clone())));
         }
         Self { topology, sharding, store, owners, queries: AtomicUsize::new(0), _tasks: tasks }
@@ -137,8 +142,11 @@ impl Mirror {
 
 /// Applies one leader's feed messages to `feed`, until the stream ends.
 async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_wire::WireError> {
-    let mut messages = leader.client.stream(&WorkerRequest::Follow(feed.positions())).await?;
-    let mut receiver = FeedReceiver::new(feed);
+    let connect = async || {
+        let receiver = FeedReceiver::new(feed.clone());
+        leader.client.stream(&WorkerRequest::Follow(feed.positions())).await.map(|messages| (receiver, messages))
+    };
+    let (mut receiver, mut messages) = connect().await?;
     let mut encoded = Vec::new();
     loop {
         match messages.next().await? {
@@ -152,8 +160,24 @@ async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_
                     receiver
                 })
                 .await;
+                if receiver.is_outdated() {
+                    (receiver, messages) = connect().await?;
+                }
             }
             _ => return Ok(()),
+        }
+    }
+}
+
+/// Has the views that the disk refused fetched again, until the disk takes them.
+async fn keep_refetching(feed: Feed) {
+    let mut wait = MIN_REFETCH_WAIT;
+    loop {
+        tokio::time::sleep(wait).await;
+        if feed.refetch_refused() {
+            wait = MAX_REFETCH_WAIT.min(2 * wait);
+        } else if !feed.listing().views.values().any(|view| view.is_backfilling()) {
+            wait = MIN_REFETCH_WAIT;
         }
     }
 }

@@ -16,7 +16,7 @@ const ROWS: i64 = 400_000;
 /// A feed with a disk and a budget of its own.
 struct SpillingFeed {
     feed: Feed,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 /// One connection from a replica to a mirror.
@@ -29,7 +29,7 @@ impl SpillingFeed {
     fn empty() -> Self {
         let folder = TempDir::new().unwrap();
         let store = RowStore::new(&MemoryBudget::new(BUDGET_BYTES, folder.path().into()));
-        Self { feed: Feed::new(&store), _folder: folder }
+        Self { feed: Feed::new(&store), folder }
     }
 
     fn replica() -> Self {
@@ -157,4 +157,26 @@ async fn a_reader_that_needs_minutes_for_a_large_view_keeps_its_history_but_only
 
     run(201..2000);
     assert_eq!(subscription.next().await.err().unwrap().code, Code::HistoryGone);
+}
+
+#[tokio::test]
+async fn a_view_that_a_mirrors_disk_refused_is_fetched_again_but_never_from_the_middle_of_a_transfer() {
+    let replica = SpillingFeed::replica();
+    let mirror = SpillingFeed::empty();
+    std::fs::remove_dir(mirror.folder.path()).unwrap();
+    let mut connection = FeedConnection::open(&replica, &mirror);
+    connection.pass_one().await;
+    assert!(mirror.view(0).had_no_room());
+
+    std::fs::create_dir(mirror.folder.path()).unwrap();
+    assert!(mirror.feed.refetch_refused() && connection.receiver.is_outdated());
+    while !connection.follower.has_caught_up() {
+        connection.pass_one().await;
+    }
+    assert!(mirror.view(0).is_backfilling());
+
+    replica.advance(START + 1, &[(0..10, -1)]);
+    FeedConnection::open(&replica, &mirror).pass_until(&mirror, START + 1).await;
+    mirror.assert_holds(START + 1, 10..ROWS).await;
+    assert!(!mirror.feed.refetch_refused());
 }

@@ -43,6 +43,8 @@ pub(crate) struct FeedMessage {
 pub(crate) struct FeedReceiver {
     feed: Feed,
     incoming: HashMap<ViewId, IncomingRuns>,
+    /// The feed's count of refetches when the connection was opened.
+    refetches: u64,
 }
 
 /// The sender's record of what one follower of its feed has been sent.
@@ -84,7 +86,7 @@ impl Follower {
     /// or if a run cannot be read.
     pub(crate) async fn next(&mut self) -> Option<FeedMessage> {
         self.listing.changed().await.ok()?;
-        let ViewListing { time, views } = self.listing.borrow_and_update().clone();
+        let ViewListing { time, views, .. } = self.listing.borrow_and_update().clone();
         let view_list = self.views_sent.as_ref().is_none_or(|told| !Arc::ptr_eq(told, &views)).then(|| {
             self.known.retain(|id, known| views.contains_key(id) || *known > time);
             // A view that has failed in this feed alone is not passed on as ended: the other replica may still serve it.
@@ -168,15 +170,24 @@ impl Feed {
 }
 
 impl FeedReceiver {
+    /// This must be called before the feed's positions are taken for the sender.
     pub(crate) fn new(feed: Feed) -> Self {
-        Self { feed, incoming: HashMap::new() }
+        Self { refetches: feed.listing().refetches, feed, incoming: HashMap::new() }
+    }
+
+    /// Whether the sender believes that the feed has a view which has since been emptied. Its messages are then ignored.
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.feed.listing().refetches != self.refetches
     }
 
     /// Applies the connection's next message, ignoring whatever the feed already has.
     pub(crate) fn apply(&mut self, message: FeedMessage) {
         self.feed.list(message.listed, message.view_list);
         // A replica that trails the other may still send parts and deltas for a view that has been dropped.
-        let views = self.feed.listing().views;
+        let ViewListing { views, refetches, .. } = self.feed.listing();
+        if refetches != self.refetches {
+            return;
+        }
         self.incoming.retain(|id, _| views.get(id).is_some_and(|view| view.ending().is_none()));
 
         // Once a view has no need of a delta's runs, it never has again, so they can be dropped halfway.

@@ -51,6 +51,8 @@ pub struct Feed {
 pub(crate) struct ViewListing {
     pub(crate) time: CommitTime,
     pub(crate) views: Arc<BTreeMap<ViewId, Arc<ViewFeed>>>,
+    /// How often views have been emptied in order to be fetched again. See [`Feed::refetch_refused`].
+    refetches: u64,
 }
 
 /// Each view that exists, with the reason for its suspension if it is suspended.
@@ -113,6 +115,20 @@ impl Feed {
             }
             true
         });
+    }
+
+    /// Empties the views that this feed's disk had no room for, and says whether there were any. Every
+    /// [`FeedReceiver`] then asks for a new connection, over which those views are sent whole.
+    pub(crate) fn refetch_refused(&self) -> bool {
+        self.listing.send_if_modified(|listing| {
+            let refused =
+                Vec::from_iter(listing.views.values().filter(|view| view.had_no_room()).map(|view| view.id()));
+            for &id in &refused {
+                Arc::make_mut(&mut listing.views).insert(id, Arc::new(ViewFeed::new(id, self.store.clone())));
+                listing.refetches += 1;
+            }
+            !refused.is_empty()
+        })
     }
 }
 

@@ -167,6 +167,11 @@ impl ViewFeed {
         self.ending().filter(|ending| ending.code == Code::Damaged)
     }
 
+    /// Whether the view has failed in this feed because the disk would not take its rows.
+    pub(super) fn had_no_room(&self) -> bool {
+        self.failure().is_some_and(|failure| failure == stopped(RowStore::NO_ROOM))
+    }
+
     /// Whether the view holds any errors at its latest complete time, so that reads of it fail.
     pub fn is_broken(&self) -> bool {
         let errors = |history: &History| {

@@ -61,7 +61,7 @@ pub(super) async fn keep_saving(
         tokio::time::timeout(INTERVALS_FOR_BACKFILL * saver.every, backfills).await.ok();
         // During a checkpoint the workers retain their runs until the slowest view reaches it, so let the views catch
         // up first.
-        let ViewListing { time, views } = replica.feed.listing();
+        let ViewListing { time, views, .. } = replica.feed.listing();
         join_all(views.values().filter(|view| !is_optional(view)).map(|view| view.reach(time))).await;
         let began = Instant::now();
         let Some((position, saved)) = take_one(replica, &mut saver, parts_saved, optional_views()).await else {
