@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use deltaflow_client::{ApiClient, ConnectOptions};

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::println;
 use deltaflow_launcher::Certificates;
 
 /// The arguments of `deltaflow certify`.

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anstream::println; // Unlike the standard one, it takes no offence at `| head`.
+use anstream::{print, println};
 use anyhow::ensure;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{ClusterShape, LocalCluster, NodeName, Resize};

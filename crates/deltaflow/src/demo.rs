@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result};
 use clap::Parser;
 use deltaflow_launcher::{ClusterShape, LocalCluster};

@@ -5,6 +5,7 @@ mod command_reference;
 
 use std::process::ExitCode;
 
+use anstream::print;
 use clap::{CommandFactory, Parser};
 use deltaflow::{backup, certify, cluster, demo, node, process, serve};
 use deltaflow_client::{load, verify, watch};
@@ -60,7 +61,9 @@ fn main() -> ExitCode {
             CommandLine::Backup(options) => backup::run(options).await,
             CommandLine::Watch(options) => watch::run(options).await,
             CommandLine::Completions { shell } => {
-                clap_complete::generate(shell, &mut CommandLine::command(), "deltaflow", &mut std::io::stdout());
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut CommandLine::command(), "deltaflow", &mut script);
+                print!("{}", String::from_utf8(script)?);
                 Ok(())
             }
             CommandLine::Certify(options) => certify::run(options),

@@ -117,3 +117,14 @@ async fn a_view_is_verified_against_the_log_while_rows_expire() {
     assert!(output.status.success() && output.stdout.starts_with(b"Total is right at time "), "{output:?}");
     assert!(!deltaflow(&engine, &["verify", "t"]).output().await.unwrap().status.success());
 }
+
+#[test]
+fn a_command_ends_quietly_if_nobody_reads_its_output() {
+    for arguments in [["bench", "--sql"], ["completions", "bash"]] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+        let output = command.args(arguments).stdout(writer).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}

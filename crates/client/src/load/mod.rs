@@ -10,6 +10,7 @@ mod batches;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use anstream::println;
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::process::Stdio;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::{Context, Result, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use deltaflow_client::ApiClient;

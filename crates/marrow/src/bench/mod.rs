@@ -17,6 +17,7 @@ mod trial;
 mod usage;
 mod watcher;
 
+use anstream::{print, println};
 use anyhow::{Context, Result, bail, ensure};
 
 pub use self::options::BenchOptions;

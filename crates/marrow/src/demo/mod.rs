@@ -11,6 +11,7 @@ mod story;
 use std::cell::RefCell;
 use std::time::Duration;
 
+use anstream::println;
 use anyhow::Result;
 use deltaflow_client::{ApiClient, ViewSubscription};
 use futures::future::OptionFuture;
