@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::CatalogChange;
 use deltaflow_ir::Relation;
-use deltaflow_log::{Clock, Log, Sequencer, SystemClock, Writer};
-use deltaflow_model::{Chunk, CommitTime, Layout, Op, Result, Value};
+use deltaflow_log::{Batch, Clock, Log, Origin, Sequencer, SystemClock, Writer};
+use deltaflow_model::{Chunk, Code, CommitTime, Layout, Op, Result, Value};
 use deltaflow_sql::{SelectSource, Statement};
 use tempfile::TempDir;
 
@@ -86,7 +86,7 @@ impl TestWorld {
     async fn define(&self, script: &str) -> CommitTime {
         let mut time = CommitTime::default();
         for parsed in deltaflow_sql::parse(script).unwrap() {
-            let catalog = self.writer.head().await.unwrap().catalog;
+            let catalog = insist(async || self.writer.head().await).await.catalog;
             let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], time).unwrap() else { panic!() };
             let change = CatalogChange { version: catalog.version(), edits };
             time = self.writer.change_catalog(change).await.unwrap().unwrap().time;
@@ -108,15 +108,12 @@ impl TestWorld {
         let moves: BTreeMap<i64, i64> = (0..300).map(|n| ((n * 7 + round * 131) % 5000, (n * round) % 11)).collect();
         let rows = moves.iter().map(|(&id, &hub)| ([Value::Word(id), Value::Word(hub)], 1));
         let table = self.writer.latest().catalog.get("parcels").unwrap().as_table().unwrap().id;
-        let write = (table, Op::Upsert, Chunk::from_rows(&[Layout::Word; 2], rows));
-        // A retry after an unknown outcome could apply the write at a stamp that the auditor never learns, so only a
-        // refusal is retried.
-        let stamp = loop {
-            match self.writer.transact(vec![write.clone()]).await {
-                Err(error) if error.code == deltaflow_model::Code::Overloaded => {}
-                outcome => break outcome.unwrap(),
-            }
-        };
+        // The batch has an identity, so that it is applied only once however often it is sent.
+        let rows = Chunk::from_rows(&[Layout::Word; 2], rows);
+        let origin = Some(Origin { producer: "churn".into(), sequence: round, digest: 0 });
+        let batch =
+            || Batch { table, op: Op::Upsert, rows: rows.clone(), malformed: Vec::new(), origin: origin.clone() };
+        let stamp = insist(async || self.writer.submit(batch()).await).await.time;
         let mut hubs = self.truth.values().next_back().unwrap().clone();
         hubs.extend(moves);
         self.truth.insert(stamp, hubs);
@@ -130,7 +127,7 @@ impl TestWorld {
     }
 
     async fn view(&self, replicas: &Replicas, name: &str) -> Result<Arc<ViewFeed>> {
-        let head = self.writer.head().await.unwrap();
+        let head = insist(async || self.writer.head().await).await;
         with_timeout(replicas.view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
     }
 
@@ -191,6 +188,19 @@ async fn work_done(replicas: &Replicas, node: &str) -> u64 {
 
 async fn with_timeout<T>(work: impl Future<Output = T>) -> T {
     tokio::time::timeout(TIMEOUT, work).await.expect("it happens in the end")
+}
+
+/// Repeats a call to the log for as long as it is refused or left in doubt, as may happen on a busy machine.
+async fn insist<T>(call: impl AsyncFn() -> Result<T>) -> T {
+    with_timeout(async {
+        loop {
+            match call().await {
+                Err(error) if matches!(error.code, Code::Overloaded | Code::Unavailable) => {}
+                outcome => return outcome.unwrap(),
+            }
+        }
+    })
+    .await
 }
 
 async fn until(mut holds: impl AsyncFnMut() -> bool) {
