@@ -1,12 +1,12 @@
 //! The resources that a node provides to each replica that it takes part in.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::{MemoryBudget, WorkerStats};
+use deltaflow_dataflow::{CrashRecord, MemoryBudget, Shape, WorkerStats};
 use deltaflow_ir::Place;
-use deltaflow_log::{Log, SequencerLink};
+use deltaflow_log::{Clock, Log, SequencerLink, SystemClock};
 
 use crate::checkpoint::CheckpointFolder;
 use crate::stats::Usage;
@@ -23,6 +23,7 @@ pub struct Host {
     pub(crate) folder: Arc<CheckpointFolder>,
     pub(crate) checkpoint_every: Duration,
     pub(crate) memory: Arc<MemoryBudget>,
+    crash_record: PathBuf,
 }
 
 impl Host {
@@ -31,11 +32,20 @@ impl Host {
     pub fn new(log: Log, link: SequencerLink, data: &Path, memory_bytes: usize) -> Self {
         let folder = CheckpointFolder::new(data.join("checkpoints"));
         let memory = memory_budget(data, memory_bytes);
-        Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory }
+        let crash_record = data.join("crashes");
+        Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, crash_record }
     }
 
     pub(crate) fn at(self, place: Place) -> Self {
         Self { place, ..self }
+    }
+
+    /// The shape of a replica that has this one process, and is about to start.
+    pub(crate) fn shape(&self, threads: usize) -> Shape {
+        let crash_record = CrashRecord::open(&self.crash_record, SystemClock.now().unwrap_or_default())
+            .inspect_err(|error| tracing::warn!("cannot use {}: {error}", self.crash_record.display()))
+            .ok();
+        Shape { place: self.place, memory: self.memory.clone(), crash_record, ..Shape::alone(threads) }
     }
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{RowStore, Shape, statistics_of};
+use deltaflow_dataflow::{RowStore, statistics_of};
 use deltaflow_ir::{Relation, Sharding, Statistics};
 use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
 use tokio::sync::watch;
@@ -46,8 +46,7 @@ impl Replicas {
                 health.lock().condition = Default::default();
                 let damaged_reads = host.memory.damaged_reads();
                 let restored = restore_best(&host, incarnation, &health).await;
-                let shape = Shape { place: host.place, memory: host.memory.clone(), ..Shape::alone(threads) };
-                let ending = runner.lead(&host, incarnation, shape, restored, None).await;
+                let ending = runner.lead(&host, incarnation, host.shape(threads), restored, None).await;
                 if host.memory.damaged_reads() > damaged_reads {
                     // The damaged file has been deleted, so the next start uses another checkpoint or the log.
                     tracing::warn!("starting again, since {ending}");

@@ -9,7 +9,7 @@ use deltaflow_ir::Place;
 use deltaflow_model::{CommitTime, ViewId, containment};
 
 use crate::operators::WorkingMemory;
-use crate::{EngineReport, MemoryBudget, TableSketches, WorkerStats};
+use crate::{CrashRecord, EngineReport, MemoryBudget, TableSketches, WorkerStats};
 
 /// The state that all of the engine's threads share.
 pub(crate) struct EngineContext {
@@ -19,6 +19,7 @@ pub(crate) struct EngineContext {
     pub(crate) stopping: AtomicBool,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) working_memory: Arc<WorkingMemory>,
+    pub(crate) crash_record: Option<Arc<CrashRecord>>,
     pub(crate) stats: Mutex<BTreeMap<usize, WorkerStats>>,
     /// See [`Engine::sent_before`](crate::Engine::sent_before).
     pub(crate) sent_before: Mutex<BTreeMap<ViewId, CommitTime>>,

@@ -22,8 +22,8 @@ use crate::peer::PeerStream;
 use crate::worker::{self, FirstWorkerLinks, WorkerCommand};
 use crate::worker_commands::WorkerCommands;
 use crate::{
-    Command, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, TableSketches, WorkerState,
-    WorkerStats, collector,
+    Command, CrashRecord, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, TableSketches,
+    WorkerState, WorkerStats, collector,
 };
 
 /// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
@@ -60,12 +60,21 @@ pub struct Shape {
     pub process: usize,
     /// A connection to each process of the replica, and `None` in place of this one.
     pub peers: Vec<Option<Duplex>>,
+    /// Where the process learns which operators it must start without, if it is to learn that.
+    pub crash_record: Option<Arc<CrashRecord>>,
 }
 
 impl Shape {
     /// A replica of one process, which keeps everything in memory.
     pub fn alone(threads: usize) -> Self {
-        Self { place: Place::default(), threads, memory: MemoryBudget::unbounded(), process: 0, peers: vec![None] }
+        Self {
+            place: Place::default(),
+            threads,
+            memory: MemoryBudget::unbounded(),
+            process: 0,
+            peers: vec![None],
+            crash_record: None,
+        }
     }
 }
 
@@ -87,6 +96,7 @@ impl Engine {
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
             working_memory: WorkingMemory::new(&shape.memory),
+            crash_record: shape.crash_record.clone(),
             stats: Mutex::default(),
             sketches: TableSketches::default(),
             report: Box::new(report),

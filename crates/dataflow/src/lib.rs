@@ -12,6 +12,7 @@ mod arrangement;
 mod buffer;
 mod collector;
 mod context;
+mod crash_record;
 mod engine;
 mod inbox;
 mod operators;
@@ -26,6 +27,7 @@ mod worker_commands;
 
 pub use arrangement::{BlockContents, Lease, MemoryBudget, Page, PageBlock, PageDirectory, PageFile, Run};
 pub use buffer::{Buffer, BufferPool, Spillable};
+pub use crash_record::CrashRecord;
 pub use engine::{Engine, Shape};
 pub use inbox::Inbox;
 pub use protocol::{

@@ -1,5 +1,7 @@
 //! Views that fail: each is stopped with a reason, harms no other, shows in the metrics, and can be resumed.
 
+use std::time::{Duration, Instant};
+
 use reqwest::Method;
 use serde_json::json;
 use tempfile::TempDir;
@@ -11,6 +13,8 @@ use crate::restart::launch;
 const TABLE: &str = "CREATE TABLE t (hub int, n int); CREATE MATERIALIZED VIEW bystander AS SELECT count(*) FROM t;";
 const TRIPLES: &str = "t a JOIN t b USING (hub) JOIN t c USING (hub)";
 const QUADRUPLES: &str = "t a JOIN t b USING (hub) JOIN t c USING (hub) JOIN t d USING (hub)";
+/// This deadline exists only so that a test that would hang fails instead.
+const SUSPENDED_WITHIN: Duration = Duration::from_secs(120);
 
 /// So many copies of one row.
 async fn load(client: &Client, hub: u32, copies: usize) {
@@ -26,6 +30,7 @@ async fn gauged(client: &Client, gauge: &str) -> Vec<String> {
 
 /// Waits for the view to be suspended, and returns the message. It must never answer meanwhile.
 async fn suspension(client: &Client, view: &str) -> String {
+    let deadline = Instant::now() + SUSPENDED_WITHIN;
     loop {
         let reply = client.get(&format!("/v1/views/{view}")).await;
         // A view that fails in the feed is stopped there a moment before it is suspended in the log. One that is
@@ -33,7 +38,8 @@ async fn suspension(client: &Client, view: &str) -> String {
         if !matches!(reply.status, 500 | 503) {
             return reply.fails(409, "view_suspended")["message"].as_str().unwrap().to_owned();
         }
-        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        assert!(Instant::now() < deadline, "{view} was not suspended: {}", reply.text);
+        tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }
 
@@ -202,7 +208,7 @@ async fn a_long_backfill_shows_its_progress_until_the_view_is_suspended() {
         if !slow[3].is_null() {
             break slow.clone();
         }
-        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
     };
     assert!(backfill[2].as_u64().unwrap() < 100 && backfill[3].as_u64().unwrap() > 0, "{backfill}");
     let status = engine.get("/v1/status").await.expect(200);
@@ -211,4 +217,37 @@ async fn a_long_backfill_shows_its_progress_until_the_view_is_suspended() {
     engine.sql("ALTER MATERIALIZED VIEW slow SUSPEND").await.expect(200);
     engine.rows("SELECT * FROM bystander").await;
     assert_eq!(engine.rows("SHOW BACKFILLS").await, json!([]));
+}
+
+#[tokio::test]
+async fn a_server_that_keeps_dying_in_one_view_starts_without_it_but_one_that_is_stopped_does_not() {
+    let data = TempDir::new().unwrap();
+    let serve = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
+    let (mut child, mut client) = serve().await;
+    let query = "SELECT count(*) FROM t WHERE md5(repeat(n::text, 10000)) <> ''";
+    client.sql(&format!("{TABLE} CREATE MATERIALIZED VIEW fatal AS {query}")).await.expect(200);
+    client.rows("TABLE fatal").await;
+    client.sql("INSERT INTO t SELECT 1, n FROM generate_series(1000000, 1300000) n").await.expect(200);
+
+    // The view has 21 GB to digest. A kill from outside looks just like the system's kill for memory.
+    let mut lives = 0;
+    while gauged(&client, "view_suspended").await.is_empty() {
+        let signal = if lives < 4 { "-TERM" } else { "-KILL" };
+        assert!(
+            Command::new("kill").args([signal, &child.id().unwrap().to_string()]).status().await.unwrap().success()
+        );
+        child.wait().await.unwrap();
+        lives += 1;
+        assert!(lives < 30, "the server never learned which view it dies in");
+        (child, client) = serve().await;
+        assert_eq!(client.rows("TABLE bystander").await, json!([[300_001]]));
+        // A failure takes up to three periodic checks to reach the log.
+        tokio::time::sleep(Duration::from_millis(if lives < 7 { 100 } else { 3000 })).await;
+    }
+    assert!(lives >= 7, "the view was suspended after {lives} restarts, of which four were orderly");
+    assert!(suspension(&client, "fatal").await.contains("died several times"));
+
+    client.sql("PURGE FROM t WHERE n > 1000000").await.expect(200);
+    client.sql("ALTER MATERIALIZED VIEW fatal RESUME").await.expect(200);
+    assert_eq!(client.rows("TABLE fatal").await, json!([[1]]));
 }

@@ -177,14 +177,5 @@ async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -
     let peers = mesh::connect(node, config, process).await.map_err(|error| {
         Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the replica's processes: {error}")))
     })?;
-    Ok((
-        Shape {
-            place: node.host.place,
-            threads: config.incarnation.threads,
-            memory: node.host.memory.clone(),
-            process,
-            peers,
-        },
-        restored,
-    ))
+    Ok((Shape { process, peers, ..node.host.shape(config.incarnation.threads) }, restored))
 }

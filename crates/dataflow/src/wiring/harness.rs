@@ -19,6 +19,7 @@ use super::{Meter, Outlet, Subscription};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::Arrangement;
 use crate::buffer::BufferPool;
+use crate::crash_record::StepRecorder;
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 
 /// The weight that an operator takes in one step, which then lasts a few milliseconds.
@@ -64,6 +65,7 @@ pub(super) struct TimeSlice<'a> {
     /// For how long the operator may work. With zero, the harness only queues the input that has arrived.
     pub(super) slice: Duration,
     pub(super) pool: &'a Arc<BufferPool>,
+    pub(super) recorder: &'a StepRecorder,
 }
 
 impl Inlet {
@@ -148,7 +150,10 @@ impl Harness {
         // Most turns only pass a frontier on, which takes less time than it does to read the clock.
         let mut began = None;
         let mut worked = Duration::ZERO;
-        while worked < turn.slice && self.next_time(turn.now).is_some_and(|time| self.has_room_at(time)) {
+        while worked < turn.slice
+            && let Some(time) = self.next_time(turn.now).filter(|&time| self.has_room_at(time))
+        {
+            let _step = self.meter.node.map(|node| turn.recorder.begin(node, time));
             let began = *began.get_or_insert_with(Instant::now);
             if !self.state.iter().any(Arrangement::help_to_merge) {
                 if let Some(time) = self.next_step(turn.now) {

@@ -35,6 +35,8 @@ mod scheduler;
 use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
+use deltaflow_ir::NodeId;
+
 pub(crate) use self::backfill::Backfill;
 pub(crate) use self::channel::{Channel, Network};
 pub(crate) use self::credit::Credit;
@@ -46,6 +48,8 @@ pub(crate) use self::scheduler::{Running, Scheduler};
 /// The work done for one operator on one worker.
 #[derive(Default)]
 pub(crate) struct Meter {
+    /// The node that the work is for, unless the engine could not run without it.
+    pub(crate) node: Option<NodeId>,
     pub(crate) busy: Cell<Duration>,
     pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.

@@ -22,6 +22,7 @@ use deltaflow_model::CommitTime;
 use super::harness::TimeSlice;
 use super::{Harness, Meter, Outlet};
 use crate::buffer::BufferPool;
+use crate::crash_record::StepRecorder;
 use crate::operators::PhysicalOperator;
 
 /// A tick needs a sweep for each exchange on its way, which is a dozen or two, so slices of this length delay it by a
@@ -48,6 +49,7 @@ pub(crate) struct Scheduler {
     /// The time of the last tick, and when it came.
     last_tick: (CommitTime, Instant),
     pool: Arc<BufferPool>,
+    pub(crate) recorder: StepRecorder,
 }
 
 /// Keeps an operator running. Dropping it frees the operator's state at once.
@@ -75,13 +77,14 @@ pub(super) struct ScheduledTask {
 struct Wakeup(u64, Weak<ScheduledTask>);
 
 impl Scheduler {
-    pub(crate) fn new(pool: Arc<BufferPool>) -> Self {
+    pub(crate) fn new(pool: Arc<BufferPool>, recorder: StepRecorder) -> Self {
         Self {
             woken: Rc::default(),
             backlogged: Vec::new(),
             launched: 0,
             last_tick: (CommitTime::default(), Instant::now()),
             pool,
+            recorder,
         }
     }
 
@@ -152,7 +155,7 @@ impl Scheduler {
     /// Gives `task` a turn, keeps the list of backlogged tasks true, and returns the time that the turn took.
     fn run(&mut self, task: &Rc<ScheduledTask>, now: CommitTime, slice: Duration) -> Duration {
         let mut harness = task.harness.borrow_mut();
-        let worked = harness.work(TimeSlice { now, slice, pool: &self.pool });
+        let worked = harness.work(TimeSlice { now, slice, pool: &self.pool, recorder: &self.recorder });
         if !worked.is_zero() {
             task.longest_turn.update(|longest| worked.max(longest / 2));
         }

@@ -74,7 +74,7 @@ impl Worker {
         let arrangements: Vec<_> = formats.into_iter().enumerate().map(restore).collect();
 
         let arrangements_of = |of: NodeId| if of == id { &arrangements[..] } else { &self.nodes[&of].arrangements[..] };
-        let meter = Rc::<Meter>::default();
+        let meter = Rc::new(Meter { node: Some(id).filter(|_| !matches!(node, Node::Table(_))), ..Meter::default() });
         let workspace = Workspace::new(&self.working_memory, &meter);
         let build = || operators::build(&self.graph, id, now, workspace, arrangements_of);
         // A node that cannot be built is still wired up, since every worker must open the same exchanges. It never runs.

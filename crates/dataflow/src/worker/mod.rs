@@ -32,6 +32,7 @@ use crate::arrangement::Arrangement;
 use crate::buffer::BufferPool;
 use crate::collector::{CollectorEvent, Purpose, SinkId};
 use crate::context::EngineContext;
+use crate::crash_record::StepRecorder;
 use crate::operators::{ScanProgress, WorkingMemory};
 use crate::shard_exchange::Arrival;
 use crate::wiring::{Multiplexer, Network, Outlet, Running, Scheduler};
@@ -150,6 +151,10 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
             context.publish(stats::gather(&worker, started.elapsed()));
             worker.nodes.values().flat_map(|node| &node.arrangements).for_each(Arrangement::tidy);
             worker.report_failures();
+            worker
+                .scheduler
+                .recorder
+                .note_frontier(|| worker.nodes.values().map(|node| node.outlet().frontier()).min());
         }
         mailbox.post(worker.events.borrow_mut().take());
         network.poll(next_sweep_in.unwrap_or(MAINTENANCE_EVERY));
@@ -184,7 +189,7 @@ impl Worker {
             scan_progress: Rc::default(),
             backfills: Vec::new(),
             events: Rc::new(RefCell::new(SinkOutbox::new(index, pool.queue_bytes()))),
-            scheduler: Scheduler::new(pool),
+            scheduler: Scheduler::new(pool, StepRecorder::new(context.crash_record.clone(), index % context.threads)),
             retired_updates: 0,
         }
     }

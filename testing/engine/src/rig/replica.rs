@@ -86,7 +86,7 @@ impl Replica {
                     WorkerState::rescale(own.collect(), workers, threads)
                 }
             };
-            let shape = Shape { place, threads, memory: Arc::clone(&memory), process, peers };
+            let shape = Shape { place, threads, memory: Arc::clone(&memory), process, peers, crash_record: None };
             let reports = reports.clone();
             Engine::start(shape, states, move |report| drop(reports.send((name, report))))
         };
