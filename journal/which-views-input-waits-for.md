@@ -36,6 +36,4 @@ In the simulation, one slow view or four stuck views out of ten now cause no ref
 
 More than one view in a hundred that caught up once, and then became somewhat too slow without ever getting stuck, look exactly like overload, and slow the input.
 
-The opposite mistake is real too, and **the fault `overload` now fails with `--memory 256MiB` or less** ([the campaign](fault-campaigns.md)). Its flood of live rows makes one view, whose state is on
-disk, far slower than all the others. Input does not wait for that view, and it is suspended after 100 s. The earlier rule slowed all input to its speed. Either that view must become
-faster on disk, or a view that only lags must be left to lag, which needs checkpoints that do not wait for it.
+The opposite mistake was real too: under the fault `overload`, one view fell behind and was suspended after 100 s. A view that only lags is now [left to lag](when-a-view-is-suspended.md).

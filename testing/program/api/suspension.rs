@@ -242,7 +242,7 @@ async fn a_server_that_keeps_dying_in_one_view_starts_without_it_but_one_that_is
         (child, client) = serve().await;
         assert_eq!(client.rows("TABLE bystander").await, json!([[300_001]]));
         // A failure takes up to three periodic checks to reach the log.
-        tokio::time::sleep(Duration::from_millis(if lives < 7 { 100 } else { 3000 })).await;
+        tokio::time::sleep(Duration::from_millis(if lives == 4 || lives >= 7 { 3000 } else { 100 })).await;
     }
     assert!(lives >= 7, "the view was suspended after {lives} restarts, of which four were orderly");
     assert!(suspension(&client, "fatal").await.contains("died several times"));
