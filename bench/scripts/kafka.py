@@ -67,7 +67,7 @@ def main():
     print(f"{scans} scans in {took_s:.1f} s: {scans / took_s:.0f} a second, on {cpu_s / took_s:.2f} cores")
     if not options.backlog:
         print(f"freshness: p50 {ages[len(ages) // 2]} p99 {ages[len(ages) * 99 // 100]} max {ages[-1]} ms")
-    print("sinks' lag in ms:", {row[0]: row[5] for row in sql(options, "SHOW SINKS")})
+    print("sinks' lag in ms:", {row[0]: row[6] for row in sql(options, "SHOW SINKS")})
 
 
 def send(options, lane: int, began: float):

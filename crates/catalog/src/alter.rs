@@ -113,6 +113,16 @@ impl Catalog {
         }
         new_ids
     }
+
+    /// Like [`Self::renew_views`], but a suspended view stays suspended, since it may be one that crashes workers.
+    pub(crate) fn renew_views_keeping_suspensions(&mut self, name: &str) {
+        let suspensions = self.suspensions.clone();
+        for (old, new) in self.renew_views(name) {
+            if let Some(reason) = suspensions.get(&old) {
+                Arc::make_mut(&mut self.suspensions).insert(new, reason.clone());
+            }
+        }
+    }
 }
 
 impl Catalog {
@@ -140,13 +150,7 @@ impl Catalog {
     /// Records a purge. Plans assume that nothing is deleted from an append-only table, so the views that read the
     /// purged table restart under new ids, and the ad-hoc queries that read it end.
     pub(crate) fn purge(&mut self, purge: &Arc<Purge>) {
-        // A suspended view stays suspended, since it may be one that crashes workers.
-        let suspensions = self.suspensions.clone();
-        for (old, new) in self.renew_views(&purge.table.name) {
-            if let Some(reason) = suspensions.get(&old) {
-                Arc::make_mut(&mut self.suspensions).insert(new, reason.clone());
-            }
-        }
+        self.renew_views_keeping_suspensions(&purge.table.name);
         self.build.number += 1;
         Arc::make_mut(&mut self.purges).insert(self.build.number, purge.clone());
         Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|table| table != purge.table.id));

@@ -1,4 +1,4 @@
-//! The definitions of Kafka sources and sinks.
+//! The definitions of sources and sinks.
 //!
 //! Invariant: a definition holds the names of secrets, and never their values. The catalog can therefore be shown,
 //! logged and backed up without redaction.
@@ -7,46 +7,52 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::PostgresInflow;
+
 /// A connector's permanent id. A connector that is dropped and created again gets a new id, and so new offsets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectorId(pub u64);
 
-/// Connects a Kafka topic to a table or a view. It refers to those by name, so it survives when they are altered.
+/// Connects another system to tables or views. It refers to those by name, so it survives when they are altered.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Connector {
     /// The id under which the log stores the connector's offsets.
     pub id: ConnectorId,
     /// The name in SQL, which is unique among connectors.
     pub name: String,
-    /// The Kafka topic that is read or written.
-    pub topic: String,
-    /// The Kafka cluster that has the topic.
-    pub brokers: Brokers,
+    /// The Kafka topic or the PostgreSQL database that is read or written.
+    pub resource: String,
+    /// The servers that have the resource.
+    pub endpoint: ConnectorEndpoint,
     /// Whether this is a source or a sink, with the settings for that kind.
     pub flow: Flow,
     /// Whether an administrator has stopped the connector for now.
     pub paused: bool,
 }
 
-/// The direction in which a connector moves data.
+/// The kind of system that a connector talks to, and the direction in which it moves data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Flow {
     /// From a topic into a table.
-    Source(Inflow),
+    KafkaSource(Inflow),
     /// From a view into a topic.
-    Sink(Outflow),
+    KafkaSink(Outflow),
+    /// From the tables of a publication into tables.
+    PostgresSource(PostgresInflow),
+    /// From views into the tables of a schema.
+    PostgresSink(PostgresOutflow),
 }
 
-/// A [`Flow`] without its settings.
+/// The direction of a [`Flow`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectorKind {
-    /// A connector that reads a topic.
+    /// A connector that reads from another system.
     Source,
-    /// A connector that writes a topic.
+    /// A connector that writes to another system.
     Sink,
 }
 
-/// The settings of a source.
+/// The settings of a Kafka source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inflow {
     /// The name of the table that receives the records.
@@ -70,7 +76,7 @@ pub enum Envelope {
     Debezium,
 }
 
-/// The settings of a sink.
+/// The settings of a Kafka sink.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outflow {
     /// The name of the materialized view whose changes are written.
@@ -79,10 +85,19 @@ pub struct Outflow {
     pub key: Vec<String>,
 }
 
-/// How to reach a Kafka cluster.
+/// The settings of a PostgreSQL sink.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PostgresOutflow {
+    /// The names of the materialized views, which are also the names of the tables that are kept equal to them.
+    pub views: Vec<String>,
+    /// The PostgreSQL schema that holds the tables.
+    pub schema: String,
+}
+
+/// How to reach a Kafka cluster or a PostgreSQL server.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Brokers {
-    /// A comma-separated list of `host:port`.
+pub struct ConnectorEndpoint {
+    /// A comma-separated list of `host:port`. It has one entry for PostgreSQL.
     pub addresses: String,
     /// Whether connections are encrypted.
     pub tls: bool,
@@ -92,11 +107,11 @@ pub struct Brokers {
     pub tls_certificate: Option<String>,
     /// The private key of the client certificate.
     pub tls_key: Option<Secret>,
-    /// The name of the SASL mechanism, such as `PLAIN`, if SASL is used.
+    /// The name of Kafka's SASL mechanism, such as `PLAIN`, if SASL is used.
     pub sasl_mechanism: Option<String>,
-    /// The user name for SASL.
+    /// The name of the user to log in as.
     pub username: Option<String>,
-    /// The password for SASL.
+    /// That user's password.
     pub password: Option<Secret>,
 }
 
@@ -108,30 +123,56 @@ impl Connector {
     /// Whether the connector is a source or a sink.
     pub fn kind(&self) -> ConnectorKind {
         match self.flow {
-            Flow::Source(_) => ConnectorKind::Source,
-            Flow::Sink(_) => ConnectorKind::Sink,
+            Flow::KafkaSource(_) | Flow::PostgresSource(_) => ConnectorKind::Source,
+            Flow::KafkaSink(_) | Flow::PostgresSink(_) => ConnectorKind::Sink,
         }
     }
 
-    /// The names of the tables that a source writes, or of the view that a sink reads.
-    pub fn dependencies(&self) -> Vec<&str> {
+    /// The names of the tables that a source copies rows into, or of the views that a sink reads.
+    pub fn relations(&self) -> Vec<&str> {
         match &self.flow {
-            Flow::Source(inflow) => vec![&inflow.table, &inflow.refused],
-            Flow::Sink(outflow) => vec![&outflow.view],
+            Flow::KafkaSource(inflow) => vec![&inflow.table],
+            Flow::KafkaSink(outflow) => vec![&outflow.view],
+            Flow::PostgresSource(inflow) => inflow.state.tables.iter().map(|table| &*table.name).collect(),
+            Flow::PostgresSink(outflow) => outflow.views.iter().map(String::as_str).collect(),
         }
+    }
+
+    /// The name of a source's table of refused records.
+    pub fn refused(&self) -> Option<&str> {
+        match &self.flow {
+            Flow::KafkaSource(Inflow { refused, .. }) | Flow::PostgresSource(PostgresInflow { refused, .. }) => {
+                Some(refused)
+            }
+            Flow::KafkaSink(_) | Flow::PostgresSink(_) => None,
+        }
+    }
+
+    /// The names of all the tables and views that the connector needs.
+    pub fn dependencies(&self) -> Vec<&str> {
+        self.relations().into_iter().chain(self.refused()).chain(self.staging_tables()).collect()
+    }
+
+    /// Whether the two are the same connector with the same settings, whatever a source has recorded about its tables.
+    pub fn has_settings_of(&self, other: &Self) -> bool {
+        let mut this = self.clone();
+        if let (Flow::PostgresSource(ours), Flow::PostgresSource(theirs)) = (&mut this.flow, &other.flow) {
+            ours.state = theirs.state.clone();
+        }
+        this == *other
     }
 }
 
 impl Secret {
-    /// The environment variable that holds the secret. The fixed prefix stops SQL from sending any other variable to a
-    /// broker.
+    /// The environment variable that holds the secret. The fixed prefix stops SQL from sending any other variable to
+    /// another system.
     pub fn variable(&self) -> String {
         format!("DELTAFLOW_SECRET_{}", self.0.to_ascii_uppercase())
     }
 
-    /// The variable that lists the brokers to which this secret may be sent.
-    pub fn brokers_variable(&self) -> String {
-        format!("DELTAFLOW_BROKERS_FOR_{}", self.0.to_ascii_uppercase())
+    /// The variable that lists the hosts to which this secret may be sent.
+    pub fn hosts_variable(&self) -> String {
+        format!("DELTAFLOW_HOSTS_FOR_{}", self.0.to_ascii_uppercase())
     }
 }
 

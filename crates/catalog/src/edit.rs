@@ -47,7 +47,7 @@ pub enum Edit {
     },
     /// Creates a connector if its id is [`Catalog::next_id`], and otherwise redefines the connector that has its id.
     Connect(Arc<Connector>),
-    /// Drops the connector with this name.
+    /// Drops the connector with this name, and any staging tables that it has.
     Disconnect(String),
     /// Changes the roles or the tokens.
     Access(AccessEdit),
@@ -69,6 +69,14 @@ pub enum Edit {
     FinishReplan,
     /// Drops the shadow views of the replanning that is under way.
     CancelReplan,
+    /// Replaces a table by another, which takes its name. The views that depend on the table get new ids, as if each
+    /// had been replaced by itself.
+    SwapIn {
+        /// The name of the table whose rows are dropped.
+        name: String,
+        /// The name of the table that takes its place. It must begin with the same columns.
+        staging: String,
+    },
 }
 
 impl CatalogChange {
@@ -113,7 +121,11 @@ impl Catalog {
                 self.next_id = self.next_id.max(connector.id.0 + 1);
                 Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());
             }
-            Edit::Disconnect(name) => drop(Arc::make_mut(&mut self.connectors).remove(name)),
+            Edit::Disconnect(name) => {
+                let connector = Arc::make_mut(&mut self.connectors).remove(name);
+                connector.iter().flat_map(|it| it.staging_tables()).try_for_each(|table| self.remove(table))?;
+            }
+            Edit::SwapIn { name, staging } => self.swap_in(name, staging)?,
             Edit::Widen(table) => self.widen(table),
             Edit::Replace(view) => self.replace(view)?,
             Edit::Purge(purge) => self.purge(purge),
@@ -123,7 +135,7 @@ impl Catalog {
     }
 
     /// Drops the table or view with this name, unless a view or a connector depends on it.
-    fn remove(&mut self, name: &str) -> Result<()> {
+    pub(crate) fn remove(&mut self, name: &str) -> Result<()> {
         let views = self.dependents(name).map(|view| format!("View \"{}\"", view.name));
         let connectors = self.connectors().filter(|connector| connector.dependencies().contains(&name));
         if let Some(dependent) = views.chain(connectors.map(|it| format!("The {} \"{}\"", it.kind(), it.name))).next() {

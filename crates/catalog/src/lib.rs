@@ -1,7 +1,7 @@
 //! The tables, views, roles and connectors that exist, and the edits that change them.
 //!
-//! A [`Catalog`] is an immutable snapshot. The log carries each [`CatalogChange`], and every node applies the changes in
-//! the log's order with [`Catalog::apply`], so all nodes hold the same catalog at the same tick.
+//! A [`Catalog`] is an immutable snapshot. The log carries each [`CatalogChange`], and every node applies the changes
+//! in the log's order with [`Catalog::apply`], so all nodes hold the same catalog at the same tick.
 //!
 //! Invariant: nothing here plans a query or does I/O. The catalog only stores what the binder and the planner produced.
 
@@ -14,10 +14,14 @@ mod inline;
 mod item;
 mod purge;
 mod replan;
+mod replication;
 
 pub use access::{ADMIN, Access, AccessEdit, AccessToken, Limits, MONITOR, Privilege, Role, Verifier};
 pub use catalog::{Build, Catalog};
-pub use connector::{Brokers, Connector, ConnectorId, ConnectorKind, Envelope, Flow, Inflow, Outflow, Secret};
+pub use connector::{
+    Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Envelope, Flow, Inflow, Outflow, PostgresOutflow, Secret,
+};
 pub use edit::{CatalogChange, Edit};
 pub use item::{AdHocQuery, Item, View};
 pub use purge::Purge;
+pub use replication::{PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn, UpstreamTable};

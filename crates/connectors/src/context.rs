@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_cluster::Replicas;
 use deltaflow_log::Writer;
+use deltaflow_model::{Code, Error, Result, Table};
 
 /// The handles through which connectors write to the log and read views. It is cheap to clone.
 #[derive(Clone)]
@@ -24,4 +27,17 @@ pub struct RowCounters {
     pub accepted: AtomicU64,
     /// Rows that were refused one by one, while the rest of their batch was committed.
     pub refused: AtomicU64,
+}
+
+impl RowCounters {
+    pub(crate) fn add(&self, accepted: usize, refused: usize) {
+        self.accepted.fetch_add(accepted as u64, Relaxed);
+        self.refused.fetch_add(refused as u64, Relaxed);
+    }
+}
+
+/// Returns a table that a source writes. It is missing only if the source is being dropped too.
+pub(crate) fn required_table(catalog: &Catalog, name: &str) -> Result<Arc<Table>> {
+    let table = catalog.get(name).and_then(Item::as_table).cloned();
+    table.ok_or_else(|| Error::new(Code::UndefinedTable, format!("table \"{name}\" has been dropped")))
 }

@@ -6,23 +6,25 @@
 //!  other system ◀── sink ◀─── changes and complete times, in one transaction ─── replicas
 //! ```
 //!
-//! The top-level modules are common to all connectors. Each external system has a folder of its own, such as `kafka`.
+//! The top-level modules are common to all connectors. Each external system has a folder: `kafka` and `postgres`.
 //!
 //! Invariant: the lease only avoids duplicate work, and correctness never depends on it. The log fences two instances
 //! of a source, and the external system fences two instances of a sink. So after any error an instance is dropped, and
-//! the next instance finds out where to resume. See `journal/kafka.md`.
+//! the next instance finds out where to resume. See `journal/kafka.md` and `journal/postgres-connectors.md`.
 
-// Without any external system, nothing uses the parts that connectors have in common.
-#![cfg_attr(not(feature = "kafka"), allow(dead_code, unused_variables))]
+// A few of the common parts are used only by the Kafka connectors.
+#![cfg_attr(not(feature = "kafka"), allow(dead_code))]
 
 mod context;
 #[cfg(feature = "kafka")]
 mod kafka;
 mod lease;
 mod offsets;
+mod postgres;
 mod refused;
 mod report;
 mod runner;
+mod secrets;
 mod status;
 mod thread;
 

@@ -1,10 +1,60 @@
-//! Finds a source's committed offsets in the log. Their format is the source's own, but it is always text.
+//! Commits a source's rows together with its offsets, and finds the committed offsets in the log. Their format is the
+//! source's own, but it is always JSON.
+//!
+//! Invariant: each commit is the next revision of one connector record, so an instance that another has overtaken
+//! commits nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::ConnectorId;
-use deltaflow_log::{ConnectorRecordId, Position};
+use deltaflow_log::{ConnectorRecord, ConnectorRecordId, Divert, Position, Write};
+use deltaflow_model::{Code, Error, Result};
+
+use crate::context::ConnectorContext;
+
+/// How long a source waits before it offers the same rows again to a log that is overloaded.
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
+
+/// The right of one instance of a source to commit, which ends when another instance commits.
+pub(crate) struct SourceCommitter<'a> {
+    context: &'a ConnectorContext,
+    id: ConnectorRecordId,
+    /// The revision of the offsets that this instance last read or wrote.
+    revision: u64,
+}
+
+impl<'a> SourceCommitter<'a> {
+    /// Prepares to commit what follows the offsets that `source` has at `position`.
+    pub(crate) fn at(context: &'a ConnectorContext, source: ConnectorId, position: &Position) -> Self {
+        let id = offsets_id(source);
+        Self { context, id, revision: position.connector_records.revision(id) }
+    }
+
+    /// Applies `writes` and stores `offsets` at one stamp, and returns once both are durable. After an error the
+    /// instance must end, because the commit may have been applied or not.
+    pub(crate) async fn commit(&mut self, offsets: String, writes: Vec<Write>, divert: Divert) -> Result<()> {
+        self.revision += 1;
+        let record = ConnectorRecord { id: self.id, revision: self.revision, note: offsets.into() };
+        loop {
+            match self.context.writer.commit_with_record(record.clone(), writes.clone(), divert.clone()).await {
+                Ok(Some(_)) => return Ok(()),
+                Ok(None) => return Err(Error::new(Code::Unavailable, "another instance has read further")),
+                Err(error) if error.code == Code::Overloaded => tokio::time::sleep(OVERLOAD_PAUSE).await,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Like [`Self::commit`], for tables that limit neither lateness nor earliness.
+    pub(crate) async fn commit_rows(&mut self, offsets: String, mut writes: Vec<Write>) -> Result<()> {
+        writes.retain(|(.., rows)| !rows.is_empty());
+        self.commit(offsets, writes, Arc::new(|_| unreachable!("these tables take rows of any time"))).await
+    }
+}
 
 /// The id of the log record that holds the offsets of `source`. Number 0 is the connector's lease.
-pub(crate) fn offsets_id(source: ConnectorId) -> ConnectorRecordId {
+fn offsets_id(source: ConnectorId) -> ConnectorRecordId {
     ConnectorRecordId(source, 1)
 }
 

@@ -6,27 +6,23 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Table, Value};
 /// The longest key, value or message that is stored. It is Kafka's usual limit on a record, so few are ever truncated.
 const MAX_TEXT_BYTES: usize = 1 << 20;
 
-/// One record as a source received it, with its position in the external system.
-#[derive(Clone, Copy)]
-pub(crate) struct SourceRecord<'a> {
-    pub partition: usize,
-    pub offset: i64,
+/// A record that a source sets aside, because it cannot become a row.
+pub(crate) struct RefusedRecord<'a> {
+    /// Where the record came from: a partition and an offset, or an upstream table and an LSN.
+    pub origin: [Value; 2],
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
+    pub why: &'a Error,
 }
 
 /// Makes the write that adds each refused record, with the reason for its refusal, to `table`.
-pub(crate) fn write<'a>(
-    table: &Table,
-    refused: impl Iterator<Item = (SourceRecord<'a>, &'a Error)>,
-    now: CommitTime,
-) -> Write {
-    let row = |(record, why): (SourceRecord<'_>, &Error)| {
+pub(crate) fn write<'a>(table: &Table, refused: impl Iterator<Item = RefusedRecord<'a>>, now: CommitTime) -> Write {
+    let row = |RefusedRecord { origin: [place, position], key, value, why }| {
         let mut row = vec![
-            Value::Word(record.partition as i64),
-            Value::Word(record.offset),
-            text(record.key),
-            text(record.value),
+            place,
+            position,
+            text(key),
+            text(value),
             why.code.name().into(),
             text(Some(why.message.as_bytes())),
             Value::Word(now.as_event_time().0),

@@ -13,6 +13,8 @@ pub(crate) enum ConnectorState {
     /// No node holds the lease, or the holder is still finding out where to resume.
     #[default]
     Starting,
+    /// A source is loading a snapshot of its tables.
+    Snapshotting,
     Running,
     Failing,
     Paused,
@@ -24,10 +26,19 @@ pub(crate) struct ConnectorReport {
     pub state: ConnectorState,
     /// The last error, until the connector makes progress again.
     pub error: Option<String>,
-    /// For a source, how many records it has yet to commit.
-    pub records_behind: Option<u64>,
+    /// For a source, how much it has yet to commit.
+    pub behind: Option<SourceLag>,
     /// For a sink, the time up to which it has delivered the view's changes.
     pub delivered: Option<CommitTime>,
+}
+
+/// How far a source is from the end of what it reads.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum SourceLag {
+    /// A number of Kafka records.
+    Records(u64),
+    /// A length of PostgreSQL's write-ahead log.
+    Bytes(u64),
 }
 
 /// Holds a running connector's latest report, for the next renewal of the lease to publish.
@@ -49,13 +60,10 @@ impl StatusReporter {
         self.0.lock().clone()
     }
 
-    /// Reports that a source is running, and has this many records yet to commit.
-    pub(crate) fn behind(&self, records: u64) {
-        *self.0.lock() = ConnectorReport {
-            state: ConnectorState::Running,
-            records_behind: Some(records),
-            ..ConnectorReport::default()
-        };
+    /// Reports that a source is running, and has this much yet to commit.
+    pub(crate) fn behind(&self, lag: SourceLag) {
+        *self.0.lock() =
+            ConnectorReport { state: ConnectorState::Running, behind: Some(lag), ..ConnectorReport::default() };
     }
 
     /// Reports that a sink is running, and has delivered all changes up to `time`.
@@ -68,6 +76,11 @@ impl StatusReporter {
     /// failing, so that no other node takes the lease meanwhile.
     pub(crate) fn recovering(&self) {
         self.0.lock().state = ConnectorState::Starting;
+    }
+
+    /// Reports that a source has reached the external system and is loading a snapshot.
+    pub(crate) fn snapshotting(&self) {
+        *self.0.lock() = ConnectorReport { state: ConnectorState::Snapshotting, ..ConnectorReport::default() };
     }
 
     /// Reports a failure, and returns whether it is the first since the connector last made progress.

@@ -5,14 +5,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::Connector;
+use deltaflow_catalog::{Connector, Flow};
+use deltaflow_model::Result;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::context::ConnectorContext;
 #[cfg(feature = "kafka")]
-use crate::kafka::run as run_instance;
+use crate::kafka;
 use crate::lease::LeaseCandidate;
+use crate::postgres;
 use crate::report::StatusReporter;
 
 /// How often the catalog is checked for connectors that were created, changed or dropped.
@@ -23,10 +25,16 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// dropped. `address` is how `SHOW SOURCES` and `SHOW SINKS` name this node.
 pub async fn serve(context: ConnectorContext, address: String) -> Infallible {
     let mut tasks: HashMap<String, (Arc<Connector>, AbortOnDropHandle<Infallible>)> = HashMap::new();
+    let mut known: Vec<Arc<Connector>> = Vec::new();
     let candidate = LeaseCandidate::new(address);
     loop {
         let catalog = context.writer.latest().catalog;
-        tasks.retain(|name, (connector, _)| catalog.connector(name) == Some(connector));
+        tasks.retain(|name, (connector, _)| catalog.connector(name).is_some_and(|it| it.has_settings_of(connector)));
+        // Release what dropped connectors hold in other systems. Every gateway tries, since any of them may be down.
+        for dropped in known.iter().filter(|known| catalog.connectors().all(|connector| connector.id != known.id)) {
+            tokio::spawn(postgres::source::release_slot(dropped.clone()));
+        }
+        known = catalog.connectors().cloned().collect();
         for connector in catalog.connectors().filter(|connector| !connector.paused) {
             tasks.entry(connector.name.clone()).or_insert_with(|| {
                 let task = tokio::spawn(stand_by(context.clone(), connector.clone(), candidate.clone()));
@@ -61,9 +69,23 @@ async fn run_with_retries(context: &ConnectorContext, connector: &Connector, rep
     }
 }
 
-/// Fails, because this build has no client for the connector's system. `SHOW SOURCES` and `SHOW SINKS` list the error.
-#[cfg(not(feature = "kafka"))]
-async fn run_instance(_: &ConnectorContext, _: &Connector, _: &StatusReporter) -> deltaflow_model::Result<Infallible> {
-    let message = "this program was built without the feature \"kafka\" of deltaflow-connectors";
-    Err(deltaflow_model::Error::new(deltaflow_model::Code::Unavailable, message))
+/// Runs one instance of a connector until it fails.
+async fn run_instance(
+    context: &ConnectorContext,
+    connector: &Connector,
+    reporter: &StatusReporter,
+) -> Result<Infallible> {
+    match &connector.flow {
+        #[cfg(feature = "kafka")]
+        Flow::KafkaSource(inflow) => kafka::source::run(context, connector, inflow, reporter).await,
+        #[cfg(feature = "kafka")]
+        Flow::KafkaSink(outflow) => kafka::sink::run(context, connector, outflow, reporter).await,
+        #[cfg(not(feature = "kafka"))]
+        Flow::KafkaSource(_) | Flow::KafkaSink(_) => {
+            let message = "this program was built without the feature \"kafka\" of deltaflow-connectors";
+            Err(deltaflow_model::Error::new(deltaflow_model::Code::Unavailable, message))
+        }
+        Flow::PostgresSource(_) => postgres::source::run(context, connector, reporter).await,
+        Flow::PostgresSink(outflow) => postgres::sink::run(context, connector, outflow, reporter).await,
+    }
 }

@@ -6,14 +6,17 @@ use deltaflow_model::{Chunk, Field, Value};
 
 use crate::lease::ConnectorLease;
 use crate::offsets::committed_offsets;
-use crate::report::{ConnectorReport, ConnectorState};
+use crate::report::{ConnectorReport, ConnectorState, SourceLag};
 
 /// A connector's state and progress, as of one position in the log.
 pub struct ConnectorStatus {
     state: ConnectorState,
-    /// How far the connector is behind: in records for a source, and in milliseconds for a sink. It is `None` until the
-    /// connector has reported progress.
-    pub lag: Option<u64>,
+    /// How many records a Kafka source has yet to commit. Each lag is `None` until the connector has reported it.
+    pub lag_records: Option<u64>,
+    /// How much of the write-ahead log a PostgreSQL source has yet to commit.
+    pub lag_bytes: Option<u64>,
+    /// How far a sink trails the log.
+    pub lag_ms: Option<u64>,
     gateway: Option<String>,
     report: ConnectorReport,
 }
@@ -29,13 +32,15 @@ impl ConnectorStatus {
             Some(_) => report.state,
             None => report.clone().handed_over().state,
         };
-        let lag = report.records_behind.or(report.delivered.map(|time| position.time.0.saturating_sub(time.0)));
-        Self { state, lag, gateway, report }
+        let lag_records = if let Some(SourceLag::Records(records)) = report.behind { Some(records) } else { None };
+        let lag_bytes = if let Some(SourceLag::Bytes(bytes)) = report.behind { Some(bytes) } else { None };
+        let lag_ms = report.delivered.map(|time| position.time.0.saturating_sub(time.0));
+        Self { state, lag_records, lag_bytes, lag_ms, gateway, report }
     }
 
     /// Whether the connector should be running and is not.
     pub fn is_stalled(&self) -> bool {
-        !matches!(self.state, ConnectorState::Running | ConnectorState::Paused)
+        !matches!(self.state, ConnectorState::Snapshotting | ConnectorState::Running | ConnectorState::Paused)
     }
 }
 
@@ -44,15 +49,25 @@ pub fn list(head: &Position, catalog: &Catalog, kind: ConnectorKind, fields: &[F
     let text = |text: Option<&str>| text.map_or(Value::Null, Value::from);
     let number = |number: Option<u64>| number.map_or(Value::Null, |number| Value::Word(number as i64));
     let row = |connector: &Connector| {
-        let ConnectorStatus { state, lag, gateway, report } = ConnectorStatus::of(connector, head);
-        let (relation, position) = match &connector.flow {
-            Flow::Source(inflow) => (&inflow.table, text(committed_offsets(head, connector.id))),
-            Flow::Sink(outflow) => (&outflow.view, number(report.delivered.map(|time| time.0))),
+        let status = ConnectorStatus::of(connector, head);
+        let system = match connector.flow {
+            Flow::KafkaSource(_) | Flow::KafkaSink(_) => "kafka",
+            Flow::PostgresSource(_) | Flow::PostgresSink(_) => "postgres",
         };
-        let state = format!("{state:?}").to_lowercase();
-        let described = [&connector.name, relation, &connector.topic, &connector.brokers.addresses, &state];
-        let progress = [number(lag), position, text(gateway.as_deref()), text(report.error.as_deref())];
-        (described.into_iter().map(|it| Value::from(&**it)).chain(progress).collect::<Vec<_>>(), 1)
+        let relations = connector.relations().join(", ");
+        let state = format!("{:?}", status.state).to_lowercase();
+        let described =
+            [&*connector.name, system, &relations, &connector.endpoint.addresses, &connector.resource, &state];
+        let mut row = Vec::from(described.map(Value::from));
+        match kind {
+            ConnectorKind::Source => {
+                row.extend([status.lag_records, status.lag_bytes].map(number));
+                row.push(text(committed_offsets(head, connector.id)));
+            }
+            ConnectorKind::Sink => row.extend([status.lag_ms, status.report.delivered.map(|time| time.0)].map(number)),
+        }
+        row.extend([status.gateway.as_deref(), status.report.error.as_deref()].map(text));
+        (row, 1)
     };
     let layouts = Vec::from_iter(fields.iter().map(|field| field.ty.layout()));
     let connectors = catalog.connectors().filter(|connector| connector.kind() == kind);

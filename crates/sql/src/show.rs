@@ -74,12 +74,15 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
 /// The columns of `SHOW SOURCES` or `SHOW SINKS`. The gateway makes the rows, since a connector's status is not in the
 /// catalog.
 pub(crate) fn connector_fields(kind: ConnectorKind) -> Vec<Field> {
-    let (relation, lag, position) = match kind {
-        ConnectorKind::Source => ("table", "lag_records", ("offsets", Type::Jsonb)),
-        ConnectorKind::Sink => ("view", "lag_ms", ("complete", Type::Int8)),
+    let (relations, progress): (_, &[_]) = match kind {
+        ConnectorKind::Source => {
+            ("tables", &[("lag_records", Type::Int8), ("lag_bytes", Type::Int8), ("offsets", Type::Jsonb)])
+        }
+        ConnectorKind::Sink => ("views", &[("lag_ms", Type::Int8), ("complete", Type::Int8)]),
     };
-    let described = ["name", relation, "topic", "brokers", "status"].map(|name| (name, Type::Text, false));
-    let progress = [(lag, Type::Int8), position, ("gateway", Type::Text), ("error", Type::Text)];
+    let described =
+        ["name", "system", relations, "address", "resource", "status"].map(|name| (name, Type::Text, false));
+    let progress = progress.iter().copied().chain([("gateway", Type::Text), ("error", Type::Text)]);
     let columns = described.into_iter().chain(progress.map(|(name, ty)| (name, ty, true)));
     columns.map(|(name, ty, nullable)| Field { name: name.into(), ty, nullable }).collect()
 }

@@ -1,7 +1,7 @@
 //! A real PostgreSQL to compare answers with, which lives in a temporary folder and listens on a socket there.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -20,8 +20,10 @@ const SETTINGS: &str = "-c listen_addresses= -c fsync=off -c jit=off -c timezone
 pub struct Postgres {
     folder: TempDir,
     /// A shell that stops the server and deletes its data once its input closes, as it does even if the test is killed.
+    /// If it reads a line, it kills the server and leaves the data.
     keeper: Child,
     databases: AtomicUsize,
+    flags: String,
 }
 
 impl Postgres {
@@ -51,18 +53,25 @@ impl Postgres {
         let made = command(programs.join("initdb"), &folder).args(options).output().expect("initdb runs");
         assert!(made.status.success(), "initdb failed: {}", String::from_utf8_lossy(&made.stderr));
 
-        let script = format!(
-            r#""$0" -D data -k "$PWD" {SETTINGS} {flags} & exec 2>&-; read _; kill -QUIT $!; wait; rm -r data"#
-        );
-        let mut keeper = command("sh".into(), &folder);
-        keeper.arg("-c").arg(script).arg(programs.join("postgres")).stdin(Stdio::piped()).stderr(Stdio::piped());
-        let mut keeper = keeper.spawn().expect("a shell runs");
-        let mut log = BufReader::new(keeper.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
-        let mut said = Vec::new();
-        let ready = log.by_ref().inspect(|line| said.push(line.clone())).any(|line| line.contains("ready to accept"));
-        assert!(ready, "PostgreSQL stopped before it was ready: {said:#?}");
-        std::thread::spawn(|| log.for_each(drop));
-        Self { folder, keeper, databases: 0.into() }
+        let keeper =
+            launch(&folder, flags).unwrap_or_else(|said| panic!("PostgreSQL stopped before it was ready: {said:#?}"));
+        Self { folder, keeper, databases: 0.into(), flags: flags.into() }
+    }
+
+    /// Kills the server's processes with `SIGKILL`, and starts it again, so that it recovers from its WAL.
+    pub fn crash_and_restart(&mut self) {
+        writeln!(self.keeper.stdin.as_ref().expect("it is piped")).expect("the shell is reading");
+        self.keeper.wait().expect("the shell is our child");
+        // The server does not start while a process of the old one is left.
+        let mut attempts = (0..100).map(|_| launch(&self.folder, &self.flags));
+        self.keeper = attempts.find_map(Result::ok).expect("PostgreSQL starts again");
+    }
+
+    /// Writes a file in the server's data folder, which only the server may read.
+    pub fn write_file(&self, name: &str, content: &str) {
+        let mut writer = command("sh".into(), self.folder.path().join("data"));
+        let status = writer.args(["-c", r#"umask 077; printf %s "$1" >"$0""#, name, content]).status();
+        assert!(status.expect("a shell runs").success(), "{name} could not be written");
     }
 
     /// Connects to a new, empty database.
@@ -87,8 +96,28 @@ impl Drop for Postgres {
     }
 }
 
+/// Starts the server and its keeper, and waits until it is ready. If it stops instead, returns what it has logged.
+fn launch(folder: &TempDir, flags: &str) -> Result<Child, Vec<String>> {
+    let script = format!(
+        r#""$0" -D data -k "$PWD" {SETTINGS} {flags} & exec 2>&-
+        if read _; then kill -KILL $(cat /proc/$!/task/$!/children) $!; wait; else kill -QUIT $!; wait; rm -r data; fi"#
+    );
+    let mut keeper = command("sh".into(), folder);
+    keeper.arg("-c").arg(script).arg(programs().join("postgres")).stdin(Stdio::piped()).stderr(Stdio::piped());
+    let mut keeper = keeper.spawn().expect("a shell runs");
+    let mut log = BufReader::new(keeper.stderr.take().expect("it is piped")).lines().map_while(Result::ok);
+    let mut said = Vec::new();
+    if !log.by_ref().inspect(|line| said.push(line.clone())).any(|line| line.contains("ready to accept")) {
+        keeper.kill().expect("the shell is our child");
+        keeper.wait().expect("the shell is our child");
+        return Err(said);
+    }
+    std::thread::spawn(|| log.for_each(drop));
+    Ok(keeper)
+}
+
 /// The folder of the newest PostgreSQL that Debian's packages installed, unless `DELTAFLOW_POSTGRES` names another.
-fn programs() -> PathBuf {
+pub fn programs() -> PathBuf {
     let installed = || fs::read_dir("/usr/lib/postgresql").ok()?.flatten().map(|entry| entry.path().join("bin")).max();
     let found = std::env::var_os("DELTAFLOW_POSTGRES").map(PathBuf::from).or_else(installed);
     found.expect("install PostgreSQL 15, or set DELTAFLOW_POSTGRES to the folder that holds its initdb")

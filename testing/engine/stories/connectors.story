@@ -10,8 +10,8 @@ ok
 
 SHOW SOURCES
 ---
-name text, table text, topic text, brokers text, status text, lag_records bigint, offsets jsonb, gateway text, error text
-(trucks, scans, scans, kafka:9092, paused, null, null, null, null)
+name text, system text, tables text, address text, resource text, status text, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text
+(trucks, kafka, scans, kafka:9092, scans, paused, null, null, null, null, null)
 
 SHOW COLUMNS FROM trucks_refused
 ---
@@ -34,15 +34,15 @@ ok
 
 SHOW SINKS
 ---
-name text, view text, topic text, brokers text, status text, lag_ms bigint, complete bigint, gateway text, error text
-(boards, hubs, hubs, kafka-1:9093,kafka-2:9093, paused, null, null, null, null)
+name text, system text, views text, address text, resource text, status text, lag_ms bigint, complete bigint, gateway text, error text
+(boards, kafka, hubs, kafka-1:9093,kafka-2:9093, hubs, paused, null, null, null, null)
 
 # A password is neither kept nor repeated.
 ALTER SOURCE trucks SET (sasl_mechanism = 'plain', username = 'marrow', password = 'hunter2')
 ---
 ERROR:  option "password" must be the name of a secret [invalid_definition]
 DETAIL: The catalog holds no credentials.
-HINT:   Write password = SECRET kafka, and start the gateways with DELTAFLOW_SECRET_KAFKA set.
+HINT:   Write password = SECRET erp, and start the gateways with DELTAFLOW_SECRET_ERP set.
 
 ALTER SOURCE trucks SET (password 'hunter2')
 ---
@@ -66,7 +66,7 @@ ERROR:  option "tls_authority" must be the text of certificates in PEM, with no 
 ALTER SOURCE trucks SET (topic = 'other')
 ---
 ERROR:  option "topic" cannot be altered [invalid_definition]
-HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, and a source's epoch_unit.
+HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, epoch_unit.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', format = 'debezium')
 ---
@@ -111,10 +111,50 @@ DROP TABLE scans CASCADE;
 DROP SINK IF EXISTS boards;
 SHOW SOURCES
 ---
-name text, table text, topic text, brokers text, status text, lag_records bigint, offsets jsonb, gateway text, error text
+name text, system text, tables text, address text, resource text, status text, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text
 hubs ends: the view has been dropped
 
 SHOW TABLES
 ---
 name text
 (trucks_refused)
+
+# A PostgreSQL source names no tables, and a PostgreSQL sink may name several views.
+CREATE MATERIALIZED VIEW a AS SELECT count(*) FROM trucks_refused;
+CREATE MATERIALIZED VIEW b AS SELECT code FROM trucks_refused;
+CREATE SOURCE erp FROM POSTGRES (host = 'db', database = 'erp', username = 'marrow', password = SECRET erp, publication = 'all');
+CREATE SINK live FROM a, b INTO POSTGRES (host = 'db:5432', database = 'erp', username = 'marrow');
+ALTER SOURCE erp PAUSE;
+ALTER SINK live PAUSE;
+SHOW SINKS
+---
+name text, system text, views text, address text, resource text, status text, lag_ms bigint, complete bigint, gateway text, error text
+(live, postgres, a, b, db:5432, erp, paused, null, null, null, null)
+09:00 a +1 (0)
+
+CREATE SINK k FROM b INTO POSTGRES (host = 'db', database = 'erp', username = 'marrow')
+---
+ERROR:  sink "live" already writes to table "b" [invalid_definition]
+HINT:   Give this sink another schema.
+
+CREATE SOURCE s INTO trucks_refused FROM POSTGRES (host = 'db', database = 'erp', username = 'marrow', publication = 'all')
+---
+ERROR:  a PostgreSQL source takes its tables from its publication [invalid_definition]
+HINT:   Leave out INTO.
+
+CREATE SOURCE s FROM POSTGRES (host = 'postgres://marrow:hunter2@db/erp', database = 'erp', username = 'marrow', publication = 'all')
+---
+ERROR:  option "host" must be an address such as 'db.example.com:5432' [invalid_definition]
+
+CREATE SOURCE s FROM POSTGRES (host = 'db', database = 'erp', username = 'marrow')
+---
+ERROR:  option "publication" is required [invalid_definition]
+
+ALTER SOURCE erp SET (publication = 'other')
+---
+ERROR:  option "publication" cannot be altered [invalid_definition]
+HINT:   Those that can are host, tls, tls_authority, tls_certificate, tls_key, username, password.
+
+ALTER SINK live RESNAPSHOT
+---
+ERROR:  "live" is not a PostgreSQL source [wrong_object_type]

@@ -3,11 +3,13 @@
 //! In a `console` block, `$` begins a command and `>` continues it. The other lines are its output, where `...` stands
 //! for anything. The program, the usual ports and `/tmp` are replaced by the test's own.
 
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::sync::Arc;
 
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::SystemClock;
+use deltaflow_tests::postgres::Postgres;
 use itertools::Itertools;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -25,6 +27,23 @@ async fn the_readme_is_true() {
 #[tokio::test]
 async fn the_tutorial_is_true() {
     follow("the tutorial", &read("docs/guides/tutorial.md")).await;
+}
+
+/// The guide starts its own server, which must give PostgreSQL a password.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_guide_from_postgres_is_true() {
+    let unused = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [upstream, http, pg] = unused.map(|listener| listener.local_addr().unwrap());
+    let _postgres = tokio::task::block_in_place(|| {
+        let mut postgres = Postgres::serve(upstream.port(), "erp");
+        postgres.write_file("pg_hba.conf", "host erp oracle all trust\nhost erp all all scram-sha-256\n");
+        postgres.crash_and_restart();
+        postgres
+    });
+    let guide = read("docs/guides/postgres.md")
+        .replace("postgres@", "oracle@")
+        .replace("127.0.0.1:5432", &upstream.to_string());
+    run_examples("the guide from PostgreSQL", &guide, &TempDir::new().unwrap(), [http, pg]).await;
 }
 
 /// Each `sql` block of the recipes is given to psql, and each `text` block is what psql must print.
@@ -76,17 +95,25 @@ async fn follow(document: &str, markdown: &str) {
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
     server.ready().await.unwrap();
 
+    run_examples(document, markdown, &scratch, [server.http, server.pg]).await;
+}
+
+/// Runs the `console` blocks of `markdown`, with `scratch` for `/tmp`, and these addresses for the usual ones of HTTP
+/// and of the PostgreSQL protocol.
+async fn run_examples(document: &str, markdown: &str, scratch: &TempDir, [http, pg]: [SocketAddr; 2]) {
     let text = markdown
         .replace("/tmp/", &format!("{}/", scratch.path().display()))
         .replace("target/release/deltaflow", env!("CARGO_BIN_EXE_deltaflow"))
-        .replace("127.0.0.1:7070", &server.http.to_string())
-        .replace("127.0.0.1:7432", &server.pg.to_string());
+        .replace("127.0.0.1:7070", &http.to_string())
+        .replace("127.0.0.1:7432", &pg.to_string());
     let blocks = text.split("```console\n").skip(1).filter_map(|rest| rest.split("```").next());
     let (typed, shown): (Vec<_>, Vec<_>) = blocks.flat_map(str::lines).partition(|line| line.starts_with(['$', '>']));
     assert!(!shown.is_empty(), "{document} has no examples");
 
     let script = format!("exec 2>&1\n{}", typed.iter().map(|line| &line[2..]).join("\n"));
-    let output = Command::new("bash").args(["-c", &script]).env_remove("DELTAFLOW_TOKEN").current_dir(ROOT).output();
+    // An example that waits for ever is ended, together with any server that it has started.
+    let mut shell = Command::new("timeout");
+    let output = shell.args(["300", "bash", "-c", &script]).env_remove("DELTAFLOW_TOKEN").current_dir(ROOT).output();
     let output = String::from_utf8(output.await.unwrap().stdout).unwrap();
     let printed = Vec::from_iter(output.lines().map(str::trim_end).filter(|line| !line.is_empty()));
     let agree = printed.len() == shown.len() && printed.iter().zip(&shown).all(|(line, shown)| fits(line, shown));

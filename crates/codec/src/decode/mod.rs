@@ -11,6 +11,7 @@ mod ndjson;
 mod notation;
 mod objects;
 mod quota;
+mod text_rows;
 
 use bytes::Bytes;
 use deltaflow_model::{Op, Result, Table, ValueRef};
@@ -21,6 +22,7 @@ pub use self::limits::{MAX_BYTES, MAX_ROWS};
 pub use self::notation::{Notation, Notations};
 pub use self::objects::Objects;
 pub use self::quota::Quota;
+pub use self::text_rows::TextRows;
 
 /// Text of this size usually takes well under a millisecond to decode.
 pub const QUICK_TEXT_BYTES: usize = 32 << 10;

@@ -1,13 +1,13 @@
 //! Sets up librdkafka's clients, and turns their failures into our errors.
 //!
-//! Invariant: secrets are read here and go only into a client's settings. Every message from a client passes through
+//! Invariant: secrets go only into a client's settings. Every message from a client passes through
 //! [`Context::scrubbed`] before anyone sees it, since some of the client's errors quote a setting.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Brokers, Connector, Secret};
+use deltaflow_catalog::{Connector, ConnectorEndpoint};
 use deltaflow_model::{Code, Error, Result};
 use parking_lot::Mutex;
 use rdkafka::config::{FromClientConfigAndContext, RDKafkaLogLevel};
@@ -16,6 +16,8 @@ use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext, Offset, Statistics, TopicPartitionList};
+
+use crate::secrets::reveal;
 
 /// How long a broker may take to answer any request.
 pub(super) const BROKER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,7 +49,10 @@ pub(super) struct Context {
 }
 
 /// Creates a producer or a consumer with the settings that all clients share, overridden by its `own` settings.
-pub(super) fn connect<C: FromClientConfigAndContext<Context>>(brokers: &Brokers, own: &[(&str, &str)]) -> Result<C> {
+pub(super) fn connect<C: FromClientConfigAndContext<Context>>(
+    brokers: &ConnectorEndpoint,
+    own: &[(&str, &str)],
+) -> Result<C> {
     let password = brokers.password.as_ref().map(|secret| reveal(secret, brokers)).transpose()?;
     let tls_key = brokers.tls_key.as_ref().map(|secret| reveal(secret, brokers)).transpose()?;
     let protocol = match (brokers.sasl_mechanism.is_some(), brokers.tls) {
@@ -90,7 +95,7 @@ impl Consumer {
             ("fetch.wait.max.ms", "100"),
             ("fetch.queue.backoff.ms", "10"),
         ];
-        Ok(Self { client: connect(&connector.brokers, &[&usual, own].concat())?, topic: connector.topic.clone() })
+        Ok(Self { client: connect(&connector.endpoint, &[&usual, own].concat())?, topic: connector.resource.clone() })
     }
 
     /// Returns, for each partition, the first offset that it still holds and the offset after the last readable record.
@@ -198,24 +203,4 @@ impl ProducerContext for Context {
             self.last_error.lock().get_or_insert_with(|| error.to_string());
         }
     }
-}
-
-/// Reads a secret for a client of these `brokers`. Whoever starts the gateway says which brokers a secret is for, so that
-/// SQL cannot send it to a listener of its own choice.
-fn reveal(secret: &Secret, brokers: &Brokers) -> Result<String> {
-    let value = required_variable(&secret.variable())?;
-    let allowed = required_variable(&secret.brokers_variable())?;
-    let is_allowed = |address: &str| allowed.split(',').any(|entry| entry.trim() == address.trim());
-    match brokers.addresses.split(',').find(|address| !is_allowed(address)) {
-        None => Ok(value),
-        Some(address) => {
-            let message = format!("{} does not list the broker {address}", secret.brokers_variable());
-            Err(Error::new(Code::Forbidden, message))
-        }
-    }
-}
-
-fn required_variable(name: &str) -> Result<String> {
-    let missing = || Error::new(Code::UndefinedObject, format!("this gateway was started without {name}"));
-    std::env::var(name).ok().filter(|value| !value.is_empty()).ok_or_else(missing)
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use deltaflow_catalog::{Catalog, ConnectorKind, View};
+use deltaflow_catalog::{Catalog, View};
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
 use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::{Clock, Position, SystemClock};
@@ -150,12 +150,14 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
 
 fn connectors(page: &mut MetricsPage, position: &Position) {
     let statuses = Vec::from_iter(position.catalog.connectors().map(|it| (it, ConnectorStatus::of(it, position))));
-    let lags = |kind: ConnectorKind, unit: f64| {
-        let of_kind = statuses.iter().filter(move |(connector, _)| connector.kind() == kind);
-        of_kind.filter_map(move |(it, status)| Some((labels([("connector", &it.name)]), status.lag? as f64 * unit)))
+    let lags = |lag: fn(&ConnectorStatus) -> Option<u64>, unit: f64| {
+        statuses
+            .iter()
+            .filter_map(move |(it, status)| Some((labels([("connector", &it.name)]), lag(status)? as f64 * unit)))
     };
-    page.family("source_lag_records", "Records that a source has yet to commit.", lags(ConnectorKind::Source, 1.0));
-    page.family("sink_lag_seconds", "How far a sink's topic trails the log.", lags(ConnectorKind::Sink, 0.001));
+    page.family("source_lag_records", "Records that a Kafka source has yet to commit.", lags(|it| it.lag_records, 1.0));
+    page.family("source_lag_bytes", "WAL that a PostgreSQL source has yet to commit.", lags(|it| it.lag_bytes, 1.0));
+    page.family("sink_lag_seconds", "How far a sink trails the log.", lags(|it| it.lag_ms, 0.001));
     let stalled =
         statuses.iter().map(|(it, status)| (labels([("connector", &it.name)]), f64::from(status.is_stalled())));
     page.family("connector_stalled", "A source or sink that is neither running nor paused.", stalled);

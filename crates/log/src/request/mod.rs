@@ -115,7 +115,10 @@ impl Request {
             catalog.to_mut().apply(change)?;
         }
         self.writes().iter().try_for_each(|(id, _, rows)| {
-            let fields = &table(&catalog, *id)?.fields;
+            let Table { name, fields, .. } = &**table(&catalog, *id)?;
+            if !matches!(self, Self::WithRecord { .. }) {
+                catalog.check_not_replicated(name)?;
+            }
             let columns = rows.columns();
             let layouts = fields.iter().map(|field| field.ty.layout()).take(columns.len());
             assert!(

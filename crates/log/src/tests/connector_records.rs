@@ -1,6 +1,6 @@
 //! Rows that are committed together with a connector's note of where they came from.
 
-use deltaflow_catalog::{Brokers, Connector, ConnectorId, Flow, Outflow};
+use deltaflow_catalog::{Connector, ConnectorEndpoint, ConnectorId, Flow, Outflow};
 use deltaflow_model::Error;
 use futures::future::join_all;
 
@@ -12,12 +12,12 @@ pub(super) const RECORD: ConnectorRecordId = ConnectorRecordId(ConnectorId(1), 0
 impl Server {
     pub(super) async fn with_connector() -> Self {
         let server = Self::with(scans()).await;
-        let flow = Flow::Sink(Outflow { view: "v".into(), key: Vec::new() });
+        let flow = Flow::KafkaSink(Outflow { view: "v".into(), key: Vec::new() });
         let name = "c".into();
-        let topic = "t".into();
-        let brokers = Brokers::default();
+        let resource = "t".into();
+        let endpoint = ConnectorEndpoint::default();
         server
-            .edit(Edit::Connect(Arc::new(Connector { id: RECORD.0, name, topic, brokers, flow, paused: false })))
+            .edit(Edit::Connect(Arc::new(Connector { id: RECORD.0, name, resource, endpoint, flow, paused: false })))
             .await;
         server
     }

@@ -22,17 +22,25 @@ pub(crate) struct ConnectorStatement {
 
 #[derive(Debug)]
 pub(crate) enum Action {
-    /// `CREATE SOURCE` or `CREATE SINK`. `relation` is the table to write, or the view to read.
+    /// `CREATE SOURCE` or `CREATE SINK`. `relations` are the table to write, or the views to read.
     Create {
         if_not_exists: bool,
-        relation: ObjectName,
+        relations: Vec<ObjectName>,
+        system: ExternalSystem,
         options: Vec<(String, ConnectorOptionValue)>,
     },
     Set(Vec<(String, ConnectorOptionValue)>),
     Pause(bool),
+    Resnapshot,
     Drop {
         if_exists: bool,
     },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ExternalSystem {
+    Kafka,
+    Postgres,
 }
 
 #[derive(Debug)]
@@ -48,10 +56,13 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserErr
         let (name, action) = if take_words(parser, &["create", noun]) {
             let if_not_exists = take_words(parser, &["if", "not", "exists"]);
             let name = parser.parse_object_name(false)?;
-            expect_words(parser, &[near])?;
-            let relation = parser.parse_object_name(false)?;
-            expect_words(parser, &[far, "kafka"])?;
-            (name, Action::Create { if_not_exists, relation, options: options(parser)? })
+            let relations = match take_words(parser, &[near]) {
+                true => parser.parse_comma_separated(|parser| parser.parse_object_name(false))?,
+                false => Vec::new(),
+            };
+            expect_words(parser, &[far])?;
+            let system = system(parser)?;
+            (name, Action::Create { if_not_exists, relations, system, options: options(parser)? })
         } else if take_words(parser, &["alter", noun]) {
             (parser.parse_object_name(false)?, alteration(parser)?)
         } else if take_words(parser, &["drop", noun]) {
@@ -67,15 +78,27 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserErr
     Ok(None)
 }
 
+fn system(parser: &mut Parser<'_>) -> Result<ExternalSystem, ParserError> {
+    if take_words(parser, &["kafka"]) {
+        Ok(ExternalSystem::Kafka)
+    } else if take_words(parser, &["postgres"]) || take_words(parser, &["postgresql"]) {
+        Ok(ExternalSystem::Postgres)
+    } else {
+        expected(parser, "KAFKA or POSTGRES")
+    }
+}
+
 fn alteration(parser: &mut Parser<'_>) -> Result<Action, ParserError> {
     if take_words(parser, &["pause"]) {
         Ok(Action::Pause(true))
     } else if take_words(parser, &["resume"]) {
         Ok(Action::Pause(false))
+    } else if take_words(parser, &["resnapshot"]) {
+        Ok(Action::Resnapshot)
     } else if take_words(parser, &["set"]) {
         options(parser).map(Action::Set)
     } else {
-        expected(parser, "PAUSE, RESUME or SET")
+        expected(parser, "PAUSE, RESUME, RESNAPSHOT or SET")
     }
 }
 

@@ -14,9 +14,9 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use super::until;
+use crate::engine::{Engine, PASSWORD};
 use crate::rig::{Ports, TIMEOUT};
 
-pub(super) const PASSWORD: &str = "correct-horse-battery";
 const GLANCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Broker {
@@ -79,6 +79,11 @@ impl Broker {
         kill_process(id.unwrap(), signal).unwrap();
     }
 
+    /// Starts an engine that may send its secrets to this broker.
+    pub(super) fn engine(&self) -> Engine {
+        Engine::start(self.ports.first + 3, self.locked_address(), &[])
+    }
+
     /// The options that name a topic of its in SQL.
     pub(super) fn topic(&self, topic: &str) -> String {
         format!("brokers = '{}', topic = '{topic}'", self.addresses())
@@ -94,8 +99,8 @@ impl Broker {
         format!("localhost:{}", self.ports.first + 2)
     }
 
-    /// Takes the last commit marker out of a partition of a stopped broker, as a kill during a commit sometimes does. The
-    /// coordinator still counts the transaction as complete, so it hangs.
+    /// Takes the last commit marker out of a partition of a stopped broker, as a kill during a commit sometimes does.
+    /// The coordinator still counts the transaction as complete, so it hangs.
     pub(super) fn lose_last_marker(&self, topic: &str, partition: usize) {
         // A batch begins with its first offset and the length of the rest. Its attributes say if it is a marker.
         const LENGTH: std::ops::Range<usize> = 8..12;

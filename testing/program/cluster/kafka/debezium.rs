@@ -9,7 +9,7 @@ use tokio::task::block_in_place;
 use tokio_postgres::NoTls;
 
 use super::broker::Broker;
-use super::engine::Engine;
+use crate::engine::Engine;
 
 const COLUMNS: &str = "id bigint PRIMARY KEY, hub text, is_open boolean, price numeric(8, 2), ratio numeric, \
     share float8, day date, at timestamp, zoned timestamptz, took interval, extra jsonb";
@@ -36,7 +36,7 @@ const COPIES: [(&str, &str, &str); 2] = [
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_follows_one_in_postgres_though_debezium_is_killed() {
     let broker = Broker::with(&["typed.public.routes", "bare.public.routes"]).await;
-    let Engine { sql, .. } = &Engine::beside(&broker);
+    let Engine { sql, .. } = &broker.engine();
     let port = broker.ports.first + 4;
     let _postgres = block_in_place(|| Postgres::serve(port, "erp"));
     let address = format!("host=127.0.0.1 port={port} user=oracle dbname=erp");

@@ -4,7 +4,6 @@ use rdkafka::producer::Producer as _;
 use serde_json::json;
 
 use super::broker::Broker;
-use super::engine::Engine;
 use super::topic::Topic;
 use super::until;
 use crate::rig::TIMEOUT;
@@ -21,7 +20,7 @@ fn load(copies: i64, hub: u32, parcels: u32) -> serde_json::Value {
 #[tokio::test]
 async fn a_sink_fences_a_rival_and_its_successor_carries_on_from_it() {
     let broker = Broker::with(&["loads"]).await;
-    let mut engine = Engine::beside(&broker);
+    let mut engine = broker.engine();
     let sql = &engine.sql;
     let create = |view| format!("CREATE SINK k FROM {view} INTO KAFKA ({}, key = 'hub')", broker.topic("loads"));
     sql.run(SCHEMA).await;
@@ -67,7 +66,7 @@ async fn a_sink_fences_a_rival_and_its_successor_carries_on_from_it() {
 async fn a_sink_ends_a_transaction_that_the_broker_left_hanging() {
     let hanging: [(&str, &[usize]); 2] = [("everywhere", &[0, 1, 2]), ("in_part", &[1, 2])];
     let mut broker = Broker::with(&hanging.map(|(sink, _)| sink)).await;
-    let engine = Engine::beside(&broker);
+    let engine = broker.engine();
     let sql = &engine.sql;
     sql.run(SCHEMA).await;
     for (sink, _) in hanging {
@@ -113,7 +112,7 @@ async fn a_sink_ends_a_transaction_that_the_broker_left_hanging() {
 #[tokio::test]
 async fn after_an_outage_longer_than_the_views_history_a_sink_sends_the_difference() {
     let mut broker = Broker::with(&["whole", "trimmed"]).await;
-    let mut engine = Engine::beside(&broker);
+    let mut engine = broker.engine();
     engine.sql.run(SCHEMA).await;
     for sink in ["whole", "trimmed"] {
         let create = format!("CREATE SINK {sink} FROM loads INTO KAFKA ({})", broker.topic(sink));

@@ -1,19 +1,15 @@
 //! What a source makes of a topic.
 
-use std::process::Command;
-
 use rdkafka::producer::Producer as _;
 use serde_json::json;
 
-use super::broker::{Broker, PASSWORD};
-use super::engine::{Engine, WRONG_PASSWORD};
-use super::until;
+use super::broker::Broker;
 use crate::rig::TIMEOUT;
 
 #[tokio::test]
 async fn every_record_ends_up_in_the_table_or_among_the_refused() {
     let mut broker = Broker::with(&["scans"]).await;
-    let mut engine = Engine::beside(&broker);
+    let mut engine = broker.engine();
     let producer = broker.producer(&[("compression.type", "zstd")]);
     let scan = |id: u32| json!({"id": id, "at": deltaflow_client::now_ms()}).to_string();
     let ids = "SELECT id FROM scans ORDER BY id";
@@ -84,7 +80,7 @@ async fn every_record_ends_up_in_the_table_or_among_the_refused() {
 #[tokio::test]
 async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() {
     let broker = Broker::with(&["routes"]).await;
-    let engine = Engine::beside(&broker);
+    let engine = broker.engine();
     let producer = broker.producer(&[]);
     let event = |op, id, hub| json!({"op": op, "before": {"id": id}, "after": {"id": id, "hub": hub}}).to_string();
     for (op, id, hub) in [("r", 1, "a"), ("c", 2, "b"), ("c", 3, "c"), ("u", 1, "d"), ("d", 2, ""), ("d", 3, "")] {
@@ -107,11 +103,6 @@ async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() 
     engine.sql.comes_to("SELECT * FROM routes ORDER BY id", json!([[1, "d"], [3, "e"]])).await;
     assert_eq!(engine.sql.rows("SELECT * FROM s_refused").await, json!([]));
     engine.sql.run(&format!("ALTER SOURCE s SET (brokers = '{},localhost:1')", broker.locked_address())).await;
-    engine.sql.fails_with("s", "DELTAFLOW_BROKERS_FOR_RIGHT does not list the broker localhost:1").await;
-
-    // What `SHOW` says is in the ticks, and the log is at its most talkative.
-    let mut grep = Command::new("grep");
-    grep.args(["-r", "-e", PASSWORD, "-e", WRONG_PASSWORD]).arg(engine.folder.path());
-    let found = until("no file goes while it is searched", async || grep.status().unwrap().code().filter(|&it| it < 2));
-    assert_eq!(found.await, 1, "a password is on the disk");
+    engine.sql.fails_with("s", "DELTAFLOW_HOSTS_FOR_RIGHT does not list localhost:1").await;
+    engine.check_no_password_is_on_disk().await;
 }

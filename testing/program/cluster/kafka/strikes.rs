@@ -14,9 +14,9 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::broker::{Broker, Producer};
-use super::engine::{Engine, Sql};
 use super::topic::{History, Topic};
 use super::until;
+use crate::engine::{Engine, Sql};
 use crate::rig::Cluster;
 
 const SCHEMA: &str = "
@@ -77,7 +77,7 @@ async fn each_record_and_each_change_counts_once_whatever_is_struck() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn any_one_of_three_brokers_may_fail() {
     let mut broker = Broker::of_nodes(3, &["in", "out"]).await;
-    let Engine { sql, .. } = &Engine::beside(&broker);
+    let Engine { sql, .. } = &broker.engine();
     let flow = Flow::start(sql, &broker).await;
     broker.signal(0, Signal::STOP);
     flow.carries_on(sql).await;

@@ -39,7 +39,7 @@ struct KafkaSink<'a> {
 }
 
 /// Runs one instance of a sink until it fails.
-pub(super) async fn run(
+pub(crate) async fn run(
     context: &ConnectorContext,
     sink: &Connector,
     outflow: &Outflow,

@@ -44,7 +44,7 @@ impl TopicProducer {
         Self::fence(sink)
     }
 
-    fn fence(Connector { brokers, topic, .. }: &Connector) -> Result<Self> {
+    fn fence(Connector { endpoint: brokers, resource: topic, .. }: &Connector) -> Result<Self> {
         // The id depends only on the topic, so that a sink that was dropped is fenced by the sink that replaces it.
         let id = format!("deltaflow-sink-{topic}");
         let settings = [

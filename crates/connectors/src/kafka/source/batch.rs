@@ -7,11 +7,11 @@ use std::ops::Range;
 
 use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
-use deltaflow_model::{Chunk, Error, Op, Result, Table};
+use deltaflow_model::{Chunk, Error, Op, Result, Table, Value};
 
 use super::debezium::DebeziumEvents;
 use super::offsets::Offsets;
-use crate::refused::{SourceRecord, bad};
+use crate::refused::{RefusedRecord, bad};
 
 /// A record is refused unread if it is this many times larger than a row may be. A change event holds the row twice,
 /// with its names and its schema.
@@ -36,6 +36,15 @@ pub(super) struct RowRun {
     pub rows: Chunk,
     /// For each row, the index in the batch of the record that it came from.
     pub records: Vec<u32>,
+}
+
+/// One record as a source received it, with its position in the topic.
+#[derive(Clone, Copy)]
+pub(super) struct SourceRecord<'a> {
+    pub partition: usize,
+    pub offset: i64,
+    pub key: Option<&'a [u8]>,
+    pub value: Option<&'a [u8]>,
 }
 
 /// Raw records, stored end to end in one buffer.
@@ -85,6 +94,13 @@ impl SourceBatch {
                 self.decode_some(middle..some.end, inflow, table);
             }
         }
+    }
+}
+
+impl<'a> SourceRecord<'a> {
+    pub(super) fn refused(self, why: &'a Error) -> RefusedRecord<'a> {
+        let origin = [self.partition as i64, self.offset].map(Value::Word);
+        RefusedRecord { origin, key: self.key, value: self.value, why }
     }
 }
 

@@ -13,27 +13,25 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, Connector, Inflow, Item};
-use deltaflow_log::{ConnectorRecord, Divert, Write};
+use deltaflow_catalog::{Catalog, Connector, Inflow};
+use deltaflow_log::{Divert, Write};
 use deltaflow_model::{Code, Error, Result, Table};
 use tokio::sync::mpsc;
 
 use self::batch::SourceBatch;
 use self::offsets::Offsets;
 use self::reader::TopicReader;
-use crate::context::ConnectorContext;
-use crate::offsets::offsets_id;
+use crate::context::{ConnectorContext, required_table};
+use crate::offsets::SourceCommitter;
 use crate::refused;
-use crate::report::StatusReporter;
+use crate::report::{SourceLag, StatusReporter};
 use crate::thread::DedicatedThread;
 
 /// The most batches in one commit. One commit is in flight at a time and takes a tick or two. The next commit carries
 /// what was read meanwhile, up to this limit and [`MAX_BYTES_PER_COMMIT`].
 const MAX_BATCHES_PER_COMMIT: usize = 20;
 const MAX_BYTES_PER_COMMIT: usize = 64 << 20;
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(200);
 
 /// The tables that a source writes: one for its rows and one for the records that it refuses.
 #[derive(Clone, PartialEq)]
@@ -43,7 +41,7 @@ struct SourceTables {
 }
 
 /// Runs one instance of a source until it fails. Reading and committing overlap.
-pub(super) async fn run(
+pub(crate) async fn run(
     context: &ConnectorContext,
     source: &Connector,
     inflow: &Inflow,
@@ -52,7 +50,7 @@ pub(super) async fn run(
     let head = context.writer.head().await?;
     let tables = SourceTables::of(inflow, &head.catalog)?;
     let mut committed = Offsets::at(&head, source.id);
-    let mut revision = head.connector_records.revision(offsets_id(source.id));
+    let mut committer = SourceCommitter::at(context, source.id, &head);
     let open = {
         let source = source.clone();
         let inflow = inflow.clone();
@@ -80,13 +78,10 @@ pub(super) async fn run(
                 if SourceTables::of(inflow, &context.writer.head().await?.catalog)? != tables {
                     return Err(Error::new(Code::Unavailable, "its table has been altered"));
                 }
-                revision += 1;
-                let log_record =
-                    ConnectorRecord { id: offsets_id(source.id), revision, note: offsets.to_string().into() };
-                commit(context, &tables, batches, log_record).await?;
+                commit(context, &mut committer, &tables, batches, &offsets).await?;
                 committed = Some(offsets);
             }
-            reporter.behind(records_behind);
+            reporter.behind(SourceLag::Records(records_behind));
         }
     };
     tokio::select! {
@@ -107,18 +102,20 @@ async fn gather(read: &mut mpsc::Receiver<SourceBatch>) -> Vec<SourceBatch> {
     batches
 }
 
-/// Commits the rows and the refused records of `batches` together with the offsets in `log_record`.
+/// Commits the rows and the refused records of `batches` together with `offsets`.
 async fn commit(
     context: &ConnectorContext,
+    committer: &mut SourceCommitter<'_>,
     tables: &SourceTables,
     batches: Vec<SourceBatch>,
-    log_record: ConnectorRecord,
+    offsets: &Offsets,
 ) -> Result<()> {
     let now = context.writer.latest().time;
     // The runs come first, so that a write's index is also its run's index.
     let runs = batches.iter().flat_map(|batch| &batch.runs);
     let mut writes: Vec<Write> = runs.map(|run| (tables.rows.id, run.op, run.rows.clone())).collect();
-    let malformed = batches.iter().flat_map(|batch| batch.malformed.iter().map(|(at, why)| (batch.record(*at), why)));
+    let malformed =
+        batches.iter().flat_map(|batch| batch.malformed.iter().map(|(at, why)| batch.record(*at).refused(why)));
     writes.push(refused::write(&tables.refused, malformed, now));
 
     let well_formed: usize = batches.iter().flat_map(|batch| &batch.runs).map(|run| run.rows.len()).sum();
@@ -131,29 +128,17 @@ async fn commit(
         count.store(untimely.len(), Relaxed);
         let runs = Vec::from_iter(batches.iter().flat_map(|batch| batch.runs.iter().map(move |run| (batch, run))));
         let record = |write: usize, row: usize| runs[write].0.record(runs[write].1.records[row]);
-        refused::write(&refused, untimely.iter().map(|(write, row, why)| (record(*write, *row), why)), now)
+        refused::write(&refused, untimely.iter().map(|(write, row, why)| record(*write, *row).refused(why)), now)
     });
-    loop {
-        match context.writer.commit_with_record(log_record.clone(), writes.clone(), divert.clone()).await {
-            Ok(Some(_)) => break,
-            Ok(None) => return Err(Error::new(Code::Unavailable, "another instance has read further")),
-            Err(error) if error.code == Code::Overloaded => tokio::time::sleep(OVERLOAD_PAUSE).await,
-            Err(error) => return Err(error),
-        }
-    }
+    committer.commit(offsets.to_string(), writes, divert).await?;
     let diverted = diverted.load(Relaxed);
-    context.rows.accepted.fetch_add((well_formed - diverted) as u64, Relaxed);
-    context.rows.refused.fetch_add((malformed + diverted) as u64, Relaxed);
+    context.rows.add(well_formed - diverted, malformed + diverted);
     Ok(())
 }
 
 impl SourceTables {
     fn of(inflow: &Inflow, catalog: &Catalog) -> Result<Self> {
-        let table = |name: &str| {
-            let table = catalog.get(name).and_then(Item::as_table).cloned();
-            table.ok_or_else(|| Error::new(Code::UndefinedTable, format!("table \"{name}\" has been dropped")))
-        };
-        Ok(Self { rows: table(&inflow.table)?, refused: table(&inflow.refused)? })
+        Ok(Self { rows: required_table(catalog, &inflow.table)?, refused: required_table(catalog, &inflow.refused)? })
     }
 }
 

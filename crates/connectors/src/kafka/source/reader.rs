@@ -10,10 +10,9 @@ use deltaflow_catalog::{Connector, Inflow};
 use deltaflow_model::{Code, Error, Result, Table};
 use rdkafka::Message;
 
-use super::batch::{Records, SourceBatch};
+use super::batch::{Records, SourceBatch, SourceRecord};
 use super::offsets::Offsets;
 use crate::kafka::client::{Consumer, Polled};
-use crate::refused::SourceRecord;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
 const MAX_BATCH_BYTES: usize = 2 << 20;

@@ -7,8 +7,8 @@ use deltaflow_sql::Statement;
 use serde_json::json;
 
 use super::batch::Records;
+use super::batch::SourceRecord;
 use super::*;
-use crate::refused::SourceRecord;
 
 /// Decodes `topic`, whose records are written as `key => value`. Returns a line for each row in the order in which it
 /// applies, and then a line for each refused record.
@@ -19,7 +19,7 @@ fn decode_topic(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
         let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
         edits.iter().for_each(|edit| catalog.edit(edit).unwrap());
     }
-    let Flow::Source(inflow) = &catalog.connector("s").unwrap().flow else { panic!() };
+    let Flow::KafkaSource(inflow) = &catalog.connector("s").unwrap().flow else { panic!() };
     let table = SourceTables::of(inflow, &catalog).unwrap().rows;
     let mut records = Records::default();
     for (offset, record) in (0..).zip(topic) {

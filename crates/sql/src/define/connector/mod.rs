@@ -1,24 +1,30 @@
 //! `CREATE`, `ALTER` and `DROP` of a source or a sink.
 //!
-//! Binding never contacts a broker, so a connector may be created while Kafka is down. `SHOW` reports its status.
+//! Binding never contacts the other system, so a connector may be created while that is down. `SHOW` reports its
+//! status.
 
 mod options;
 
 use std::sync::Arc;
 
 use deltaflow_catalog::{
-    Brokers, Catalog, Connector, ConnectorId, ConnectorKind, Edit, Envelope, Flow, Inflow, Item, Outflow,
+    Catalog, Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Edit, Envelope, Flow, Inflow, Item, Outflow,
+    PostgresInflow, PostgresOutflow,
 };
 use deltaflow_model::{Code, Error, Result, Table};
+use itertools::Itertools;
 use sqlparser::ast::Ident;
 
 use super::invalid;
-use crate::parse::{Action, ConnectorOptionValue, ConnectorStatement};
+use crate::parse::{Action, ConnectorOptionValue, ConnectorStatement, ExternalSystem};
 use crate::{Statement, names};
 
-/// The columns of a source's table of refused records, in the order in which the source writes them.
-const REFUSED_COLUMNS: &str = "kafka_partition int NOT NULL, kafka_offset bigint NOT NULL, key text, value text, \
-    code text NOT NULL, message text NOT NULL, refused_at timestamptz NOT NULL";
+/// The columns of a source's table of refused records, in the order in which the source writes them. Two columns that
+/// say where the record came from go before these.
+const REFUSED_COLUMNS: &str = "key text, value text, code text NOT NULL, message text NOT NULL, \
+    refused_at timestamptz NOT NULL";
+const KAFKA_ORIGIN_COLUMNS: &str = "kafka_partition int NOT NULL, kafka_offset bigint NOT NULL";
+const POSTGRES_ORIGIN_COLUMNS: &str = "upstream_table text NOT NULL, lsn text NOT NULL";
 
 pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Result<Statement> {
     let kind = statement.kind;
@@ -31,8 +37,10 @@ pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Re
         (Action::Create { .. }, Some(other)) => {
             return Err(Error::new(Code::DuplicateTable, format!("{} \"{name}\" already exists", other.kind())));
         }
-        (Action::Create { relation, options, .. }, None) => {
-            create(catalog, kind, name, names::relation(relation)?, options)?
+        (Action::Create { relations, system, options, .. }, None) => {
+            let relations = relations.iter().map(names::relation).collect::<Result<_>>()?;
+            let flow = default_flow(kind, *system, &name, relations)?;
+            create(catalog, name, flow, options)?
         }
         (Action::Set(options), _) => {
             let mut connector = found?;
@@ -40,12 +48,20 @@ pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Re
             vec![connect(catalog, connector)?]
         }
         (&Action::Pause(paused), _) => vec![Edit::Connect(Arc::new(Connector { paused, ..found? }))],
+        (Action::Resnapshot, _) => {
+            let mut connector = found?;
+            let Flow::PostgresSource(inflow) = &mut connector.flow else {
+                return Err(Error::new(Code::WrongObjectType, format!("\"{name}\" is not a PostgreSQL source")));
+            };
+            inflow.snapshots_requested += 1;
+            vec![Edit::Connect(Arc::new(connector))]
+        }
         (Action::Drop { if_exists: true }, _) if found.is_err() => Vec::new(),
         (Action::Drop { .. }, _) => vec![Edit::Disconnect(found?.name)],
     };
     let tags = match statement.action {
         Action::Create { .. } => ["CREATE SOURCE", "CREATE SINK"],
-        Action::Set(_) | Action::Pause(_) => ["ALTER SOURCE", "ALTER SINK"],
+        Action::Set(_) | Action::Pause(_) | Action::Resnapshot => ["ALTER SOURCE", "ALTER SINK"],
         Action::Drop { .. } => ["DROP SOURCE", "DROP SINK"],
     };
     Ok(Statement::Define { tag: tags[kind as usize], edits })
@@ -53,50 +69,90 @@ pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Re
 
 fn create(
     catalog: &Catalog,
-    kind: ConnectorKind,
     name: String,
-    relation: String,
+    flow: Flow,
     options: &[(String, ConnectorOptionValue)],
 ) -> Result<Vec<Edit>> {
-    let flow = match kind {
-        ConnectorKind::Source => Flow::Source(Inflow {
-            table: relation,
-            refused: format!("{name}_refused"),
-            envelope: Envelope::Json,
-            starts_at_end: false,
-            epoch_unit: None,
-        }),
-        ConnectorKind::Sink => Flow::Sink(Outflow { view: relation, key: Vec::new() }),
-    };
     let id = ConnectorId(catalog.next_id());
-    let topic = String::new();
-    let brokers = Brokers::default();
-    let mut connector = Connector { id, name, topic, brokers, flow, paused: false };
+    let mut connector =
+        Connector { id, name, resource: String::new(), endpoint: ConnectorEndpoint::default(), flow, paused: false };
     options::apply(&mut connector, options)?;
     let mut edits = match &connector.flow {
-        Flow::Source(inflow) => check_inflow(catalog, inflow).and_then(|()| provide_for_refusals(catalog, inflow))?,
-        Flow::Sink(outflow) => check_outflow(catalog, outflow).map(|()| Vec::new())?,
+        Flow::KafkaSource(inflow) => {
+            check_inflow(catalog, inflow)?;
+            provide_for_refusals(catalog, &inflow.refused, KAFKA_ORIGIN_COLUMNS)?
+        }
+        Flow::PostgresSource(inflow) => provide_for_refusals(catalog, &inflow.refused, POSTGRES_ORIGIN_COLUMNS)?,
+        Flow::KafkaSink(outflow) => check_view(catalog, &outflow.view, &outflow.key).map(|()| Vec::new())?,
+        Flow::PostgresSink(outflow) => check_postgres_outflow(catalog, outflow).map(|()| Vec::new())?,
     };
     connector.id.0 += edits.len() as u64;
     edits.push(connect(catalog, connector)?);
     Ok(edits)
 }
 
+/// The settings of a new connector called `name`, before its options are applied.
+fn default_flow(kind: ConnectorKind, system: ExternalSystem, name: &str, relations: Vec<String>) -> Result<Flow> {
+    let refused = format!("{name}_refused");
+    Ok(match (system, kind, &relations[..]) {
+        (ExternalSystem::Kafka, ConnectorKind::Source, [table]) => Flow::KafkaSource(Inflow {
+            table: table.clone(),
+            refused,
+            envelope: Envelope::Json,
+            starts_at_end: false,
+            epoch_unit: None,
+        }),
+        (ExternalSystem::Kafka, ConnectorKind::Sink, [view]) => {
+            Flow::KafkaSink(Outflow { view: view.clone(), key: Vec::new() })
+        }
+        (ExternalSystem::Postgres, ConnectorKind::Source, []) => {
+            Flow::PostgresSource(PostgresInflow { refused, ..PostgresInflow::default() })
+        }
+        (ExternalSystem::Postgres, ConnectorKind::Sink, [_, ..]) => {
+            Flow::PostgresSink(PostgresOutflow { views: relations, schema: "public".into() })
+        }
+        (ExternalSystem::Kafka, ConnectorKind::Source, _) => {
+            return Err(invalid("a Kafka source needs INTO and the name of one table"));
+        }
+        (ExternalSystem::Kafka, ConnectorKind::Sink, _) => {
+            return Err(invalid("a Kafka sink needs FROM and the name of one view"));
+        }
+        (ExternalSystem::Postgres, ConnectorKind::Source, _) => {
+            return Err(
+                invalid("a PostgreSQL source takes its tables from its publication").with_hint("Leave out INTO.")
+            );
+        }
+        (ExternalSystem::Postgres, ConnectorKind::Sink, _) => {
+            return Err(invalid("a PostgreSQL sink needs FROM and the names of its views"));
+        }
+    })
+}
+
+/// Returns the edit that stores `connector`, unless another sink already writes where it would.
 fn connect(catalog: &Catalog, connector: Connector) -> Result<Edit> {
-    let is_rival = |other: &&Arc<Connector>| {
-        other.id != connector.id
-            && [other.kind(), connector.kind()] == [ConnectorKind::Sink; 2]
-            && (&other.topic, &other.brokers.addresses) == (&connector.topic, &connector.brokers.addresses)
-    };
-    match catalog.connectors().find(is_rival) {
-        Some(rival) => Err(invalid(format!("sink \"{}\" already writes to topic \"{}\"", rival.name, rival.topic))
-            .with_hint("Give each sink a topic of its own.")),
-        None => Ok(Edit::Connect(Arc::new(connector))),
+    let place = |it: &Connector| (it.endpoint.addresses.clone(), it.resource.clone());
+    for other in catalog.connectors().filter(|other| other.id != connector.id && place(other) == place(&connector)) {
+        match (&other.flow, &connector.flow) {
+            (Flow::KafkaSink(_), Flow::KafkaSink(_)) => {
+                return Err(invalid(format!("sink \"{}\" already writes to topic \"{}\"", other.name, other.resource))
+                    .with_hint("Give each sink a topic of its own."));
+            }
+            (Flow::PostgresSink(theirs), Flow::PostgresSink(ours))
+                if theirs.schema == ours.schema
+                    && let Some(table) = ours.views.iter().find(|view| theirs.views.contains(view)) =>
+            {
+                return Err(invalid(format!("sink \"{}\" already writes to table \"{table}\"", other.name))
+                    .with_hint("Give this sink another schema."));
+            }
+            _ => {}
+        }
     }
+    Ok(Edit::Connect(Arc::new(connector)))
 }
 
 fn check_inflow(catalog: &Catalog, inflow: &Inflow) -> Result<()> {
     let table = table(names::look_up(catalog, &inflow.table)?)?;
+    catalog.check_not_replicated(&table.name)?;
     if inflow.envelope == Envelope::Debezium && (table.key.is_empty() || table.append_only) {
         return Err(invalid(format!("table \"{}\" can't take Debezium's updates and deletes", table.name))
             .with_hint("Give it a primary key, and don't make it append_only."));
@@ -108,8 +164,8 @@ fn check_inflow(catalog: &Catalog, inflow: &Inflow) -> Result<()> {
 }
 
 /// Creates the table for refused records, unless an earlier source has left one.
-fn provide_for_refusals(catalog: &Catalog, Inflow { refused, .. }: &Inflow) -> Result<Vec<Edit>> {
-    let script = format!("CREATE TABLE {} ({REFUSED_COLUMNS})", Ident::with_quote('"', refused));
+fn provide_for_refusals(catalog: &Catalog, refused: &str, origin_columns: &str) -> Result<Vec<Edit>> {
+    let script = format!("CREATE TABLE {} ({origin_columns}, {REFUSED_COLUMNS})", Ident::with_quote('"', refused));
     let creation = |catalog| match crate::parse(&script)?[0].bind(catalog, &[], Default::default())? {
         Statement::Define { edits, .. } => Ok(edits),
         _ => unreachable!("CREATE TABLE is a definition"),
@@ -125,15 +181,23 @@ fn provide_for_refusals(catalog: &Catalog, Inflow { refused, .. }: &Inflow) -> R
     }
 }
 
-fn check_outflow(catalog: &Catalog, outflow: &Outflow) -> Result<()> {
-    let item = names::look_up(catalog, &outflow.view)?;
+fn check_postgres_outflow(catalog: &Catalog, outflow: &PostgresOutflow) -> Result<()> {
+    if let Some(view) = outflow.views.iter().duplicates().next() {
+        return Err(invalid(format!("view \"{view}\" is listed more than once")));
+    }
+    outflow.views.iter().try_for_each(|view| check_view(catalog, view, &[]))
+}
+
+/// Checks that a sink can read `view`, and that the view has the columns in `key`.
+fn check_view(catalog: &Catalog, view: &str, key: &[String]) -> Result<()> {
+    let item = names::look_up(catalog, view)?;
     if !item.as_view().is_some_and(|view| view.materialized) {
         return Err(names::wrong_kind(item, "materialized view")
             .with_hint("Create a materialized view that selects from it, and make a sink of that."));
     }
-    names::check_distinct(outflow.key.iter())?;
-    match outflow.key.iter().find(|name| item.fields().iter().all(|field| field.name != **name)) {
-        Some(name) => Err(Error::new(Code::UndefinedColumn, format!("\"{}\" has no column \"{name}\"", outflow.view))),
+    names::check_distinct(key.iter())?;
+    match key.iter().find(|name| item.fields().iter().all(|field| field.name != **name)) {
+        Some(name) => Err(Error::new(Code::UndefinedColumn, format!("\"{view}\" has no column \"{name}\""))),
         None => Ok(()),
     }
 }

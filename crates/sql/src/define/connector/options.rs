@@ -1,9 +1,9 @@
-//! The options in `KAFKA (...)`.
+//! The options in `KAFKA (...)` and `POSTGRES (...)`.
 //!
 //! Invariant: only these options reach the Kafka client, whose own options would let SQL read the server's files and
 //! load libraries. No error quotes a value, since it might be a password in the wrong place.
 
-use deltaflow_catalog::{Brokers, Connector, Envelope, Flow, Secret};
+use deltaflow_catalog::{Connector, ConnectorEndpoint, Envelope, Flow, Inflow, PostgresInflow, Secret};
 use deltaflow_model::{Error, Result};
 use itertools::Itertools;
 
@@ -14,6 +14,9 @@ use crate::parse::ConnectorOptionValue;
 /// The options about brokers. They may be altered, since they do not change the meaning of offsets or records.
 const OF_BROKERS: [&str; 8] =
     ["brokers", "tls", "tls_authority", "tls_certificate", "tls_key", "sasl_mechanism", "username", "password"];
+/// The options about a PostgreSQL server, which may be altered too.
+const OF_SERVER: [&str; 7] = ["host", "tls", "tls_authority", "tls_certificate", "tls_key", "username", "password"];
+const POSTGRES_PORT: u16 = 5432;
 const MECHANISMS: [&str; 3] = ["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"];
 const EPOCH_UNITS: [(&str, u32); 4] =
     [("seconds", 1), ("milliseconds", 1_000), ("microseconds", 1_000_000), ("nanoseconds", 1_000_000_000)];
@@ -21,9 +24,13 @@ const EPOCH_UNITS: [(&str, u32); 4] =
 const MAX_TOPIC_BYTES: usize = 249;
 
 pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOptionValue)]) -> Result<()> {
-    match options.iter().find(|(name, _)| !OF_BROKERS.contains(&&**name) && name != "epoch_unit") {
+    let mut alterable = endpoint_options(&connector.flow).to_vec();
+    if let Flow::KafkaSource(_) = connector.flow {
+        alterable.push("epoch_unit");
+    }
+    match options.iter().find(|(name, _)| !alterable.contains(&&**name)) {
         Some((name, _)) => Err(invalid(format!("option \"{name}\" cannot be altered"))
-            .with_hint(format!("Those that can are {}, and a source's epoch_unit.", OF_BROKERS.join(", ")))),
+            .with_hint(format!("Those that can are {}.", alterable.join(", ")))),
         None => apply(connector, options),
     }
 }
@@ -42,36 +49,45 @@ struct Given<'a> {
 }
 
 impl Given<'_> {
-    fn apply(&self, Connector { topic, brokers, flow, .. }: &mut Connector) -> Result<()> {
+    fn apply(&self, Connector { resource, endpoint, flow, .. }: &mut Connector) -> Result<()> {
+        let known = [own_options(flow), endpoint_options(flow)].concat();
+        if !known.contains(&self.name) {
+            let hint = format!("The options are {}.", known.join(", "));
+            return Err(invalid(format!("unrecognized option \"{}\"", self.name)).with_hint(hint));
+        }
         match (self.name, flow) {
-            ("topic", _) => *topic = self.text()?.unwrap_or_default(),
-            ("brokers", _) => brokers.addresses = self.text()?.unwrap_or_default(),
-            ("tls", _) => brokers.tls = self.one_of([("true", true), ("false", false)])?.unwrap_or(false),
-            ("tls_authority", _) => brokers.tls_authority = self.certificate()?,
-            ("tls_certificate", _) => brokers.tls_certificate = self.certificate()?,
-            ("tls_key", _) => brokers.tls_key = self.secret()?,
-            ("sasl_mechanism", _) => brokers.sasl_mechanism = self.one_of(MECHANISMS.map(|it| (it, it.into())))?,
-            ("username", _) => brokers.username = self.text()?,
-            ("password", _) => brokers.password = self.secret()?,
-            ("format", Flow::Source(inflow)) => {
+            ("topic" | "database", _) => *resource = self.text()?.unwrap_or_default(),
+            ("brokers", _) => endpoint.addresses = self.text()?.unwrap_or_default(),
+            ("host", _) => endpoint.addresses = self.text()?.map_or(String::new(), with_port),
+            ("tls", _) => endpoint.tls = self.one_of([("true", true), ("false", false)])?.unwrap_or(false),
+            ("tls_authority", _) => endpoint.tls_authority = self.certificate()?,
+            ("tls_certificate", _) => endpoint.tls_certificate = self.certificate()?,
+            ("tls_key", _) => endpoint.tls_key = self.secret()?,
+            ("sasl_mechanism", _) => endpoint.sasl_mechanism = self.one_of(MECHANISMS.map(|it| (it, it.into())))?,
+            ("username", _) => endpoint.username = self.text()?,
+            ("password", _) => endpoint.password = self.secret()?,
+            ("format", Flow::KafkaSource(inflow)) => {
                 let formats = [("json", Envelope::Json), ("debezium", Envelope::Debezium)];
                 inflow.envelope = self.one_of(formats)?.unwrap_or(Envelope::Json);
             }
-            ("start", Flow::Source(inflow)) => {
+            ("start", Flow::KafkaSource(inflow)) => {
                 inflow.starts_at_end = self.one_of([("earliest", false), ("latest", true)])?.unwrap_or(false);
             }
-            ("epoch_unit", Flow::Source(inflow)) => inflow.epoch_unit = self.one_of(EPOCH_UNITS)?,
-            ("refused", Flow::Source(inflow)) => match self.text()?.map(|text| listed_names(&text)).as_deref() {
-                Some([name]) => inflow.refused.clone_from(name),
+            ("epoch_unit", Flow::KafkaSource(inflow)) => inflow.epoch_unit = self.one_of(EPOCH_UNITS)?,
+            (
+                "refused",
+                Flow::KafkaSource(Inflow { refused, .. }) | Flow::PostgresSource(PostgresInflow { refused, .. }),
+            ) => match self.text()?.map(|text| listed_names(&text)).as_deref() {
+                Some([name]) => refused.clone_from(name),
                 Some(_) => return Err(self.must_be("the name of a table")),
                 None => {}
             },
-            ("key", Flow::Sink(outflow)) => outflow.key = self.text()?.map_or(Vec::new(), |text| listed_names(&text)),
-            (name, flow) => {
-                let own = if matches!(flow, Flow::Source(_)) { "format, start, epoch_unit, refused" } else { "key" };
-                let hint = format!("The options are topic, {own}, {}.", OF_BROKERS.join(", "));
-                return Err(invalid(format!("unrecognized option \"{name}\"")).with_hint(hint));
+            ("key", Flow::KafkaSink(outflow)) => {
+                outflow.key = self.text()?.map_or(Vec::new(), |text| listed_names(&text))
             }
+            ("publication", Flow::PostgresSource(inflow)) => inflow.publication = self.text()?.unwrap_or_default(),
+            ("schema", Flow::PostgresSink(outflow)) => outflow.schema = self.text()?.unwrap_or("public".into()),
+            (name, _) => unreachable!("option {name} is listed for this kind of connector"),
         }
         Ok(())
     }
@@ -102,7 +118,7 @@ impl Given<'_> {
             }
             ConnectorOptionValue::Default => Ok(None),
             _ => Err(self.must_be("the name of a secret").with_detail("The catalog holds no credentials.").with_hint(
-                format!("Write {} = SECRET kafka, and start the gateways with DELTAFLOW_SECRET_KAFKA set.", self.name),
+                format!("Write {} = SECRET erp, and start the gateways with DELTAFLOW_SECRET_ERP set.", self.name),
             )),
         }
     }
@@ -118,21 +134,67 @@ impl Given<'_> {
     }
 }
 
-fn check(Connector { topic, brokers, .. }: &Connector) -> Result<()> {
-    let Brokers { addresses, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password } =
-        brokers;
+/// The options that say what a connector reads or writes.
+fn own_options(flow: &Flow) -> &'static [&'static str] {
+    match flow {
+        Flow::KafkaSource(_) => &["topic", "format", "start", "epoch_unit", "refused"],
+        Flow::KafkaSink(_) => &["topic", "key"],
+        Flow::PostgresSource(_) => &["database", "publication", "refused"],
+        Flow::PostgresSink(_) => &["database", "schema"],
+    }
+}
+
+/// The options that say how a connector reaches the other system.
+fn endpoint_options(flow: &Flow) -> &'static [&'static str] {
+    match flow {
+        Flow::KafkaSource(_) | Flow::KafkaSink(_) => &OF_BROKERS,
+        Flow::PostgresSource(_) | Flow::PostgresSink(_) => &OF_SERVER,
+    }
+}
+
+/// Adds PostgreSQL's usual port to a host that is given without one.
+fn with_port(host: String) -> String {
+    if host.is_empty() || host.contains(':') && !host.ends_with(']') { host } else { format!("{host}:{POSTGRES_PORT}") }
+}
+
+fn check(Connector { resource, endpoint, flow, .. }: &Connector) -> Result<()> {
+    let ConnectorEndpoint {
+        addresses,
+        tls,
+        tls_authority,
+        tls_certificate,
+        tls_key,
+        sasl_mechanism,
+        username,
+        password,
+    } = endpoint;
     let is_made_of = |text: &str, signs: &str| {
         !text.is_empty() && text.chars().all(|letter| letter.is_ascii_alphanumeric() || signs.contains(letter))
     };
-    let rules = [
+    let of_kafka = [
         (is_made_of(addresses, "._-:[], "), "option \"brokers\" must be a list such as 'kafka-1:9092, kafka-2:9092'"),
-        (is_made_of(topic, "._-") && topic.len() <= MAX_TOPIC_BYTES, "option \"topic\" must be the name of a topic"),
+        (
+            is_made_of(resource, "._-") && resource.len() <= MAX_TOPIC_BYTES,
+            "option \"topic\" must be the name of a topic",
+        ),
         (
             [sasl_mechanism.is_some(), username.is_some(), password.is_some()].iter().all_equal(),
             "options \"sasl_mechanism\", \"username\" and \"password\" go together",
         ),
+    ];
+    let of_postgres = [
+        (is_made_of(addresses, "._-:[]"), "option \"host\" must be an address such as 'db.example.com:5432'"),
+        (!resource.is_empty(), "option \"database\" is required"),
+        (username.is_some(), "option \"username\" is required"),
+    ];
+    let mut rules =
+        Vec::from(if let Flow::KafkaSource(_) | Flow::KafkaSink(_) = flow { of_kafka } else { of_postgres });
+    if let Flow::PostgresSource(inflow) = flow {
+        rules.push((!inflow.publication.is_empty(), "option \"publication\" is required"));
+    }
+    rules.extend([
         (tls_certificate.is_some() == tls_key.is_some(), "options \"tls_certificate\" and \"tls_key\" go together"),
         (*tls || (tls_authority.is_none() && tls_key.is_none()), "certificates are of no use without tls = true"),
-    ];
+    ]);
     rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(invalid(rule)))
 }

@@ -1,0 +1,105 @@
+//! The table in which PostgreSQL holds, for each table that a sink writes, the instance that may write it and the
+//! complete time that it is at.
+
+use std::sync::Arc;
+
+use deltaflow_catalog::View;
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use itertools::Itertools;
+
+use super::table::SinkTable;
+use crate::postgres::connection::PostgresConnection;
+use crate::postgres::{identifier, literal};
+
+const NAME: &str = "deltaflow_sink_progress";
+const COLUMNS: &str = "table_name text PRIMARY KEY, instance bigint NOT NULL, complete bigint, checksum bigint";
+
+/// One instance's claim on some rows of the progress table.
+pub(super) struct ProgressTable {
+    /// The table's name in SQL.
+    relation: String,
+    /// A random number that tells this instance from all others.
+    instance: i64,
+    /// The names of the sink's tables, as SQL literals.
+    tables: Vec<String>,
+}
+
+/// What all of a sink's tables held when an instance began.
+pub(super) struct DeliveredContent {
+    pub complete: CommitTime,
+    pub checksums: Vec<u64>,
+}
+
+impl ProgressTable {
+    /// Fences every other instance that writes the tables of these `views`, and creates whatever is missing. Also
+    /// returns what the tables hold, if they are all at one time.
+    pub(super) async fn acquire(
+        connection: &mut PostgresConnection,
+        schema: &str,
+        views: &[Arc<View>],
+    ) -> Result<(Self, Vec<SinkTable>, Option<DeliveredContent>)> {
+        let relation = format!("{}.{NAME}", identifier(schema));
+        let tables = views.iter().map(|view| literal(&view.name)).collect();
+        let progress = Self { relation, instance: fastrand::i64(..), tables };
+        let Self { relation, instance, .. } = &progress;
+
+        // An instance that is paused in a transaction would hold its locks for ever, so its connection is ended. The
+        // planner is kept from scanning, since it takes a table that has not been analyzed yet to be small.
+        let preparation = "
+            SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+            WHERE application_name = current_setting('application_name') AND usename = session_user
+              AND datname = current_database() AND pid <> pg_backend_pid();
+            SET enable_seqscan = off; SET lock_timeout = '30 s'; BEGIN ISOLATION LEVEL READ COMMITTED";
+        connection.query(preparation).await?;
+        if connection.query_value(&format!("SELECT to_regclass({})", literal(relation))).await?.is_none() {
+            connection.query(&format!("CREATE TABLE {relation} ({COLUMNS})")).await?;
+        }
+
+        let mut sink_tables = Vec::new();
+        let mut delivered = Vec::new();
+        for (view, name) in views.iter().zip(&progress.tables) {
+            let claim = format!(
+                "INSERT INTO {relation} VALUES ({name}, {instance}) \
+                 ON CONFLICT (table_name) DO UPDATE SET instance = {instance} RETURNING complete, checksum"
+            );
+            let recorded = connection.query(&claim).await?.rows.into_iter().flatten();
+            let recorded: Option<(i64, i64)> = recorded.filter_map(|text| text?.parse().ok()).collect_tuple();
+            let (table, is_created) = SinkTable::provide(connection, schema, view, recorded.is_some()).await?;
+            if is_created {
+                connection.query(&format!("UPDATE {relation} SET complete = NULL WHERE table_name = {name}")).await?;
+            }
+            sink_tables.push(table);
+            delivered.push(recorded.filter(|_| !is_created));
+        }
+        connection.query("COMMIT").await?;
+
+        let delivered = delivered.into_iter().collect::<Option<Vec<_>>>().and_then(|delivered| {
+            let complete = delivered.iter().map(|(complete, _)| *complete).all_equal_value().ok()?;
+            let checksums = delivered.iter().map(|(_, checksum)| *checksum as u64).collect();
+            Some(DeliveredContent { complete: CommitTime(complete as u64), checksums })
+        });
+        Ok((progress, sink_tables, delivered))
+    }
+
+    /// Begins the transaction that takes the tables to the time `complete`, at which they have these `checksums`. Fails
+    /// if another instance has claimed any of them. Otherwise none can until the transaction ends.
+    pub(super) async fn begin(
+        &self,
+        connection: &mut PostgresConnection,
+        complete: CommitTime,
+        checksums: &[u64],
+    ) -> Result<()> {
+        let Self { relation, instance, tables } = self;
+        let values =
+            tables.iter().zip(checksums).map(|(name, &checksum)| format!("({name}, {})", checksum as i64)).join(", ");
+        let update = format!(
+            "BEGIN ISOLATION LEVEL READ COMMITTED; \
+             UPDATE {relation} SET complete = {complete}, checksum = new.sum FROM (VALUES {values}) AS new (name, sum) \
+             WHERE table_name = new.name AND instance = {instance}"
+        );
+        if connection.query(&update).await?.changed != tables.len() as u64 {
+            return Err(Error::new(Code::Unavailable, "another instance has taken over its tables"));
+        }
+        Ok(())
+    }
+}

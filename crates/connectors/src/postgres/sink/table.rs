@@ -1,0 +1,241 @@
+//! Creates the table for one view, and inserts and deletes its rows.
+//!
+//! A view need not have a key, and may hold a row many times. So a row to delete is found by all its values, through an
+//! index on their hash.
+
+use std::sync::Arc;
+
+use deltaflow_catalog::View;
+use deltaflow_cluster::{RowSet, RowStream};
+use deltaflow_model::{Chunk, Code, Diff, Error, Field, Result, Type, ValueRef};
+use deltaflow_scalar::{MAX_PRECISION, text};
+use itertools::Itertools;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::postgres::connection::PostgresConnection;
+use crate::postgres::{identifier, literal, offload};
+
+/// Rows are sent to a `COPY` in messages of about this size.
+const COPY_MESSAGE_BYTES: usize = 256 << 10;
+
+/// A table in PostgreSQL that has a column for each of a view's.
+pub(super) struct SinkTable {
+    view: Arc<View>,
+    /// The table's name in SQL.
+    relation: String,
+    /// The type that each of the view's columns has in the table.
+    types: Vec<String>,
+}
+
+impl SinkTable {
+    /// Creates the view's table, its columns and its index where they are missing, and also returns whether the table
+    /// or a column was created. A table that exists must be empty, unless a sink `has_written` it.
+    pub(super) async fn provide(
+        connection: &mut PostgresConnection,
+        schema: &str,
+        view: &Arc<View>,
+        has_written: bool,
+    ) -> Result<(Self, bool)> {
+        let relation = format!("{}.{}", identifier(schema), identifier(&view.name));
+        let oid = format!("to_regclass({})", literal(&relation));
+        let unfit = |why| Error::new(Code::InvalidDefinition, format!("cannot write to {relation}: {why}"));
+        let kind = connection.query_value(&format!("SELECT relkind FROM pg_class WHERE oid = {oid}")).await?;
+        match kind.as_deref() {
+            None => drop(connection.query(&format!("CREATE TABLE {relation} ()")).await?),
+            Some("r") if has_written => {}
+            Some("r") => {
+                if connection.query_value(&format!("SELECT 1 FROM {relation} LIMIT 1")).await?.is_some() {
+                    return Err(unfit("it has rows that no sink wrote, which would be deleted; empty it or drop it"));
+                }
+            }
+            Some(_) => return Err(unfit("it is not an ordinary table")),
+        }
+
+        let mut is_created = kind.is_none();
+        let mut types = Vec::new();
+        for Field { name, ty, .. } in &view.fields {
+            let declared = format!(
+                "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = {oid} AND attname = {}",
+                literal(name)
+            );
+            types.push(match connection.query_value(&declared).await? {
+                Some(declared) => declared,
+                None => {
+                    let ty = postgres_type(*ty);
+                    connection.query(&format!("ALTER TABLE {relation} ADD {} {ty}", identifier(name))).await?;
+                    is_created = true;
+                    ty
+                }
+            });
+        }
+
+        let table = Self { view: view.clone(), relation, types };
+        let definition = format!("{} ({})", table.relation, table.hash(table.columns()));
+        let index = format!("deltaflow_rows_{:016x}", xxh3_64(definition.as_bytes()));
+        let existing = format!("SELECT to_regclass({})", literal(&format!("{}.{index}", identifier(schema))));
+        if connection.query_value(&existing).await?.is_none() {
+            connection.query(&format!("CREATE INDEX {index} ON {definition}")).await?;
+        }
+        Ok((table, is_created))
+    }
+
+    pub(super) fn name(&self) -> &str {
+        &self.view.name
+    }
+
+    /// The checksum of the table when it holds `rows`. It covers the columns' names and types too, and the checksum of
+    /// any changes can be added to it.
+    pub(super) fn checksum_of_content(&self, rows: &RowSet) -> u64 {
+        let columns =
+            self.view.fields.iter().map(|field| format!("{} {}", identifier(&field.name), field.ty)).join(", ");
+        xxh3_64(columns.as_bytes()).wrapping_add(rows.checksum())
+    }
+
+    /// Deletes every row. Unlike `TRUNCATE`, this blocks no reader, and shows none an empty table.
+    pub(super) async fn delete_all(&self, connection: &mut PostgresConnection) -> Result<()> {
+        connection.query(&format!("DELETE FROM ONLY {}", self.relation)).await.map(drop)
+    }
+
+    /// Deletes the rows that have negative diffs, and returns whether the table had them all.
+    pub(super) async fn delete(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<bool> {
+        let relation = &self.relation;
+        let given = || self.types.iter().enumerate().map(|(column, ty)| format!("gone.c{column}::{ty}"));
+        let stored = || self.columns().map(|column| format!("stored.{column}"));
+        let names = (0..self.types.len()).map(|column| format!("c{column}")).join(", ");
+        // The texts are compared because some values that are equal differ in form, as 1.0 and 1.00 do.
+        let is_same = format!(
+            "{} = {} AND ROW({})::text = ROW({})::text",
+            self.hash(stored()),
+            self.hash(given()),
+            stored().join(", "),
+            given().join(", ")
+        );
+        let mut unread = SignedRows::of(changes, &self.view, -1);
+        while let Some((arrays, copies)) = unread.next(as_arrays).await? {
+            let statement = format!(
+                "DELETE FROM ONLY {relation} WHERE ctid = ANY (ARRAY(\
+                     SELECT found.ctid FROM unnest({arrays}) AS gone (copies, {names}), \
+                     LATERAL (SELECT ctid FROM ONLY {relation} AS stored WHERE {is_same} LIMIT gone.copies) AS found))"
+            );
+            if connection.query(&statement).await?.changed != copies {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Inserts the rows that have positive diffs, each that many times.
+    pub(super) async fn insert(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<()> {
+        let mut unread = SignedRows::of(changes, &self.view, 1);
+        let mut next = unread.next(as_copy_lines).await?;
+        if next.is_none() {
+            return Ok(());
+        }
+        connection.begin_copy(&format!("COPY {} ({}) FROM STDIN", self.relation, self.columns().join(", "))).await?;
+        let mut message = Vec::new();
+        while let Some(lines) = next {
+            for (line, copies) in lines {
+                for _ in 0..copies {
+                    message.extend_from_slice(&line);
+                    if message.len() >= COPY_MESSAGE_BYTES {
+                        connection.send_copy_data(&message).await?;
+                        message.clear();
+                    }
+                }
+            }
+            next = unread.next(as_copy_lines).await?;
+        }
+        connection.send_copy_data(&message).await?;
+        connection.end_copy().await
+    }
+
+    /// The names of the view's columns in SQL.
+    fn columns(&self) -> impl Iterator<Item = String> {
+        self.view.fields.iter().map(|field| identifier(&field.name))
+    }
+
+    /// The expression that hashes a row of these `values`. The type `json` has no hash of its own.
+    fn hash(&self, values: impl Iterator<Item = String>) -> String {
+        let hashable = |(value, ty): (String, &String)| if ty == "json" { format!("{value}::text") } else { value };
+        format!("hash_record_extended(ROW({}), 0)", values.zip(&self.types).map(hashable).join(", "))
+    }
+}
+
+/// Reads the rows of a set whose diffs have one sign, a chunk at a time. The set may be on disk.
+struct SignedRows {
+    /// The rows that are yet to be read. It is `None` while they are being read, and at their end.
+    stream: Option<RowStream>,
+    view: Arc<View>,
+    sign: Diff,
+}
+
+impl SignedRows {
+    fn of(rows: &RowSet, view: &Arc<View>, sign: Diff) -> Self {
+        Self { stream: Some(rows.stream_leading(view.fields.len())), view: view.clone(), sign }
+    }
+
+    /// Returns what `render` makes of the next chunk, which is not empty.
+    async fn next<T: Send + 'static>(&mut self, render: fn(&Chunk, &[Field]) -> T) -> Result<Option<T>> {
+        let Some(mut stream) = self.stream.take() else { return Ok(None) };
+        let view = self.view.clone();
+        let sign = self.sign;
+        let read = move || {
+            let of_sign = |rows: Chunk| rows.filter(|row| rows.diffs()[row].signum() == sign);
+            let rows = stream.by_ref().map(of_sign).find(|rows| !rows.is_empty())?;
+            Some((stream, render(&rows, &view.fields)))
+        };
+        let (stream, rendered) = offload(read).await?.unzip();
+        self.stream = stream;
+        Ok(rendered)
+    }
+}
+
+/// Writes rows with negative diffs as SQL arrays: one of how many copies go, and one of the texts of each column. Also
+/// returns how many copies go in all.
+fn as_arrays(rows: &Chunk, fields: &[Field]) -> (String, u64) {
+    let copies = || rows.diffs().iter().map(|diff| diff.unsigned_abs());
+    let mut arrays = format!("'{{{}}}'::bigint[]", copies().join(","));
+    for (column, field) in rows.columns().iter().zip(fields) {
+        let element = |value| match value {
+            ValueRef::Null => "NULL".into(),
+            value => format!("\"{}\"", text::to_string(value, field.ty).replace('\\', "\\\\").replace('"', "\\\"")),
+        };
+        arrays += &format!(", {}::text[]", literal(&format!("{{{}}}", column.iter().map(element).join(","))));
+    }
+    (arrays, copies().sum())
+}
+
+/// Writes each row as a line of `COPY`'s text format, with its diff.
+fn as_copy_lines(rows: &Chunk, fields: &[Field]) -> Vec<(Vec<u8>, Diff)> {
+    let mut printed = Vec::new();
+    let line = |row| {
+        let mut line = Vec::new();
+        for (value, field) in rows.row(row).zip(fields) {
+            printed.clear();
+            text::print(value, field.ty, &mut printed);
+            for &byte in &printed {
+                match byte {
+                    b'\\' => line.extend_from_slice(b"\\\\"),
+                    b'\n' => line.extend_from_slice(b"\\n"),
+                    b'\r' => line.extend_from_slice(b"\\r"),
+                    b'\t' => line.extend_from_slice(b"\\t"),
+                    _ => line.push(byte),
+                }
+            }
+            line.extend_from_slice(if value == ValueRef::Null { b"\\N\t" } else { b"\t" });
+        }
+        line.pop();
+        line.push(b'\n');
+        (line, rows.diffs()[row])
+    };
+    (0..rows.len()).map(line).collect()
+}
+
+/// The type that a new column gets in PostgreSQL. A computed numeric has the highest precision, and is a plain
+/// `numeric`.
+fn postgres_type(ty: Type) -> String {
+    match ty {
+        Type::Numeric(Some((MAX_PRECISION, _))) => "numeric".into(),
+        _ => ty.to_string(),
+    }
+}

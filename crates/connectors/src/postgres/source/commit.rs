@@ -1,0 +1,147 @@
+//! Turns whole upstream transactions into the writes of one stamp.
+//!
+//! PostgreSQL sends neither the rows that a `TRUNCATE` removes nor the large values that an update leaves alone, so
+//! those are read from our own tables.
+//!
+//! Invariant: only the source writes to its tables, and it has one commit in flight at a time. So a read finds them as
+//! the last commit left them, unless another instance has committed, in which case this commit will be refused.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use deltaflow_ir::{JoinType, Operator, Relation};
+use deltaflow_log::Write;
+use deltaflow_model::{Chunk, Field, Op, Result, Table, Value, ValueRef};
+use deltaflow_scalar::{Comparison, Expr, text};
+
+use super::PostgresSource;
+use super::net::{NetRowChanges, fill_unchanged};
+use super::pgoutput::UpstreamTransaction;
+use super::rows::{SourceWrites, TargetTable, TupleValue};
+use crate::context::required_table;
+use crate::postgres::offload;
+
+impl PostgresSource<'_> {
+    /// Returns the writes that have the effect of `transactions`, or `None` if those and the rows that must be read for
+    /// them take more memory than one stamp may.
+    pub(super) async fn writes_for(
+        &self,
+        targets: &Arc<[TargetTable]>,
+        refused: &Arc<Table>,
+        transactions: &[Arc<UpstreamTransaction>],
+    ) -> Result<Option<SourceWrites>> {
+        let mut left_bytes = self.max_stamp_bytes.saturating_sub(transactions.iter().map(|it| it.bytes).sum());
+        let reduce = {
+            let targets = targets.clone();
+            let transactions = transactions.to_vec();
+            move || {
+                let mut nets = Vec::from_iter(targets.iter().map(|_| NetRowChanges::default()));
+                for transaction in &transactions {
+                    for (table, change) in &transaction.changes {
+                        nets[*table].add(&targets[*table], change, transaction.end);
+                    }
+                }
+                nets
+            }
+        };
+        let mut nets = offload(reduce).await?;
+
+        let mut writes = SourceWrites::new(refused.clone(), self.context.writer.latest().time);
+        for (target, net) in targets.iter().zip(&mut nets) {
+            if net.is_truncated {
+                let Some(deletes) = self.deletes_of_all_rows(target, &mut left_bytes).await? else { return Ok(None) };
+                writes.writes.push(deletes);
+            } else if !self.complete_rows(target, net, &mut left_bytes).await? {
+                return Ok(None);
+            }
+        }
+
+        let targets = targets.clone();
+        let decode = move || {
+            targets.iter().zip(nets).try_for_each(|(target, net)| net.write(target, &mut writes))?;
+            Ok(Some(writes))
+        };
+        offload(decode).await?
+    }
+
+    /// Returns the write that empties a table, or `None` if that would take more than `left_bytes`.
+    async fn deletes_of_all_rows(&self, target: &TargetTable, left_bytes: &mut usize) -> Result<Option<Write>> {
+        let table = self.current_definition(target)?;
+        let value = |(column, field): (usize, &Field)| {
+            let is_needed = table.key.is_empty() || table.key.contains(&column);
+            if is_needed { Expr::Column(column, field.ty) } else { Expr::null(field.ty) }
+        };
+        let values = table.fields.iter().enumerate().map(value).collect();
+        let relation = Relation::from(Operator::Table(table.clone())).project(values);
+        let Some(rows) = self.read(relation, left_bytes).await? else { return Ok(None) };
+
+        // A delete removes one copy of its row, so a row is listed as often as the table has it.
+        let copies = rows.diffs().iter().map(|&copies| copies as usize);
+        let bytes = rows.long_string_bytes_by_row().into_iter().map(|long| long + rows.fixed_row_bytes());
+        let extra_bytes: usize = copies.clone().zip(bytes).map(|(copies, bytes)| (copies - 1) * bytes).sum();
+        let Some(left) = left_bytes.checked_sub(extra_bytes) else { return Ok(None) };
+        *left_bytes = left;
+        let listing = Vec::from_iter(rows.positions().zip(copies).flat_map(|(row, n)| std::iter::repeat_n(row, n)));
+        Ok(Some((table.id, Op::Delete, Chunk::new(rows.gather_columns(&listing), vec![1; listing.len()]))))
+    }
+
+    /// Fills in the unchanged values of `net`'s rows from the table. Returns false if they take more than `left_bytes`.
+    async fn complete_rows(
+        &self,
+        target: &TargetTable,
+        net: &mut NetRowChanges,
+        left_bytes: &mut usize,
+    ) -> Result<bool> {
+        let key_types = Vec::from_iter(target.table.key.iter().map(|&column| target.table.fields[column].ty));
+        let parse_key = |key: &[TupleValue]| -> Option<Vec<Value>> {
+            let parse = |(value, &ty): (&TupleValue, _)| {
+                text::parse(str::from_utf8(value.bytes()?).ok()?, ty, &mut Vec::new()).map(ValueRef::to_value).ok()
+            };
+            key.iter().zip(&key_types).map(parse).collect()
+        };
+        let keys = BTreeSet::from_iter(net.incomplete_rows().filter_map(|row| parse_key(row.base_key.as_ref()?)));
+        if keys.is_empty() {
+            return Ok(true);
+        }
+
+        // Read the rows that have those keys.
+        let table = self.current_definition(target)?;
+        let width = table.fields.len();
+        let is_equal = |(position, (&column, &ty))| {
+            Expr::Column(column, ty).compare(Comparison::Eq, Expr::Column(width + position, ty))
+        };
+        let on = Expr::and(table.key.iter().zip(&key_types).enumerate().map(is_equal));
+        let wanted = Relation::from(Operator::Constant { types: key_types.clone(), rows: Vec::from_iter(keys) });
+        let relation = Relation::from(Operator::Table(table.clone())).join(wanted, JoinType::Semi, on);
+        let Some(found) = self.read(relation, left_bytes).await? else { return Ok(false) };
+
+        // Copy their values, as text, into the rows that lack them.
+        let key_of = |row| Vec::from_iter(table.key.iter().map(|&column| found.column(column).get(row).to_value()));
+        let positions: HashMap<Vec<Value>, usize> = (0..found.len()).map(|row| (key_of(row), row)).collect();
+        for row in net.incomplete_rows() {
+            let key = row.base_key.as_deref().and_then(parse_key);
+            let Some(&position) = key.and_then(|key| positions.get(&key)) else { continue };
+            let as_text = |(value, field): (ValueRef<'_>, &Field)| match value {
+                ValueRef::Null => TupleValue::Null,
+                value => TupleValue::Text(text::to_string(value, field.ty).into()),
+            };
+            fill_unchanged(&mut row.values, &found.row(position).zip(&table.fields).map(as_text).collect());
+        }
+        Ok(true)
+    }
+
+    /// Runs a query, and subtracts the size of its rows from `left_bytes`. Returns `None` if they are larger than that.
+    async fn read(&self, relation: Relation, left_bytes: &mut usize) -> Result<Option<Chunk>> {
+        let replicas = &self.context.replicas;
+        let rows = replicas.while_live(replicas.query(relation, self.context.writer.latest().time, None)).await?.rows;
+        // The rows are held twice until they are committed: as they were read, and as they will be written.
+        let Some(left) = left_bytes.checked_sub(2 * rows.value_bytes()) else { return Ok(None) };
+        *left_bytes = left;
+        offload(move || Some(rows.to_chunk())).await
+    }
+
+    /// The table as it is now, which has more columns than `target` if a user has added some.
+    fn current_definition(&self, target: &TargetTable) -> Result<Arc<Table>> {
+        required_table(&self.context.writer.latest().catalog, &target.table.name)
+    }
+}

@@ -1,0 +1,112 @@
+//! Replicates the tables of a PostgreSQL publication: first a snapshot, and then the changes that follow it.
+//!
+//! ```text
+//!        ┌──── a change that the stream cannot give at one stamp ─────┐
+//!        ▼                                                            │
+//!  new slot ─▶ copy into staging tables ─▶ swap them in ─▶ stream the slot's transactions
+//! ```
+//!
+//! Invariant: at every commit time, all the tables together equal the publication at one upstream commit. The log holds
+//! that commit's LSN, which is written with the rows, and the slot is never told of a later one.
+//!
+//! See `journal/postgres-connectors.md`.
+
+mod commit;
+mod definitions;
+mod net;
+mod pgoutput;
+mod publication;
+mod rows;
+mod slot;
+mod snapshot;
+mod stream;
+
+use std::convert::Infallible;
+
+use deltaflow_catalog::{Connector, Flow, PostgresInflow};
+use deltaflow_log::Position;
+use deltaflow_model::{Code, Error, Result};
+
+use self::publication::PublicationChange;
+pub(crate) use self::slot::release_slot;
+use super::connection::PostgresConnection;
+use super::startup::{ConnectionMode, connect};
+use crate::context::ConnectorContext;
+use crate::report::StatusReporter;
+
+/// The changes that a source holds may take this fraction of the process's memory. Decoding and committing them takes
+/// about three times as much again.
+const MEMORY_FRACTION: usize = 16;
+/// The changes of one stamp may take at most this much, however much memory there is. It is about 600,000 narrow rows,
+/// which a replica applies in under a second while other input waits.
+const MAX_STAMP_BYTES: usize = 192 << 20;
+
+/// One instance of a source.
+struct PostgresSource<'a> {
+    context: &'a ConnectorContext,
+    /// The settings that the instance was started with. What it records about its tables is read from the catalog.
+    connector: &'a Connector,
+    reporter: &'a StatusReporter,
+    /// The most memory that the changes of one commit may take.
+    max_stamp_bytes: usize,
+}
+
+/// Why streaming has stopped, though nothing has failed.
+enum StreamEnd {
+    /// The publication's definition may no longer be the one that the catalog has.
+    Redefined,
+    /// The next transaction is too large to apply at one stamp.
+    TooLarge,
+}
+
+/// Runs one instance of a source until it fails.
+pub(crate) async fn run(
+    context: &ConnectorContext,
+    connector: &Connector,
+    reporter: &StatusReporter,
+) -> Result<Infallible> {
+    let max_stamp_bytes = (context.replicas.row_store().budget_bytes() / MEMORY_FRACTION).min(MAX_STAMP_BYTES);
+    let source = PostgresSource { context, connector, reporter, max_stamp_bytes };
+    let mut control = source.connect(ConnectionMode::Ordinary).await?;
+    let mut ended = None;
+    loop {
+        let head = context.writer.head().await?;
+        let inflow = source.inflow(&head)?;
+        let published = publication::describe(&mut control, &inflow.publication).await?;
+        let reason_for_snapshot = match (publication::compare(&inflow.state, &published), ended) {
+            _ if !inflow.state.is_loaded => Some("it has none yet"),
+            _ if inflow.snapshots_requested != inflow.state.requests_served => Some("one was requested"),
+            (_, Some(StreamEnd::TooLarge)) => Some("a transaction is too large to apply at one stamp"),
+            // If the stream disagrees with a publication that seems unchanged, a change was made and undone.
+            (PublicationChange::Other, _) | (PublicationChange::None, Some(StreamEnd::Redefined)) => {
+                Some("the definition of its tables has changed")
+            }
+            (PublicationChange::NullColumnsAdded, _) => {
+                source.add_columns(&published).await?;
+                None
+            }
+            (PublicationChange::None, None) => None,
+        };
+        if let Some(reason) = reason_for_snapshot {
+            tracing::info!("source \"{}\" takes a snapshot, because {reason}", connector.name);
+            source.take_snapshot(&mut control, &published).await?;
+        }
+        ended = Some(source.stream(&mut control).await?);
+    }
+}
+
+impl PostgresSource<'_> {
+    async fn connect(&self, mode: ConnectionMode) -> Result<PostgresConnection> {
+        connect(self.connector, mode, &format!("deltaflow source {}", self.connector.name)).await
+    }
+
+    /// The source's definition at `position`. It fails if the source has been dropped or altered since this instance
+    /// began.
+    fn inflow<'a>(&self, position: &'a Position) -> Result<&'a PostgresInflow> {
+        let current = position.catalog.connector(&self.connector.name).filter(|it| it.has_settings_of(self.connector));
+        match current.map(|connector| &connector.flow) {
+            Some(Flow::PostgresSource(inflow)) => Ok(inflow),
+            _ => Err(Error::new(Code::Unavailable, "it has been altered")),
+        }
+    }
+}

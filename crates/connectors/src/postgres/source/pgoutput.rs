@@ -1,0 +1,159 @@
+//! Assembles whole transactions from the messages of the `pgoutput` plugin, in version 1 of its protocol. In that
+//! version the server sends a transaction only once it has committed, and never interleaves two. This module does no
+//! I/O.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use deltaflow_catalog::UpstreamTable;
+use deltaflow_model::Result;
+
+use super::StreamEnd;
+use super::rows::{TargetTable, Tuple, TupleValue, tuple_bytes};
+use super::slot::Lsn;
+use crate::postgres::connection::{MessageCursor, malformed};
+
+/// A transaction that has committed upstream.
+#[derive(Default)]
+pub(super) struct UpstreamTransaction {
+    /// Each change, with the index of its table among the source's.
+    pub changes: Vec<(usize, UpstreamChange)>,
+    /// Roughly how much memory the changes take.
+    pub bytes: usize,
+    /// The position just after the commit.
+    pub end: Lsn,
+}
+
+/// One change to a table.
+pub(super) enum UpstreamChange {
+    /// An insert has no `old` row and a delete has no `new` row. An update has an `old` row only if it changed the key
+    /// or the table's replica identity is full. Unless it is full, `old` has only the key.
+    Row {
+        old: Option<Tuple>,
+        new: Option<Tuple>,
+    },
+    Truncate,
+}
+
+/// What one message leads to.
+pub(super) enum AssemblyStep {
+    Continue,
+    Committed(UpstreamTransaction),
+    Stop(StreamEnd),
+}
+
+/// The state of one replication stream.
+pub(super) struct TransactionAssembler {
+    targets: Arc<[TargetTable]>,
+    /// The index among `targets` of each table that the stream has described as the catalog has it, by upstream id.
+    described: HashMap<u32, usize>,
+    /// The transaction whose commit is yet to come.
+    open: Option<UpstreamTransaction>,
+}
+
+impl TransactionAssembler {
+    pub(super) fn new(targets: Arc<[TargetTable]>) -> Self {
+        Self { targets, described: HashMap::new(), open: None }
+    }
+
+    /// How much memory the open transaction takes, or `None` between transactions.
+    pub(super) fn open_bytes(&self) -> Option<usize> {
+        self.open.as_ref().map(|open| open.bytes)
+    }
+
+    /// Takes the next message.
+    pub(super) fn step(&mut self, mut message: MessageCursor) -> Result<AssemblyStep> {
+        match message.u8()? {
+            b'B' => self.open = Some(UpstreamTransaction::default()),
+            b'C' => {
+                // The end of the commit follows its flags and its start.
+                message.bytes(1 + 8)?;
+                let end = Lsn(message.u64()?);
+                return Ok(AssemblyStep::Committed(UpstreamTransaction {
+                    end,
+                    ..self.open.take().ok_or_else(malformed)?
+                }));
+            }
+            b'R' => {
+                // A description that does not match matters only if a change follows. The server also describes the
+                // partitions of a table that it publishes as a whole.
+                let oid = message.u32()?;
+                let index = self.targets.iter().position(|target| target.replicated.upstream.oid == oid);
+                match index {
+                    Some(index) if describes(message, &self.targets[index].replicated.upstream)? => {
+                        self.described.insert(oid, index)
+                    }
+                    _ => self.described.remove(&oid),
+                };
+            }
+            b'I' | b'U' | b'D' => {
+                let Some(&index) = self.described.get(&message.u32()?) else {
+                    return Ok(AssemblyStep::Stop(StreamEnd::Redefined));
+                };
+                let mut bytes = message.0.len();
+                let mut old = None;
+                let mut new = None;
+                while !message.0.is_empty() {
+                    let row = if message.u8()? == b'N' { &mut new } else { &mut old };
+                    row.replace(tuple(&mut message, &self.targets[index])?);
+                }
+                bytes = bytes.max(old.iter().chain(&new).map(tuple_bytes).sum());
+                self.push(index, UpstreamChange::Row { old, new }, bytes)?;
+            }
+            b'T' => {
+                let count = message.u32()?;
+                let _options = message.u8()?;
+                for _ in 0..count {
+                    let Some(&index) = self.described.get(&message.u32()?) else {
+                        return Ok(AssemblyStep::Stop(StreamEnd::Redefined));
+                    };
+                    self.push(index, UpstreamChange::Truncate, size_of::<UpstreamChange>())?;
+                }
+            }
+            // The names of types and the origins of transactions are of no use here.
+            b'Y' | b'O' => {}
+            _ => return Err(malformed()),
+        }
+        Ok(AssemblyStep::Continue)
+    }
+
+    fn push(&mut self, table: usize, change: UpstreamChange, bytes: usize) -> Result<()> {
+        let open = self.open.as_mut().ok_or_else(malformed)?;
+        open.changes.push((table, change));
+        open.bytes += bytes;
+        Ok(())
+    }
+}
+
+/// Whether the rest of a `Relation` message describes `table`, either as it is or before it gained its last columns.
+fn describes(mut message: MessageCursor, table: &UpstreamTable) -> Result<bool> {
+    let _schema = message.name()?;
+    let _name = message.name()?;
+    // Under these two replica identities, the columns that are flagged are those of the key.
+    let flags_key = matches!(message.u8()?, b'd' | b'i');
+    for position in 0..usize::from(message.u16()?) {
+        let Some(column) = table.columns.get(position) else { return Ok(false) };
+        let is_flagged = message.u8()? & 1 == 1;
+        let matches = message.name()? == column.name
+            && message.u32()? == column.type_oid
+            && message.u32()? as i32 == column.type_modifier;
+        if !matches || flags_key && is_flagged != column.is_key {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Reads one row.
+fn tuple(message: &mut MessageCursor, target: &TargetTable) -> Result<Tuple> {
+    let count = message.u16()?;
+    if usize::from(count) > target.replicated.targets.len() {
+        return Err(malformed());
+    }
+    target.arrange((0..count).map(|_| match message.u8()? {
+        b'n' => Ok(TupleValue::Null),
+        b'u' => Ok(TupleValue::Unchanged),
+        b't' => message.u32().and_then(|length| message.bytes(length as usize)).map(TupleValue::Text),
+        _ => Err(malformed()),
+    }))
+}

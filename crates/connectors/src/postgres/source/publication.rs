@@ -1,0 +1,107 @@
+//! Reads the definitions of a publication's tables from PostgreSQL's catalog, and compares them with those on record.
+
+use deltaflow_catalog::{ReplicationState, UpstreamTable};
+use deltaflow_model::{Code, Error, Result};
+use serde::Deserialize;
+
+use crate::postgres::connection::{PostgresConnection, broken};
+use crate::postgres::literal;
+
+/// Describes each table of the publication `$1` as JSON. Row filters and column lists are read through `to_jsonb`,
+/// since servers before version 15 have neither. A key is used only if all its columns are published and it is checked
+/// after each row, because the stream gives rows one at a time.
+const TABLES_QUERY: &str = "
+    SELECT jsonb_build_object(
+        'oid', class.oid::bigint, 'schema', listed.schemaname, 'name', listed.tablename,
+        'file', pg_relation_filenode(class.oid)::bigint, 'last_column', class.relnatts,
+        'filter', to_jsonb(listed) -> 'rowfilter',
+        'last_defaulted_column',
+            (SELECT coalesce(max(attnum), 0) FROM pg_attribute WHERE attrelid = class.oid AND atthasmissing),
+        'columns', (
+            WITH published AS (
+                SELECT * FROM pg_attribute
+                WHERE attrelid = class.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+                  AND coalesce(to_jsonb(listed) -> 'attnames' ? attname, true)),
+            identity AS (
+                SELECT (indkey::int2[])[0:indnkeyatts - 1] AS columns FROM pg_index
+                WHERE indrelid = class.oid AND indimmediate
+                  AND CASE class.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END)
+            SELECT coalesce(jsonb_agg(jsonb_build_object(
+                'name', attname, 'number', attnum, 'type_oid', atttypid::bigint, 'type_modifier', atttypmod,
+                'type_name', CASE
+                    WHEN atttypid < 16384 THEN format_type(atttypid, atttypmod)
+                    WHEN typbasetype BETWEEN 1 AND 16383 THEN format_type(typbasetype, typtypmod) END,
+                'is_key', EXISTS (
+                    SELECT FROM identity WHERE attnum = ANY (columns) AND columns <@ ARRAY(SELECT attnum FROM published))
+                ) ORDER BY attnum), '[]')
+            FROM published JOIN pg_type ON pg_type.oid = atttypid))
+    FROM pg_publication_tables AS listed
+    JOIN pg_namespace AS namespace ON namespace.nspname = listed.schemaname
+    JOIN pg_class AS class ON class.relnamespace = namespace.oid AND class.relname = listed.tablename
+    WHERE listed.pubname = $1
+    ORDER BY class.oid";
+
+/// A table of the publication, as it is now.
+#[derive(Deserialize, PartialEq, Eq)]
+pub(super) struct PublishedTable {
+    #[serde(flatten)]
+    pub definition: UpstreamTable,
+    /// The number of the last column that was added with a default. PostgreSQL gives such a column its value in the
+    /// existing rows without writing them, so the stream never carries it.
+    last_defaulted_column: i16,
+}
+
+/// How a publication differs from what the source has on record.
+#[derive(PartialEq, Eq)]
+pub(super) enum PublicationChange {
+    None,
+    /// Columns have been added, which are null in all the rows that the stream has not given since.
+    NullColumnsAdded,
+    /// Rows may have changed in a way that only a snapshot shows.
+    Other,
+}
+
+/// Returns the tables of a publication, in the order of their ids.
+pub(super) async fn describe(connection: &mut PostgresConnection, publication: &str) -> Result<Vec<PublishedTable>> {
+    let name = literal(publication);
+    let flags = format!(
+        "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate FROM pg_publication WHERE pubname = {name}"
+    );
+    let fault = match connection.query_value(&flags).await?.as_deref() {
+        Some("t") => None,
+        Some(_) => Some("must publish insert, update, delete and truncate"),
+        None => Some("does not exist; make it in PostgreSQL with CREATE PUBLICATION"),
+    };
+    if let Some(fault) = fault {
+        return Err(Error::new(Code::InvalidDefinition, format!("publication \"{publication}\" {fault}")));
+    }
+    let query = TABLES_QUERY.replace("$1", &name);
+    let descriptions = connection.query(&query).await?.rows.into_iter().flatten().flatten();
+    descriptions.map(|json| serde_json::from_str(&json).map_err(broken)).collect()
+}
+
+/// Compares the `published` tables with those of `state`.
+pub(super) fn compare(state: &ReplicationState, published: &[PublishedTable]) -> PublicationChange {
+    let mut change = PublicationChange::None;
+    if state.tables.len() != published.len() {
+        return PublicationChange::Other;
+    }
+    for (known, table) in state.tables.iter().map(|table| &table.upstream).zip(published) {
+        let now = &table.definition;
+        let Some(added) = now.columns.strip_prefix(&known.columns[..]) else { return PublicationChange::Other };
+        if now.oid != known.oid || now.filter != known.filter {
+            return PublicationChange::Other;
+        }
+        let Some(first_added) = added.first() else { continue };
+        // A new column is null if it did not exist before, had no default, and was not filled by rewriting the table.
+        let is_null = first_added.number > known.last_column
+            && table.last_defaulted_column < first_added.number
+            && now.file.is_some()
+            && now.file == known.file;
+        if !is_null || added.iter().any(|column| column.is_key) {
+            return PublicationChange::Other;
+        }
+        change = PublicationChange::NullColumnsAdded;
+    }
+    change
+}

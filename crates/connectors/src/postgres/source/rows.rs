@@ -1,0 +1,160 @@
+//! Turns rows of PostgreSQL's text values into writes to the log. This module does no I/O.
+//!
+//! Invariant: each row that is to be added ends up in its table or among the refused records, whatever its values, so
+//! no row can stop a source.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltaflow_catalog::ReplicatedTable;
+use deltaflow_codec::decode::{Decoded, TextRows};
+use deltaflow_log::Write;
+use deltaflow_model::{CommitTime, Error, Op, Result, Table, Value, ranges_within};
+
+use super::slot::Lsn;
+use crate::refused::{self, RefusedRecord, bad};
+
+/// The rows that are decoded together take about this much memory, which is far within the limits of one batch.
+const PIECE_BYTES: usize = 2 << 20;
+/// What a row takes in memory besides its values: its allocations, and its entries in lists and hash tables.
+const ROW_OVERHEAD_BYTES: usize = 128;
+/// How much of each value of a refused row is recorded.
+const MAX_REFUSED_VALUE_BYTES: usize = 64 << 10;
+
+/// One value of a row, as PostgreSQL sends it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum TupleValue {
+    Null,
+    Text(Bytes),
+    /// A large value that an update left alone, and that PostgreSQL therefore did not send.
+    Unchanged,
+    /// A value of a row that is too large to receive.
+    TooLarge,
+}
+
+/// A value for each column of a table here, in that table's order.
+pub(super) type Tuple = Vec<TupleValue>;
+
+/// A table that a source writes, with the record of where its rows come from.
+pub(super) struct TargetTable {
+    pub table: Arc<Table>,
+    pub replicated: ReplicatedTable,
+}
+
+/// The writes of one commit.
+pub(super) struct SourceWrites {
+    pub writes: Vec<Write>,
+    pub accepted: usize,
+    pub refused: usize,
+    refused_table: Arc<Table>,
+    now: CommitTime,
+}
+
+impl TargetTable {
+    /// Arranges the values of the published columns as a row of the table. Other columns are null.
+    pub(super) fn arrange(&self, values: impl Iterator<Item = Result<TupleValue>>) -> Result<Tuple> {
+        let mut tuple = vec![TupleValue::Null; self.table.fields.len()];
+        for (value, target) in values.zip(&self.replicated.targets) {
+            let value = value?;
+            if let Some(target) = *target {
+                tuple[target] = value;
+            }
+        }
+        Ok(tuple)
+    }
+
+    /// Returns a row that has only the key of `tuple`, and null elsewhere, as a delete needs.
+    pub(super) fn key_of(&self, tuple: &Tuple) -> Tuple {
+        let mut key = vec![TupleValue::Null; tuple.len()];
+        self.table.key.iter().for_each(|&column| key[column] = tuple[column].clone());
+        key
+    }
+
+    /// Writes these `columns` of a row as a JSON object of their texts.
+    fn json(&self, tuple: &Tuple, columns: impl Iterator<Item = usize>) -> String {
+        let member = |column: usize| {
+            let text = tuple[column].bytes().map(|text| &text[..text.len().min(MAX_REFUSED_VALUE_BYTES)]);
+            (self.table.fields[column].name.clone(), text.map(String::from_utf8_lossy).into())
+        };
+        serde_json::Value::Object(columns.map(member).collect()).to_string()
+    }
+}
+
+impl TupleValue {
+    pub(super) fn bytes(&self) -> Option<&[u8]> {
+        if let Self::Text(bytes) = self { Some(bytes) } else { None }
+    }
+
+    fn text(&self, table: &Table) -> Result<Option<&str>> {
+        match self {
+            Self::Null => Ok(None),
+            Self::Text(bytes) => str::from_utf8(bytes).map(Some).map_err(|_| bad("the value is not in UTF-8")),
+            Self::Unchanged => {
+                Err(bad("the update leaves this value out, and the row that has it is not in the table"))
+            }
+            Self::TooLarge => Err(table.row_too_large()),
+        }
+    }
+}
+
+/// Roughly how much memory a row takes.
+pub(super) fn tuple_bytes(tuple: &Tuple) -> usize {
+    ROW_OVERHEAD_BYTES + size_of_val(&tuple[..]) + text_bytes(tuple)
+}
+
+fn text_bytes(tuple: &Tuple) -> usize {
+    tuple.iter().filter_map(TupleValue::bytes).map(<[u8]>::len).sum()
+}
+
+impl SourceWrites {
+    pub(super) fn new(refused_table: Arc<Table>, now: CommitTime) -> Self {
+        Self { writes: Vec::new(), accepted: 0, refused: 0, refused_table, now }
+    }
+
+    /// Adds deletes. One that cannot be decoded is left out, because its row was refused and so is not in the table.
+    pub(super) fn delete(&mut self, target: &TargetTable, tuples: &[&Tuple]) -> Result<()> {
+        self.decode(&target.table, Op::Delete, tuples).map(drop)
+    }
+
+    /// Adds upserts, each with the LSN of its transaction. A row that does not fit the table is set aside, and its
+    /// earlier version is deleted, so that the table never shows a row that PostgreSQL no longer has.
+    pub(super) fn upsert(&mut self, target: &TargetTable, rows: &[(&Tuple, Lsn)]) -> Result<()> {
+        let table = &target.table;
+        let faults = self.decode(table, Op::Upsert, &Vec::from_iter(rows.iter().map(|(tuple, _)| *tuple)))?;
+        let upstream = &target.replicated.upstream;
+        let origin = format!("{}.{}", upstream.schema, upstream.name);
+        let mut stale_keys = Vec::new();
+        let mut described = Vec::new();
+        for (row, why) in &faults {
+            let (tuple, lsn) = rows[*row];
+            let key = (!table.key.is_empty()).then(|| target.json(tuple, table.key.iter().copied()));
+            stale_keys.extend(key.is_some().then(|| target.key_of(tuple)));
+            described.push((lsn.to_string(), key, target.json(tuple, 0..tuple.len()), why));
+        }
+        let records = described.iter().map(|(lsn, key, value, why)| RefusedRecord {
+            origin: [origin.as_str(), lsn].map(Value::from),
+            key: key.as_deref().map(str::as_bytes),
+            value: Some(value.as_bytes()),
+            why,
+        });
+        self.writes.push(refused::write(&self.refused_table, records, self.now));
+        self.refused += faults.len();
+        self.delete(target, &Vec::from_iter(&stale_keys))
+    }
+
+    /// Adds a write of the rows that can be decoded, and returns the position and the fault of each other row.
+    fn decode(&mut self, table: &Table, op: Op, tuples: &[&Tuple]) -> Result<Vec<(usize, Error)>> {
+        let mut faults = Vec::new();
+        for piece in ranges_within(PIECE_BYTES, tuples.iter().map(|tuple| tuple_bytes(tuple))) {
+            let mut decoder = TextRows::new(table, op);
+            for tuple in &tuples[piece.clone()] {
+                decoder.push(tuple.iter().map(|value| value.text(table)), text_bytes(tuple))?;
+            }
+            let Decoded { rows, malformed } = decoder.finish();
+            faults.extend(malformed.into_iter().map(|(row, fault)| (piece.start + row as usize, bad(fault))));
+            self.accepted += rows.len();
+            self.writes.push((table.id, op, rows));
+        }
+        Ok(faults)
+    }
+}

@@ -1,0 +1,182 @@
+//! Names, checks and drops a source's replication slots.
+//!
+//! Each snapshot has a slot of its own, whose name ends with the snapshot's number. An instance drops only slots with
+//! lower numbers than its own, so one that has been overtaken cannot take the slot from its successor.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_catalog::{Connector, Flow, ReplicationState};
+use deltaflow_model::{Code, Error, Result};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::postgres::connection::{PostgresConnection, malformed};
+use crate::postgres::literal;
+use crate::postgres::startup::{ConnectionMode, connect};
+
+/// How much of a source's name goes in a slot's name, which may have 63 bytes.
+const MAX_NAME_BYTES: usize = 30;
+/// How long to wait for the process that used a slot to end, before looking again.
+const RELEASE_PAUSE: Duration = Duration::from_millis(50);
+/// How often, and how far apart, a gateway tries to drop the slot of a source that has been dropped.
+const DROP_ATTEMPTS: u32 = 60;
+const DROP_PAUSE: Duration = Duration::from_secs(10);
+
+/// A position in PostgreSQL's write-ahead log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Lsn(pub u64);
+
+/// A source's offsets, as the log stores them.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SlotOffsets {
+    pub slot: String,
+    /// The tables hold exactly the transactions that committed before this position.
+    pub lsn: String,
+}
+
+/// The state of a slot in PostgreSQL.
+pub(super) struct SlotStatus {
+    /// Whether the server has removed WAL that the slot needs.
+    is_invalidated: bool,
+    confirmed: Lsn,
+}
+
+/// Chooses how the names of a new source's slots begin. It is random, since other clusters may read the same server.
+pub(super) fn new_prefix(source: &str) -> String {
+    let plain = source.chars().map(|it| if it.is_ascii_alphanumeric() { it.to_ascii_lowercase() } else { '_' });
+    format!("deltaflow_{}_{:08x}", String::from_iter(plain.take(MAX_NAME_BYTES)), fastrand::u32(..))
+}
+
+/// The name of the slot of the latest snapshot.
+pub(super) fn current(state: &ReplicationState) -> String {
+    format!("{}_{}", state.slot.as_deref().unwrap_or_default(), state.snapshots_begun)
+}
+
+/// Fails, with advice, if the server's settings leave the source with this `state` no way to create a slot.
+pub(super) async fn check_can_create(control: &mut PostgresConnection, state: &ReplicationState) -> Result<()> {
+    let query = format!(
+        "SELECT CASE WHEN current_setting('wal_level') <> 'logical' THEN 'set wal_level = logical' \
+         WHEN count(*) >= current_setting('max_replication_slots')::int THEN 'raise max_replication_slots' END \
+         FROM pg_replication_slots WHERE slot_name <> {}",
+        literal(&current(state))
+    );
+    let Some(advice) = control.query_value(&query).await? else { return Ok(()) };
+    Err(Error::new(
+        Code::Unavailable,
+        format!("cannot create a replication slot: {advice} in PostgreSQL, and restart it"),
+    ))
+}
+
+/// Takes the slot from whichever instance is using it, and returns its state, or `None` if it does not exist.
+pub(super) async fn take_over(control: &mut PostgresConnection, slot: &str) -> Result<Option<SlotStatus>> {
+    let query = format!(
+        "SELECT pg_terminate_backend(active_pid), wal_status, confirmed_flush_lsn FROM pg_replication_slots \
+         WHERE slot_name = {}",
+        literal(slot)
+    );
+    loop {
+        match control.query(&query).await?.rows.first().map(Vec::as_slice) {
+            None => return Ok(None),
+            Some([None, wal_status, confirmed]) => {
+                let confirmed = confirmed.as_deref().map_or(Ok(Lsn(0)), str::parse)?;
+                return Ok(Some(SlotStatus { is_invalidated: wal_status.as_deref() == Some("lost"), confirmed }));
+            }
+            Some(_) => sleep(RELEASE_PAUSE).await,
+        }
+    }
+}
+
+/// Fails unless a slot with this `status` can give every transaction after `lsn`. `wal_end` is where the server's WAL
+/// ends.
+pub(super) fn check_resumable(
+    source: &str,
+    slot: &str,
+    status: Option<SlotStatus>,
+    lsn: Lsn,
+    wal_end: Lsn,
+) -> Result<()> {
+    let why = match status {
+        None => "it does not exist, as happens when it is dropped or the server fails over",
+        Some(SlotStatus { is_invalidated: true, .. }) => {
+            "PostgreSQL has removed WAL that it needed (see max_slot_wal_keep_size)"
+        }
+        Some(SlotStatus { confirmed, .. }) if confirmed > lsn => {
+            "it has moved past changes that this source lacks, as when another client reads it or a backup is restored here"
+        }
+        Some(_) if wal_end < lsn => "PostgreSQL has gone back to before changes that this source has applied",
+        Some(_) => return Ok(()),
+    };
+    let message = format!(
+        "replication slot {slot} is lost: {why}. The tables keep their last rows. To load them again, run \
+         ALTER SOURCE {source} RESNAPSHOT"
+    );
+    Err(Error::new(Code::HistoryGone, message))
+}
+
+/// Where the server's WAL ends.
+pub(super) async fn wal_end(control: &mut PostgresConnection) -> Result<Lsn> {
+    let query = "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_lsn() END";
+    control.query_value(query).await?.ok_or_else(malformed)?.parse()
+}
+
+/// Drops the source's slots whose numbers are below `number`.
+pub(super) async fn drop_before(control: &mut PostgresConnection, state: &ReplicationState, number: u64) -> Result<()> {
+    let Some(prefix) = state.slot.as_ref().map(|prefix| format!("{prefix}_")) else { return Ok(()) };
+    let listing =
+        format!("SELECT slot_name FROM pg_replication_slots WHERE starts_with(slot_name, {})", literal(&prefix));
+    for slot in control.query(&listing).await?.rows.into_iter().flatten().flatten() {
+        if slot[prefix.len()..].parse().is_ok_and(|its_number: u64| its_number < number)
+            && take_over(control, &slot).await?.is_some()
+        {
+            control.query(&format!("SELECT pg_drop_replication_slot({})", literal(&slot))).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Drops the slots of a connector that has been dropped, which would otherwise keep the server's WAL for ever.
+pub(crate) async fn release_slot(connector: Arc<Connector>) {
+    let Flow::PostgresSource(inflow) = &connector.flow else { return };
+    if inflow.state.slot.is_none() {
+        return;
+    }
+    for attempt in 1..=DROP_ATTEMPTS {
+        let dropped = async {
+            let mut control = connect(&connector, ConnectionMode::Ordinary, "deltaflow").await?;
+            drop_before(&mut control, &inflow.state, u64::MAX).await
+        };
+        match dropped.await {
+            Ok(()) => return,
+            Err(error) if attempt == DROP_ATTEMPTS => {
+                tracing::warn!("drop the replication slot {} by hand, since {error}", current(&inflow.state));
+            }
+            Err(_) => sleep(DROP_PAUSE).await,
+        }
+    }
+}
+
+impl SlotOffsets {
+    /// Returns the JSON that records that the slot has been read up to `lsn`.
+    pub(super) fn encode(slot: &str, lsn: Lsn) -> String {
+        serde_json::to_string(&Self { slot: slot.into(), lsn: lsn.to_string() }).expect("it is plain data")
+    }
+}
+
+impl fmt::Display for Lsn {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:X}/{:X}", self.0 >> 32, self.0 as u32)
+    }
+}
+
+impl FromStr for Lsn {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let half = |digits| u32::from_str_radix(digits, 16).map(u64::from).map_err(|_| malformed());
+        let (high, low) = text.split_once('/').ok_or_else(malformed)?;
+        Ok(Self(half(high)? << 32 | half(low)?))
+    }
+}

@@ -1,0 +1,261 @@
+//! Streams a slot's transactions into the log.
+//!
+//! ```text
+//!  slot ──▶ receive ── whole transactions ──▶ commit ──▶ log
+//!    ▲         │ ▲                              │
+//!    └─confirm─┘ └──────── durable LSN ─────────┘
+//! ```
+//!
+//! Invariant: the slot is told only of LSNs that the log has made durable, even while no published table changes. A
+//! slot that is ahead of the log has therefore been read by somebody else.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BufMut;
+use deltaflow_catalog::{PostgresInflow, ReplicatedTable};
+use deltaflow_model::{Code, Error, Result, Table};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio_util::sync::CancellationToken;
+
+use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamTransaction};
+use super::publication::{self, PublicationChange};
+use super::rows::{SourceWrites, TargetTable};
+use super::slot::{self, Lsn, SlotOffsets};
+use super::{PostgresSource, StreamEnd};
+use crate::context::required_table;
+use crate::offsets::{SourceCommitter, committed_offsets};
+use crate::postgres::connection::{MessageCursor, PostgresConnection, broken, malformed};
+use crate::postgres::startup::ConnectionMode;
+use crate::postgres::{identifier, literal};
+use crate::report::SourceLag;
+
+/// How often the slot is confirmed, an idle source's LSN is committed, and the lag is measured.
+const STATUS_EVERY: Duration = Duration::from_secs(1);
+/// The publication is compared with the catalog at every this many measurements of the lag.
+const DESCRIBE_EVERY: u32 = 3;
+/// A server that has sent nothing for this long is given up. It answers at least every half of `wal_sender_timeout`,
+/// even while it decodes a long transaction, and that is a minute by default.
+const SILENCE_LIMIT: Duration = Duration::from_secs(90);
+/// Transactions are gathered into one commit up to this size, which is about 50,000 narrow rows.
+const MAX_GATHERED_BYTES: usize = 16 << 20;
+
+/// How far the stream has been committed.
+#[derive(Clone, Copy)]
+struct StreamProgress {
+    lsn: Lsn,
+    /// The total size of the transactions that this stream has committed.
+    bytes: usize,
+}
+
+impl PostgresSource<'_> {
+    /// Applies the slot's transactions from the LSN that the log has, until one cannot be applied.
+    pub(super) async fn stream(&self, control: &mut PostgresConnection) -> Result<StreamEnd> {
+        // The slot is taken from any other instance before the log is read, so it cannot have been confirmed any
+        // further.
+        let slot = slot::current(&self.inflow(&self.context.writer.head().await?)?.state);
+        let status = slot::take_over(control, &slot).await?;
+        let head = self.context.writer.head().await?;
+        let inflow = self.inflow(&head)?;
+        let offsets = committed_offsets(&head, self.connector.id).and_then(|json| serde_json::from_str(json).ok());
+        let is_current = |offsets: &SlotOffsets| offsets.slot == slot && slot::current(&inflow.state) == slot;
+        let Some(SlotOffsets { lsn, .. }) = offsets.filter(|offsets| inflow.state.is_loaded && is_current(offsets))
+        else {
+            return Err(Error::new(Code::Unavailable, "another instance has begun a later snapshot"));
+        };
+        let lsn: Lsn = lsn.parse()?;
+        slot::check_resumable(&self.connector.name, &slot, status, lsn, slot::wal_end(control).await?)?;
+
+        let mut connection = self.connect(ConnectionMode::Replication).await?;
+        let publication = literal(&identifier(&inflow.publication));
+        let options = format!("proto_version '1', publication_names {publication}");
+        connection.begin_copy(&format!("START_REPLICATION SLOT {slot} LOGICAL {lsn} ({options})")).await?;
+
+        let target = |replicated: &ReplicatedTable| {
+            Ok(TargetTable { table: required_table(&head.catalog, &replicated.name)?, replicated: replicated.clone() })
+        };
+        let targets: Arc<[TargetTable]> = inflow.state.tables.iter().map(target).collect::<Result<_>>()?;
+        let refused = required_table(&head.catalog, &inflow.refused)?;
+        let committer = SourceCommitter::at(self.context, self.connector.id, &head);
+
+        // Whichever part ends first stops the others at a point where no commit and no query is under way.
+        let (hand_over, received) = mpsc::unbounded_channel();
+        let (publish, progress) = watch::channel(StreamProgress { lsn, bytes: 0 });
+        let stop = CancellationToken::new();
+        let assembler = TransactionAssembler::new(targets.clone());
+        let (of_receiver, of_committer, of_monitor) = tokio::try_join!(
+            stopping(&stop, self.receive(connection, assembler, hand_over, progress.clone(), &stop)),
+            stopping(&stop, self.commit_received(committer, &slot, &targets, &refused, received, publish)),
+            stopping(&stop, self.monitor(control, inflow, progress, &stop)),
+        )?;
+        Ok(of_committer.or(of_receiver).or(of_monitor).expect("a part stops the others only for a reason"))
+    }
+
+    /// Reads the stream, hands over each whole transaction, and confirms what has been committed.
+    async fn receive(
+        &self,
+        mut connection: PostgresConnection,
+        mut assembler: TransactionAssembler,
+        hand_over: mpsc::UnboundedSender<UpstreamTransaction>,
+        mut progress: watch::Receiver<StreamProgress>,
+        stop: &CancellationToken,
+    ) -> Result<Option<StreamEnd>> {
+        let mut handed_over = *progress.borrow();
+        // The stream has given every transaction that committed before this position.
+        let mut reached = handed_over.lsn;
+        let mut heard_at = Instant::now();
+        let mut status_due = interval(STATUS_EVERY);
+        status_due.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut stopped = std::pin::pin!(stop.cancelled());
+        loop {
+            // Reading pauses while the transactions that await their commit leave the open one no room.
+            let waiting_bytes = handed_over.bytes - progress.borrow_and_update().bytes;
+            let open_bytes = assembler.open_bytes().unwrap_or(0);
+            if open_bytes > self.max_stamp_bytes {
+                return Ok(Some(StreamEnd::TooLarge));
+            }
+            let room_bytes = self.max_stamp_bytes.min(2 * MAX_GATHERED_BYTES);
+            let has_room = waiting_bytes == 0 || waiting_bytes + open_bytes < room_bytes;
+            let message = tokio::select! {
+                biased;
+                () = &mut stopped => return Ok(None),
+                _ = status_due.tick() => {
+                    if !has_room {
+                        heard_at = Instant::now();
+                    } else if heard_at.elapsed() > SILENCE_LIMIT {
+                        return Err(broken("the server has stopped sending"));
+                    }
+                    // An empty transaction moves the LSN past WAL that concerns no published table.
+                    if reached > handed_over.lsn {
+                        handed_over.lsn = reached;
+                        _ = hand_over.send(UpstreamTransaction { end: reached, ..UpstreamTransaction::default() });
+                    }
+                    let durable = progress.borrow().lsn;
+                    connection.send_copy_data(&standby_status(durable)).await?;
+                    continue;
+                }
+                Ok(()) = progress.changed(), if !has_room => continue,
+                message = connection.receive_copy_data(), if has_room => message?,
+            };
+            let message = message.ok_or_else(|| broken("the server ended the stream"))?;
+            if message.is_truncated {
+                return Ok(Some(StreamEnd::TooLarge));
+            }
+            heard_at = Instant::now();
+            let mut message = MessageCursor(message.body);
+            match message.u8()? {
+                // A keepalive says how far the server has decoded, which counts only between transactions.
+                b'k' if assembler.open_bytes().is_none() => reached = reached.max(Lsn(message.u64()?)),
+                b'k' => {}
+                b'w' => {
+                    // The plugin's message follows two positions and a time.
+                    message.bytes(3 * 8)?;
+                    match assembler.step(message)? {
+                        AssemblyStep::Continue => {}
+                        AssemblyStep::Stop(end) => return Ok(Some(end)),
+                        AssemblyStep::Committed(transaction) => {
+                            if transaction.end <= reached {
+                                return Err(broken(format_args!("the server went back to {}", transaction.end)));
+                            }
+                            reached = transaction.end;
+                            if !transaction.changes.is_empty() {
+                                handed_over =
+                                    StreamProgress { lsn: reached, bytes: handed_over.bytes + transaction.bytes };
+                                _ = hand_over.send(transaction);
+                            }
+                        }
+                    }
+                }
+                _ => return Err(malformed()),
+            }
+        }
+    }
+
+    /// Commits the transactions that arrive, several at a time, until the receiver has ended.
+    async fn commit_received(
+        &self,
+        mut committer: SourceCommitter<'_>,
+        slot: &str,
+        targets: &Arc<[TargetTable]>,
+        refused: &Arc<Table>,
+        mut received: mpsc::UnboundedReceiver<UpstreamTransaction>,
+        publish: watch::Sender<StreamProgress>,
+    ) -> Result<Option<StreamEnd>> {
+        let mut waiting: VecDeque<Arc<UpstreamTransaction>> = VecDeque::new();
+        loop {
+            if waiting.is_empty() {
+                let Some(first) = received.recv().await else { return Ok(None) };
+                waiting.push_back(Arc::new(first));
+            }
+            waiting.extend(std::iter::from_fn(|| received.try_recv().ok()).map(Arc::new));
+
+            // Take as many as make a commit, and fewer if the rows that must be read for them are too large.
+            let mut bytes = 0;
+            let fits = |transaction: &&Arc<UpstreamTransaction>| {
+                bytes += transaction.bytes;
+                bytes <= MAX_GATHERED_BYTES.min(self.max_stamp_bytes / 2)
+            };
+            let mut count = waiting.iter().take_while(fits).count().max(1);
+            let SourceWrites { writes, accepted, refused, .. } = loop {
+                match self.writes_for(targets, refused, &waiting.make_contiguous()[..count]).await? {
+                    Some(writes) => break writes,
+                    None if count == 1 => return Ok(Some(StreamEnd::TooLarge)),
+                    None => count /= 2,
+                }
+            };
+
+            let lsn = waiting[count - 1].end;
+            let bytes: usize = waiting.drain(..count).map(|transaction| transaction.bytes).sum();
+            committer.commit_rows(SlotOffsets::encode(slot, lsn), writes).await?;
+            self.context.rows.add(accepted, refused);
+            publish.send_modify(|progress| *progress = StreamProgress { lsn, bytes: progress.bytes + bytes });
+        }
+    }
+
+    /// Reports the lag, and watches for the changes to a publication that the stream says nothing about.
+    async fn monitor(
+        &self,
+        control: &mut PostgresConnection,
+        inflow: &PostgresInflow,
+        progress: watch::Receiver<StreamProgress>,
+        stop: &CancellationToken,
+    ) -> Result<Option<StreamEnd>> {
+        loop {
+            for _ in 0..DESCRIBE_EVERY {
+                let wal_end = slot::wal_end(control).await?;
+                self.reporter.behind(SourceLag::Bytes(wal_end.0.saturating_sub(progress.borrow().lsn.0)));
+                if stop.run_until_cancelled(tokio::time::sleep(STATUS_EVERY)).await.is_none() {
+                    return Ok(None);
+                }
+            }
+            // An instance that was overtaken during its snapshot may have created its slot since.
+            slot::drop_before(control, &inflow.state, inflow.state.snapshots_begun).await?;
+            let published = publication::describe(control, &inflow.publication).await?;
+            if publication::compare(&inflow.state, &published) != PublicationChange::None {
+                return Ok(Some(StreamEnd::Redefined));
+            }
+        }
+    }
+}
+
+/// Runs one part of a stream, and then tells the others to stop.
+async fn stopping<T>(stop: &CancellationToken, part: impl Future<Output = T>) -> T {
+    let outcome = part.await;
+    stop.cancel();
+    outcome
+}
+
+/// The message that says that everything before `durable` has been written, flushed and applied, and asks for a
+/// keepalive.
+fn standby_status(durable: Lsn) -> Vec<u8> {
+    /// PostgreSQL counts time from the year 2000.
+    const EPOCH: Duration = Duration::from_secs(946_684_800);
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(EPOCH);
+    let mut message = vec![b'r'];
+    (0..3).for_each(|_| message.put_u64(durable.0));
+    message.put_u64(now.as_micros() as u64);
+    message.put_u8(1);
+    message
+}

@@ -1,0 +1,96 @@
+//! What a sink makes of its views.
+
+use serde_json::json;
+
+use super::Database;
+use crate::engine::{Engine, Sql};
+
+const VALUES: &str = "hub note price extra at";
+const SCHEMA: &str = r#"
+    CREATE TABLE scans (id int PRIMARY KEY, hub int, note text, price numeric, extra jsonb, at timestamptz);
+    INSERT INTO scans SELECT n, n % 3, nullif(n % 2, 0)::text, 1.0 FROM generate_series(1, 30) AS n;
+    INSERT INTO scans VALUES (31, 1, E'\\N\t"it''s" {a,b}\n', 1.00, '{"a": [1, "\""]}', '2027-01-01 12:00:00.5+02'),
+        (32, 1, 'NULL', 1.000, 'null', NULL), (33, 1, '', 1.0, NULL, NULL);
+    CREATE MATERIALIZED VIEW notes AS SELECT hub, note, price, extra, at FROM scans ORDER BY id;
+    CREATE MATERIALIZED VIEW loads AS SELECT hub, count(*) AS scans, 100 / min(id) AS share FROM scans GROUP BY hub"#;
+
+fn create_sink(database: &Database) -> String {
+    format!("CREATE SINK boards FROM notes, loads INTO POSTGRES ({}, schema = 'live')", database.options())
+}
+
+async fn all_are_delivered(database: &Database, sql: &Sql) {
+    database.is_delivered(sql, "notes", VALUES).await;
+    database.is_delivered(sql, "loads", "hub scans share").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tables_stay_equal_to_views_whatever_happens_to_either() {
+    let database = Database::start().await;
+    let mut engine = database.engine(&[]);
+    engine.sql.run(SCHEMA).await;
+    let own_table = "
+        CREATE SCHEMA live; CREATE TABLE live.loads (hub int PRIMARY KEY, scans int, seen_at timestamptz DEFAULT now());
+        INSERT INTO live.loads VALUES (9, 9)";
+    database.run(own_table).await;
+    engine.sql.run(&create_sink(&database)).await;
+    engine.sql.fails_with("boards", "it has rows that no sink wrote").await;
+    database.run("DELETE FROM live.loads").await;
+    all_are_delivered(&database, &engine.sql).await;
+
+    println!("only what changes is written, after a crash too");
+    let versions = "SELECT DISTINCT xmin::text FROM live.notes WHERE hub = 0";
+    let untouched = database.rows(versions).await;
+    engine.sql.run("DELETE FROM scans WHERE id IN (1, 7, 31); UPDATE scans SET hub = 2 WHERE id > 31").await;
+    all_are_delivered(&database, &engine.sql).await;
+    engine.crash_and_restart().await;
+    engine.sql.run("INSERT INTO scans SELECT n, 4, repeat('x', n % 90) FROM generate_series(100, 20000) AS n").await;
+    all_are_delivered(&database, &engine.sql).await;
+    engine.sql.run("DELETE FROM scans WHERE id > 200 OR id = 32").await;
+    all_are_delivered(&database, &engine.sql).await;
+    assert_eq!(database.rows(versions).await, untouched);
+    let sql = &engine.sql;
+
+    println!("a row that breaks one view holds back all the tables");
+    let before = database.rows("SELECT count(*) FROM live.notes").await;
+    sql.run("INSERT INTO scans (id, hub) VALUES (0, 0)").await;
+    sql.fails_with("boards", "a row breaks view \"loads\": division by zero").await;
+    assert_eq!(database.rows("SELECT count(*) FROM live.notes").await, before);
+    sql.run("UPDATE scans SET id = -1 WHERE id = 0").await;
+    all_are_delivered(&database, sql).await;
+
+    println!("rows that somebody else has deleted come back, and so does a table");
+    database.run("DELETE FROM live.loads").await;
+    sql.run("DELETE FROM scans WHERE id = 2").await;
+    all_are_delivered(&database, sql).await;
+    database.run("DROP TABLE live.notes").await;
+    sql.run("DELETE FROM scans WHERE id = 3").await;
+    all_are_delivered(&database, sql).await;
+
+    println!("a view is replaced by one with another column");
+    sql.run(
+        "CREATE OR REPLACE MATERIALIZED VIEW notes AS SELECT hub, note, price, extra, at, id FROM scans WHERE id < 20",
+    )
+    .await;
+    database.is_delivered(sql, "notes", "hub note id").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_instance_whose_tables_another_has_claimed_writes_nothing() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    sql.run(SCHEMA).await;
+    sql.run(&create_sink(&database)).await;
+    all_are_delivered(&database, sql).await;
+
+    // This is the claim that a second instance makes. The constraint keeps the first from claiming the tables back.
+    let claim = "
+        UPDATE live.deltaflow_sink_progress SET instance = 0 WHERE table_name = 'loads';
+        ALTER TABLE live.deltaflow_sink_progress ADD CONSTRAINT claimed CHECK (table_name <> 'loads' OR instance = 0)";
+    database.run(claim).await;
+    sql.run("DELETE FROM scans").await;
+    sql.fails_with("boards", "claimed").await;
+    assert_eq!(database.rows("SELECT count(*) FROM live.notes").await, json!([["33"]]));
+    database.run("ALTER TABLE live.deltaflow_sink_progress DROP CONSTRAINT claimed").await;
+    all_are_delivered(&database, sql).await;
+}
