@@ -4,12 +4,17 @@
 //! large. Some work cannot be divided, such as the list that one group aggregates to. That reserves its memory first,
 //! from a part of the budget that the process's workers share. If it needs more than all of that part, its view fails.
 //!
+//! Such work can also take far longer than a turn should, so it may be [offloaded](Workspace::offload) to another thread.
+//!
 //! Invariant: a thread holds at most one reservation, and only while it computes one piece. So a worker that waits for
 //! room gets it soon, and whether a view fails does not depend on what other views are doing. See
 //! `journal/bounded-steps.md`.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use deltaflow_model::{Chunk, NARROW_ROW_BYTES, containment};
 use parking_lot::{Condvar, Mutex};
@@ -32,6 +37,13 @@ const MAX_RESERVABLE_BYTES: usize = 512 << 20;
 const FIXED_COPIES: usize = 6;
 /// Most of those copies share their long strings.
 const STRING_COPIES: usize = 3;
+/// How long a worker waits for offloaded work before it turns to other operators. It is half of a turn.
+const OFFLOAD_WAIT: Duration = Duration::from_millis(1);
+
+thread_local! {
+    /// Held while a worker's offloaded work runs. So a worker has no more of it under way than it could do itself.
+    static OFFLOAD_TURN: Arc<Mutex<()>> = Arc::default();
+}
 
 /// The part of a process's budget that work which cannot be divided reserves from.
 pub(crate) struct WorkingMemory {
@@ -63,6 +75,12 @@ pub(super) struct PieceAllowance<'a> {
     is_divisible: bool,
     pub(super) taken_bytes: usize,
     reservation: Option<Reservation<'a>>,
+}
+
+/// Work that another thread is doing. If this is dropped before the work has begun, it never does.
+pub(super) struct Offloaded<T> {
+    outcome: mpsc::Receiver<thread::Result<Result<T, String>>>,
+    _interest: Arc<()>,
 }
 
 /// The error that asks for a batch of groups to be divided.
@@ -132,6 +150,31 @@ impl Workspace {
         PieceAllowance { workspace: self, purpose, is_divisible: false, taken_bytes: 0, reservation: None }
     }
 
+    /// An allowance that reserves nothing, and refuses what would need a reservation.
+    pub(super) fn small_allowance(&self, purpose: &'static str) -> PieceAllowance<'_> {
+        PieceAllowance { is_divisible: true, ..self.allowance(purpose) }
+    }
+
+    /// Starts `work` on a thread of its own, with a workspace of its own, so that the worker can run other operators.
+    pub(super) fn offload<T: Send + 'static>(&self, work: impl FnOnce(Self) -> T + Send + 'static) -> Offloaded<T> {
+        let memory = Arc::clone(&self.memory);
+        let turn = OFFLOAD_TURN.with(Arc::clone);
+        let interest = Arc::new(());
+        let is_wanted = Arc::downgrade(&interest);
+        let (finish, outcome) = mpsc::channel();
+        let run = move || {
+            let _turn = turn.lock();
+            if is_wanted.strong_count() > 0 {
+                let work = || containment::contain(|| work(Self::new(&memory, &Rc::default())));
+                let _ = finish.send(catch_unwind(AssertUnwindSafe(work)));
+            }
+        };
+        if let Err(error) = thread::Builder::new().name("offload".into()).spawn(run) {
+            containment::escalate(format!("cannot start a thread: {error}"));
+        }
+        Offloaded { outcome, _interest: interest }
+    }
+
     /// Applies `work` lazily to batches of the groups of `changes`, in order, halving each batch that is too large.
     ///
     /// `work` must change no state until it has taken all that it needs from its allowance, since it may be called
@@ -153,11 +196,18 @@ impl Workspace {
                 if let Ok(output) = work(&batch, &mut allowance) {
                     return Some(output);
                 }
-                let middle = batch.rows_of(batch.len() / 2).start;
-                let halves = [middle..batch.rows.len(), 0..middle];
-                waiting.extend(halves.map(|rows| format.groups(format.as_sorted(batch.rows.slice(rows)))));
+                waiting.extend(halves(&format, &batch));
             }
         }))
+    }
+}
+
+impl<T> Offloaded<T> {
+    /// Waits a moment for the result. If the work has failed, the caller fails in the same way.
+    pub(super) fn poll(&self) -> Option<T> {
+        let outcome = self.outcome.recv_timeout(OFFLOAD_WAIT).ok()?;
+        let contained = outcome.unwrap_or_else(|escalation| resume_unwind(escalation));
+        Some(contained.unwrap_or_else(|reason| containment::fail(reason)))
     }
 }
 
@@ -228,6 +278,12 @@ impl PieceAllowance<'_> {
             }
         }
     }
+}
+
+/// The second half and the first half of a `batch` of several groups, in the order in which to push them on a stack.
+pub(super) fn halves(format: &RunFormat, batch: &Groups) -> [Groups; 2] {
+    let middle = batch.rows_of(batch.len() / 2).start;
+    [middle..batch.rows.len(), 0..middle].map(|rows| format.groups(format.as_sorted(batch.rows.slice(rows))))
 }
 
 /// The memory that working on some rows takes, given the size of their fixed-width parts and of their long strings.

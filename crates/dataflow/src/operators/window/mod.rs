@@ -13,7 +13,8 @@
 //!
 //! A time's changes are sorted first, and each group is swept once from its first change onwards. A stretch that has
 //! grown long is *cut*: the rows up to the cut are revised, and the next piece goes on from there. So a group of any size
-//! takes bounded memory, unless single frames are large.
+//! takes bounded memory, unless single frames are large. A stretch with such frames is revised on another thread, and
+//! the revision is applied in pieces.
 
 mod folds;
 mod stretch;
@@ -31,8 +32,9 @@ use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
 use self::stretch::Stretch;
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
-use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
+use super::workspace::{BatchTooLarge, Offloaded, PieceAllowance, Workspace, halves};
 use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces};
+use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, Groups, RowMark, RunFormat, Snapshot};
 
 /// What the operator reserves memory for.
@@ -53,21 +55,23 @@ const IS_END: [i64; 2] = [1, 2];
 
 pub(super) struct WindowOperator {
     windows: Rc<Windows>,
+    /// The rows, with the values of the functions.
+    state: Arrangement,
     /// The changes at the current time.
     changes: SortBuffer,
 }
 
-/// The functions, and the state that holds their values.
+/// The functions. They read snapshots of the state and never change it, so any thread can compute them.
 struct Windows {
     framing: Framing,
     input: Arc<RunFormat>,
-    state: Arrangement,
     workspace: Workspace,
 }
 
 /// The work for one time, which is done as the output is read.
 struct Sweep {
     windows: Rc<Windows>,
+    state: Arrangement,
     time: CommitTime,
     /// The changes that have not been looked at yet, in ascending pieces.
     unread: Pieces,
@@ -75,10 +79,14 @@ struct Sweep {
     has_several_pieces: bool,
     /// The rest of a piece whose first group belonged to the piece before.
     leftover: Option<Chunk>,
-    /// The output for the groups of the last piece that are recomputed whole.
-    small_groups: Pieces,
+    /// The batches of groups of the last piece that are to be recomputed whole, with the next one last.
+    small_groups: Vec<Groups>,
     /// The other groups of the last piece.
     large_groups: VecDeque<GroupSweep>,
+    /// A group that another thread is revising, and the revision that it will give.
+    offloaded: Option<Offloaded<(GroupSweep, Chunk)>>,
+    /// The rest of that revision, which must be applied before the state is read again.
+    unapplied: Pieces,
 }
 
 /// The progress through one group.
@@ -113,7 +121,7 @@ impl WindowOperator {
         let input = &layouts[..layouts.len() - BOOKKEEPING.len() - framing.calls.len()];
         let input = Arc::new(RunFormat::new(input, &framing.group, &framing.order));
         let changes = SortBuffer::new(&input, &workspace);
-        Self { windows: Rc::new(Windows { framing: framing.clone(), input, state: state.clone(), workspace }), changes }
+        Self { windows: Rc::new(Windows { framing: framing.clone(), input, workspace }), state: state.clone(), changes }
     }
 }
 
@@ -127,12 +135,15 @@ impl PhysicalOperator for WindowOperator {
         self.changes.push(first_input(&changes));
         in_bounded_pieces(Sweep {
             windows: Rc::clone(&self.windows),
+            state: self.state.clone(),
             time,
             has_several_pieces: self.changes.has_spilled(),
             unread: self.changes.drain(),
             leftover: None,
-            small_groups: Box::new(std::iter::empty()),
+            small_groups: Vec::new(),
             large_groups: VecDeque::new(),
+            offloaded: None,
+            unapplied: Box::new(std::iter::empty()),
         })
     }
 
@@ -146,8 +157,19 @@ impl Iterator for Sweep {
     type Item = Chunk;
 
     fn next(&mut self) -> Option<Chunk> {
-        if let Some(output) = self.small_groups.next() {
-            return Some(output);
+        if let Some(offloaded) = &self.offloaded {
+            if let Some((group, revision)) = offloaded.poll() {
+                self.offloaded = None;
+                self.unapplied = Box::new(revision.pieces(PIECE_WEIGHT));
+                self.put_back(group);
+            }
+            return Some(Chunk::empty(&[]));
+        }
+        if let Some(revision) = self.unapplied.next() {
+            return Some(self.apply(&revision));
+        }
+        if let Some(batch) = self.small_groups.pop() {
+            return Some(self.revise_small_groups(batch));
         }
         if self.large_groups.iter().any(|group| !group.needs_changes()) {
             return Some(self.revise_large_groups());
@@ -166,10 +188,10 @@ impl Iterator for Sweep {
 impl Sweep {
     /// Divides a piece of the changes between the small and the large groups.
     fn divide(&mut self, piece: &Chunk) {
-        let Windows { input, state, workspace, .. } = &*self.windows;
+        let Windows { input, workspace, .. } = &*self.windows;
         let changes = by_key(input, piece);
         let mut small = Vec::new();
-        for (group, size) in state.latest().updates(&changes).into_iter().enumerate() {
+        for (group, size) in self.state.latest().updates(&changes).into_iter().enumerate() {
             let rows = changes.rows_of(group);
             let is_open = self.has_several_pieces && group + 1 == changes.len();
             // Groups that are small compared with their changes are recomputed whole, many at once.
@@ -177,49 +199,88 @@ impl Sweep {
                 small.extend(rows.map(|row| row as u32));
                 continue;
             }
-            self.large_groups.push_back(GroupSweep {
-                key: changes.select(&[group as u32]),
-                changes: changes.rows.slice(rows),
-                is_open,
-                reach: [FIRST_REACH; 2],
-                wanted_weight: workspace.piece_weight(),
-            });
+            self.large_groups.push_back(GroupSweep::new(&changes, group, is_open, workspace));
         }
-        let small = input.groups(input.as_sorted(changes.rows.gather(&small)));
-        let windows = Rc::clone(&self.windows);
-        let time = self.time;
-        self.small_groups = workspace.in_batches(input, small, PURPOSE, move |changes, allowance| {
-            Ok(windows.apply(time, &windows.revise_wholly(changes, allowance)?))
-        });
+        self.small_groups.push(input.groups(input.as_sorted(changes.rows.gather(&small))));
+    }
+
+    /// Recomputes a `batch` of groups whole if it is small enough, and otherwise divides it.
+    fn revise_small_groups(&mut self, batch: Groups) -> Chunk {
+        let Windows { input, workspace, .. } = &*self.windows;
+        match self.windows.revise_wholly(&self.state.latest(), &batch, &mut workspace.small_allowance(PURPOSE)) {
+            Ok(revision) => return self.apply(&revision),
+            Err(BatchTooLarge) if batch.len() > 1 => self.small_groups.extend(halves(input, &batch)),
+            // The group has few rows, but they are wide or have many copies.
+            Err(BatchTooLarge) => self.large_groups.push_back(GroupSweep::new(&batch, 0, false, workspace)),
+        }
+        Chunk::empty(&[])
     }
 
     /// Revises one stretch in each of as many large groups as make a piece.
     fn revise_large_groups(&mut self) -> Chunk {
-        let windows = &self.windows;
-        let state = windows.state.latest();
-        let mut allowance = windows.workspace.allowance(PURPOSE);
+        let windows = Rc::clone(&self.windows);
+        let state = self.state.latest();
+        let mut allowance = windows.workspace.small_allowance(PURPOSE);
         let mut revisions = vec![Chunk::empty(&state.format().layouts)];
         let mut spent_bytes = 0;
         // A group comes once at most, since its next stretch must be read from the state that this one leaves.
         for _ in 0..self.large_groups.len() {
             let mut group = self.large_groups.pop_front().expect("the groups were counted");
             if !group.needs_changes() && !group.changes.is_empty() {
-                let revision = windows.revise_near(&state, &mut group, &mut allowance);
-                revisions.push(revision.expect("the allowance is not divisible"));
+                let Ok(revision) = windows.revise_near(&state, &mut group, &mut allowance) else {
+                    self.offload(state, group);
+                    break;
+                };
+                revisions.push(revision);
                 spent_bytes += allowance.taken_bytes + STRETCH_BYTES;
             }
-            if group.is_open || !group.changes.is_empty() {
-                self.large_groups.push_back(group);
-            }
+            self.put_back(group);
             if spent_bytes >= windows.workspace.batch_bytes() / 2 {
                 break;
             }
         }
-        windows.apply(self.time, &Chunk::concat(&revisions))
+        self.apply(&Chunk::concat(&revisions))
+    }
+
+    /// Has another thread revise the next stretch of a `group`, however long it is.
+    fn offload(&mut self, state: Snapshot, mut group: GroupSweep) {
+        let framing = self.windows.framing.clone();
+        let input = Arc::clone(&self.windows.input);
+        self.offloaded = Some(self.windows.workspace.offload(move |workspace| {
+            let windows = Windows { framing, input, workspace };
+            let mut allowance = windows.workspace.allowance(PURPOSE);
+            let revision = windows.revise_near(&state, &mut group, &mut allowance);
+            // Sorting cancels the rows that have not changed, and puts each new row in the piece of the old one.
+            let revision = state.format().sort(&revision.expect("the allowance is not divisible"));
+            (group, revision.rows)
+        }));
+    }
+
+    /// Keeps a `group` for another turn, unless it is finished.
+    fn put_back(&mut self, group: GroupSweep) {
+        if group.is_open || !group.changes.is_empty() {
+            self.large_groups.push_back(group);
+        }
+    }
+
+    /// Applies `revision` to the state, and returns the changes to the output.
+    fn apply(&self, revision: &Chunk) -> Chunk {
+        output(&self.state.apply(self.time, revision), self.windows.framing.calls.len()).consolidate()
     }
 }
 
 impl GroupSweep {
+    /// Begins on one `group` of `changes`.
+    fn new(changes: &Groups, group: usize, is_open: bool, workspace: &Workspace) -> Self {
+        Self {
+            key: changes.select(&[group as u32]),
+            changes: changes.rows.slice(changes.rows_of(group)),
+            is_open,
+            reach: [FIRST_REACH; 2],
+            wanted_weight: workspace.piece_weight(),
+        }
+    }
+
     fn needs_changes(&self) -> bool {
         self.is_open && self.changes.weight() < self.wanted_weight
     }
@@ -236,14 +297,14 @@ impl GroupSweep {
 }
 
 impl Windows {
-    /// Applies `revision` to the state, and returns the changes to the output.
-    fn apply(&self, time: CommitTime, revision: &Chunk) -> Chunk {
-        output(&self.state.apply(time, revision), self.framing.calls.len()).consolidate()
-    }
-
     /// Recomputes every group that `changes` touch, and returns the changes to the state.
-    fn revise_wholly(&self, changes: &Groups, allowance: &mut PieceAllowance<'_>) -> Result<Chunk, BatchTooLarge> {
-        let old = allowance.lookup(&self.state.latest(), changes)?.rows;
+    fn revise_wholly(
+        &self,
+        state: &Snapshot,
+        changes: &Groups,
+        allowance: &mut PieceAllowance<'_>,
+    ) -> Result<Chunk, BatchTooLarge> {
+        let old = allowance.lookup(state, changes)?.rows;
         let stretch = self.changed(&old, &changes.rows, [false; 2], allowance)?;
         Ok(Chunk::concat(&[old.negate(), stretch.state(0..stretch.len(), None)]))
     }

@@ -123,3 +123,20 @@ fn a_long_string_that_is_the_value_of_many_frames_is_stored_once() {
         assert!(Chunk::new(vec![values], vec![1; ROWS]).heap_bytes() < 2 * long.len(), "{fold:?} made copies");
     }
 }
+
+#[test]
+fn the_worker_does_not_wait_for_a_stretch_with_large_frames() {
+    const ROWS: i64 = 50_000;
+    let framing = framing(vec![Framed { fold: Fold::Sum(2), start: Edge::Rows(0), end: Edge::Unbounded }]);
+    let mut operator = operator(&framing, 64 << 20);
+    let workspace = operator.windows.workspace.clone();
+    let changes = chunk((0..ROWS).map(|row| ([0, row, 1], 1)));
+
+    // While all the working memory is taken, the stretch cannot be revised. The operator still yields.
+    let reservation = workspace.reserve(workspace.limit_bytes(), PURPOSE);
+    let mut pieces = operator.step(CommitTime(1), vec![vec![changes]]);
+    pieces.by_ref().take(100).for_each(drop);
+    assert!(pieces.next().is_some_and(|piece| piece.is_empty()));
+    drop(reservation);
+    assert!(pieces.any(|piece| !piece.is_empty()));
+}
