@@ -127,7 +127,7 @@ impl ShardFetcher {
             leader.client.stream(&WorkerRequest::Collect { to: self.exchange.place().shard, build, after }).await?;
         loop {
             match responses.next().await? {
-                Some(WorkerResponse::Message(message)) => self.exchange.deliver(message),
+                Some(WorkerResponse::Message(message)) => self.exchange.deliver(message).await,
                 Some(WorkerResponse::Saved { through, caught_up }) => {
                     leader.note(through, caught_up);
                     self.note_saved(&leader, through);

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::nonce;
 
-const FRAGMENT_BYTES: usize = 1 << 20;
+/// A connection queues up to 16 messages at each end, so a tick waits behind some 8 MiB of fragments.
+const FRAGMENT_BYTES: usize = 256 << 10;
 
 /// An encoded exchange message, a fragment of a large one, or a heartbeat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +32,8 @@ pub(super) enum MessageKind {
     Heartbeat {
         punctual_views: usize,
     },
+    /// A fragment of a [bulk](ExchangeMessage::is_bulk) message, which other messages overtake.
+    Bulk(Fragment),
 }
 
 /// Identifies one fragment of a large exchange message.
@@ -52,6 +55,10 @@ impl OutboxMessage {
         size_of::<Self>() + self.bytes.len()
     }
 
+    pub(super) fn is_bulk(&self) -> bool {
+        matches!(self.kind, MessageKind::Bulk(_))
+    }
+
     pub(super) fn heartbeat(from: usize, time: CommitTime, punctual_views: usize) -> Self {
         Self { from, time, kind: MessageKind::Heartbeat { punctual_views }, bytes: Bytes::new() }
     }
@@ -65,7 +72,7 @@ impl Reassembly {
         let OutboxMessage { time, kind, bytes, .. } = Some(message).filter(|message| message.time >= needed_from)?;
         let Fragment { message_id, number, of } = match kind {
             MessageKind::Whole => return Some(vec![bytes]),
-            MessageKind::Fragment(fragment) => fragment,
+            MessageKind::Fragment(fragment) | MessageKind::Bulk(fragment) => fragment,
             MessageKind::Heartbeat { .. } => return None,
         };
         let fragments = self.0.entry((time, message_id)).or_default();
@@ -77,16 +84,21 @@ impl Reassembly {
 
 pub(super) fn write(message: &ExchangeMessage) -> Vec<OutboxMessage> {
     let bytes = postcard::to_stdvec(message).expect("an exchange message is plain data");
-    split(message.from, message.time, &bytes.into_boxed_slice().into())
+    split(message.from, message.time, &bytes.into_boxed_slice().into(), message.is_bulk())
 }
 
-pub(super) fn split(from: usize, time: CommitTime, bytes: &Bytes) -> Vec<OutboxMessage> {
+pub(super) fn split(from: usize, time: CommitTime, bytes: &Bytes, is_bulk: bool) -> Vec<OutboxMessage> {
     let of = bytes.len().div_ceil(FRAGMENT_BYTES);
     let id = nonce();
+    let kind = |fragment| match of {
+        _ if is_bulk => MessageKind::Bulk(fragment),
+        1 => MessageKind::Whole,
+        _ => MessageKind::Fragment(fragment),
+    };
     let message = |(number, fragment)| OutboxMessage {
         from,
         time,
-        kind: if of == 1 { MessageKind::Whole } else { MessageKind::Fragment(Fragment { message_id: id, number, of }) },
+        kind: kind(Fragment { message_id: id, number, of }),
         bytes: bytes.slice_ref(fragment),
     };
     bytes.chunks(FRAGMENT_BYTES).enumerate().map(message).collect()

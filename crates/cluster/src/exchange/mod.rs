@@ -4,6 +4,9 @@
 //! either replica of the sender, in any order. A replica that restarts asks again for all messages after its
 //! checkpoint.
 //!
+//! A new view may send a whole table, faster than the receiver can store it. Those *bulk* messages have an outbox of
+//! their own, and are sent only when no other message is waiting, and only as fast as the receiver takes them in.
+//!
 //! Invariant: a message is kept until its receiver has released it, even across restarts, since checkpoints include the
 //! outbox. So each shard takes its checkpoints independently, and no failure makes another shard roll back.
 
@@ -14,22 +17,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{ExchangeMessage, Inbox, MemoryBudget};
+use deltaflow_dataflow::{BufferPool, ExchangeMessage, Inbox, MemoryBudget};
 use deltaflow_ir::Place;
 use deltaflow_log::flow_control::OtherShards;
 use deltaflow_model::CommitTime;
 use deltaflow_model::containment::escalate;
+use futures::stream::{self, PollNext};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 pub(crate) use self::message::OutboxMessage;
 use self::message::{MessageKind, Reassembly};
 pub(crate) use self::outbox::{ChunkMessages, OutboxChunk, OutboxSnapshot};
-use self::outbox::{ExchangeOutbox, UnreadMessages};
+use self::outbox::{ExchangeOutbox, OutboxCursor, UnreadMessages};
 
 /// How often a shard tells the owner shards how far it has got, in commit time.
 pub(crate) const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
+/// How many bulk messages, of up to some 8 MiB each, may wait for the engine. One is decoded while the other is stored.
+const BULK_MESSAGES_AT_ONCE: usize = 2;
 
 /// One replica's outbox and inbox for exchange with other shards. Clones refer to the same endpoint.
 #[derive(Clone)]
@@ -37,10 +43,12 @@ pub(crate) struct ExchangeEndpoint(Arc<EndpointState>);
 
 struct EndpointState {
     place: Place,
-    outbox: Mutex<ExchangeOutbox>,
+    /// The outbox for ordinary messages, and then the one for bulk.
+    outboxes: [Mutex<ExchangeOutbox>; 2],
     /// For each destination shard, wakes the streams that wait for its next message.
     queued: Vec<Notify>,
     inbox: Mutex<Inbox>,
+    bulk_permits: Arc<Semaphore>,
     reassembly: Mutex<Reassembly>,
     /// The latest heartbeat from each shard: its time, and how many of its views are keeping up.
     heartbeats: Mutex<Vec<(CommitTime, usize)>>,
@@ -75,11 +83,27 @@ impl ExchangeEndpoint {
         after: CommitTime,
     ) -> Result<impl Stream<Item = OutboxMessage> + use<>, TooOld> {
         self.progress(|_| true).await;
-        let cursor = self.0.outbox.lock().cursor(to, after)?;
-        let batches = futures::stream::unfold((self.0.clone(), cursor), move |(state, mut cursor)| async move {
+        let [ordinary, bulk] = [0, 1].map(|outbox| {
+            let cursor = self.0.outboxes[outbox].lock().cursor(to, after)?;
+            // Each stream marks its end, so that the other ends with it.
+            Ok(self.read_outbox(outbox, cursor, to, after).map(Some).chain(stream::iter([None])))
+        });
+        let both = stream::select_with_strategy(ordinary?, bulk?, |(): &mut ()| PollNext::Left);
+        Ok(both.scan((), |(), message| std::future::ready(message)))
+    }
+
+    /// Streams the messages of one outbox from a `cursor`, which was made for the shard `to` and the time `after`.
+    fn read_outbox(
+        &self,
+        outbox: usize,
+        cursor: OutboxCursor,
+        to: usize,
+        after: CommitTime,
+    ) -> impl Stream<Item = OutboxMessage> + use<> {
+        let batches = stream::unfold((self.0.clone(), cursor), move |(state, mut cursor)| async move {
             let unread = loop {
                 let queued = state.queued[to].notified();
-                let next = state.outbox.lock().next(&mut cursor).ok()?;
+                let next = state.outboxes[outbox].lock().next(&mut cursor).ok()?;
                 match next {
                     Some(unread) => break unread,
                     None => queued.await,
@@ -91,9 +115,9 @@ impl ExchangeEndpoint {
                 // replica.
                 UnreadMessages::Sealed { .. } => tokio::task::spawn_blocking(move || unread.read(after)).await.ok()?,
             };
-            Some((futures::stream::iter(messages), (state, cursor)))
+            Some((stream::iter(messages), (state, cursor)))
         });
-        Ok(batches.flatten())
+        batches.flatten()
     }
 
     /// Waits for the replica to open, and returns its build. Messages may pass only between shards of the same build.
@@ -107,17 +131,24 @@ impl ExchangeEndpoint {
     }
 
     /// Takes in a message from another shard. Duplicates, and messages that are no longer needed, do no harm.
-    pub(crate) fn deliver(&self, message: OutboxMessage) {
+    /// A bulk message waits here until the engine has room for it.
+    pub(crate) async fn deliver(&self, message: OutboxMessage) {
         if let MessageKind::Heartbeat { punctual_views } = message.kind
             && let Some(latest) = self.0.heartbeats.lock().get_mut(message.from)
         {
             *latest = (message.time, punctual_views).max(*latest);
         }
         let needed_from = self.0.progress.borrow().map(|progress| progress.received_before).unwrap_or_default();
+        let is_bulk = message.is_bulk();
         let Some(fragments) = self.0.reassembly.lock().join(message, needed_from) else { return };
         let is_large = fragments.len() > 1;
         let inbox = self.0.inbox.lock().clone();
-        let open = move || message::open(&fragments).into_iter().for_each(|message| inbox.put(message));
+        let permit = if is_bulk { self.0.bulk_permits.clone().acquire_owned().await.ok() } else { None };
+        let open = move || {
+            if let Some(message) = message::open(&fragments) {
+                inbox.put_with_permit(message, permit);
+            }
+        };
         if is_large { drop(tokio::task::spawn_blocking(open)) } else { open() }
     }
 
@@ -130,7 +161,7 @@ impl ExchangeEndpoint {
 
     /// Frees the messages for the shard `to` up to the time `through`, which none of its replicas will ask for again.
     pub(crate) fn release(&self, to: usize, through: CommitTime) {
-        self.0.outbox.lock().release(to, through);
+        self.0.outboxes.iter().for_each(|outbox| outbox.lock().release(to, through));
     }
 }
 
@@ -138,11 +169,13 @@ impl ExchangeEndpoint {
 impl ExchangeEndpoint {
     pub(crate) fn new(place: Place, memory: &Arc<MemoryBudget>) -> Self {
         let shards = place.sharding.shards();
+        let pool = BufferPool::for_shard_exchange(memory);
         Self(Arc::new(EndpointState {
             place,
-            outbox: Mutex::new(ExchangeOutbox::new(shards, memory)),
+            outboxes: [(); 2].map(|()| Mutex::new(ExchangeOutbox::new(shards, &pool))),
             queued: std::iter::repeat_with(Notify::new).take(shards).collect(),
             inbox: Mutex::default(),
+            bulk_permits: Arc::new(Semaphore::new(BULK_MESSAGES_AT_ONCE)),
             reassembly: Mutex::default(),
             heartbeats: Mutex::new(vec![Default::default(); shards]),
             saved: Mutex::default(),
@@ -156,7 +189,10 @@ impl ExchangeEndpoint {
 
     /// Restores the outbox that a checkpoint `kept`, and begins to accept messages of the time `first` and later.
     pub(crate) fn open(&self, build: Build, inbox: Inbox, kept: OutboxSnapshot, first: CommitTime) {
-        self.0.outbox.lock().restore(kept);
+        let (bulk, ordinary) = kept.chunks.into_iter().partition(|chunk| chunk.is_bulk);
+        for (outbox, chunks) in self.0.outboxes.iter().zip([ordinary, bulk]) {
+            outbox.lock().restore(OutboxSnapshot { released: kept.released.clone(), chunks });
+        }
         *self.0.inbox.lock() = inbox;
         self.0.progress.send_replace(Some(ExchangeProgress {
             build,
@@ -168,7 +204,8 @@ impl ExchangeEndpoint {
     /// Queues a message for the shard `to`. If there is no room, the engine fails, and the other replica carries on.
     pub(crate) fn send(&self, to: usize, message: &ExchangeMessage) {
         self.enqueue(to, message::write(message));
-        if self.0.outbox.lock().is_overdrawn() {
+        // The two outboxes share their memory.
+        if self.0.outboxes[0].lock().is_overdrawn() {
             escalate("the messages that other shards have yet to checkpoint fit neither in memory nor on disk");
         }
     }
@@ -233,11 +270,16 @@ impl ExchangeEndpoint {
 
     /// Takes a snapshot of the outbox for a checkpoint.
     pub(crate) fn kept(&self) -> OutboxSnapshot {
-        self.0.outbox.lock().kept()
+        // Ordinary messages are released first, so with both locks held their times of release hold for the bulk too.
+        let [mut ordinary, mut bulk] = self.0.outboxes.each_ref().map(Mutex::lock);
+        let mut kept = ordinary.kept();
+        kept.chunks.extend(bulk.kept().chunks);
+        kept
     }
 
     fn enqueue(&self, to: usize, messages: Vec<OutboxMessage>) {
-        self.0.outbox.lock().extend(to, messages);
+        let is_bulk = messages.iter().any(OutboxMessage::is_bulk);
+        self.0.outboxes[usize::from(is_bulk)].lock().extend(to, messages);
         self.0.queued[to].notify_waiters();
     }
 

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use deltaflow_dataflow::{Buffer, BufferPool, MemoryBudget, Spillable};
+use deltaflow_dataflow::{Buffer, BufferPool, Spillable};
 use deltaflow_model::CommitTime;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,8 @@ pub(super) struct ExchangeOutbox {
 pub(crate) struct OutboxChunk {
     /// For each destination shard, how many messages there are and the latest of their times.
     summary: Vec<(usize, CommitTime)>,
+    /// Whether the messages are bulk. A chunk has only one kind.
+    pub(super) is_bulk: bool,
     messages: Arc<Buffer<ChunkMessages>>,
 }
 
@@ -66,9 +68,9 @@ pub(super) enum UnreadMessages {
 }
 
 impl ExchangeOutbox {
-    pub(super) fn new(shards: usize, memory: &Arc<MemoryBudget>) -> Self {
+    pub(super) fn new(shards: usize, pool: &Arc<BufferPool<ChunkMessages>>) -> Self {
         Self {
-            pool: BufferPool::for_shard_exchange(memory),
+            pool: Arc::clone(pool),
             sealed: VecDeque::new(),
             open: vec![Vec::new(); shards],
             open_bytes: 0,
@@ -175,7 +177,8 @@ impl OutboxChunk {
     pub(crate) fn new(messages: ChunkMessages, pool: &Arc<BufferPool<ChunkMessages>>) -> Arc<Self> {
         let latest = |messages: &[OutboxMessage]| messages.iter().map(|message| message.time).max().unwrap_or_default();
         let summary = messages.0.iter().map(|messages| (messages.len(), latest(messages))).collect();
-        Arc::new(Self { summary, messages: pool.hold(messages) })
+        let is_bulk = messages.0.iter().flatten().any(OutboxMessage::is_bulk);
+        Arc::new(Self { summary, is_bulk, messages: pool.hold(messages) })
     }
 
     /// The chunk's messages, which are read from disk if they were spilled.

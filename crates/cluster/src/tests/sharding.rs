@@ -40,7 +40,7 @@ impl Layers {
                     let messages = sender.outgoing(to, reader.wanted_after().await).await;
                     let mut messages = pin!(messages.expect("what isn't released is kept"));
                     while let Some(message) = messages.next().await {
-                        reader.deliver(message);
+                        reader.deliver(message).await;
                         sender.release(to, reader.saved(sender.build().await));
                     }
                 }

@@ -55,8 +55,8 @@ pub(crate) enum CollectorEvent {
         node: NodeId,
         batch: u64,
     },
-    /// A message from another shard.
-    Message(ExchangeMessage),
+    /// A message from another shard, and something to drop once it has been taken in.
+    Message(ExchangeMessage, #[serde(skip)] Option<Box<dyn Send>>),
 }
 
 /// What the collector needs to know about a view that has just been installed.

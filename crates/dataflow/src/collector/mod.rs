@@ -167,7 +167,7 @@ impl Collector {
                 exchanges.into_iter().for_each(|node| self.router.remove(ExchangeChannel::Node(node)));
             }
             CollectorEvent::ImportHasRoom { node, batch } => self.router.acknowledge(node, batch),
-            CollectorEvent::Message(message) => self.router.take(message),
+            CollectorEvent::Message(message, _permit) => self.router.take(message),
             CollectorEvent::Rows { sink, time, rows } => {
                 self.work_for(sink, |collector| collector.hold(sink, time, rows))
             }

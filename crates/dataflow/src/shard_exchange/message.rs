@@ -60,6 +60,13 @@ pub(crate) struct ReceivedPayload {
     pub(crate) errors: Vec<Packed>,
 }
 
+impl ExchangeMessage {
+    /// Whether the message is a part of a large payload that was sent ahead of the rest.
+    pub fn is_bulk(&self) -> bool {
+        self.payloads.iter().any(|(_, payload)| payload.part.is_some_and(|part| !part.is_last))
+    }
+}
+
 impl ChannelPayload {
     pub(crate) fn new(rows: Vec<Packed>, errors: Vec<Packed>) -> Self {
         Self { rows, errors, part: None }
