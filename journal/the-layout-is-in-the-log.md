@@ -17,7 +17,7 @@ restored log takes the layout of whoever writes its first tick. The greeting kee
 refused, and keeps one wrong sequencer from writing the first tick of a new cluster. The reason comes from the witnesses' health port,
 whose greeting leaves the layout out.
 
-Since each tick states the layout that is in force, a later tick can state another. Today no sequencer writes such a tick.
+Since each tick states the layout that is in force, a later tick can state another. [Changing stores](changing-stores.md) does so.
 
 The list of workers can't be part of the layout, since it changes while the cluster runs. Its order decides each worker's squad, so the
 greeting to a worker names that worker. The URLs of an etcd that the user runs are left out, because its members may be replaced and the

@@ -48,6 +48,12 @@ fn a_cluster_recovers_from_damaged_and_missing_files_of_state() {
 }
 
 #[test]
+fn a_cluster_changes_its_shards_stores_and_etcd_nodes_amid_failures() {
+    let faults = ["reshard", "replace-store", "move-etcd"].map(String::from).into();
+    keeps_its_promises(Options { faults, isolate: can_isolate(), seconds: 60, ..options(Shape::Shards, 14) });
+}
+
+#[test]
 fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
     keeps_its_promises(Options { faults: vec!["clock-jump".to_owned()], seconds: 0, ..options(Shape::Serve, 9) });
 }

@@ -128,7 +128,7 @@ impl Catalog {
 impl Catalog {
     /// The purges that were applied after the catalog `earlier`, oldest first.
     pub fn purges_since(&self, earlier: &Self) -> impl Iterator<Item = &Arc<Purge>> {
-        self.purges.range(earlier.build.number + 1..).map(|(_, purge)| purge)
+        self.purges.range(earlier.restarts + 1..).map(|(_, purge)| purge)
     }
 
     /// Rewrites `batches`, which were written under the catalog `earlier`, to leave out the rows purged since then.
@@ -151,8 +151,8 @@ impl Catalog {
     /// purged table restart under new ids, and the ad-hoc queries that read it end.
     pub(crate) fn purge(&mut self, purge: &Arc<Purge>) {
         self.renew_views_keeping_suspensions(&purge.table.name);
-        self.build.number += 1;
-        Arc::make_mut(&mut self.purges).insert(self.build.number, purge.clone());
+        self.restarts += 1;
+        Arc::make_mut(&mut self.purges).insert(self.restarts, purge.clone());
         Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|table| table != purge.table.id));
     }
 }

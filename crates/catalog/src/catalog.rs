@@ -29,8 +29,11 @@ pub struct Catalog {
     /// The reason for each suspended view.
     pub(crate) suspensions: Arc<BTreeMap<ViewId, String>>,
     pub(crate) ad_hoc_queries: Arc<BTreeMap<ViewId, Arc<AdHocQuery>>>,
-    pub(crate) build: Build,
-    /// Each purge of a table that still exists, by the number of the build that it began.
+    /// How many times every pool of workers has had to start again, for a purge or a restore.
+    pub(crate) restarts: u64,
+    /// For each pool of workers that has started again on its own account, how often it has and from which base.
+    pub(crate) rebuilds: Arc<BTreeMap<usize, (u64, u64)>>,
+    /// Each purge of a table that still exists, by the value that it gave to `restarts`.
     pub(crate) purges: Arc<BTreeMap<u64, Arc<Purge>>>,
     /// Connectors by name. Their names are separate from those of tables and views.
     pub(crate) connectors: Arc<BTreeMap<String, Arc<Connector>>>,
@@ -41,11 +44,13 @@ pub struct Catalog {
     pub(crate) replanning: Arc<BTreeMap<ViewId, ViewId>>,
 }
 
-/// One start of all the shards from the log's table files. The first build starts from the beginning of the log.
+/// One start of all the shards of a pool of workers from the log's table files. The first build starts from the beginning of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Build {
-    /// How many builds came before this one.
-    pub number: u64,
+    /// How many earlier builds were ended for all pools, by a purge or a restore.
+    pub restarts: u64,
+    /// How many earlier builds were ended for this pool alone.
+    pub rebuilds: u64,
     /// The index of the first tick that the table files do not include.
     pub base: u64,
 }
@@ -117,9 +122,16 @@ impl Catalog {
         self.connectors.get(name)
     }
 
-    /// The build that shards must be running at this version.
-    pub fn build(&self) -> Build {
-        self.build
+    /// The build that the shards of this `pool` of workers must be running at this version.
+    pub fn build(&self, pool: usize) -> Build {
+        let (rebuilds, base) = self.rebuilds.get(&pool).copied().unwrap_or_default();
+        Build { restarts: self.restarts, rebuilds, base }
+    }
+
+    /// Has every pool of workers start again from the beginning of the log, as it must in a log that has been restored.
+    pub fn restart_builds(&mut self) {
+        self.restarts += 1;
+        self.rebuilds = Arc::default();
     }
 
     /// The roles and tokens.

@@ -40,8 +40,10 @@ pub enum Edit {
     StartQuery(ViewId, Arc<AdHocQuery>),
     /// Ends the ad-hoc query with this id, if it is still running.
     EndQuery(ViewId),
-    /// Begins the next [`Build`].
+    /// Begins the next [`Build`] of one pool of workers.
     Rebuild {
+        /// The pool, which is known by the number of its first worker.
+        pool: usize,
         /// The new [`Build::base`].
         base: u64,
     },
@@ -116,7 +118,10 @@ impl Catalog {
             }
             Edit::StartQuery(..) => {}
             Edit::EndQuery(id) => drop(Arc::make_mut(&mut self.ad_hoc_queries).remove(id)),
-            Edit::Rebuild { base } => self.build = Build { number: self.build.number + 1, base: *base },
+            Edit::Rebuild { pool, base } => {
+                let Build { rebuilds, .. } = self.build(*pool);
+                Arc::make_mut(&mut self.rebuilds).insert(*pool, (rebuilds + 1, *base));
+            }
             Edit::Connect(connector) => {
                 self.next_id = self.next_id.max(connector.id.0 + 1);
                 Arc::make_mut(&mut self.connectors).insert(connector.name.clone(), connector.clone());

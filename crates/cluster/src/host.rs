@@ -7,7 +7,9 @@ use std::time::Duration;
 use deltaflow_dataflow::{CrashRecord, MemoryBudget, Shape, WorkerStats};
 use deltaflow_ir::Place;
 use deltaflow_log::{Clock, Log, SequencerLink, SystemClock};
+use tokio::sync::watch;
 
+use crate::Topology;
 use crate::checkpoint::CheckpointFolder;
 use crate::stats::Usage;
 
@@ -18,6 +20,8 @@ const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub struct Host {
     pub(crate) place: Place,
+    /// The topology of the node's pool of workers, or `None` if the node is not part of a cluster.
+    topology: Option<watch::Receiver<Topology>>,
     pub(crate) log: Log,
     pub(crate) link: SequencerLink,
     pub(crate) folder: Arc<CheckpointFolder>,
@@ -33,11 +37,30 @@ impl Host {
         let folder = CheckpointFolder::new(data.join("checkpoints"));
         let memory = memory_budget(data, memory_bytes);
         let crash_record = data.join("crashes");
-        Self { place: Place::default(), log, link, folder, checkpoint_every: CHECKPOINT_EVERY, memory, crash_record }
+        Self {
+            place: Place::default(),
+            topology: None,
+            log,
+            link,
+            folder,
+            checkpoint_every: CHECKPOINT_EVERY,
+            memory,
+            crash_record,
+        }
     }
 
-    pub(crate) fn at(self, place: Place) -> Self {
-        Self { place, ..self }
+    pub(crate) fn at(self, place: Place, topology: watch::Receiver<Topology>) -> Self {
+        Self { place, topology: Some(topology), ..self }
+    }
+
+    /// The number that identifies the node's pool of workers.
+    pub(crate) fn pool(&self) -> usize {
+        self.topology.as_ref().map_or(0, |topology| topology.borrow().pool)
+    }
+
+    /// Whether the node's pool serves. Otherwise it stands by, and must not disturb the pool that does.
+    pub(crate) fn is_serving(&self) -> bool {
+        self.topology.as_ref().is_none_or(|topology| topology.borrow().is_serving)
     }
 
     /// The shape of a replica that has this one process, and is about to start.

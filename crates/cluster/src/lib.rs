@@ -14,6 +14,7 @@ mod host;
 mod leaders;
 mod mirror;
 mod placement;
+mod pools;
 mod protocol;
 mod reading;
 mod recompute;

@@ -1,4 +1,4 @@
-//! A gateway's copy of the feeds of the shards that own views.
+//! A gateway's copy of the feeds of those shards of one pool that own views.
 //!
 //! Both replicas of a shard send everything all the time, and each view takes each time from whichever delivers it
 //! first.
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deltaflow_dataflow::{Changes, RowStore, TableSketch};
+use deltaflow_dataflow::{Changes, TableSketch};
 use deltaflow_ir::{Relation, Sharding};
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use futures::StreamExt;
@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::feed::{Content, Feed, FeedMessage, FeedReceiver};
+use crate::feed::{Content, Feed, FeedMessage, FeedReceiver, ViewDirectory};
 use crate::leaders::{Leaders, ReplicaLeader};
 use crate::protocol::{WorkerRequest, WorkerResponse};
 use crate::stats::ProcessStats;
@@ -37,9 +37,8 @@ const MAX_REFETCH_WAIT: Duration = Duration::from_secs(320);
 
 /// Follows every owner shard's replicas, and forwards ad-hoc queries to them.
 pub(crate) struct Mirror {
-    topology: watch::Receiver<Topology>,
+    pub(crate) topology: watch::Sender<Topology>,
     pub(crate) sharding: Sharding,
-    pub(crate) store: RowStore,
     /// The mirrored feed and the leaders of each owner shard.
     owners: Vec<(Feed, Leaders)>,
     /// Counts ad-hoc queries, so that they go to the owner shards in turn.
@@ -48,17 +47,20 @@ pub(crate) struct Mirror {
 }
 
 impl Mirror {
-    pub(crate) fn start(topology: watch::Receiver<Topology>, store: RowStore) -> Self {
-        let sharding = topology.borrow().sharding;
+    pub(crate) fn start(topology: Topology, directory: &Arc<ViewDirectory>) -> Self {
+        let sharding = topology.sharding;
+        let topology = watch::Sender::new(topology);
         let mut owners = Vec::new();
         let mut tasks = JoinSet::new();
-        for (shard, feed) in sharding.owners().zip(Feed::several(sharding.owners().len(), &store)) {
+        for shard in sharding.owners() {
+            let feed = directory.feed();
             let leaders = Leaders::default();
             owners.push((feed.clone(), leaders.clone()));
             tasks.spawn(keep_refetching(feed.clone()));
-            tasks.spawn(leaders.keep_listening(topology.clone(), shard, move |leader| follow(leader, feed.clone())));
+            tasks
+                .spawn(leaders.keep_listening(topology.subscribe(), shard, move |leader| follow(leader, feed.clone())));
         }
-        Self { topology, sharding, store, owners, queries: AtomicUsize::new(0), _tasks: tasks }
+        Self { topology, sharding, owners, queries: AtomicUsize::new(0), _tasks: tasks }
     }
 
     pub(crate) fn feed_of(&self, view: ViewId) -> &Feed {
@@ -95,7 +97,7 @@ impl Mirror {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.owners.iter().all(|(_, leaders)| leaders.current() > 0)
+        self.topology.borrow().is_serving && self.owners.iter().all(|(_, leaders)| leaders.current() > 0)
     }
 
     pub(crate) fn shards(&self) -> Vec<Vec<String>> {

@@ -63,7 +63,7 @@ pub(crate) enum WorkerRequest {
     Collect { to: usize, build: Build, after: CommitTime },
     /// Runs an ad-hoc query on the replica that the worker leads.
     Query { relation: Relation, at_least: CommitTime, max_bytes: Option<u64> },
-    /// Asks whether the worker could restart from its own disk.
+    /// Asks whether the worker could restart from its own disk, and in a standby pool whether it could take over.
     CheckpointTrouble,
     /// Asks how the replica that the worker leads is doing with its views.
     Condition,

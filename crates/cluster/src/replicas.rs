@@ -11,11 +11,11 @@ use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};
 use crate::host::memory_budget;
-use crate::mirror::Mirror;
+use crate::pools::PoolMirrors;
 use crate::replica::{Replica, Restored, restore, superseded};
 use crate::stats::{SharedHealth, sketch_tables};
 use crate::threads::BackgroundTask;
-use crate::{Content, Feed, Host, ProcessStats, Topology, ViewFeed};
+use crate::{Content, Host, ProcessStats, Topology, ViewFeed};
 
 /// The node name that metrics give to a replica in the gateway's own process.
 pub const LOCAL_NODE: &str = "local";
@@ -27,7 +27,7 @@ pub struct Replicas(Arc<ReplicaLocation>);
 
 enum ReplicaLocation {
     Local(Replica, BackgroundTask),
-    Remote(Mirror),
+    Remote(PoolMirrors),
 }
 
 impl Replicas {
@@ -58,18 +58,18 @@ impl Replicas {
         Self(Arc::new(ReplicaLocation::Local(replica, task)))
     }
 
-    /// Follows whichever replicas the topology's workers form, on the current Tokio runtime. Large views are kept
+    /// Follows whichever replicas the workers of the `pools` form, on the current Tokio runtime. Large views are kept
     /// under `data`, so that the process can stay within `memory_bytes`.
-    pub fn remote(topology: watch::Receiver<Topology>, data: &Path, memory_bytes: usize) -> Self {
+    pub fn remote(pools: watch::Receiver<Vec<Topology>>, data: &Path, memory_bytes: usize) -> Self {
         let store = RowStore::new(&memory_budget(data, memory_bytes));
-        Self(Arc::new(ReplicaLocation::Remote(Mirror::start(topology, store))))
+        Self(Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))))
     }
 
     /// The store in which this process keeps large sets of rows.
     pub fn row_store(&self) -> &RowStore {
         match &*self.0 {
             ReplicaLocation::Local(replica, _) => replica.feed.store(),
-            ReplicaLocation::Remote(mirror) => &mirror.store,
+            ReplicaLocation::Remote(pools) => &pools.store,
         }
     }
 
@@ -85,18 +85,25 @@ impl Replicas {
     pub fn sharding(&self) -> Sharding {
         match &*self.0 {
             ReplicaLocation::Local(..) => Sharding::WHOLE,
-            ReplicaLocation::Remote(mirror) => mirror.sharding,
+            ReplicaLocation::Remote(pools) => pools.serving().sharding,
         }
     }
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
     pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<ViewFeed>> {
-        self.feed_of(id).view(id, listed_at).await
+        match &*self.0 {
+            ReplicaLocation::Local(replica, _) => replica.feed.view(id, listed_at).await,
+            ReplicaLocation::Remote(pools) => pools.view(id, listed_at).await,
+        }
     }
 
     /// The view with this `id`, if the feed lists it now. Unlike [`Self::view`], this does not wait.
     pub fn view_if_heard(&self, id: ViewId) -> Option<Arc<ViewFeed>> {
-        self.feed_of(id).watch().borrow().views.get(&id).cloned()
+        let listing = match &*self.0 {
+            ReplicaLocation::Local(replica, _) => replica.feed.listing(),
+            ReplicaLocation::Remote(pools) => pools.serving().feed_of(id).listing(),
+        };
+        listing.views.get(&id).cloned()
     }
 
     /// Runs an ad-hoc query at one complete time, `at_least` or later. The query is cancelled if the future is dropped,
@@ -104,15 +111,15 @@ impl Replicas {
     pub async fn query(&self, relation: Relation, at_least: CommitTime, max_bytes: Option<u64>) -> Result<Content> {
         match &*self.0 {
             ReplicaLocation::Local(replica, _) => replica.query(relation, at_least, max_bytes).await,
-            ReplicaLocation::Remote(mirror) => mirror.query(relation, at_least, max_bytes).await,
+            ReplicaLocation::Remote(pools) => pools.query(relation, at_least, max_bytes).await,
         }
     }
 
-    /// Whether every shard that owns views has a replica that is reachable and has caught up with the log.
+    /// Whether every serving shard that owns views has a replica that is reachable and has caught up with the log.
     pub fn is_ready(&self) -> bool {
         match &*self.0 {
             ReplicaLocation::Local(replica, _) => replica.is_caught_up(),
-            ReplicaLocation::Remote(mirror) => mirror.is_ready(),
+            ReplicaLocation::Remote(pools) => pools.serving().is_ready(),
         }
     }
 
@@ -120,7 +127,7 @@ impl Replicas {
     pub fn shards(&self) -> Vec<Vec<String>> {
         match &*self.0 {
             ReplicaLocation::Local(..) => vec![vec![LOCAL_NODE.into()]],
-            ReplicaLocation::Remote(mirror) => mirror.shards(),
+            ReplicaLocation::Remote(pools) => pools.serving().shards(),
         }
     }
 
@@ -128,7 +135,7 @@ impl Replicas {
     pub async fn stats(&self) -> Vec<ProcessStats> {
         match &*self.0 {
             ReplicaLocation::Local(replica, _) => vec![replica.health.lock().stats(LOCAL_NODE, vec![0])],
-            ReplicaLocation::Remote(mirror) => mirror.stats().await,
+            ReplicaLocation::Remote(pools) => pools.serving().stats().await,
         }
     }
 
@@ -138,7 +145,7 @@ impl Replicas {
         statistics_of(match &*self.0 {
             _ if tables.is_empty() => Vec::new(),
             ReplicaLocation::Local(replica, _) => sketch_tables(&replica.health, &tables, at_least).await,
-            ReplicaLocation::Remote(mirror) => mirror.sketches(tables, at_least).await,
+            ReplicaLocation::Remote(pools) => pools.serving().sketches(tables, at_least).await,
         })
     }
 
@@ -148,13 +155,6 @@ impl Replicas {
         match &*self.0 {
             ReplicaLocation::Local(_, task) => task.failed().await,
             ReplicaLocation::Remote(_) => std::future::pending().await,
-        }
-    }
-
-    fn feed_of(&self, view: ViewId) -> &Feed {
-        match &*self.0 {
-            ReplicaLocation::Local(replica, _) => &replica.feed,
-            ReplicaLocation::Remote(mirror) => mirror.feed_of(view),
         }
     }
 }

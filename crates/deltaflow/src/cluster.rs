@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anstream::{print, println};
 use anyhow::ensure;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{ClusterShape, LocalCluster, NodeName, Resize};
+use deltaflow_launcher::{Address, ClusterShape, JoiningStore, LeavingStore, LocalCluster, NodeName, Reshard, Resize};
 
 /// The subcommands of `deltaflow cluster`.
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -35,6 +35,51 @@ pub enum ClusterCommand {
         /// The size that the cluster should have.
         #[command(flatten)]
         resize: Resize,
+    },
+    /// Changes the number of shards while the cluster serves. New workers compute the views, and replace the old ones.
+    Reshard {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+        /// The shards that the cluster should have.
+        #[command(flatten)]
+        reshard: Reshard,
+    },
+    /// Adds a store while the cluster serves, and waits until it has copied its share.
+    AddStore {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+        /// The store to add.
+        #[command(flatten)]
+        joining: JoiningStore,
+    },
+    /// Takes a store out of the cluster while it serves, once the others have copied what it holds.
+    RetireStore {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+        /// The store to retire.
+        #[command(flatten)]
+        leaving: LeavingStore,
+    },
+    /// Adds one store and retires another while the cluster serves.
+    ReplaceStore {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+        /// The store to retire.
+        #[command(flatten)]
+        leaving: LeavingStore,
+        /// The store to add.
+        #[command(flatten)]
+        joining: JoiningStore,
+    },
+    /// Moves an etcd node to another address while the cluster serves. The node need not be running.
+    MoveEtcd {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+        /// The node to move, such as etcd-1.
+        name: NodeName,
+        /// Where the node listens from now on.
+        #[arg(long, value_name = "HOST:PORT")]
+        address: Address,
     },
     /// Stops and starts every node in turn while the cluster serves, as after an upgrade.
     Restart {
@@ -83,6 +128,31 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
             println!("{} nodes are ready", resize.nodes);
             Ok(())
         }
+        ClusterCommand::Reshard { dir, reshard } => {
+            LocalCluster::open(&dir)?.reshard(&reshard, announce_step).await?;
+            println!("the number of shards is {}", reshard.shards);
+            Ok(())
+        }
+        ClusterCommand::AddStore { dir, joining } => {
+            LocalCluster::open(&dir)?.change_stores(Some(&joining), None, announce_step).await?;
+            println!("{} has caught up", joining.name);
+            Ok(())
+        }
+        ClusterCommand::RetireStore { dir, leaving } => {
+            LocalCluster::open(&dir)?.change_stores(None, Some(&leaving), announce_step).await?;
+            println!("{} has left, and its folder can be removed", leaving.name);
+            Ok(())
+        }
+        ClusterCommand::ReplaceStore { dir, leaving, joining } => {
+            LocalCluster::open(&dir)?.change_stores(Some(&joining), Some(&leaving), announce_step).await?;
+            println!("{} has replaced {}, whose folder can be removed", joining.name, leaving.name);
+            Ok(())
+        }
+        ClusterCommand::MoveEtcd { dir, name, address } => {
+            LocalCluster::open(&dir)?.move_etcd(name, &address, announce_step).await?;
+            println!("{name} has caught up");
+            Ok(())
+        }
         ClusterCommand::Restart { dir } => {
             let announce = |wave: &[NodeName]| match wave {
                 [one] => println!("restarting {one}"),
@@ -98,4 +168,8 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
             Ok(())
         }
     }
+}
+
+fn announce_step(step: &str) {
+    println!("{step}");
 }

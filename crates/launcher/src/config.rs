@@ -1,19 +1,20 @@
 //! The configuration of a cluster: its nodes, their addresses and their settings. Every node is given the same one.
 
+use std::collections::{BTreeSet, HashSet};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use deltaflow_quorum::{ClusterLayout, Witness, Witnesses};
-use deltaflow_wire::ClusterId;
+use deltaflow_quorum::{ClusterLayout, LayoutLineage, Witness, Witnesses};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, NodeName, NodeRole, Security};
+use crate::{Address, NodeName, NodeRole, Security, WorkerPool};
 
-/// A cluster's configuration, from a TOML file or from flags that have the same names as the file's keys.
+/// A cluster's configuration, from a TOML file or from flags that have the same names as the file's keys. The keys
+/// that record a change of the cluster's shape have no flags, since running nodes must see them change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub struct ClusterConfig {
@@ -66,6 +67,25 @@ pub struct ClusterConfig {
     /// The time between ticks. Each costs every worker something, however few rows it brings [default: 50].
     #[arg(long, value_name = "MS")]
     pub tick_ms: Option<u64>,
+    /// The version of the keys that the log records. Raising it asks the cluster to change them.
+    #[arg(skip)]
+    pub layout_version: Option<u64>,
+    /// The number in the name of the first of the `workers`, which is 0 until the cluster is resharded.
+    #[arg(skip)]
+    pub first_worker: Option<usize>,
+    /// The number of the store that is assigned no more blobs, and that can go once the others have copied its own.
+    #[arg(skip)]
+    pub retiring_store: Option<usize>,
+    /// The numbers of the stores that have left. They keep their places in `stores`.
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub retired_stores: BTreeSet<usize>,
+    /// The numbers of the stores that run the witnesses, which are the first three by default.
+    #[arg(skip)]
+    pub witnesses: Option<[usize; Witnesses::COUNT]>,
+    /// A second pool of workers, which computes the same views so that it can take over.
+    #[arg(skip)]
+    pub standby: Option<WorkerPool>,
     /// The security settings. Each command has its own flags for them, so that they can be combined with a file.
     #[arg(skip)]
     pub security: Security,
@@ -88,19 +108,25 @@ impl ClusterConfig {
         ensure!(witnesses.len() >= Witnesses::COUNT, "this cluster needs at least three {}s", self.witness_role());
         ensure!(!self.sequencers.is_empty(), "the cluster needs `sequencers`");
         ensure!(!self.gateways.is_empty(), "the cluster needs `gateways`");
-        let per_replica = self.processes_per_replica();
+        let mut leaving = self.retired_stores.iter().chain(&self.retiring_store);
+        ensure!(leaving.clone().all(|&store| store < self.stores.len()), "a store that leaves must stay in `stores`");
+        let numbers = self.witness_numbers();
         ensure!(
-            (1..=MAX_PROCESSES_PER_REPLICA).contains(&per_replica),
-            "a replica has 1 to {MAX_PROCESSES_PER_REPLICA} processes"
+            numbers.iter().all_unique()
+                && numbers.iter().all(|&number| number < witnesses.len())
+                && !leaving.any(|store| numbers.contains(store)),
+            "the `witnesses` must be three different stores that stay"
         );
-        ensure!(self.root_shards.unwrap_or(0) < self.shards(), "some of the `shards` must not be `root-shards`");
-        let min_count = per_replica * self.shards() + self.draining.unwrap_or(0);
-        ensure!(
-            self.workers.len() >= min_count,
-            "the cluster needs at least {min_count} `workers`, to form a replica in each shard"
-        );
+        self.serving_pool().check()?;
+        if let Some(standby) = &self.standby {
+            standby.check().context("the `standby` pool cannot run")?;
+            let serving = self.serving_pool();
+            ensure!(
+                standby.names().all(|name| serving.index_of(name).is_none()),
+                "two workers have the same name; give the `standby` pool another `first-worker`"
+            );
+        }
         ensure!(self.tick_ms.is_none_or(|tick| TICKS_MS.contains(&tick)), "`tick-ms` must be in {TICKS_MS:?}");
-        ensure!(self.threads != Some(0), "a worker needs at least one thread");
         ensure!(self.nodes().map(|(_, address)| address).all_unique(), "two nodes have the same address");
         Ok(())
     }
@@ -115,6 +141,10 @@ impl ClusterConfig {
     pub fn check_change(&self, next: &Self) -> Result<()> {
         next.check()?;
         ensure!(self.name == next.name, "a cluster's `name` can't change");
+        if next.layout_version() != self.layout_version() {
+            // The sequencers judge a new layout, against the one in the log.
+            return Ok(());
+        }
         next.check_layout(&self.layout())?;
         let are_in_place = self.workers.iter().zip(&next.workers).all(|(now, next)| now == next);
         ensure!(are_in_place, "workers can be added and removed only at the end of their list");
@@ -126,27 +156,54 @@ impl ClusterConfig {
         self.shards.unwrap_or(1)
     }
 
-    /// The id with which nodes greet each other. It covers the name and the layout.
-    pub fn id(&self) -> ClusterId {
-        self.layout().cluster_id(&self.name)
+    /// The version of the configuration's layout.
+    pub fn layout_version(&self) -> u64 {
+        self.layout_version.unwrap_or(0)
+    }
+
+    /// The pool of workers that is to serve.
+    pub fn serving_pool(&self) -> WorkerPool {
+        WorkerPool {
+            first_worker: self.first_worker.unwrap_or(0),
+            workers: self.workers.clone(),
+            shards: self.shards,
+            root_shards: self.root_shards,
+            draining: self.draining,
+            processes_per_replica: self.processes_per_replica,
+            threads: self.threads,
+            memory: self.memory,
+        }
+    }
+
+    /// The pool that is to serve, and then the standby pool if there is one.
+    pub fn pools(&self) -> impl Iterator<Item = WorkerPool> + use<> {
+        [self.serving_pool()].into_iter().chain(self.standby.clone())
+    }
+
+    /// The pool that has the worker with this `name`.
+    pub fn pool_of(&self, name: NodeName) -> Option<WorkerPool> {
+        self.pools().find(|pool| pool.index_of(name).is_some())
     }
 
     /// The part of the configuration that the cluster's log records, and that every node must agree on.
     pub fn layout(&self) -> ClusterLayout {
         let listed = |addresses: &[Address]| Vec::from_iter(addresses.iter().map(Address::first));
-        let mut witnesses = listed(self.addresses(self.witness_role()));
-        witnesses.truncate(Witnesses::COUNT);
         ClusterLayout {
+            version: self.layout_version(),
             shards: self.shards(),
             root_shards: self.root_shards.unwrap_or(0),
+            first_worker: self.first_worker.unwrap_or(0),
             stores: listed(&self.stores),
+            retiring_store: self.retiring_store,
+            retired_stores: self.retired_stores.clone(),
             bucket: self.bucket.clone(),
-            witnesses,
+            witnesses: self.witness_numbers().map(|number| self.addresses(self.witness_role())[number].second()),
             etcd: listed(&self.etcd),
+            lineage: LayoutLineage::default(),
         }
     }
 
-    /// Fails, with the keys that differ and what to do, unless this configuration has the `recorded` layout.
+    /// Fails, with the keys that differ and what to do, if this configuration contradicts the `recorded` layout.
     pub fn check_layout(&self, recorded: &ClusterLayout) -> Result<()> {
         let outcome = self.layout().check_against(recorded);
         outcome.map_err(|error| anyhow!("{}\nhint: {}", error.message, error.hint.unwrap_or_default()))
@@ -157,32 +214,54 @@ impl ClusterConfig {
         self.processes_per_replica.unwrap_or(1)
     }
 
-    /// The name and address of every node, ordered by role and then by number.
+    /// The name and address of every node, ordered by role and then by number, with the standby pool's workers last.
     pub fn nodes(&self) -> impl Iterator<Item = (NodeName, &Address)> {
-        NodeRole::value_variants().iter().flat_map(|&role| {
-            self.addresses(role).iter().enumerate().map(move |(number, address)| (NodeName { role, number }, address))
-        })
+        let listed = NodeRole::value_variants().iter().flat_map(move |&role| {
+            let first = if role == NodeRole::Worker { self.first_worker.unwrap_or(0) } else { 0 };
+            (first..).zip(self.addresses(role)).map(move |(number, address)| (NodeName { role, number }, address))
+        });
+        let is_retired = |name: &NodeName| name.role == NodeRole::Store && self.retired_stores.contains(&name.number);
+        let standby = self.standby.iter().flat_map(|standby| standby.names().zip(&standby.workers));
+        listed.filter(move |(name, _)| !is_retired(name)).chain(standby)
     }
 
     /// The address of the node with this `name`. Fails if the cluster has no such node.
     pub fn address(&self, name: NodeName) -> Result<&Address> {
-        self.addresses(name.role).get(name.number).with_context(|| format!("this cluster has no node named {name}"))
+        let address = self.nodes().find_map(|(listed, address)| (listed == name).then_some(address));
+        address.with_context(|| format!("this cluster has no node named {name}"))
     }
 
-    /// The role whose first three nodes are also the witnesses of the log's ticks.
+    /// Every address that is taken. That of a retired store stays taken, since its process may still run.
+    pub(crate) fn taken_addresses(&self) -> impl Iterator<Item = &Address> {
+        self.nodes().map(|(_, address)| address).chain(&self.stores)
+    }
+
+    /// Addresses for `count` new nodes, with the lowest ports that no node has. `host` gives the host of each in turn.
+    pub(crate) fn free_addresses(&self, count: usize, host: impl Fn(usize) -> String) -> Result<Vec<Address>> {
+        let ports_from = |first: u16| first..first + Address::PORTS;
+        let taken = HashSet::<u16>::from_iter(self.taken_addresses().flat_map(|address| ports_from(address.port)));
+        let lowest = taken.iter().copied().min().unwrap_or(1);
+        let candidates = (lowest..=u16::MAX - Address::PORTS).step_by(Address::PORTS.into());
+        let free = candidates.filter(|&first| ports_from(first).all(|port| !taken.contains(&port)));
+        let addresses = Vec::from_iter((0..count).zip(free).map(|(node, port)| Address { host: host(node), port }));
+        ensure!(addresses.len() == count, "the nodes' ports would run past 65535");
+        Ok(addresses)
+    }
+
+    /// The role of which three nodes are also the witnesses of the log's ticks.
     pub fn witness_role(&self) -> NodeRole {
         if self.bucket.is_some() { NodeRole::Sequencer } else { NodeRole::Store }
     }
 
-    /// The `host:port` of each witness.
-    pub fn witness_addresses(&self) -> [String; Witnesses::COUNT] {
-        std::array::from_fn(|number| self.addresses(self.witness_role())[number].second())
+    /// The numbers of the nodes that run the witnesses.
+    pub(crate) fn witness_numbers(&self) -> [usize; Witnesses::COUNT] {
+        self.witnesses.unwrap_or([0, 1, 2])
     }
 
-    /// The client URLs of the cluster's own etcd nodes, or of the operator's etcd if it has none.
-    pub fn etcd_client_urls(&self) -> Vec<String> {
+    /// The client URLs of the etcd nodes in `layout`, or of the operator's etcd if the cluster has none.
+    pub fn etcd_client_urls(&self, layout: &ClusterLayout) -> Vec<String> {
         let scheme = if self.security.tls.is_some() { "https" } else { "http" };
-        self.etcd.iter().map(|member| format!("{scheme}://{}", member.first())).chain(self.etcd_urls.clone()).collect()
+        layout.etcd.iter().map(|member| format!("{scheme}://{member}")).chain(self.etcd_urls.clone()).collect()
     }
 
     fn addresses(&self, role: NodeRole) -> &[Address] {
@@ -211,6 +290,6 @@ pub(crate) const MAX_PROCESSES_PER_REPLICA: usize = 16;
 pub(crate) const TICKS_MS: RangeInclusive<u64> = 10..=1000;
 
 /// Writes a size as an exact number of bytes, since its default form is rounded.
-fn in_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
+pub(crate) fn in_bytes<S: serde::Serializer>(size: &Option<ByteSize>, serializer: S) -> Result<S::Ok, S::Error> {
     size.map(|size| size.0).serialize(serializer)
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_model::ProcessResources;
-use deltaflow_quorum::{ClusterLayout, Witnesses};
+use deltaflow_quorum::{ClusterLayout, CurrentLayout, Witnesses};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -34,7 +34,7 @@ const LAYOUT_TIMEOUT: Duration = Duration::from_secs(1);
 struct HealthProtocol;
 
 impl Protocol for HealthProtocol {
-    const FORMAT: Format = Format::new("health protocol", 4);
+    const FORMAT: Format = Format::new("health protocol", 5);
     type Request = HealthRequest;
     type Response = HealthResponse;
 }
@@ -94,17 +94,23 @@ pub async fn serve<F>(
     deltaflow_wire::serve(listener, greeting(config, node), answer).await;
 }
 
-/// The layout that the cluster's log states, according to the first witness that can tell.
+/// The layout that the cluster's log states, according to the first witness that knows of the configuration's version.
+/// If none does, it is the latest that any of them knows of.
 pub async fn ask_for_layout(config: &ClusterConfig) -> Option<ClusterLayout> {
-    let witnesses = (0..Witnesses::COUNT).map(|number| NodeName { role: config.witness_role(), number });
+    let witnesses = config.witness_numbers().map(|number| NodeName { role: config.witness_role(), number });
     let mut answers: FuturesUnordered<_> =
-        witnesses.map(|witness| call(config, witness, HealthRequest::Layout, drop)).collect();
-    while let Ok(Some(answer)) = timeout(LAYOUT_TIMEOUT, answers.next()).await {
-        if let Ok(HealthResponse::Layout(Some(layout))) = answer {
-            return Some(layout);
+        witnesses.into_iter().map(|witness| call(config, witness, HealthRequest::Layout, drop)).collect();
+    let mut latest: Option<ClusterLayout> = None;
+    while latest.as_ref().is_none_or(|latest| latest.version < config.layout_version())
+        && let Ok(Some(answer)) = timeout(LAYOUT_TIMEOUT, answers.next()).await
+    {
+        if let Ok(HealthResponse::Layout(Some(layout))) = answer
+            && latest.as_ref().is_none_or(|latest| layout.is_later_than(latest))
+        {
+            latest = Some(layout);
         }
     }
-    None
+    latest
 }
 
 /// The resources that `node` has used, if it answers within `limit`. An etcd member does not report them.
@@ -153,7 +159,12 @@ async fn ask_noting_progress(config: &ClusterConfig, node: NodeName, progress: &
     let address = config.address(node).map_err(|error| error.to_string())?;
     if node.role == NodeRole::Etcd {
         address.as_etcd_member().check().await.map_err(|error| error.to_string())?;
-        return Witnesses::connect(&config.witness_addresses(), config.id())
+        let layout = match config.layout_version() {
+            0 => config.layout(),
+            _ => ask_for_layout(config).await.ok_or("cannot reach any of the log's witnesses")?,
+        };
+        let cluster = layout.cluster_id(&config.name);
+        return Witnesses::connect(&CurrentLayout::new(layout, cluster))
             .catch_up()
             .await
             .map_err(|error| error.message);
@@ -183,7 +194,7 @@ async fn call(
     }
 }
 
-/// The id that a health connection must present. Unlike [`ClusterConfig::id`], it leaves out the layout, so that a node
+/// The id that a health connection must present. Unlike [`ClusterLayout::cluster_id`], it leaves out the layout, so that a node
 /// with the wrong one can learn the right one. It includes a worker's name, since a worker's position in its list
 /// decides its shard but is not part of the layout.
 fn greeting(config: &ClusterConfig, node: NodeName) -> ClusterId {

@@ -3,6 +3,7 @@
 //! Subnets come from 198.18.0.0/15, which is set aside for testing networks. The bridge is named after its subnet, and
 //! only one of that name can exist, so creating it is what reserves the subnet.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::net::Ipv4Addr;
 use std::path::Path;
@@ -44,6 +45,12 @@ impl IsolatedNetwork {
         self.address(node as u32 + 2).to_string()
     }
 
+    /// The `nth` of the hosts that no node of `config` has.
+    pub(crate) fn free_host(&self, config: &ClusterConfig, nth: usize) -> String {
+        let taken = HashSet::<&String>::from_iter(config.taken_addresses().map(|address| &address.host));
+        (0..).map(|node| self.host(node)).filter(|host| !taken.contains(host)).nth(nth).expect("the range has no end")
+    }
+
     pub(crate) fn namespace(&self, node: NodeName) -> String {
         format!("{}-{node}", self.cluster_name)
     }
@@ -67,9 +74,9 @@ impl IsolatedNetwork {
                 ),
             )?,
         }
-        for (number, (node, address)) in config.nodes().enumerate() {
+        for (node, address) in config.nodes() {
             let namespace = self.namespace(node);
-            let port = self.port(number);
+            let port = self.port(&address.host)?;
             if !namespace_exists(&namespace) {
                 ip(
                     &[],
@@ -95,17 +102,19 @@ impl IsolatedNetwork {
 
     /// Removes the nodes' namespaces and the bridge, where they exist.
     pub(crate) fn remove(&self, config: &ClusterConfig) -> Result<()> {
-        self.remove_nodes(config, |_| true)?;
+        self.remove_nodes(config.nodes().map(|(name, address)| (name, &address.host)))?;
         if self.is_ours() { ip(&[], format!("link delete {}", self.bridge())) } else { Ok(()) }
     }
 
-    pub(crate) fn remove_nodes(&self, config: &ClusterConfig, goes: impl Fn(NodeName) -> bool) -> Result<()> {
+    /// Removes the namespaces of these nodes, each of which is given with its host.
+    pub(crate) fn remove_nodes<'a>(&self, nodes: impl Iterator<Item = (NodeName, &'a String)>) -> Result<()> {
         let is_ours = self.is_ours();
         let mut script = Vec::new();
-        for (number, (node, _)) in config.nodes().enumerate().filter(|(_, (node, _))| goes(*node)) {
+        for (node, host) in nodes {
+            let port = self.port(host)?;
             // A namespace lingers, and its link with it, for as long as any of its sockets does.
-            if is_ours && link_folder(&self.port(number)).exists() {
-                script.push(format!("link delete {}", self.port(number)));
+            if is_ours && link_folder(&port).exists() {
+                script.push(format!("link delete {port}"));
             }
             if namespace_exists(&self.namespace(node)) {
                 script.push(format!("netns delete {}", self.namespace(node)));
@@ -127,8 +136,14 @@ impl IsolatedNetwork {
         format!("dflow{}", self.subnet)
     }
 
-    fn port(&self, node: usize) -> String {
-        format!("{}n{node}", self.bridge())
+    /// The name of the bridge's port that leads to `host`.
+    fn port(&self, host: &str) -> Result<String> {
+        let offset =
+            host.parse::<Ipv4Addr>().ok().and_then(|host| host.to_bits().checked_sub(self.address(2).to_bits()));
+        let node = offset.filter(|node| node + 3 < SUBNET_SIZE);
+        let node = node
+            .with_context(|| format!("{host} is not in the cluster's network, {}/{PREFIX_LENGTH}", self.address(0)))?;
+        Ok(format!("{}n{node}", self.bridge()))
     }
 
     fn address(&self, offset: u32) -> Ipv4Addr {

@@ -43,7 +43,7 @@ pub struct ClusterShape {
     /// How many of the nodes are stores.
     #[arg(long, value_name = "N", default_value_t = STORES)]
     pub stores: usize,
-    /// The number of shards, which can never be changed [default: one for every nine workers].
+    /// The number of shards [default: one for every nine workers].
     #[arg(long, value_name = "N")]
     pub shards: Option<usize>,
     /// How many of the shards are root shards, which hold no tables and merge the others' results [default: a fifth, if
@@ -171,6 +171,7 @@ impl ClusterShape {
             threads: Some(self.threads.unwrap_or_else(|| sizing::threads(cores, active, machines, shards))),
             memory: Some(self.memory.unwrap_or_else(|| ByteSize(usual_memory().0 / active as u64))),
             tick_ms: self.tick_ms.or_else(|| sizing::tick_ms(cores, active, shards)),
+            ..ClusterConfig::default()
         };
         config.check().map(|()| config)
     }
@@ -178,8 +179,9 @@ impl ClusterShape {
 
 impl Resize {
     /// The configuration for the time while the replicas change shape: workers that are to leave are still listed, as
-    /// draining. `host` gives a new node's address, if it is to have one of its own.
+    /// draining. `host` gives the address of each new worker in turn, if they are to have addresses of their own.
     pub(crate) fn config(&self, old: &ClusterConfig, host: impl Fn(usize) -> Option<String>) -> Result<ClusterConfig> {
+        ensure!(old.standby.is_none(), "the shards are being changed; run `deltaflow cluster reshard` again first");
         let nodes = old.nodes().count();
         let shards = old.shards();
         let others = nodes - old.workers.len();
@@ -194,15 +196,14 @@ impl Resize {
             self.nodes
         );
 
-        let host = |node: usize| match node - others {
+        let host = |new: usize| match old.workers.len() + new {
             worker if !self.worker_machines.is_empty() => {
                 sizing::machine_of(worker, shards, &self.worker_machines).clone()
             }
-            worker => host(node).unwrap_or_else(|| old.workers[worker % before.min(PAIR * shards)].host.clone()),
+            worker => host(new).unwrap_or_else(|| old.workers[worker % before.min(PAIR * shards)].host.clone()),
         };
-        let last_port = old.nodes().map(|(_, address)| address.port).max().unwrap_or_default();
         let mut config = old.clone();
-        config.workers.extend(addresses(nodes..self.nodes, last_port + Address::PORTS, host)?);
+        config.workers.extend(old.free_addresses(self.nodes.saturating_sub(nodes), host)?);
         config.draining = Some(config.workers.len() - after).filter(|&draining| draining > 0);
         config.processes_per_replica = Some(per_replica);
         old.check_change(&config).map(|()| config)

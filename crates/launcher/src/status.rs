@@ -40,7 +40,9 @@ impl Status {
         }
         let shards = self.config.shards();
         let per_replica = self.config.processes_per_replica();
-        writeln!(f, "\nThe workers are in {shards} shards, each of which forms two replicas of {per_replica}.")
+        writeln!(f, "\nThe workers are in {shards} shards, each of which forms two replicas of {per_replica}.")?;
+        let Some(standby) = &self.config.standby else { return Ok(()) };
+        writeln!(f, "{} of them are a standby pool of {} shards.", standby.workers.len(), standby.shards())
     }
 }
 

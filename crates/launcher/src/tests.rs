@@ -31,7 +31,7 @@ fn more_nodes_make_wider_replicas_and_spares() {
 fn a_bucket_and_the_users_etcd_replace_nodes() {
     let config = config("--bucket s3://log --etcd-urls http://etcd:2379").unwrap();
     assert_eq!((config.nodes().count(), config.sequencers.len()), (7, 3));
-    assert_eq!(config.etcd_client_urls(), ["http://etcd:2379"]);
+    assert_eq!(config.etcd_client_urls(&config.layout()), ["http://etcd:2379"]);
 }
 
 #[test]

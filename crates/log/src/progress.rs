@@ -73,6 +73,11 @@ impl Progress {
         self.report.send_if_modified(|report| report.applied.replace(applied) != Some(applied));
     }
 
+    /// Withdraws the report of how far the replica has got, so that input does not wait for it.
+    pub fn stand_by(&self) {
+        self.report.send_if_modified(|report| report.applied.take().is_some());
+    }
+
     /// Keeps the ticks from `next` on, and the base at `next` if there is one, in place of what was kept before.
     pub fn keep_from(&self, next: TickIndex) {
         self.report.send_modify(|report| report.keep_from = Some(next));

@@ -21,7 +21,7 @@ use deltaflow_model::{Code, Error};
 
 pub use blobs::{Bucket, Store, Stores};
 pub use clock::MedianClock;
-pub use layout::{ClusterLayout, TicksWithLayout};
+pub use layout::{ClusterLayout, CurrentLayout, LayoutLineage, TicksWithLayout};
 pub use ticks::{Ticks, Witness, Witnesses};
 
 fn unavailable(message: impl Into<String>) -> Error {

@@ -3,11 +3,12 @@
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use deltaflow_launcher::ClusterListing;
 use tempfile::TempDir;
 use tokio::process::Command;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::load::{self, Load};
 use crate::rig::{Cluster, Ports, TIMEOUT, deltaflow};
@@ -67,6 +68,39 @@ async fn a_backup_holds_exactly_what_was_stamped_by_its_time() {
     assert_eq!(load::totals(restored.listing()).await, totals);
 
     a_bad_backup_is_refused(&folder, scratch.path()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_serve_restores_into_a_cluster() {
+    let scratch = TempDir::new().unwrap();
+    let folder = scratch.path().join("backups").display().to_string();
+    let ports = Ports::reserve();
+    let http = format!("127.0.0.1:{}", ports.first);
+    let mut command = deltaflow();
+    command
+        .args(["serve", "--workers=2", "--pg=127.0.0.1:0", "--http", &http, "--data"])
+        .arg(scratch.path().join("serve"));
+    let server = command.stderr(Stdio::null()).spawn().unwrap();
+    let is_ready = async {
+        while get(&format!("http://{http}/readyz")).await != Some(200) {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TIMEOUT, is_ready).await.expect("the server starts");
+
+    let load = Load::start_on(ClusterListing { http: vec![http.clone()], ..ClusterListing::default() }).await;
+    load.carries_on().await;
+    let mut command = deltaflow();
+    command.args(["backup", &folder, "--http", &http]);
+    let (is_done, said) = outcome(command).await;
+    assert!(is_done, "{said}");
+    let time = said.trim().rsplit('@').next().unwrap().parse().unwrap();
+    load.carries_on().await;
+    let stamps = load.finish().await;
+    drop(server);
+
+    let cluster = Cluster::up(&format!("--nodes 14 --shards 2 --restore {folder}"), &[]).await;
+    stamps.resume_from(time, cluster.listing()).await;
 }
 
 async fn a_bad_backup_is_refused(folder: &str, scratch: &Path) {

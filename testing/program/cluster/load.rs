@@ -60,7 +60,12 @@ struct Totals {
 
 impl Load {
     pub(crate) async fn start(cluster: &Cluster) -> Self {
-        let gateways = Gateways::new(cluster.listing());
+        Self::start_on(cluster.listing()).await
+    }
+
+    /// Starts the load on the gateways of any engine.
+    pub(crate) async fn start_on(engine: ClusterListing) -> Self {
+        let gateways = Gateways::new(engine);
         let create = gateways.http.post(format!("{}/v1/sql", gateways.addresses[0])).body(SCHEMA);
         create.send().await.unwrap().error_for_status().unwrap().json::<IgnoredAny>().await.unwrap();
 

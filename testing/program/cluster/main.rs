@@ -12,6 +12,7 @@ mod layout;
 mod load;
 mod poison;
 mod postgres;
+mod reshaping;
 mod rig;
 mod secure;
 mod servers;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::schedule::Summary;
 
-pub(crate) fn run(seeds: Range<u64>, twice: bool, max_failures: usize) -> ExitCode {
+pub(crate) fn run(seeds: Range<u64>, reshape: bool, twice: bool, max_failures: usize) -> ExitCode {
     let began = Instant::now();
     let seeds = Mutex::new(seeds);
     let passed = Mutex::new(Vec::new());
@@ -16,11 +16,15 @@ pub(crate) fn run(seeds: Range<u64>, twice: bool, max_failures: usize) -> ExitCo
     let unclaimed = || seeds.lock().next().filter(|_| *failed.lock() < max_failures);
     let work = || {
         while let Some(seed) = unclaimed() {
-            match if twice { run_twice(seed) } else { run_once(seed) } {
+            let arguments = Vec::from_iter([seed.to_string()].into_iter().chain(reshape.then(|| "--reshape".into())));
+            match if twice { run_twice(&arguments) } else { run_once(&arguments) } {
                 Ok(summary) => passed.lock().push(summary),
                 Err(reason) => {
                     *failed.lock() += 1;
-                    println!("seed {seed}: {reason}\n    replay: cargo run -p deltaflow-simulation -- {seed}");
+                    println!(
+                        "seed {seed}: {reason}\n    replay: cargo run -p deltaflow-simulation -- {}",
+                        arguments.join(" ")
+                    );
                 }
             }
         }
@@ -32,26 +36,27 @@ pub(crate) fn run(seeds: Range<u64>, twice: bool, max_failures: usize) -> ExitCo
     let failed = failed.into_inner();
     let total = |count: fn(&Summary) -> u64| passed.iter().map(count).sum::<u64>();
     println!(
-        "{} passed, {failed} failed in {} s: {} faults, {} bad disks, {} ticks, {} simulated seconds",
+        "{} passed, {failed} failed in {} s: {} faults, {} bad disks, {} layout changes, {} ticks, {} simulated seconds",
         passed.len(),
         began.elapsed().as_secs(),
         total(|summary| summary.faults),
         total(|summary| summary.bad_disks),
+        total(|summary| summary.layout_changes),
         total(|summary| summary.ticks),
         total(|summary| summary.seconds),
     );
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn run_twice(seed: u64) -> Result<Summary, String> {
-    let first = run_once(seed)?;
-    let second = run_once(seed)?;
+fn run_twice(arguments: &[String]) -> Result<Summary, String> {
+    let first = run_once(arguments)?;
+    let second = run_once(arguments)?;
     if first == second { Ok(first) } else { Err(format!("it ran as {first:?}, and then as {second:?}")) }
 }
 
-fn run_once(seed: u64) -> Result<Summary, String> {
+fn run_once(arguments: &[String]) -> Result<Summary, String> {
     let ourselves = std::env::current_exe().expect("this program has a path");
-    let output = Command::new(ourselves).args([&seed.to_string(), "--quiet"]).output().expect("it can be run");
+    let output = Command::new(ourselves).args(arguments).arg("--quiet").output().expect("it can be run");
     serde_json::from_slice(&output.stdout)
         .map_err(|_| format!("{} ({})", String::from_utf8_lossy(&output.stderr).trim(), output.status))
 }

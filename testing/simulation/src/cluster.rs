@@ -10,10 +10,12 @@ use deltaflow_ir::Sharding;
 use deltaflow_log::local::Folder;
 use deltaflow_log::{Log, Sequencer, SequencerLink, Writer};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_quorum::{MedianClock, Store, Stores, Ticks, Witness, Witnesses};
+use deltaflow_quorum::{
+    ClusterLayout, CurrentLayout, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses,
+};
 use deltaflow_wire::ClusterId;
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::Instrument;
 
@@ -21,17 +23,25 @@ use crate::clients::LEAF;
 use crate::disk::{Disk, Paced};
 use crate::etcd::Etcd;
 use crate::history::History;
-use crate::machine::{Machine, Process, Role, any, one_in};
+use crate::machine::{Machine, Process, Role, any, millis, one_in};
 use crate::network::{Listener, Network};
 use crate::worker::Worker;
 
 const NAME: &str = "simulated";
+/// How many stores wait to be added, in a cluster whose layout changes.
+const SPARE_STORES: usize = 3;
 
 pub(crate) struct Cluster {
     pub(crate) machines: Vec<Arc<Machine>>,
     pub(crate) etcd: Arc<Etcd>,
     pub(crate) history: Arc<History>,
     pub(crate) processes_per_replica: usize,
+    /// Whether an operator changes the layout.
+    pub(crate) is_reshaped: bool,
+    /// The layout in the configuration file.
+    pub(crate) configured: Mutex<ClusterLayout>,
+    /// Every version of the layout that the log is known to have stated, oldest first.
+    pub(crate) stated: Mutex<Vec<ClusterLayout>>,
     network: Arc<Network>,
     /// The running nodes, by the name of their machine.
     nodes: Mutex<BTreeMap<String, (Arc<Process>, Node)>>,
@@ -40,7 +50,7 @@ pub(crate) struct Cluster {
 /// What a running process offers to clients and operators.
 #[derive(Clone)]
 pub(crate) enum Node {
-    Store(Arc<Store>, Option<Arc<Witness>>),
+    Store(Arc<Store>, Arc<Witness>),
     Sequencer(Arc<Sequencer>),
     Gateway(Writer),
     Replica(Log, SequencerLink),
@@ -48,9 +58,16 @@ pub(crate) enum Node {
 }
 
 impl Cluster {
-    pub(crate) fn new(scratch: &Path) -> Arc<Self> {
+    pub(crate) fn new(scratch: &Path, is_reshaped: bool) -> Arc<Self> {
         let stores = any(&[3, 3, 3, 4]);
         let sequencers = any(&[2, 2, 3]);
+        let layout = ClusterLayout {
+            stores: (0..stores).map(|number| format!("store-{number}")).collect(),
+            witnesses: std::array::from_fn(|number| format!("witness-{number}")),
+            etcd: (0..3).map(|number| format!("etcd-{number}")).collect(),
+            ..ClusterLayout::default()
+        };
+        let stores = if is_reshaped { stores + SPARE_STORES } else { stores };
         let roles = [(Role::Store, stores), (Role::Etcd, 3), (Role::Sequencer, sequencers), (Role::Gateway, 2)];
         let processes_per_replica = fastrand::usize(1..=3);
         // Their chatter is costly, and has no bearing on the log.
@@ -71,6 +88,9 @@ impl Cluster {
             etcd,
             history: Arc::default(),
             processes_per_replica,
+            is_reshaped,
+            configured: Mutex::new(layout.clone()),
+            stated: Mutex::new(vec![layout]),
             network: Network::install(),
             nodes: Mutex::default(),
         })
@@ -100,7 +120,7 @@ impl Cluster {
             tokio::select! {
                 biased;
                 () = process.ended.cancelled() => {}
-                () = Wiring { cluster: &cluster, process: &process }.run() => {}
+                () = Wiring::new(&cluster, &process).run() => {}
             }
             cluster.nodes.lock().retain(|_, (process, _)| !process.ended.is_cancelled());
         };
@@ -135,10 +155,23 @@ impl Cluster {
 
     /// Waits as `deltaflow cluster start` does, until the cluster could lose another node.
     pub(crate) async fn caught_up(&self, machine: &Machine) {
+        self.caught_up_under(machine, 0).await;
+    }
+
+    /// The latest layout that a running store's witness knows the log to have stated.
+    pub(crate) fn layout_of(&self, store: &Machine) -> Option<ClusterLayout> {
+        if let (_, Node::Store(_, witness)) = self.nodes.lock().get(&store.name)? { witness.layout() } else { None }
+    }
+
+    /// Waits until a node has caught up, and in the case of a store under this `version` of the layout or a later one.
+    pub(crate) async fn caught_up_under(&self, machine: &Machine, version: u64) {
         let check = async |node| match node {
+            Node::Store(_, witness) if witness.layout().map_or(0, |layout| layout.version) < version => {
+                Err(Error::new(Code::Unavailable, "it has yet to learn of the layout"))
+            }
             Node::Store(store, witness) => {
                 store.repair().await?;
-                OptionFuture::from(witness.as_deref().map(Witness::catch_up)).await.unwrap_or(Ok(()))
+                witness.catch_up().await
             }
             Node::Sequencer(sequencer) => sequencer.catch_up().await,
             Node::Gateway(writer) => writer.head().await.map(drop),
@@ -156,17 +189,40 @@ impl Cluster {
 struct Wiring<'a> {
     cluster: &'a Cluster,
     process: &'a Arc<Process>,
+    layout: CurrentLayout,
 }
 
-impl Wiring<'_> {
+impl<'a> Wiring<'a> {
+    /// Wires a process that starts from any layout that the log has stated, as one with an old disk or file may.
+    fn new(cluster: &'a Cluster, process: &'a Arc<Process>) -> Self {
+        let stated = cluster.stated.lock();
+        let first = if cluster.is_reshaped { any(&stated) } else { stated[0].clone() };
+        let network = cluster.network.clone();
+        let caller = process.clone();
+        let layout = CurrentLayout::new(first, id()).resolving(move |port| network.address(&caller, port.into()));
+        Self { cluster, process, layout }
+    }
+
     async fn run(self) {
+        tokio::join!(self.run_role(), self.keep_learning_layout());
+    }
+
+    /// Stands for the configuration file, through which a node that is far out of date finds the witnesses in the end.
+    async fn keep_learning_layout(&self) {
+        while self.cluster.is_reshaped {
+            sleep(millis(..10_000)).await;
+            self.layout.adopt(self.cluster.stated.lock().last().unwrap());
+        }
+    }
+
+    async fn run_role(&self) {
         match self.process.machine.role {
             Role::Store => self.run_store().await,
             Role::Sequencer => self.run_sequencer().await,
             Role::Gateway => {
                 // So that a leaf meets segments that were dealt for its cut, and others that were not.
                 let sharding = if self.process.machine.number == 0 { LEAF.sharding } else { Sharding::WHOLE };
-                self.offer(Node::Gateway(Writer::with_sharding(sharding, self.log(), self.link())));
+                self.offer(Node::Gateway(Writer::with_sharding(watch::channel(sharding).1, self.log(), self.link())));
             }
             Role::Replica => self.offer(Node::Replica(self.log(), self.link())),
             Role::Worker => self.run_worker().await,
@@ -179,26 +235,35 @@ impl Wiring<'_> {
         let machine = &self.process.machine;
         let disk =
             Paced { folder: Folder::open(&machine.disk.root.join("blobs")).unwrap(), process: self.process.clone() };
-        let ticks = Arc::new(Ticks::new(self.etcd(), self.witnesses()));
         // This fails only if the power just has.
-        let Ok(store) = Store::open(Arc::new(disk), machine.number, self.stores(), ticks).await else { return };
-        let witness = (machine.number < Witnesses::COUNT).then(|| {
-            let folder = machine.disk.root.join("witness");
-            Witness::open(&folder, machine.number, self.witnesses(), self.etcd(), machine.clone()).unwrap()
-        });
+        let Ok(store) = Store::open(Arc::new(disk), machine.number, self.stores(), self.ticks()).await else { return };
+        let folder = machine.disk.root.join("witness");
+        let address = format!("witness-{}", machine.number);
+        let witness = Witness::open(&folder, address, self.witnesses(), self.etcd(), machine.clone()).unwrap();
         self.offer(Node::Store(store.clone(), witness.clone()));
-        let witnessing = OptionFuture::from(witness.map(|witness| witness.run(self.listen("witness"), id())));
-        tokio::join!(store.run(self.listen("store"), id()), witnessing);
+        tokio::join!(store.run(self.listen("store"), id()), witness.run(self.listen("witness"), id()));
     }
 
     async fn run_sequencer(&self) {
         let machine = &self.process.machine;
         let clock = Arc::new(MedianClock::start(machine.clone(), &self.witnesses()));
-        let sequencer = Arc::new(Sequencer::start(self.log(), clock, machine.number as u32));
+        let ticks = self.ticks();
+        let sequencer = Arc::new(Sequencer::start(self.log_over(ticks.clone()), clock, machine.number as u32));
         self.offer(Node::Sequencer(sequencer.clone()));
         tokio::select! {
             () = sequencer.link().serve(self.listen("sequencer"), id()) => {}
             error = sequencer.failed() => panic!("{} has failed: {error}", machine.name),
+            () = self.keep_proposing(&ticks), if self.cluster.is_reshaped => {}
+        }
+    }
+
+    async fn keep_proposing(&self, ticks: &TicksWithLayout<Ticks>) {
+        let witnesses = self.witnesses();
+        let stores = self.stores();
+        loop {
+            let configured = self.cluster.configured.lock().clone();
+            ticks.propose(&configured, &witnesses, &stores).await.ok();
+            sleep(millis(..500)).await;
         }
     }
 
@@ -216,16 +281,23 @@ impl Wiring<'_> {
     }
 
     fn log(&self) -> Log {
-        let log = Log { blobs: Arc::new(self.stores()), ticks: Arc::new(Ticks::new(self.etcd(), self.witnesses())) };
-        self.cluster.history.watch(log, self.process)
+        self.log_over(self.ticks())
+    }
+
+    fn log_over(&self, ticks: Arc<TicksWithLayout<Ticks>>) -> Log {
+        self.cluster.history.watch(Log { blobs: Arc::new(self.stores()), ticks }, self.process)
+    }
+
+    fn ticks(&self) -> Arc<TicksWithLayout<Ticks>> {
+        Arc::new(TicksWithLayout::new(Ticks::new(self.etcd(), self.witnesses()), &self.layout))
     }
 
     fn stores(&self) -> Stores {
-        Stores::connect(&self.addresses(Role::Store, "store"), id())
+        Stores::connect(&self.layout)
     }
 
     fn witnesses(&self) -> Witnesses {
-        Witnesses::connect(self.addresses(Role::Store, "witness").first_chunk().unwrap(), id())
+        Witnesses::connect(&self.layout)
     }
 
     fn etcd(&self) -> deltaflow_quorum::etcd::Etcd {

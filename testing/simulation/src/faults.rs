@@ -161,6 +161,23 @@ impl Striker {
         self.restarts.reopen();
     }
 
+    /// Claims the one bad disk that the cluster may have at a time, unless it has one already.
+    pub(crate) fn reserve_bad_disk(&self) -> bool {
+        let mut state = self.state.lock();
+        !state.has_rot && !std::mem::replace(&mut state.is_mending, true)
+    }
+
+    /// Lets other disks go bad again, once the cluster has got over the one that was reserved.
+    pub(crate) fn release_bad_disk(&self) {
+        self.state.lock().is_mending = false;
+    }
+
+    /// Empties the disk of a store that has left the cluster.
+    pub(crate) fn discard_disk(&self, store: &Arc<Machine>) {
+        self.stop(store, Machine::cut_power, millis(..2_000));
+        store.disk.replace(Image::new());
+    }
+
     fn stop(&self, victim: &Arc<Machine>, how: fn(&Machine), span: Duration) {
         how(victim);
         let cluster = self.cluster.clone();

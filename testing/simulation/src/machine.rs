@@ -21,7 +21,7 @@ const START: CommitTime = CommitTime(1_800_000_000_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Role {
-    /// With a witness, if it is among the first three.
+    /// With a witness, which is idle unless the layout names it.
     Store,
     Etcd,
     Sequencer,

@@ -19,6 +19,7 @@ mod faults;
 mod history;
 mod machine;
 mod network;
+mod operator;
 mod schedule;
 mod system;
 mod worker;
@@ -42,6 +43,9 @@ struct Options {
     /// Runs each seed of the range twice, and fails if the two differ.
     #[arg(long)]
     twice: bool,
+    /// Has an operator add, retire and replace stores while the faults go on.
+    #[arg(long)]
+    reshape: bool,
     /// Gives up on the range after this many failures.
     #[arg(long, default_value_t = 8)]
     failures: usize,
@@ -57,11 +61,12 @@ fn main() -> ExitCode {
     let options = Options::parse();
     match options.seeds {
         Seeds::One(seed) => {
-            let summary = system::run_alone(seed, !options.quiet, schedule::run);
+            let summary =
+                system::run_alone(seed, !options.quiet, async |scratch| schedule::run(scratch, options.reshape).await);
             println!("{}", serde_json::json!(summary));
             ExitCode::SUCCESS
         }
-        Seeds::Many(seeds) => batch::run(seeds, options.twice, options.failures),
+        Seeds::Many(seeds) => batch::run(seeds, options.reshape, options.twice, options.failures),
     }
 }
 

@@ -16,6 +16,7 @@ use crate::clients::Clients;
 use crate::cluster::Cluster;
 use crate::faults::{Fault, Striker};
 use crate::machine::{Role, any, millis, one_in};
+use crate::operator::Operator;
 use crate::system::elapsed;
 
 /// How long recovery may take. It is longer than any fault lasts, and than any client waits before it resends.
@@ -27,23 +28,27 @@ const FAILOVER_LIMIT: Duration = Duration::from_secs(2);
 pub(crate) struct Summary {
     pub(crate) faults: u64,
     pub(crate) bad_disks: u64,
+    pub(crate) layout_changes: u64,
     pub(crate) ticks: u64,
     pub(crate) seconds: u64,
     /// A hash of the run, which differs if any random choice differed.
     fingerprint: u64,
 }
 
-pub(crate) async fn run(scratch: PathBuf) -> Summary {
+/// Runs one schedule. If the cluster `is_reshaped`, an operator changes its layout while the faults overlap.
+pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool) -> Summary {
     // The log is compacted every 10 s, but nothing is deleted for 80 s. Few runs can afford to see that.
     let is_long = one_in(40);
     let length = if is_long { millis(100_000..200_000) } else { millis(2_000..any(&[6_000, 6_000, 25_000])) };
-    let cluster = Cluster::new(&scratch);
+    let cluster = Cluster::new(&scratch, is_reshaped);
     let striker = Striker::new(cluster.clone());
     cluster.machines.iter().for_each(|machine| cluster.start(machine));
     let clients = Clients::new(cluster.clone(), length);
     let work = tokio::spawn(clients.clone().work());
+    let operator = Operator { cluster: cluster.clone(), striker: striker.clone() };
+    let changes = is_reshaped.then(|| tokio::spawn(operator.work(clients.until)));
 
-    if one_in(5) {
+    if !is_reshaped && one_in(5) {
         strike_singly(&striker, &clients).await
     } else {
         strike_freely(&striker, &clients, length).await
@@ -53,6 +58,9 @@ pub(crate) async fn run(scratch: PathBuf) -> Summary {
         work.await.unwrap();
     };
     timeout(RECOVERY_LIMIT, recover).await.expect("every request is answered once the faults stop");
+    if let Some(changes) = changes {
+        timeout(RECOVERY_LIMIT, changes).await.expect("a change of the layout ends once the faults stop").unwrap();
+    }
     timeout(RECOVERY_LIMIT, check::placement_settles(&cluster)).await.expect("the workers settle into two replicas");
     timeout(RECOVERY_LIMIT, outlast_blackout(&striker, &clients)).await.expect("the cluster resumes by itself");
     if is_long {
@@ -62,7 +70,8 @@ pub(crate) async fn run(scratch: PathBuf) -> Summary {
 
     let (faults, bad_disks) = striker.counts();
     let ticks = cluster.history.len();
-    Summary { faults, bad_disks, ticks, seconds: elapsed().as_secs(), fingerprint: fastrand::u64(..) }
+    let layout_changes = cluster.configured.lock().version;
+    Summary { faults, bad_disks, layout_changes, ticks, seconds: elapsed().as_secs(), fingerprint: fastrand::u64(..) }
 }
 
 /// Faults overlap, so all that is asked is that nothing is lost and nobody is told a falsehood.

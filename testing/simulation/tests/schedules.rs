@@ -13,6 +13,11 @@ fn promises_hold_under_faults() {
 }
 
 #[test]
+fn promises_hold_while_stores_are_changed_under_faults() {
+    simulate(&[if std::env::var_os("CI").is_some() { "0..400" } else { "0..50" }, "--reshape"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     simulate(&["0..40", "--twice"]);
 }

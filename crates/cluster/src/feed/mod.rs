@@ -6,6 +6,7 @@
 //! runs, which spill to disk. See `journal/large-views.md`.
 
 mod content;
+mod directory;
 mod history;
 mod message;
 mod pin;
@@ -24,6 +25,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use self::content::Content;
+pub(crate) use self::directory::ViewDirectory;
 pub(crate) use self::history::{History, Outline};
 pub(crate) use self::message::{FeedMessage, FeedReceiver, Follower, Positions};
 use self::pin::HistoryPin;
@@ -43,7 +45,7 @@ const PIN_BUDGET_FRACTION: usize = 16;
 #[derive(Clone)]
 pub struct Feed {
     listing: Arc<watch::Sender<ViewListing>>,
-    store: RowStore,
+    directory: Arc<ViewDirectory>,
 }
 
 /// The views that exist as of a tick.
@@ -60,15 +62,7 @@ pub(crate) type ViewList = BTreeMap<ViewId, Option<Error>>;
 
 impl Feed {
     pub(crate) fn new(store: &RowStore) -> Self {
-        Self::several(1, store).remove(0)
-    }
-
-    /// Creates `count` feeds, and one task that compacts their histories until any of them is dropped.
-    pub(crate) fn several(count: usize, store: &RowStore) -> Vec<Self> {
-        let feeds = Vec::from_iter((0..count).map(|_| Self { listing: Arc::default(), store: store.clone() }));
-        let listings = Vec::from_iter(feeds.iter().map(|feed| Arc::downgrade(&feed.listing)));
-        tokio::spawn(keep_compacting(listings, store.budget_bytes() / PIN_BUDGET_FRACTION));
-        feeds
+        ViewDirectory::new(store).feed()
     }
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
@@ -80,7 +74,7 @@ impl Feed {
 
     /// The store that holds the large contents and changes of the feed's views.
     pub(crate) fn store(&self) -> &RowStore {
-        &self.store
+        &self.directory.store
     }
 
     pub(crate) fn listing(&self) -> ViewListing {
@@ -111,7 +105,7 @@ impl Feed {
             }
             listing.time = time;
             if let Some(view_list) = view_list {
-                listing.set_views(view_list, &self.store);
+                listing.set_views(view_list, &self.directory);
             }
             true
         });
@@ -124,7 +118,7 @@ impl Feed {
             let refused =
                 Vec::from_iter(listing.views.values().filter(|view| view.had_no_room()).map(|view| view.id()));
             for &id in &refused {
-                Arc::make_mut(&mut listing.views).insert(id, Arc::new(ViewFeed::new(id, self.store.clone())));
+                Arc::make_mut(&mut listing.views).insert(id, self.directory.view(id));
                 listing.refetches += 1;
             }
             !refused.is_empty()
@@ -134,10 +128,10 @@ impl Feed {
 
 impl ViewListing {
     /// Ends the views that are missing from `view_list` or suspended in it, and adds those that are new.
-    fn set_views(&mut self, view_list: ViewList, store: &RowStore) {
+    fn set_views(&mut self, view_list: ViewList, directory: &ViewDirectory) {
         self.views.values().filter(|view| !view_list.contains_key(&view.id())).for_each(|view| view.retire(dropped()));
         let listed = view_list.into_iter().map(|(id, suspension)| {
-            let view = self.views.get(&id).cloned().unwrap_or_else(|| Arc::new(ViewFeed::new(id, store.clone())));
+            let view = self.views.get(&id).cloned().unwrap_or_else(|| directory.view(id));
             suspension.into_iter().for_each(|reason| view.end(reason));
             (id, view)
         });
@@ -145,15 +139,13 @@ impl ViewListing {
     }
 }
 
-/// Compacts the feeds' views periodically. Each pass runs on a new thread, so that summing a large view delays no tick,
+/// Compacts the directory's views periodically. Each pass runs on a new thread, so that summing a large view delays no tick,
 /// and no thread is kept between passes.
-async fn keep_compacting(listings: Vec<Weak<watch::Sender<ViewListing>>>, pin_allowance_bytes: usize) {
-    let views_of = |listing: &Weak<watch::Sender<ViewListing>>| Some(listing.upgrade()?.borrow().views.clone());
+async fn keep_compacting(directory: Weak<ViewDirectory>, pin_allowance_bytes: usize) {
     let mut heavy_pass = JoinSet::new();
-    while let Some(views) = listings.iter().map(views_of).collect::<Option<Vec<_>>>() {
-        if views.iter().any(|views| !views.is_empty()) {
-            let views = move || Vec::from_iter(views.iter().flat_map(|views| views.values()).cloned());
-            let heavy = blocking(move || compact(views(), pin_allowance_bytes)).await;
+    while let Some(views) = directory.upgrade().map(|directory| directory.views()) {
+        if !views.is_empty() {
+            let heavy = blocking(move || compact(views, pin_allowance_bytes)).await;
             heavy_pass.try_join_next();
             if heavy_pass.is_empty() && !heavy.is_empty() {
                 let rebase = |view: Arc<ViewFeed>| view.due_rebase().into_iter().for_each(|it| view.rebase(it));

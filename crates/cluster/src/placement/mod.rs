@@ -71,12 +71,12 @@ impl ClusterWorker {
         let first = topology.borrow().clone();
         let (place, rank) = first.place_and_rank_of(index);
         let node = Arc::new(WorkerNode {
-            topology,
+            topology: topology.clone(),
             cluster: first.cluster,
             name: first.workers[index].name.clone(),
             peers: Default::default(),
             slot_assignment: SlotAssignment::new(rank),
-            host: host.at(place),
+            host: host.at(place, topology),
             exchange: listeners.exchange,
             leading: watch::Sender::default(),
             health: SharedHealth::default(),
@@ -88,7 +88,8 @@ impl ClusterWorker {
     /// Succeeds if the cluster could now lose any worker of this worker's shard, and otherwise says why it could not.
     ///
     /// The shard's replicas must have caught up with the log, and each of their processes must have a checkpoint on its
-    /// own disk. The reason names the workers that are at fault, since this one may be healthy.
+    /// own disk. The reason names the workers that are at fault, since this one may be healthy. In a
+    /// standby pool every view must be fresh too, so that the pool could take over unnoticed.
     pub async fn caught_up(&self) -> Result<(), String> {
         let shard = self.node.shard();
         let requests =
@@ -107,6 +108,10 @@ impl ClusterWorker {
             }
         }
         match replicas {
+            // A standby pool takes long to catch up, and its workers' reasons say how far it has got.
+            Err(_) if silent.is_empty() && !troubles.is_empty() && !self.node.host.is_serving() => {
+                Err(troubles.remove(0))
+            }
             Err(why_not) if silent.is_empty() => Err(why_not),
             Err(why_not) => Err(format!("no answer from {}, and {why_not}", silent.join(", "))),
             // The replicas are complete, so a worker that did not answer is a spare and does not matter.

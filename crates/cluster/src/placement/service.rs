@@ -34,7 +34,11 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
             WorkerStatus::Idle | WorkerStatus::Absent => ProcessStats::of_spare(&node.name),
         })),
         WorkerRequest::CheckpointTrouble => Some(WorkerResponse::CheckpointTrouble(match node.status() {
-            WorkerStatus::Leading { .. } | WorkerStatus::Assisting => node.health.lock().checkpoint_trouble(),
+            WorkerStatus::Leading { .. } | WorkerStatus::Assisting => {
+                let standing_by = node.leading.borrow().clone().filter(|_| !node.host.is_serving());
+                let behind = standing_by.and_then(|(replica, _)| replica.why_not_fresh());
+                behind.or_else(|| node.health.lock().checkpoint_trouble())
+            }
             WorkerStatus::Idle | WorkerStatus::Absent => None,
         })),
         WorkerRequest::Condition => node

@@ -1,9 +1,10 @@
 //! Lets a replica that has no checkpoint rejoin the other shards.
 //!
 //! Such a replica can load its tables from the log. But its views need every message that the other shards have sent
-//! since the views began, and those are soon released. So it starts a new *build*: every replica ends, and starts again
-//! from one snapshot of the log's tables. That snapshot is a minute old, so the views come back with their history, and
-//! subscribers see only a pause. A purge also starts a new build, even where there is only one replica.
+//! since the views began, and those are soon released. So it starts a new *build*: every replica of its pool ends, and
+//! starts again from one snapshot of the log's tables. That snapshot is a minute old, so the views come back with their history, and
+//! subscribers see only a pause. A purge also starts a new build, even where there is only one replica. A new pool of
+//! workers begins in the same way, and disturbs no other pool.
 //!
 //! Invariant: replicas of different builds exchange nothing, and no checkpoint is used outside its build.
 
@@ -18,9 +19,9 @@ use crate::Host;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
-/// The log's latest build.
-pub(super) async fn latest(writer: &Writer) -> Build {
-    head(writer).await.catalog.build()
+/// The log's latest build for this `pool` of workers.
+pub(super) async fn latest(writer: &Writer, pool: usize) -> Build {
+    head(writer).await.catalog.build(pool)
 }
 
 /// Returns the head of the log. It retries forever, since an error here might cause a good checkpoint to be skipped.
@@ -35,8 +36,8 @@ pub(super) async fn head(writer: &Writer) -> Position {
 
 /// Resolves once the log has a later build than `build`. This is watched separately, since a replica that is stuck
 /// would never read as far as the tick that announces it.
-pub(super) async fn until_superseded(writer: &Writer, build: Build) -> Error {
-    match writer.positions().wait_for(|position| position.catalog.build() > build).await {
+pub(super) async fn until_superseded(writer: &Writer, pool: usize, build: Build) -> Error {
+    match writer.positions().wait_for(|position| position.catalog.build(pool) > build).await {
         Ok(_) => superseded(),
         Err(_) => super::stopped(),
     }
@@ -50,7 +51,7 @@ pub(crate) fn superseded() -> Error {
 /// Returns the latest build and the tables that it starts from. If the log no longer has those, it starts a new build.
 pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> Result<(Build, Base)> {
     loop {
-        let build = latest(writer).await;
+        let build = latest(writer, host.pool()).await;
         progress.keep_from(build.base);
         match host.log.base_at(build.base).await? {
             Some(base) => return Ok((build, base)),
@@ -61,11 +62,12 @@ pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> R
 
 /// Starts a new build in place of `old`, unless another replica already has.
 pub(crate) async fn rebuild(host: &Host, old: Build) -> Result<()> {
-    tracing::warn!("no checkpoint of this replica will do, so every replica must start again from the log's tables");
+    tracing::warn!("no checkpoint of this replica will do, so its whole pool must start from the log's tables");
     let writer = Writer::start(host.log.clone(), host.link.clone());
     let progress = Progress::start(host.link.clone(), host.place.shard);
     let base = host.log.base().await?.position.next;
     progress.keep_from(base);
-    amend(&writer, |catalog| (catalog.build() == old).then_some(Edit::Rebuild { base })).await;
+    let pool = host.pool();
+    amend(&writer, |catalog| (catalog.build(pool) == old).then_some(Edit::Rebuild { pool, base })).await;
     Ok(())
 }

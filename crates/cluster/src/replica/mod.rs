@@ -26,6 +26,7 @@ mod suspension;
 mod trouble;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_dataflow::{RowStore, Shape};
 use deltaflow_ir::Relation;
@@ -44,11 +45,14 @@ pub(crate) use self::trouble::Condition;
 use crate::Host;
 use crate::checkpoint::Incarnation;
 use crate::exchange::ExchangeEndpoint;
-use crate::feed::{Content, Feed};
+use crate::feed::{Content, Feed, ViewListing};
 use crate::stats::SharedHealth;
 
 /// How many ad-hoc queries a replica runs at once. Further queries wait.
 const QUERIES_AT_ONCE: usize = 32;
+/// A standby replica may take over while it trails the log by at most this much, and its views trail it by no more. The
+/// two add up to the second by which an answer may be late.
+const FRESH_WITHIN: Duration = Duration::from_millis(500);
 
 /// A handle on a replica, in its first process.
 #[derive(Clone)]
@@ -103,6 +107,23 @@ impl Replica {
     pub(crate) fn is_caught_up(&self) -> bool {
         self.health.lock().is_caught_up()
     }
+
+    /// Why readers would notice if they relied on this replica alone, as the predicate of a sentence.
+    pub(crate) fn why_not_fresh(&self) -> Option<String> {
+        let ViewListing { time, views, .. } = self.feed.listing();
+        let Some(lag) = self.health.lock().lag else { return Some("is loading its tables or a checkpoint".into()) };
+        if let Some(failure) = views.values().find_map(|view| view.failure()) {
+            return Some(format!("cannot compute one of its views: {}", failure.message));
+        }
+        let running = views.values().filter(|view| view.ending().is_none());
+        let lags = Vec::from_iter(running.map(|view| view.complete().map(|complete| time.since(complete))));
+        let computed = lags.iter().flatten().count();
+        if computed < lags.len() {
+            return Some(format!("has computed {computed} of its {} views", lags.len()));
+        }
+        let slowest = lags.into_iter().flatten().max().unwrap_or_default().max(lag);
+        (slowest > FRESH_WITHIN).then(|| format!("is still {slowest:.1?} behind the log"))
+    }
 }
 
 impl ReplicaRunner {
@@ -140,12 +161,12 @@ impl ReplicaRunner {
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
         let saving =
             checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone(), catalog_at_start);
-        let superseded = build::until_superseded(&writer, opened.build);
+        let superseded = build::until_superseded(&writer, host.pool(), opened.build);
         let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), replica.health.clone());
         tokio::select! {
             error = driver.run(reader, requests, reached_before, &progress, done) => error,
             error = saving => error,
-            error = suspension::keep_reviewing(&replica.health, &writer, others) => error,
+            error = suspension::keep_reviewing(host, &replica.health, &writer, others) => error,
             error = caught_up::keep_checking(replica, &writer, done_watch, is_from_tables) => error,
             error = superseded => error,
         }

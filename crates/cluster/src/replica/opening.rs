@@ -90,7 +90,7 @@ async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result
 /// Checks that the checkpoint at `position` belongs to this log and its latest build, and retains the ticks that follow
 /// it.
 async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<Progress> {
-    if build::latest(&Writer::start(host.log.clone(), host.link.clone())).await != build {
+    if build::latest(&Writer::start(host.log.clone(), host.link.clone()), host.pool()).await != build {
         return Err(io::Error::other("the replicas have started again since it was taken"));
     }
     let progress = Progress::start(host.link.clone(), host.place.shard);
@@ -121,7 +121,7 @@ pub(super) async fn open(
         }
         None => {
             let (build, base) = match host.place.is_whole() {
-                true => (build::latest(writer).await, host.log.base().await?),
+                true => (build::latest(writer, host.pool()).await, host.log.base().await?),
                 false => build::join(host, writer, progress).await?,
             };
             progress.keep_from(base.position.next);
@@ -152,7 +152,7 @@ pub(super) async fn open(
 /// Plans what exists at `position` and lasts until the head of the log. Fails if `build` is no longer the latest.
 async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) -> Result<(Opened, HeldNodes)> {
     let head = build::head(writer).await;
-    if head.catalog.build() != build {
+    if head.catalog.build(host.pool()) != build {
         return Err(build::superseded());
     }
     let mut lookahead = Lookahead::new(head, host.place.sharding);

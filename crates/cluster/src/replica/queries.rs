@@ -93,10 +93,16 @@ impl Queries {
         self.ending.join_next().await?.ok()
     }
 
+    /// Whether the query was sent to this replica, and its caller is waiting.
+    pub(super) fn is_awaited(&self, id: ViewId) -> bool {
+        self.running.contains_key(&id)
+    }
+
     /// Ends a query, and returns whether to drop it from the engine now. One in the log is dropped at the tick that
     /// withdraws it.
     pub(super) fn end(&mut self, id: ViewId) -> bool {
-        if !self.place.is_whole() {
+        // With one shard, the log holds only the queries that another pool of workers has left there.
+        if !self.place.is_whole() || self.writer.latest().catalog.ad_hoc_queries().contains_key(&id) {
             let writer = self.writer.clone();
             let withdraw =
                 move |catalog: &Catalog| catalog.ad_hoc_queries().contains_key(&id).then_some(Edit::EndQuery(id));

@@ -11,6 +11,7 @@ use futures::future::BoxFuture;
 
 use super::amend::amend;
 use super::trouble::{Condition, SuspensionPolicy};
+use crate::Host;
 use crate::stats::SharedHealth;
 
 /// Half the interval of the driver's periodic checks. The other replicas are asked only while this one has trouble.
@@ -21,7 +22,12 @@ pub(crate) type OtherReplicas<'a> = &'a (dyn Fn() -> BoxFuture<'a, Vec<Condition
 
 /// Reviews the replica's troubles periodically. Returns, with [`Code::Overloaded`], only if the replica should resign.
 /// `others` is `None` if it is the only replica.
-pub(super) async fn keep_reviewing(health: &SharedHealth, writer: &Writer, others: Option<OtherReplicas<'_>>) -> Error {
+pub(super) async fn keep_reviewing(
+    host: &Host,
+    health: &SharedHealth,
+    writer: &Writer,
+    others: Option<OtherReplicas<'_>>,
+) -> Error {
     let started = Instant::now();
     let mut policy = SuspensionPolicy::default();
     loop {
@@ -40,7 +46,8 @@ pub(super) async fn keep_reviewing(health: &SharedHealth, writer: &Writer, other
         let verdict = policy.review(started.elapsed(), &own, others.as_deref());
         health.lock().is_degraded = verdict.is_degraded;
         health.lock().are_stragglers_reviewed = own.has_only_stragglers;
-        if !verdict.suspend.is_empty() {
+        // The serving pool may have no trouble with these views, so a standby pool only fails to catch up.
+        if !verdict.suspend.is_empty() && host.is_serving() {
             suspend(writer, &verdict.suspend).await;
         } else if let Some(reason) = verdict.resign {
             return Error::new(Code::Overloaded, format!("this replica resigns, since {reason}"));

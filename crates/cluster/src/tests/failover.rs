@@ -35,13 +35,26 @@ impl Cluster {
     }
 
     async fn sharding(world: &TestWorld, sharding: Sharding, workers: usize, processes_per_replica: usize) -> Self {
+        Self::pool(world, 0, sharding, workers, processes_per_replica).await
+    }
+
+    /// Starts a pool whose first worker has the number `pool`. Only pool 0 serves at first.
+    async fn pool(
+        world: &TestWorld,
+        pool: usize,
+        sharding: Sharding,
+        workers: usize,
+        processes_per_replica: usize,
+    ) -> Self {
         let ports: Vec<_> = (0..workers).map(|_| [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap())).collect();
         let address = |(index, ports): (usize, &[TcpListener; 2])| {
             let [control, exchange] = ports.each_ref().map(|port| port.local_addr().unwrap().to_string());
-            WorkerAddress { name: format!("worker-{index}"), machine: "here".into(), control, exchange }
+            WorkerAddress { name: format!("worker-{}", pool + index), machine: "here".into(), control, exchange }
         };
         let topology = watch::Sender::new(Topology {
             cluster: ClusterId::named("test"),
+            pool,
+            is_serving: pool == 0,
             sharding,
             workers: ports.iter().enumerate().map(address).collect(),
             draining: 0,
@@ -72,7 +85,7 @@ impl Cluster {
     }
 
     fn gateway(&self) -> Replicas {
-        Replicas::remote(self.topology.subscribe(), self.gateway_data.path(), MEMORY_BYTES)
+        Replicas::remote(watch::channel(vec![self.topology.borrow().clone()]).1, self.gateway_data.path(), MEMORY_BYTES)
     }
 
     fn kill(&mut self, index: usize) {
@@ -263,7 +276,7 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
     let mut auditor = Auditor::open(&world, &gateway).await;
     for (shard, has_aged) in [([0, 2], false), ([1, 3], true)] {
         let stamp = auditor.audit(&mut world).await;
-        let base = world.writer.head().await.unwrap().catalog.build().base;
+        let base = world.writer.head().await.unwrap().catalog.build(0).base;
         until(async || {
             auditor.audit(&mut world).await;
             !has_aged || world.log.base_at(base).await.unwrap().is_none()
@@ -282,7 +295,7 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
         auditor.audit(&mut world).await;
         cluster.whole().await;
     }
-    assert!(world.writer.head().await.unwrap().catalog.build().base > 0);
+    assert!(world.writer.head().await.unwrap().catalog.build(0).base > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -335,6 +348,39 @@ async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_o
     assert!(ending.message.contains("is suspended") && ending.message.contains("its memory is faulty"), "{ending}");
     world.define("ALTER MATERIALIZED VIEW loads RESUME").await;
     Auditor::open(&world, &gateway).await.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_pool_suspends_no_view_and_once_it_serves_a_subscriber_goes_on() {
+    let mut world = TestWorld::new().await;
+    let old = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
+    let pools = watch::Sender::new(vec![old.topology.borrow().clone()]);
+    let gateway = Replicas::remote(pools.subscribe(), &world.directory.path().join("gateway"), MEMORY_BYTES);
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    let loads = world.view(&gateway, "loads").await.unwrap().id();
+    auditor.audit(&mut world).await;
+
+    let mut new = Cluster::pool(&world, 4, Sharding::WHOLE, 2, 1).await;
+    pools.send_modify(|pools| pools.push(new.topology.borrow().clone()));
+    for node in new.nodes.iter().flatten() {
+        node.worker.feed().unwrap().listing().views[&loads].fail("its memory is faulty");
+    }
+    new.complains(0, "its memory is faulty").await;
+    // A serving pool would have suspended the view by now.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    auditor.audit(&mut world).await;
+
+    for index in 0..2 {
+        new.kill(index);
+        new.revive(&world, index);
+    }
+    new.whole().await;
+    new.topology.send_modify(|topology| topology.is_serving = true);
+    pools.send_modify(|pools| pools.iter_mut().for_each(|pool| pool.is_serving ^= true));
+    until(async || gateway.sharding() == Sharding::WHOLE && gateway.is_ready()).await;
+    pools.send_modify(|pools| drop(pools.remove(0)));
+    drop(old);
+    auditor.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
-//! Stops a node whose configuration differs from the layout in the cluster's log, and says how it differs.
+//! Learns the cluster's layout from the witnesses, and stops a node whose configuration contradicts it.
 //!
-//! Correctness does not depend on this check. Other nodes refuse such a node's connections and it receives no tick, so
+//! Correctness does not depend on that check. Other nodes refuse such a node's connections and it receives no tick, so
 //! without the check it would only wait.
 
 use std::path::Path;
@@ -8,28 +8,55 @@ use std::time::Duration;
 
 use anyhow::Result;
 use deltaflow_launcher::{ClusterConfig, health};
+use deltaflow_quorum::CurrentLayout;
+
+use super::configuration::LiveConfiguration;
 
 /// How often the witnesses are asked, which bounds how long a wrongly configured node waits once a witness is back.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
-/// Fails if the node has a witness's ledger in `data`, and that states another layout. This needs no other node, so it
+/// The layout to start from, which is in the witness's ledger in `data` if there is one. That needs no other node, so it
 /// also stops a cluster whose nodes were all given the same wrong configuration.
-pub(super) fn check_own_ledger(cluster_config: &ClusterConfig, data: &Path) -> Result<()> {
-    deltaflow_launcher::layout_on_disk(data).map_or(Ok(()), |recorded| cluster_config.check_layout(&recorded))
-}
-
-/// Asks the witnesses once, and fails if one of them knows of another layout.
-pub(super) async fn check_once(cluster_config: &ClusterConfig) -> Result<()> {
-    health::ask_for_layout(cluster_config).await.map_or(Ok(()), |recorded| cluster_config.check_layout(&recorded))
-}
-
-/// Asks the witnesses until one of them knows the layout. Resolves only if that differs from the node's configuration.
-pub(super) async fn refusal(cluster_config: &ClusterConfig) -> anyhow::Error {
-    loop {
-        match health::ask_for_layout(cluster_config).await.map(|recorded| cluster_config.check_layout(&recorded)) {
-            Some(Ok(())) => return std::future::pending().await,
-            Some(Err(refusal)) => return refusal,
-            None => tokio::time::sleep(ASK_EVERY).await,
+///
+/// A configuration of a later version than 0 may be only a proposal, so without a ledger this waits for a witness.
+pub(super) async fn at_start(cluster_config: &ClusterConfig, data: &Path) -> Result<CurrentLayout> {
+    let mut recorded = deltaflow_launcher::layout_on_disk(data);
+    let mut has_waited = false;
+    while recorded.is_none() && cluster_config.layout_version() > 0 {
+        recorded = health::ask_for_layout(cluster_config).await;
+        if recorded.is_none() {
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::info!("waiting for a witness to tell the layout; a new cluster must have no `layout-version`");
+            }
+            tokio::time::sleep(ASK_EVERY).await;
         }
+    }
+    let layout = recorded.unwrap_or_else(|| cluster_config.layout());
+    cluster_config.check_layout(&layout)?;
+    let cluster = layout.cluster_id(&cluster_config.name);
+    Ok(CurrentLayout::new(layout, cluster))
+}
+
+/// Asks the witnesses once, and adopts their layout. Returns whether any could tell it, and fails if it contradicts the
+/// node's configuration.
+pub(super) async fn ask_once(live: &LiveConfiguration) -> Result<bool> {
+    let cluster_config = live.get();
+    let Some(recorded) = health::ask_for_layout(&cluster_config).await else { return Ok(false) };
+    cluster_config.check_layout(&recorded)?;
+    live.layout.adopt(&recorded);
+    Ok(true)
+}
+
+/// Asks the witnesses until one of them knows the layout, and again whenever the configuration is ahead of it, since an
+/// idle node reads no ticks. Resolves only if the layout contradicts the node's configuration.
+pub(super) async fn keep_learning(live: &LiveConfiguration) -> anyhow::Error {
+    let mut configs = live.subscribe();
+    loop {
+        match ask_once(live).await {
+            Ok(true) => drop(configs.wait_for(|config| config.layout_version() > live.layout.get().version).await),
+            Ok(false) => {}
+            Err(refusal) => return refusal,
+        }
+        tokio::time::sleep(ASK_EVERY).await;
     }
 }

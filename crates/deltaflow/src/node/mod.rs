@@ -2,11 +2,11 @@
 //!
 //! Nodes may start in any order, and with any disk. Each dials the others until they answer, and catches up by itself.
 
+mod configuration;
 mod folder;
 mod layout;
 mod neighbours;
 mod roles;
-mod topology;
 
 use std::path::PathBuf;
 
@@ -14,6 +14,7 @@ use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{ClusterConfig, NodeName, NodeRole, Security, health};
 
+use self::configuration::LiveConfiguration;
 use self::folder::FolderLock;
 use self::roles::NodeProcess;
 use crate::process::{self, ProcessSize};
@@ -35,7 +36,7 @@ pub struct NodeOptions {
     /// For etcd, after two or three members have lost their disks: found it anew. Empty all three folders first.
     #[arg(long)]
     pub refound: bool,
-    /// A TOML file that describes the cluster, in place of the flags below. Workers can be added and drained by changing it.
+    /// A TOML file that describes the cluster, in place of the flags below. The cluster's shape is changed by editing it.
     #[arg(long, value_name = "FILE", conflicts_with = "ClusterConfig")]
     pub config: Option<PathBuf>,
     /// The settings for TLS.
@@ -53,10 +54,11 @@ impl NodeOptions {
     /// A configuration that cannot be read is reported later, by [`run`].
     pub fn size(&self) -> ProcessSize {
         let is_small =
-            |it: &ClusterConfig| self.node.role == NodeRole::Worker && it.shards() > 1 && it.threads == Some(1);
+            |it: &ClusterConfig| it.pool_of(self.node).is_some_and(|pool| pool.shards() > 1 && pool.threads == Some(1));
         let Some(cluster_config) = self.read_cluster_config().ok().filter(is_small) else { return ProcessSize::Usual };
         let machine = cluster_config.address(self.node).ok().map(|address| &address.host);
-        let neighbours = cluster_config.workers.iter().filter(|worker| Some(&worker.host) == machine).count();
+        let workers = cluster_config.pools().flat_map(|pool| pool.workers);
+        let neighbours = workers.filter(|worker| Some(&worker.host) == machine).count();
         ProcessSize::Small { is_crowded: neighbours > 2 * deltaflow_launcher::cores() }
     }
 
@@ -84,26 +86,23 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     cluster_config.check_exposure()?;
     process::keep_files_private();
     let _lock = FolderLock::acquire(&data, &cluster_config.name, name)?;
-    layout::check_own_ledger(&cluster_config, &data)?;
+    let layout = tokio::select! {
+        layout = layout::at_start(&cluster_config, &data) => layout?,
+        outcome = process::interrupted() => return outcome,
+    };
     tracing::info!("starting {name} of cluster {} at {address}", cluster_config.name);
 
     if matches!(name.role, NodeRole::Store | NodeRole::Sequencer) {
         process::use_huge_pages(false);
     }
 
-    let node = NodeProcess {
-        name,
-        address,
-        data,
-        config,
-        cluster_config: cluster_config.clone(),
-        witness: Default::default(),
-    };
+    let live = LiveConfiguration::start(cluster_config, config, layout);
+    let node = NodeProcess::new(name, address, data, live.clone());
     let serving = async {
         match name.role {
             NodeRole::Etcd => {
                 // etcd replaces this process, so the layout cannot be checked later.
-                layout::check_once(&cluster_config).await?;
+                layout::ask_once(&live).await?;
                 node.become_etcd(refound).await
             }
             NodeRole::Store => node.run_store().await,
@@ -114,7 +113,7 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     };
     tokio::select! {
         outcome = serving => outcome,
-        refusal = layout::refusal(&cluster_config) => Err(refusal),
+        refusal = layout::keep_learning(&live) => Err(refusal),
         outcome = process::interrupted() => outcome,
     }
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
 use deltaflow_gateway::{Gateway, Listener, Tls};
 use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress};
@@ -15,35 +15,43 @@ use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
+use deltaflow_wire::ClusterId;
 use tokio::net::{TcpListener, lookup_host};
+use tokio::sync::watch;
 
+use super::configuration::LiveConfiguration;
 use super::neighbours::ConfiguredNeighbours;
-use super::topology;
 use crate::backup;
 use crate::process::explain;
 use crate::serve::{load_tls, memory_bytes};
 
 const RESTORE_POLL: Duration = Duration::from_millis(250);
+/// How often a sequencer checks that a change of the layout could be made.
+const PROPOSE_EVERY: Duration = Duration::from_millis(250);
 
 pub(super) struct NodeProcess {
-    pub(super) name: NodeName,
-    pub(super) address: Address,
-    pub(super) data: PathBuf,
-    /// The file that `cluster_config` was read from, if it did not come from flags.
-    pub(super) config: Option<PathBuf>,
-    pub(super) cluster_config: ClusterConfig,
+    name: NodeName,
+    address: Address,
+    data: PathBuf,
+    /// The configuration that the node started with, for the keys that take effect only at a start.
+    cluster_config: ClusterConfig,
+    live: Arc<LiveConfiguration>,
     /// This node's witness, if it has one and that has started.
-    pub(super) witness: OnceLock<Arc<Witness>>,
+    witness: OnceLock<Arc<Witness>>,
 }
 
 impl NodeProcess {
+    pub(super) fn new(name: NodeName, address: Address, data: PathBuf, live: Arc<LiveConfiguration>) -> Self {
+        Self { name, address, data, cluster_config: live.get(), live, witness: OnceLock::new() }
+    }
+
     /// Replaces this process with etcd, so that stopping, pausing or monitoring the node acts on etcd itself.
     pub(super) async fn become_etcd(self, refound: bool) -> Result<()> {
         etcd::check_installed()?;
         // If this member is running already, find that out before taking its place and its disk.
         drop(listen(self.address.first()).await?);
         let member = Member {
-            members: self.cluster_config.etcd.iter().map(Address::as_etcd_member).collect(),
+            members: self.etcd_members().await?.iter().map(Address::as_etcd_member).collect(),
             number: self.name.number,
             folder: self.data.join("etcd"),
             cluster_name: self.cluster_config.name.clone(),
@@ -56,11 +64,26 @@ impl NodeProcess {
         Err(command.exec()).context("cannot run etcd")
     }
 
+    /// The addresses of etcd's members, once the layout has this node at its own address.
+    async fn etcd_members(&self) -> Result<Vec<Address>> {
+        let own = self.address.first();
+        let configured = self.cluster_config.layout_version();
+        let mut layouts = self.live.layout.subscribe();
+        let settled = layouts.wait_for(|it| it.etcd.get(self.name.number) == Some(&own) || it.version >= configured);
+        let layout = settled.await?.clone();
+        ensure!(
+            layout.etcd.get(self.name.number) == Some(&own),
+            "{} has moved away from {own}\nhint: give this node the cluster's latest configuration.",
+            self.name
+        );
+        layout.etcd.iter().map(|member| member.parse().map_err(anyhow::Error::msg)).collect()
+    }
+
     pub(super) async fn run_store(self) -> Result<()> {
         let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
         let store =
             Store::open(Arc::new(disk), self.name.number, self.stores(), self.ticks()).await.map_err(explain)?;
-        tokio::spawn(store.clone().run(listen(self.address.first()).await?, self.cluster_config.id()));
+        tokio::spawn(store.clone().run(listen(self.address.first()).await?, self.cluster()));
         let witness = self.start_witness(NodeRole::Store).await?;
         let progress = {
             let store = store.clone();
@@ -86,14 +109,17 @@ impl NodeProcess {
                 backup::restore(&log, backup, &*clock).await?;
             }
         }
+        let ticks = self.ticks();
+        let log = Log { ticks: ticks.clone(), ..self.log().await? };
+        let proposal = self.keep_proposing(ticks);
         let sequencer = Arc::new(Sequencer::configured(
             tick,
             memory_bytes(self.cluster_config.memory),
-            self.log().await?,
+            log,
             clock,
             self.name.number as u32,
         ));
-        tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.cluster_config.id()));
+        tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.cluster()));
         let check = {
             let sequencer = sequencer.clone();
             move || {
@@ -103,24 +129,45 @@ impl NodeProcess {
             }
         };
         tokio::select! {
-            outcome = self.report(check, None) => outcome,
+            outcome = self.report_with(Some(proposal), check, None) => outcome,
             error = sequencer.failed() => Err(explain(error).context("the log has failed")),
         }
+    }
+
+    /// Has `ticks` move on to the configuration's layout, whenever that is later than the log's. Returns the latest
+    /// reason why they cannot.
+    fn keep_proposing(&self, ticks: Arc<TicksWithLayout<Ticks>>) -> watch::Receiver<CaughtUp> {
+        let (publish, outcomes) = watch::channel(Ok(()));
+        let configs = self.live.subscribe();
+        let witnesses = self.witnesses();
+        let stores = self.stores();
+        tokio::spawn(async move {
+            loop {
+                let configured = configs.borrow().layout();
+                let outcome = caught_up(ticks.propose(&configured, &witnesses, &stores).await);
+                if publish.send_replace(outcome.clone()) != outcome
+                    && let Err(reason) = outcome
+                {
+                    tracing::warn!("cannot take up layout {} yet: {reason}", configured.version);
+                }
+                tokio::time::sleep(PROPOSE_EVERY).await;
+            }
+        });
+        outcomes
     }
 
     pub(super) async fn run_worker(self) -> Result<()> {
         let control = listen(self.address.first()).await?;
         let exchange = listen(self.address.second()).await?;
-        let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(self.cluster_config.memory));
-        let topology = self.topology();
+        let pool = self.cluster_config.pool_of(self.name).expect("a worker is in a pool");
+        let index = pool.index_of(self.name).expect("a worker is in its own pool");
+        let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(pool.memory));
         let worker =
-            ClusterWorker::start(host, topology.subscribe(), self.name.number, Listeners { control, exchange });
+            ClusterWorker::start(host, self.live.pool_of(self.name, pool), index, Listeners { control, exchange });
         let worker = Arc::new(worker);
         let check = {
             let worker = worker.clone();
             move || {
-                // A health check that follows a change of the configuration must be answered for the new configuration.
-                topology.refresh();
                 let worker = worker.clone();
                 async move { worker.caught_up().await }
             }
@@ -137,10 +184,9 @@ impl NodeProcess {
             self.cluster_config.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
         let http = admit(self.address.first(), tls.clone()).await?;
         let postgres = admit(self.address.second(), tls).await?;
-        let writer = Writer::with_sharding(topology::sharding(&self.cluster_config), self.log().await?, self.link());
-        let neighbours = Box::new(ConfiguredNeighbours(self.cluster_config.clone()));
-        let replicas =
-            Replicas::remote(self.topology().subscribe(), &self.data, memory_bytes(self.cluster_config.memory));
+        let writer = Writer::with_sharding(self.live.serving_sharding(), self.log().await?, self.link());
+        let neighbours = Box::new(ConfiguredNeighbours(self.live.clone()));
+        let replicas = Replicas::remote(self.live.pools(), &self.data, memory_bytes(self.cluster_config.memory));
         let gateway = Gateway::new(writer, replicas, token.as_deref(), Some(neighbours));
         tokio::spawn(gateway.clone().serve(http, postgres));
         let check = move || {
@@ -151,18 +197,18 @@ impl NodeProcess {
     }
 
     async fn start_witness(&self, role: NodeRole) -> Result<Option<Arc<Witness>>> {
-        if role != self.cluster_config.witness_role() || self.name.number >= Witnesses::COUNT {
+        if role != self.cluster_config.witness_role() {
             return Ok(None);
         }
         let witness = Witness::open(
             &self.data.join(WITNESS_FOLDER),
-            self.name.number,
+            self.address.second(),
             self.witnesses(),
             self.etcd(),
             Arc::new(SystemClock),
         );
         let witness = witness.context("cannot open the witness's ledger")?;
-        tokio::spawn(witness.clone().run(listen(self.address.second()).await?, self.cluster_config.id()));
+        tokio::spawn(witness.clone().run(listen(self.address.second()).await?, self.cluster()));
         Ok(Some(self.witness.get_or_init(|| witness).clone()))
     }
 
@@ -174,6 +220,29 @@ impl NodeProcess {
     where
         F: Future<Output = CaughtUp> + Send + 'static,
     {
+        self.report_with(None, check, progress).await
+    }
+
+    /// Answers health checks. While the log has yet to take up the configured layout, a sequencer gives the outcome of
+    /// its `proposal` as the reason.
+    async fn report_with<F>(
+        &self,
+        proposal: Option<watch::Receiver<CaughtUp>>,
+        check: impl Fn() -> F + Send + Sync + 'static,
+        progress: Option<DescribeProgress>,
+    ) -> Result<()>
+    where
+        F: Future<Output = CaughtUp> + Send + 'static,
+    {
+        let live = self.live.clone();
+        let check = move || {
+            let explained = |pending| match proposal.as_ref().map(|proposal| proposal.borrow().clone()) {
+                Some(Err(reason)) => format!("{pending}: {reason}"),
+                _ => pending,
+            };
+            let checking = live.check_in_force().map_err(explained).map(|()| check());
+            async move { checking?.await }
+        };
         let witness = self.witness.get().cloned();
         let layout = move || witness.as_ref()?.layout();
         health::serve(listen(self.address.health()).await?, &self.cluster_config, self.name, check, progress, layout)
@@ -198,33 +267,39 @@ impl NodeProcess {
     }
 
     fn ticks(&self) -> Arc<TicksWithLayout<Ticks>> {
-        Arc::new(TicksWithLayout {
-            ticks: Ticks::new(self.etcd(), self.witnesses()),
-            layout: self.cluster_config.layout(),
-        })
+        Arc::new(TicksWithLayout::new(Ticks::new(self.etcd(), self.witnesses()), &self.live.layout))
     }
 
     fn stores(&self) -> Stores {
-        Stores::connect(
-            &Vec::from_iter(self.cluster_config.stores.iter().map(Address::first)),
-            self.cluster_config.id(),
-        )
+        Stores::connect(&self.live.layout)
     }
 
     fn witnesses(&self) -> Witnesses {
-        Witnesses::connect(&self.cluster_config.witness_addresses(), self.cluster_config.id())
+        Witnesses::connect(&self.live.layout)
     }
 
+    /// A client of etcd that follows its members when they move.
     fn etcd(&self) -> Etcd {
-        Etcd::new(&self.cluster_config.etcd_client_urls(), &self.cluster_config.name)
+        let urls = self.cluster_config.etcd_client_urls(&self.live.layout.get());
+        let etcd = Etcd::new(&urls, &self.cluster_config.name);
+        let followed = etcd.clone();
+        let mut changes = self.live.derive(|config, layout| config.etcd_client_urls(layout));
+        tokio::spawn(async move {
+            let mut in_use = urls;
+            while let Ok(urls) = changes.wait_for(|urls| *urls != in_use).await {
+                followed.set_urls(&urls);
+                in_use = urls.clone();
+            }
+        });
+        etcd
+    }
+
+    fn cluster(&self) -> ClusterId {
+        self.live.layout.cluster()
     }
 
     fn link(&self) -> SequencerLink {
-        SequencerLink::connect(self.cluster_config.sequencers.iter().map(Address::first), self.cluster_config.id())
-    }
-
-    fn topology(&self) -> Arc<topology::TopologySource> {
-        topology::TopologySource::start(self.cluster_config.clone(), self.config.clone())
+        SequencerLink::connect(self.cluster_config.sequencers.iter().map(Address::first), self.cluster())
     }
 }
 

@@ -8,8 +8,10 @@
 //! DIR/worker-0.log    that node's output
 //! ```
 
+mod reshaping;
 mod upkeep;
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
@@ -110,11 +112,12 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Fails if the configuration file has been edited so that it no longer has the layout that the cluster's log
+    /// Fails if the configuration file has been edited so that it contradicts the layout that the cluster's log
     /// records.
     pub async fn check_layout(&self) -> Result<()> {
         let nodes = self.listing()?.nodes;
-        let mut recorded = nodes.iter().find_map(|node| layout_on_disk(&self.folder.join(node.name.to_string())));
+        let on_disks = nodes.iter().filter_map(|node| layout_on_disk(&self.folder.join(node.name.to_string())));
+        let mut recorded = on_disks.max_by_key(|layout| layout.version);
         if recorded.is_none() && !nodes.is_empty() {
             self.certify()?;
             recorded = health::ask_for_layout(&self.config).await;
@@ -146,7 +149,9 @@ impl LocalCluster {
         let mut listing = self.listing()?;
         // A process holds its ports and its folder until it has gone, so its successor can't start before then.
         let deadline = std::time::Instant::now() + EXIT_TIMEOUT;
-        for node in listing.nodes.iter().filter(|node| names.contains(&node.name)) {
+        // A command that was interrupted may have left nodes in the listing that the cluster no longer has.
+        let configured = HashSet::<NodeName>::from_iter(self.config.nodes().map(|(name, _)| name));
+        for node in listing.nodes.iter().filter(|node| names.contains(&node.name) || !configured.contains(&node.name)) {
             if !node.process.wait_while_exiting(deadline) {
                 eprintln!("{} was killed, but process {} does not exit; check its disk", node.name, node.process.pid);
             }
@@ -163,6 +168,9 @@ impl LocalCluster {
         listing.authority = self.config.security.certificates().map(|certificates| certificates.authority());
         listing.http = self.config.gateways.iter().map(Address::first).collect();
         listing.pg = self.config.gateways.iter().map(Address::second).collect();
+        let is_gone = |node: &mut ListedNode| !configured.contains(&node.name) && !node.process.is_alive();
+        let gone = Vec::from_iter(listing.nodes.extract_if(.., is_gone));
+        self.remove_namespaces(&gone)?;
         if let Some(network) = &self.network {
             network.create(&self.config)?;
         }
@@ -203,7 +211,29 @@ impl LocalCluster {
         // checkpoints.
         nodes.iter().for_each(|node| node.process.signal(Signal::STOP));
         join_all(nodes.iter().map(|node| node.process.kill())).await;
+        self.remove_namespaces(&nodes)?;
         self.network.as_ref().map_or(Ok(()), |network| network.remove(&self.config))
+    }
+
+    /// Kills the nodes for which `goes` holds, and takes them out of the listing and the network. Returns their names.
+    async fn remove_nodes(&self, goes: impl Fn(NodeName) -> bool) -> Result<Vec<NodeName>> {
+        let _lock = self.lock()?;
+        let mut listing = self.listing()?;
+        let gone = Vec::from_iter(listing.nodes.extract_if(.., |node| goes(node.name)));
+        join_all(gone.iter().map(|node| node.process.kill())).await;
+        self.remove_namespaces(&gone)?;
+        listing.write(&self.folder)?;
+        Ok(gone.iter().map(|node| node.name).collect())
+    }
+
+    fn remove_namespaces(&self, nodes: &[ListedNode]) -> Result<()> {
+        let Some(network) = self.network.as_ref().filter(|_| !nodes.is_empty()) else { return Ok(()) };
+        network.remove_nodes(nodes.iter().map(|node| (node.name, &node.address)))
+    }
+
+    /// The host of the `nth` node that is added, if each node has a host of its own.
+    fn own_host(&self, nth: usize) -> Option<String> {
+        self.network.as_ref().map(|network| network.free_host(&self.config, nth))
     }
 
     /// Creates any certificates that this machine's hosts lack, and uses one of them for this process's health checks.

@@ -9,8 +9,8 @@ use itertools::Itertools;
 use super::{LocalCluster, write_config};
 use crate::{NodeName, NodeRole, Resize};
 
-/// Enough for a few unrelated failures, while a worker that exits at every start is still reported within seconds.
-const MAX_RESTARTS_DURING_RESIZE: usize = 5;
+/// Enough for a few unrelated failures, while a node that exits at every start is still reported within seconds.
+const MAX_RESTARTS_DURING_CHANGE: usize = 5;
 
 impl LocalCluster {
     /// Adds or drains workers. It rewrites the configuration, which the workers act on by themselves, and starts or
@@ -18,38 +18,37 @@ impl LocalCluster {
     /// but are left alone.
     pub async fn resize(&mut self, resize: &Resize) -> Result<()> {
         self.check_layout().await?;
-        self.config = resize.config(&self.config, |node| self.network.as_ref().map(|network| network.host(node)))?;
+        self.config = resize.config(&self.config, |worker| self.own_host(worker))?;
         self.config.check_exposure()?;
         write_config(&self.folder, &self.config)?;
-        let here = self.names();
-        let staying = self.config.workers.len() - self.config.draining.unwrap_or(0);
-        let workers =
-            |numbers: std::ops::Range<usize>| numbers.map(|number| NodeName { role: NodeRole::Worker, number });
-        let draining = Vec::from_iter(workers(staying..self.config.workers.len()).filter(|name| here.contains(name)));
+        let workers = Vec::from_iter(self.config.serving_pool().names());
+        let (staying, draining) = workers.split_at(workers.len() - self.config.draining.unwrap_or(0));
 
         // The workers that stay say when every replica has the new shape, so a draining one may hang or die meanwhile.
-        // A staying worker that dies is started again, as it would be if the operator repeated the command.
-        let staying_here = Vec::from_iter(workers(0..staying).filter(|name| here.contains(name)));
-        let mut restarts = 0..MAX_RESTARTS_DURING_RESIZE;
-        loop {
-            self.start(&staying_here, None)?;
-            match self.wait_for(&Vec::from_iter(workers(0..staying))).await {
-                Err(error) if restarts.next().is_some() => eprintln!("{error:#}\nstarting it again"),
-                outcome => break outcome?,
-            }
-        }
-
-        let _lock = self.lock()?;
-        let mut listing = self.listing()?;
-        let drained = Vec::from_iter(listing.nodes.extract_if(.., |node| draining.contains(&node.name)));
-        join_all(drained.iter().map(|node| node.process.kill())).await;
-        if let Some(network) = &self.network {
-            network.remove_nodes(&self.config, |name| draining.contains(&name))?;
-        }
-        listing.write(&self.folder)?;
-        self.config.workers.truncate(staying);
+        self.keep_running_until_caught_up(staying).await?;
+        self.remove_nodes(|name| draining.contains(&name)).await?;
+        self.config.workers.truncate(staying.len());
         self.config.draining = None;
         write_config(&self.folder, &self.config)
+    }
+
+    /// Starts those of these nodes that belong on this machine, and waits until all of them have caught up. One that dies
+    /// is started again, as it would be if the operator repeated the command.
+    pub(super) async fn keep_running_until_caught_up(&self, names: &[NodeName]) -> Result<()> {
+        let own = self.among_own(names);
+        let mut restarts = 0..MAX_RESTARTS_DURING_CHANGE;
+        loop {
+            self.start(&own, None)?;
+            match self.wait_for(names).await {
+                Err(error) if restarts.next().is_some() => eprintln!("{error:#}\nstarting it again"),
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Those of these nodes that belong on this machine.
+    pub(super) fn among_own(&self, names: &[NodeName]) -> Vec<NodeName> {
+        self.names().into_iter().filter(|name| names.contains(name)).collect()
     }
 
     /// Restarts this machine's nodes in waves: one worker of every shard at once, and the other nodes one by one.
@@ -60,7 +59,9 @@ impl LocalCluster {
         let names = self.names();
         self.wait_for(&Vec::from_iter(self.config.nodes().map(|(name, _)| name))).await?;
         let (workers, others): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.role == NodeRole::Worker);
-        let by_rank = workers.into_iter().into_group_map_by(|worker| worker.number / self.config.shards());
+        let pools = Vec::from_iter(self.config.pools());
+        let rank = |&worker: &NodeName| pools.iter().find_map(|pool| Some(pool.index_of(worker)? / pool.shards()));
+        let by_rank = workers.into_iter().into_group_map_by(rank);
         let by_rank = by_rank.into_iter().sorted_by_key(|&(rank, _)| rank).map(|(_, wave)| wave);
         for wave in others.into_iter().map(|name| vec![name]).chain(by_rank) {
             on_wave(&wave);

@@ -157,9 +157,9 @@ impl Inventory {
 fn restarted(catalog: &Catalog) -> Result<Catalog> {
     let sinks = catalog.connectors().filter(|connector| connector.kind() == ConnectorKind::Sink);
     let pauses = sinks.map(|sink| Edit::Connect(Arc::new(Connector { paused: true, ..Connector::clone(sink) })));
-    let mut edits =
-        pauses.chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id))).chain([Edit::Rebuild { base: 0 }]);
+    let mut edits = pauses.chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id)));
     let mut catalog = catalog.clone();
+    catalog.restart_builds();
     edits.try_for_each(|edit| catalog.edit(&edit)).map(|()| catalog)
 }
 

@@ -67,7 +67,7 @@ pub(crate) struct AdmissionControl {
     backlog_window: usize,
     /// A running total of recent lag, from which the tick backoff follows.
     accumulated_lag: Duration,
-    /// The number of shards that report. The limits on weights are multiplied by it.
+    /// The number of shards that report their progress. The limits on weights are multiplied by it.
     shards: usize,
 }
 
@@ -119,7 +119,7 @@ impl AdmissionControl {
     pub(crate) fn record(&mut self, entry: &TickEntry, headers: &[Arc<Header>], now: Instant) {
         let index = entry.index;
         let recent = self.replicas.values().filter(|it| now - it.last_heard < RESTART_TIMEOUT);
-        self.shards = recent.map(|it| it.report.shard + 1).max().unwrap_or(1);
+        self.shards = recent.filter(|it| it.report.applied.is_some()).map(|it| it.report.shard + 1).max().unwrap_or(1);
         self.backlog_window = self
             .next_backlog_window(index, now)
             .clamp(MIN_BACKLOG_WINDOW * self.shards, MAX_BACKLOG_WINDOW * self.shards);

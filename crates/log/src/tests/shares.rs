@@ -8,7 +8,8 @@ const SHARDING: Sharding = Sharding { leaves: 3, root_shards: 1 };
 
 async fn dealing_server(table: Table) -> Server {
     let mut server = Server::with(Table { partition_by: vec![0], ..table }).await;
-    server.writer = Writer::with_sharding(SHARDING, server.log.clone(), server.sequencer.link());
+    server.writer =
+        Writer::with_sharding(tokio::sync::watch::channel(SHARDING).1, server.log.clone(), server.sequencer.link());
     server
 }
 

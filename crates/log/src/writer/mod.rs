@@ -95,12 +95,12 @@ impl Writer {
     /// Starts a writer, without waiting for the log. Calls fail with `Unavailable` if the log can't be reached within a
     /// few seconds.
     pub fn start(log: Log, link: SequencerLink) -> Self {
-        Self::with_sharding(Sharding::WHOLE, log, link)
+        Self::with_sharding(watch::channel(Sharding::WHOLE).1, log, link)
     }
 
-    /// Starts a writer that partitions each segment's rows, so that each shard of this `sharding` can read just its
+    /// Starts a writer that partitions each segment's rows, so that each shard of the latest `sharding` can read just its
     /// own. A reader with another sharding still gets all the rows that it needs.
-    pub fn with_sharding(sharding: Sharding, log: Log, link: SequencerLink) -> Self {
+    pub fn with_sharding(sharding: watch::Receiver<Sharding>, log: Log, link: SequencerLink) -> Self {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
         let head = Head::start(log.ticks.clone(), latest.clone());

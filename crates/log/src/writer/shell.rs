@@ -26,7 +26,7 @@ pub(super) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 pub(super) struct WriterShell {
     log: Log,
     link: SequencerLink,
-    sharding: Sharding,
+    sharding: watch::Receiver<Sharding>,
     id: u64,
     batcher: Batcher,
     writes: JoinSet<(u64, Result<Notice>)>,
@@ -47,7 +47,7 @@ impl WriterShell {
     pub(super) fn new(
         log: Log,
         link: SequencerLink,
-        sharding: Sharding,
+        sharding: watch::Receiver<Sharding>,
         requests: mpsc::Receiver<(Arc<Request>, Caller)>,
         latest: watch::Sender<Position>,
     ) -> Self {
@@ -106,7 +106,9 @@ impl WriterShell {
     fn step(&mut self, event: Event) {
         for effect in self.batcher.step(event, Instant::now()) {
             match effect {
-                Effect::Write(draft) => drop(self.writes.spawn(write(self.log.clone(), self.id, self.sharding, draft))),
+                Effect::Write(draft) => {
+                    drop(self.writes.spawn(write(self.log.clone(), self.id, *self.sharding.borrow(), draft)))
+                }
                 Effect::Announce(notice) => self.link.send(&Message::Written(notice)),
                 Effect::Answer(caller, outcome) => drop(caller.send(outcome)),
             }

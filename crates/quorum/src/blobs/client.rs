@@ -12,16 +12,17 @@ use bytes::Bytes;
 use deltaflow_ir::Place;
 use deltaflow_log::{BlobName, BlobStore, Shares};
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_wire::{Client, ClusterId, verify};
+use deltaflow_wire::verify;
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use tokio::time::{sleep, timeout};
 
-use super::{BlobRequest, BlobResponse, COPIES, QUORUM, StoreProtocol, assigned_stores};
+use super::{BlobRequest, BlobResponse, QUORUM, StoreProtocol, assigned_stores};
 use crate::hedge::{Hedging, hedged};
-use crate::unavailable;
+use crate::layout::Connections;
+use crate::{ClusterLayout, CurrentLayout, unavailable};
 
 /// The timeout for a store whose disk has stalled. A store that is dead or paused fails a call much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -31,23 +32,49 @@ const REDIALLED_WITHIN: Duration = Duration::from_millis(100);
 /// All of a cluster's stores, used as one.
 #[derive(Clone)]
 pub struct Stores {
-    clients: Arc<[Client<StoreProtocol>]>,
+    connections: Arc<Connections<StoreProtocol>>,
     reads: Arc<Hedging>,
 }
 
+/// The stores of one version of the layout.
+#[derive(Clone)]
+pub(super) struct StoreSet {
+    pub(super) layout: Arc<ClusterLayout>,
+    stores: Stores,
+}
+
 impl Stores {
-    /// Creates a client that connects on demand. Every node must list the same stores, at least three, in the same
-    /// order.
-    pub fn connect(addresses: &[String], cluster: ClusterId) -> Self {
-        assert!(addresses.len() >= COPIES, "a cluster has at least {COPIES} stores");
-        let clients = addresses.iter().map(|address| Client::on_demand(address, cluster)).collect();
-        Self { clients, reads: Arc::default() }
+    /// Creates a client that connects on demand to whichever stores the layout names.
+    pub fn connect(layout: &CurrentLayout) -> Self {
+        Self { connections: Connections::new(layout), reads: Arc::default() }
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.clients.len()
+    /// Fails unless every store that `layout` assigns blobs to answers.
+    pub(crate) async fn check_reachable(&self, layout: &ClusterLayout) -> Result<()> {
+        let stores = self.under(Arc::new(layout.clone()));
+        try_join_all(layout.active_stores().map(|store| stores.ask(store, &BlobRequest::Ping))).await.map(drop)
     }
 
+    pub(super) fn layout(&self) -> &CurrentLayout {
+        &self.connections.layout
+    }
+
+    /// The stores of the current layout.
+    pub(super) fn current(&self) -> StoreSet {
+        self.under(self.layout().get())
+    }
+
+    fn under(&self, layout: Arc<ClusterLayout>) -> StoreSet {
+        StoreSet { layout, stores: self.clone() }
+    }
+
+    /// Runs `attempt` on the stores of the current layout, and again if that changes meanwhile.
+    async fn with_current<F: Future>(&self, attempt: impl Fn(StoreSet) -> F) -> F::Output {
+        self.layout().retry_on_change(|layout| attempt(self.under(layout))).await
+    }
+}
+
+impl StoreSet {
     /// Lists the blobs that one store has in `folder`.
     pub(super) async fn names_on(&self, store: usize, folder: &str) -> Result<Vec<BlobName>> {
         match self.ask(store, &BlobRequest::List { folder: folder.into() }).await? {
@@ -75,12 +102,15 @@ impl Stores {
     }
 
     /// Makes a hedged read from the stores of a blob. The blob counts as absent only if a quorum of them say so.
+    ///
+    /// If they cannot tell, the other stores are asked too, since an earlier layout may have assigned the blob to those.
     async fn read<T, F>(&self, name: &BlobName, from: impl Fn(usize) -> F) -> Result<Option<T>>
     where
         F: Future<Output = Result<Option<T>>>,
     {
-        let reads = assigned_stores(name, self.len()).map(|store| self.reads.time(from(store)));
-        let mut answers = pin!(hedged(reads, self.reads.delay()));
+        let hedging = &self.stores.reads;
+        let reads = assigned_stores(name, &self.layout).map(|store| hedging.time(from(store)));
+        let mut answers = pin!(hedged(reads, hedging.delay()));
         let mut denials = 0;
         let mut failures = Vec::new();
         while let Some(answer) = answers.next().await {
@@ -90,7 +120,18 @@ impl Stores {
                 Err(error) => failures.push(error),
             }
         }
-        if denials >= QUORUM { Ok(None) } else { Err(combine_errors(format!("cannot read {name}"), &failures)) }
+        if denials >= QUORUM {
+            return Ok(None);
+        }
+        let is_assigned = |store: &usize| assigned_stores(name, &self.layout).contains(store);
+        let others = Vec::from_iter(self.layout.member_stores().filter(|store| !is_assigned(store)));
+        let mut answers = pin!(hedged(others.into_iter().map(&from), hedging.delay()));
+        while let Some(answer) = answers.next().await {
+            if let Ok(Some(found)) = answer {
+                return Ok(Some(found));
+            }
+        }
+        Err(combine_errors(format!("cannot read {name}"), &failures))
     }
 
     /// Succeeds once a quorum of the stores that `synced` a blob confirm that they still have it. The first store might
@@ -116,26 +157,28 @@ impl Stores {
         }
     }
 
-    async fn ask(&self, store: usize, request: &BlobRequest) -> Result<BlobResponse> {
-        let client = &self.clients[store];
-        match timeout(CALL_TIMEOUT, client.call(request)).await {
+    pub(super) async fn ask(&self, store: usize, request: &BlobRequest) -> Result<BlobResponse> {
+        let client = self.stores.connections.to(&self.layout.stores[store]);
+        match timeout(CALL_TIMEOUT, client.call(&(self.layout.version, request.clone()))).await {
+            Ok(Ok(Ok(BlobResponse::Outdated(later)))) => {
+                self.stores.layout().adopt(&later);
+                Err(unavailable("the cluster's stores have changed"))
+            }
             Ok(Ok(answer)) => answer,
             Ok(Err(error)) => Err(unavailable(format!("the store at {}: {error}", client.address()))),
             Err(_) => Err(unavailable(format!("the store at {} is too slow", client.address()))),
         }
     }
-}
 
-#[async_trait]
-impl BlobStore for Stores {
-    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+    /// Writes a blob to its three stores, and waits for two.
+    async fn write(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
         // Each write is a task of its own, so that the third continues after this function returns.
         let write = |store| {
             let stores = self.clone();
             let request = BlobRequest::Put(name.clone(), bytes.clone());
             tokio::spawn(async move { stores.ask_twice(store, &request).await.map(|_| store) })
         };
-        let mut writes: FuturesUnordered<_> = assigned_stores(name, self.len()).map(write).collect();
+        let mut writes: FuturesUnordered<_> = assigned_stores(name, &self.layout).map(write).collect();
         let mut synced = Vec::new();
         let mut failures = Vec::new();
         let mut confirmations = FuturesUnordered::new();
@@ -160,9 +203,17 @@ impl BlobStore for Stores {
         }
         Err(combine_errors(format!("cannot write {name} to {QUORUM} stores"), &failures))
     }
+}
+
+#[async_trait]
+impl BlobStore for Stores {
+    async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
+        let bytes = &bytes;
+        self.with_current(|stores| async move { stores.write(name, bytes.clone()).await }).await
+    }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
-        self.read(name, |store| self.read_from(store, name)).await
+        self.with_current(|stores| async move { stores.read(name, |store| stores.read_from(store, name)).await }).await
     }
 
     async fn get_shares(&self, segment: &BlobName, place: Place) -> Result<Option<Vec<Bytes>>> {
@@ -170,17 +221,22 @@ impl BlobStore for Stores {
             // The whole segment is needed, so the stores are spared splitting it.
             return self.get(segment).await?.map(|bytes| Ok(Shares::of(segment, &bytes)?.needed_at(place))).transpose();
         }
-        self.read(segment, |store| self.shares_from(store, segment, place)).await
+        let read = |stores: StoreSet| async move {
+            stores.read(segment, |store| stores.shares_from(store, segment, place)).await
+        };
+        self.with_current(read).await
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<BlobName>> {
-        let listings = join_all((0..self.len()).map(|store| self.names_on(store, folder))).await;
+        let stores = self.current();
+        let listings = join_all(stores.layout.member_stores().map(|store| stores.names_on(store, folder))).await;
         Ok(listings.into_iter().flatten().flatten().unique().collect())
     }
 
     async fn delete(&self, names: &[BlobName]) -> Result<()> {
         let request = BlobRequest::Delete(names.to_vec());
-        join_all((0..self.len()).map(|store| self.ask(store, &request))).await;
+        let stores = self.current();
+        join_all(stores.layout.member_stores().map(|store| stores.ask(store, &request))).await;
         Ok(())
     }
 }

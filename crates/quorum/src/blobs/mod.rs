@@ -2,6 +2,11 @@
 //!
 //! A blob's name selects its three stores. Since the name also determines the bytes, copies cannot disagree, and
 //! replication is only a matter of counting them. See `journal/two-of-three-stores.md`.
+//!
+//! When the layout gains or loses a store, some blobs are assigned to other stores, which copy them. Every request
+//! carries the version of its sender's layout, and a store confirms no write for an earlier version than its own. So a
+//! store that has listed all the others under the new layout has seen every blob that the old one placed. See
+//! `journal/changing-stores.md`.
 
 mod bucket;
 mod client;
@@ -22,26 +27,29 @@ pub use bucket::Bucket;
 pub use client::Stores;
 pub use store::Store;
 
+use crate::ClusterLayout;
+
 /// How many stores are assigned to each blob.
-const COPIES: usize = 3;
+pub(crate) const COPIES: usize = 3;
 /// How many of a blob's stores must have synced it before it counts as durable.
 const QUORUM: usize = 2;
 
 /// The stores that keep a blob, in the order in which to ask them. Rendezvous hashing spreads the blobs over all
-/// stores.
-fn assigned_stores(name: &BlobName, stores: usize) -> impl Iterator<Item = usize> + use<> {
-    (0..stores).k_smallest_by_key(COPIES, |&store| xxh3_64_with_seed(name.as_str().as_bytes(), store as u64))
+/// stores, and reassigns only a fair share of them when a store comes or goes.
+fn assigned_stores(name: &BlobName, layout: &ClusterLayout) -> impl Iterator<Item = usize> + use<> {
+    layout.active_stores().k_smallest_by_key(COPIES, |&store| xxh3_64_with_seed(name.as_str().as_bytes(), store as u64))
 }
 
 pub(crate) struct StoreProtocol;
 
 impl Protocol for StoreProtocol {
-    const FORMAT: Format = Format::new("store protocol", 2);
-    type Request = BlobRequest;
+    const FORMAT: Format = Format::new("store protocol", 3);
+    /// The version of the sender's layout, and what it asks for.
+    type Request = (u64, BlobRequest);
     type Response = Result<BlobResponse>;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum BlobRequest {
     Put(BlobName, Bytes),
     Get(BlobName),
@@ -54,6 +62,10 @@ pub(crate) enum BlobRequest {
     Confirm(BlobName),
     /// Reads the parts of a segment that one shard needs.
     GetShares(BlobName, Place),
+    /// Does nothing, to show that the store is running.
+    Ping,
+    /// Fails unless the store holds, intact, its share of all that the log needs and all that the other stores hold.
+    Repair,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,4 +76,6 @@ pub(crate) enum BlobResponse {
     Missing,
     Names(Vec<BlobName>),
     Shares(Vec<Bytes>),
+    /// The sender chose this store by an earlier layout than this one, and must choose again.
+    Outdated(Box<ClusterLayout>),
 }

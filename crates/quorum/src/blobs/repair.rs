@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use deltaflow_log::{BlobName, BlobStore};
 use deltaflow_model::{Code, Error, Result};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
+use super::client::StoreSet;
 use super::store::SuspectedLosses;
-use super::{Store, assigned_stores};
-use crate::unavailable;
+use super::{BlobRequest, QUORUM, Store, assigned_stores};
+use crate::{ClusterLayout, unavailable};
 
 const REPAIR_EVERY: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_millis(200);
@@ -47,7 +48,22 @@ impl Store {
     /// held when the call began.
     ///
     /// A file that was damaged while the store was down looks like any other, so this waits until all have been read.
+    ///
+    /// A store that is retiring has no share. It succeeds once every store that stays holds its own, so that it can go.
     pub async fn repair(self: &Arc<Self>) -> Result<()> {
+        let peers = self.peers.current();
+        if peers.layout.retiring_store != Some(self.number) {
+            return self.repair_own_share().await;
+        }
+        self.repair_own_share().await?;
+        let repair = async |store: usize| {
+            let still_needed = |error: Error| unavailable(format!("store {store} may still need its copies: {error}"));
+            peers.ask(store, &BlobRequest::Repair).await.map_err(still_needed)
+        };
+        try_join_all(peers.layout.active_stores().map(repair)).await.map(drop)
+    }
+
+    pub(super) async fn repair_own_share(self: &Arc<Self>) -> Result<()> {
         self.scrubbed.wait().await;
         self.repair_once().await
     }
@@ -77,8 +93,17 @@ impl Store {
     async fn copy_what_peers_list(self: &Arc<Self>) -> Result<()> {
         let _alone = self.repairing.lock().await;
         let losses = *self.losses.borrow();
-        let others = (0..self.peers.len()).filter(|&peer| peer != self.number);
-        let listings = join_all(others.map(async |peer| (peer, self.peers.names_on(peer, "").await))).await;
+        let is_catching_up = self.caught_up_under().is_none();
+        let peers = self.peers.current();
+        let others = peers.layout.member_stores().filter(|&peer| peer != self.number);
+        let listings = join_all(others.map(async |peer| (peer, peers.names_on(peer, "").await))).await;
+
+        // The copy that this store has lost may have been assigned to it by an earlier layout, and the blob's new stores
+        // may not have fetched theirs yet. So while it catches up, it also copies whatever has too few copies.
+        let restores_any = is_catching_up && listings.iter().all(|(_, listing)| listing.is_ok());
+        let is_wanted = |name: &BlobName| {
+            if restores_any { !self.inventory.lock().contains(name) } else { self.lacks(name, &peers.layout) }
+        };
 
         // What the reachable peers hold is copied even while another is down, which is when it matters most.
         let mut outcome = Ok(());
@@ -86,17 +111,19 @@ impl Store {
         for (peer, listing) in listings {
             match listing {
                 Ok(names) => {
-                    for name in names.into_iter().filter(|name| self.lacks(name)) {
+                    for name in names.into_iter().filter(is_wanted) {
                         holders.entry(name).or_default().push(peer);
                     }
                 }
                 Err(error) => outcome = Err(error),
             }
         }
+        holders.retain(|name, holders| holders.len() < QUORUM || self.lacks(name, &peers.layout));
         let wanted = holders.len();
         self.note_progress(|progress| *progress = RepairProgress { to_copy: wanted, copied: 0, ..*progress });
-        let mut copies =
-            stream::iter(holders).map(|(name, holders)| self.copy(name, holders)).buffer_unordered(COPIES_AT_ONCE);
+        let mut copies = stream::iter(holders)
+            .map(|(name, holders)| self.copy(&peers, name, holders))
+            .buffer_unordered(COPIES_AT_ONCE);
         while let Some(copied) = copies.next().await {
             self.note_progress(|progress| {
                 progress.to_copy -= 1;
@@ -105,8 +132,11 @@ impl Store {
             outcome = outcome.and(copied);
         }
 
-        if outcome.is_ok() && losses.remain() {
-            self.losses.send_modify(|now| now.settled = losses.raised);
+        if outcome.is_ok() && (losses.remain() || losses.layout_version < peers.layout.version) {
+            self.losses.send_modify(|now| {
+                now.settled = losses.raised;
+                now.layout_version = peers.layout.version;
+            });
             tracing::info!("caught up with the other stores, by copying {wanted} blobs");
         }
         outcome
@@ -132,7 +162,8 @@ impl Store {
         let reading = async {
             let mut needed = self.needed.lock().await;
             needed.refresh().await?;
-            Ok(needed.names().filter(|name| self.lacks(name)).cloned().collect())
+            let layout = self.peers.layout().get();
+            Ok(needed.names().filter(|name| self.lacks(name, &layout)).cloned().collect())
         };
         let outcome = timeout(LOG_TIMEOUT, reading).await;
         outcome.unwrap_or_else(|_| Err(unavailable("it cannot read the log, which says what it should hold")))
@@ -165,7 +196,7 @@ impl Store {
         self.write(name.clone(), bytes).await
     }
 
-    /// Repairs periodically, and at once whenever a loss is suspected.
+    /// Repairs periodically, and at once whenever a loss is suspected or the layout changes.
     pub(super) async fn keep_repairing(self: &Arc<Self>) {
         loop {
             match self.repair_once().await {
@@ -176,7 +207,15 @@ impl Store {
                 Err(error) => tracing::debug!("repair is incomplete: {error}"),
             }
             sleep(RETRY_AFTER).await;
-            timeout(REPAIR_EVERY, self.losses.subscribe().wait_for(SuspectedLosses::remain)).await.ok();
+            let repaired_under = self.losses.borrow().layout_version;
+            let mut losses = self.losses.subscribe();
+            let mut layouts = self.peers.layout().subscribe();
+            tokio::select! {
+                biased;
+                _ = losses.wait_for(SuspectedLosses::remain) => {}
+                _ = layouts.wait_for(|layout| layout.version > repaired_under) => {}
+                () = sleep(REPAIR_EVERY) => {}
+            }
         }
     }
 
@@ -206,10 +245,9 @@ impl Store {
         }
     }
 
-    /// Whether the blob is assigned to this store and missing from its inventory.
-    fn lacks(&self, name: &BlobName) -> bool {
-        !self.inventory.lock().contains(name)
-            && assigned_stores(name, self.peers.len()).any(|store| store == self.number)
+    /// Whether `layout` assigns the blob to this store, and it is missing from its inventory.
+    fn lacks(&self, name: &BlobName, layout: &ClusterLayout) -> bool {
+        !self.inventory.lock().contains(name) && assigned_stores(name, layout).any(|store| store == self.number)
     }
 
     fn note_progress(&self, change: impl FnOnce(&mut RepairProgress)) {
@@ -217,10 +255,10 @@ impl Store {
     }
 
     /// Copies a blob from the first of `holders` that can supply it.
-    async fn copy(self: &Arc<Self>, name: BlobName, holders: Vec<usize>) -> Result<()> {
+    async fn copy(self: &Arc<Self>, peers: &StoreSet, name: BlobName, holders: Vec<usize>) -> Result<()> {
         let mut outcome = Ok(());
         for holder in holders {
-            match self.peers.read_from(holder, &name).await {
+            match peers.read_from(holder, &name).await {
                 Ok(Some(bytes)) => return self.write(name, bytes).await,
                 // The blob was deleted after it was listed, or this holder's copy is damaged.
                 Ok(None) => {}

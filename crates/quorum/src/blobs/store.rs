@@ -1,7 +1,7 @@
 //! One store: a folder of blobs, served to the cluster.
 //!
-//! Invariant: a store confirms a write only once it is synced, and denies having a blob only once it has caught up. A
-//! blob leaves the inventory only if it is deleted, is not on the disk, or fails its checksum.
+//! Invariant: a store confirms a write only once it is synced, and denies having a blob only once it has caught up
+//! under the reader's layout. A blob leaves the inventory only if it is deleted, is not on the disk, or fails its checksum.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,6 +26,7 @@ pub struct Store {
     /// This store's index among `peers`.
     pub(super) number: usize,
     pub(super) peers: Stores,
+    ticks: Arc<dyn TickStore>,
     pub(super) disk: Arc<dyn BlobStore>,
     /// The blobs on the disk. Peers ask for the list every few seconds, which is too often to walk the folder.
     pub(super) inventory: Mutex<BTreeSet<BlobName>>,
@@ -47,6 +48,8 @@ pub(super) struct SuspectedLosses {
     pub(super) raised: u64,
     /// The value of `raised` when the last successful repair began.
     pub(super) settled: u64,
+    /// The version of the layout under which that repair ran. A later one may assign more blobs to the store.
+    pub(super) layout_version: u64,
 }
 
 impl SuspectedLosses {
@@ -57,7 +60,8 @@ impl SuspectedLosses {
 }
 
 impl Store {
-    /// Opens store `number` of `peers`. It only reads `ticks`, to learn which blobs the log needs.
+    /// Opens store `number` of `peers`. It only reads `ticks`, to learn which blobs the log needs and which layout is
+    /// in force. A store that the layout does not name yet holds nothing until it does.
     pub async fn open(
         disk: Arc<dyn BlobStore>,
         number: usize,
@@ -65,16 +69,17 @@ impl Store {
         ticks: Arc<dyn TickStore>,
     ) -> Result<Arc<Self>> {
         let inventory = Mutex::new(disk.list("").await?.into_iter().collect());
-        let needed = NeededBlobs::new(Log { blobs: Arc::new(peers.clone()), ticks });
+        let needed = NeededBlobs::new(Log { blobs: Arc::new(peers.clone()), ticks: ticks.clone() });
         Ok(Arc::new(Self {
             number,
             peers,
+            ticks,
             disk,
             inventory,
             unreadable: Mutex::default(),
             needed: needed.into(),
             progress: Mutex::default(),
-            losses: watch::Sender::new(SuspectedLosses { raised: 1, settled: 0 }),
+            losses: watch::Sender::new(SuspectedLosses { raised: 1, settled: 0, layout_version: 0 }),
             scrubbed: SetOnce::new(),
             repairing: Default::default(),
             recent: Mutex::default(),
@@ -85,11 +90,42 @@ impl Store {
     /// Serves requests, repairs and scrubs, until the future is dropped.
     pub async fn run(self: Arc<Self>, listener: impl Accept, cluster: ClusterId) {
         let store = self.clone();
-        let serving = deltaflow_wire::serve(listener, cluster, move |request, replies: Replies<StoreProtocol>| {
-            let store = store.clone();
-            async move { replies.send(&store.answer(request).await).await }
-        });
+        let serving =
+            deltaflow_wire::serve(listener, cluster, move |(version, request), replies: Replies<StoreProtocol>| {
+                let store = store.clone();
+                async move { replies.send(&store.answer_under(version, request).await).await }
+            });
         tokio::join!(serving, self.keep_repairing(), self.keep_scrubbing());
+    }
+
+    /// Answers a request whose sender has the layout of this `version`.
+    ///
+    /// A confirmation and a denial are counted towards a quorum of the blob's stores, so they are given only for this
+    /// store's own layout. A listing is given only once no confirmation for an earlier layout can follow it.
+    async fn answer_under(self: &Arc<Self>, version: u64, request: BlobRequest) -> Result<BlobResponse> {
+        let layout = self.peers.layout();
+        let is_behind = || layout.get().version < version;
+        let behind = || unavailable(format!("store {} has yet to learn of layout {version}", self.number));
+        if is_behind() && matches!(request, BlobRequest::List { .. } | BlobRequest::Repair) {
+            // The witnesses' answers carry the layout.
+            self.ticks.head().await?;
+            if is_behind() {
+                return Err(behind());
+            }
+        }
+        let is_confirmation = matches!(request, BlobRequest::Confirm(_));
+        let was_behind = is_behind();
+        let response = self.answer(request).await?;
+        let is_denial = matches!(response, BlobResponse::Missing);
+        // The layout is looked at after the inventory, so a blob that is confirmed is in every listing for a later one.
+        let own = layout.get();
+        if own.version > version && (is_confirmation || is_denial) {
+            Ok(BlobResponse::Outdated(Box::new((*own).clone())))
+        } else if was_behind && is_denial {
+            Err(behind())
+        } else {
+            Ok(response)
+        }
     }
 
     async fn answer(self: &Arc<Self>, request: BlobRequest) -> Result<BlobResponse> {
@@ -124,7 +160,15 @@ impl Store {
                 }
                 self.disk.delete(&names).await.map(|()| BlobResponse::Done)
             }
+            BlobRequest::Ping => Ok(BlobResponse::Done),
+            BlobRequest::Repair => self.repair_own_share().await.map(|()| BlobResponse::Done),
         }
+    }
+
+    /// The version of the current layout, if the store has caught up under it and suspects no loss.
+    pub(super) fn caught_up_under(&self) -> Option<u64> {
+        let losses = *self.losses.borrow();
+        Some(self.peers.layout().get().version).filter(|&version| version == losses.layout_version && !losses.remain())
     }
 
     /// Reads a blob. It returns `None` only if the store was caught up both before and after the read.
@@ -132,11 +176,10 @@ impl Store {
         if let Some(blob) = self.recent.lock().get(name) {
             return Ok(Some(blob));
         }
-        let has_caught_up = || !self.losses.borrow().remain();
-        let had_caught_up = has_caught_up();
+        let before = self.caught_up_under();
         match self.read(name).await? {
             Some(bytes) => Ok(Some(Blob::new(bytes))),
-            None if had_caught_up && has_caught_up() => Ok(None),
+            None if before.is_some() && before == self.caught_up_under() => Ok(None),
             None => Err(unavailable(format!("store {} is still catching up", self.number))),
         }
     }

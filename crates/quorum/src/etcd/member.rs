@@ -140,10 +140,10 @@ impl Member {
     }
 
     /// Removes this member from etcd, empties its folder, and adds it again. It may be interrupted and repeated at any
-    /// step.
+    /// step. A member that has moved is removed under its old address.
     async fn rejoin(&self) -> Result<()> {
         let sponsor = self.others().next().expect("others have a quorum");
-        if let Some(former) = self.listing_by(sponsor).await? {
+        for former in Self::members_by(sponsor).await?.iter().filter(|listed| self.was(listed)) {
             sponsor.call::<IgnoredAny>("cluster/member/remove", json!({"ID": former.id})).await?;
         }
         let cannot = |error| unavailable(format!("cannot empty {}: {error}", self.folder.display()));
@@ -155,7 +155,9 @@ impl Member {
         // etcd asks any one of the others for the member list, and gives up if that one does not list the new member
         // yet.
         for other in self.others() {
-            if !self.listing_by(other).await?.is_some_and(|listed| listed.name.is_empty()) {
+            let is_expected =
+                |listed: &ListedMember| listed.name.is_empty() && listed.peer_urls.contains(&self.peer_url());
+            if !Self::members_by(other).await?.iter().any(is_expected) {
                 return Err(unavailable(format!("etcd at {} does not expect a new member", other.client)));
             }
         }
@@ -163,12 +165,23 @@ impl Member {
         Ok(())
     }
 
-    /// This member's entry in the member list of `other`, if it has one.
-    async fn listing_by(&self, other: &MemberAddress) -> Result<Option<ListedMember>> {
+    /// Whether an entry of the member list is an earlier identity of this member. One that never started has no name, and
+    /// is known by its address being that of no other member.
+    fn was(&self, listed: &ListedMember) -> bool {
+        let is_anothers = self.others().any(|other| listed.peer_urls.contains(&format!("https://{}", other.peer)));
+        listed.name == self.name() || listed.name.is_empty() && !is_anothers
+    }
+
+    fn name(&self) -> String {
+        format!("etcd-{}", self.number)
+    }
+
+    /// The member list of `other`.
+    async fn members_by(other: &MemberAddress) -> Result<Vec<ListedMember>> {
         // A member lists what it has applied, which after a quorum read is up to date.
         other.check().await?;
         let list: MemberList = other.call("cluster/member/list", json!({})).await?;
-        Ok(list.members.into_iter().find(|member| member.peer_urls.contains(&self.peer_url())))
+        Ok(list.members)
     }
 
     fn command(&self, cluster_state: &str) -> Command {
@@ -176,7 +189,7 @@ impl Member {
         let members =
             self.members.iter().enumerate().map(|(number, member)| format!("etcd-{number}=https://{}", member.peer));
         let mut command = Command::new(PROGRAM);
-        command.arg(format!("--name=etcd-{}", self.number)).arg("--data-dir").arg(&self.folder).args([
+        command.arg(format!("--name={}", self.name())).arg("--data-dir").arg(&self.folder).args([
             format!("--listen-client-urls={}", client_url(&listen_address(&own.client))),
             format!("--advertise-client-urls={}", client_url(&own.client)),
             format!("--listen-peer-urls=https://{}", listen_address(&own.peer)),

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use deltaflow_log::TickIndex;
 use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
+use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 use tokio::time::sleep;
@@ -33,10 +34,12 @@ const HEDGE_AFTER: Duration = Duration::from_millis(50);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TICKS_PER_READ: usize = 1024;
 
+type Endpoints = Arc<[Box<dyn Endpoint>]>;
+
 /// A client for one cluster's keys in etcd. It is cheap to clone, and connects only when it is used.
 #[derive(Clone)]
 pub struct Etcd {
-    endpoints: Arc<[Box<dyn Endpoint>]>,
+    endpoints: Arc<Mutex<Endpoints>>,
     /// The endpoint that answered the last call, which is tried first.
     favourite: Arc<AtomicUsize>,
     prefix: Arc<str>,
@@ -57,9 +60,16 @@ impl Etcd {
     }
 
     /// Creates a client that reaches the members through `endpoints`, which a simulation can supply.
-    pub fn with_endpoints(endpoints: Arc<[Box<dyn Endpoint>]>, cluster_name: &str) -> Self {
+    pub fn with_endpoints(endpoints: Endpoints, cluster_name: &str) -> Self {
         assert!(!endpoints.is_empty(), "etcd has at least one member");
-        Self { endpoints, favourite: Arc::default(), prefix: format!("/deltaflow/{cluster_name}").into() }
+        let prefix = format!("/deltaflow/{cluster_name}").into();
+        Self { endpoints: Arc::new(Mutex::new(endpoints)), favourite: Arc::default(), prefix }
+    }
+
+    /// Has this client and its clones use the members at `urls` from now on.
+    pub fn set_urls(&self, urls: &[String]) {
+        assert!(!urls.is_empty(), "etcd has at least one member");
+        *self.endpoints.lock() = urls.iter().map(|url| endpoint_at(url)).collect();
     }
 
     /// Stores `tick` at `index` and makes it the last tick, if etcd's head is `head`. The operation is idempotent.
@@ -111,14 +121,15 @@ impl Etcd {
 
     /// Sends the request to the members in rotation, until one answers or the timeout passes.
     async fn call<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T> {
+        let endpoints = &self.endpoints.lock().clone();
         let attempt = |member: usize| async move {
-            let outcome = self.endpoints[member].call(method, request).await;
+            let outcome = endpoints[member].call(method, request).await;
             if outcome.is_err() {
                 sleep(HEDGE_AFTER / 5).await;
             }
             (member, outcome)
         };
-        let members = (0..self.endpoints.len()).cycle().skip(self.favourite.load(Ordering::Relaxed));
+        let members = (0..endpoints.len()).cycle().skip(self.favourite.load(Ordering::Relaxed));
         let mut outcomes = pin!(hedged(members.map(attempt), HEDGE_AFTER).take_until(sleep(CALL_TIMEOUT)));
         let mut failure = unavailable("no member of etcd answered");
         while let Some((member, outcome)) = outcomes.next().await {

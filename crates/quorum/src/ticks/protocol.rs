@@ -6,10 +6,12 @@ use deltaflow_model::CommitTime;
 use deltaflow_wire::{Format, Protocol};
 use serde::{Deserialize, Serialize};
 
+use crate::ClusterLayout;
+
 pub(crate) struct WitnessProtocol;
 
 impl Protocol for WitnessProtocol {
-    const FORMAT: Format = Format::new("witness protocol", 1);
+    const FORMAT: Format = Format::new("witness protocol", 2);
     type Request = WitnessRequest;
     type Response = WitnessStatus;
 }
@@ -39,6 +41,8 @@ pub(crate) struct WitnessStatus {
     /// Whether the witness has caught up since it started. Until it has, `head` may be lower than it once was.
     pub(super) has_caught_up: bool,
     pub(super) clock: Option<CommitTime>,
+    /// The latest layout that the witness knows of, which is no earlier than that of any tick that it holds.
+    pub(super) layout: ClusterLayout,
     /// The ticks that a read asked for. It is empty for other requests.
     pub(super) ticks: Vec<Bytes>,
 }

@@ -2,7 +2,9 @@
 //!
 //! Invariant: after a start, a witness's head does not count, and it accepts no offer, until it has everything that two
 //! of three sources have: its two peers and etcd. Any tick that it once helped to commit is in etcd and with a peer, so
-//! it recovers that tick.
+//! it recovers that tick. A witness that takes another's place does the same.
+//!
+//! Every store runs a witness, which is idle unless the layout names it.
 
 use std::io;
 use std::path::Path;
@@ -33,8 +35,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The server that keeps one of the three durable copies of the log's ticks.
 pub struct Witness {
-    /// This witness's index among `witnesses`.
-    number: usize,
+    /// The address by which the layout names this witness.
+    address: String,
     witnesses: Witnesses,
     etcd: Etcd,
     clock: Arc<dyn Clock>,
@@ -47,10 +49,10 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// Opens witness `number` of `witnesses`, and reads or creates its ledger in `folder`.
+    /// Opens the witness at `address`, and reads or creates its ledger in `folder`.
     pub fn open(
         folder: &Path,
-        number: usize,
+        address: String,
         witnesses: Witnesses,
         etcd: Etcd,
         clock: Arc<dyn Clock>,
@@ -60,12 +62,18 @@ impl Witness {
         let ledger = watch::Sender::new(ledger);
         let has_caught_up = watch::Sender::new(false);
         let audited = AtomicU64::new(0);
-        Ok(Arc::new(Self { number, witnesses, etcd, clock, ledger, file, has_caught_up, audited }))
+        Ok(Arc::new(Self { address, witnesses, etcd, clock, ledger, file, has_caught_up, audited }))
     }
 
-    /// The layout that this witness's latest tick states, if it holds any tick.
+    /// The latest layout that this witness knows the log to have stated, if it knows of any.
     pub fn layout(&self) -> Option<ClusterLayout> {
-        ClusterLayout::of_tick(self.ledger.borrow().last()?)
+        let stated = self.ledger.borrow().last().and_then(|tick| ClusterLayout::of_tick(tick));
+        // A layout of version 0 may be from this node's configuration alone.
+        let heard = Some(self.witnesses.layout().get()).filter(|heard| heard.version > 0);
+        match heard {
+            Some(heard) if stated.as_ref().is_none_or(|stated| heard.is_later_than(stated)) => Some((*heard).clone()),
+            _ => stated,
+        }
     }
 
     /// The layout that the latest tick in a witness's `folder` states, whether or not that witness is running.
@@ -80,8 +88,24 @@ impl Witness {
             let witness = witness.clone();
             async move { replies.send(&witness.answer(request).await).await }
         });
+        let mut layouts = self.witnesses.layout().subscribe();
+        let while_named = async {
+            loop {
+                let number = self.number();
+                tokio::select! {
+                    biased;
+                    _ = layouts.wait_for(|layout| self.number_in(layout) != number) => {}
+                    () = self.keep_up(), if number.is_some() => {}
+                }
+                self.has_caught_up.send_replace(false);
+            }
+        };
+        tokio::join!(serving, while_named);
+    }
+
+    async fn keep_up(&self) {
         let copying = join_all(self.peers().map(|peer| self.keep_copying(peer)));
-        tokio::join!(serving, copying, self.keep_auditing(), async {
+        tokio::join!(copying, self.keep_auditing(), async {
             while self.recover().await.is_err() {
                 sleep(COPY_EVERY).await;
             }
@@ -90,7 +114,12 @@ impl Witness {
 
     /// Succeeds once this witness holds every tick that stood when the call began, and no tick that conflicts with one.
     /// A conflicting tick would come to stand if a peer lost its disk and copied it.
+    ///
+    /// It succeeds at once if the layout does not name this witness.
     pub async fn catch_up(&self) -> Result<()> {
+        if self.number().is_none() {
+            return Ok(());
+        }
         self.recover().await?;
         timeout(CALL_TIMEOUT, self.audit()).await.map_err(|_| unavailable("the witness is still checking its ticks"))?
     }
@@ -145,7 +174,12 @@ impl Witness {
         }
         let has_caught_up = *self.has_caught_up.borrow() && !is_behind;
         let ledger = self.ledger.borrow();
-        WitnessStatus { first: ledger.first(), head: ledger.head(), has_caught_up, clock: self.clock.now(), ticks }
+        if let Some(stated) = ledger.last().and_then(|tick| ClusterLayout::of_tick(tick)) {
+            self.witnesses.layout().adopt(&stated);
+        }
+        let layout = (*self.witnesses.layout().get()).clone();
+        let clock = self.clock.now();
+        WitnessStatus { first: ledger.first(), head: ledger.head(), has_caught_up, clock, layout, ticks }
     }
 
     /// Copies ticks from `peer` continuously. Whatever a peer holds was chosen by etcd, so it is equivalent to a late
@@ -222,7 +256,18 @@ impl Witness {
         self.ledger.borrow().head()
     }
 
+    /// This witness's number among the three, if the layout names it.
+    fn number(&self) -> Option<usize> {
+        self.number_in(&self.witnesses.layout().get())
+    }
+
+    fn number_in(&self, layout: &ClusterLayout) -> Option<usize> {
+        layout.witnesses.iter().position(|address| *address == self.address)
+    }
+
+    /// The numbers of the other two witnesses. There are none unless the layout names this one.
     fn peers(&self) -> impl Iterator<Item = usize> {
-        (0..Witnesses::COUNT).filter(|&peer| peer != self.number)
+        let number = self.number();
+        (0..Witnesses::COUNT).filter(move |&peer| number.is_some_and(|number| peer != number))
     }
 }

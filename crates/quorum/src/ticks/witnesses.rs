@@ -1,4 +1,6 @@
 //! The client of the witnesses. It asks all three, and accepts what two of them agree on.
+//!
+//! Invariant: two answers make a quorum only if both witnesses belong to one layout, and neither knows of a later one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,14 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltaflow_log::TickIndex;
 use deltaflow_model::{Code, CommitTime, Error, Result};
-use deltaflow_wire::{Client, ClusterId};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use tokio::time::{sleep, timeout};
 
 use super::protocol::{WitnessProtocol, WitnessRequest, WitnessStatus};
-use crate::unavailable;
+use crate::layout::Connections;
+use crate::{CurrentLayout, unavailable};
 
 /// The pause before asking again a witness that is unreachable or has not caught up.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
@@ -21,15 +23,30 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A client of the three witnesses. Clones share its connections.
 #[derive(Clone)]
-pub struct Witnesses(Arc<[Client<WitnessProtocol>; Self::COUNT]>);
+pub struct Witnesses(Arc<Connections<WitnessProtocol>>);
 
 impl Witnesses {
     /// The number of witnesses in every cluster. Two of them are a quorum.
     pub const COUNT: usize = 3;
 
-    /// Creates a client that connects on demand.
-    pub fn connect(addresses: &[String; Self::COUNT], cluster: ClusterId) -> Self {
-        Self(Arc::new(addresses.each_ref().map(|address| Client::on_demand(address, cluster))))
+    /// Creates a client that connects on demand to whichever witnesses the layout names.
+    pub fn connect(layout: &CurrentLayout) -> Self {
+        Self(Connections::new(layout))
+    }
+
+    pub(super) fn layout(&self) -> &CurrentLayout {
+        &self.0.layout
+    }
+
+    /// Fails unless both witnesses other than `replaced` have caught up, so that ticks can stand without it.
+    pub(crate) async fn check_others(&self, replaced: usize) -> Result<()> {
+        for witness in (0..Self::COUNT).filter(|&witness| witness != replaced) {
+            if !self.ask(witness, &WitnessRequest::Status).await.is_some_and(|status| status.has_caught_up) {
+                let address = &self.layout().get().witnesses[witness];
+                return Err(unavailable(format!("the witness at {address} is down or has not caught up")));
+            }
+        }
+        Ok(())
     }
 
     /// Whether two witnesses have never seen a tick, which is true only of a new cluster.
@@ -55,7 +72,7 @@ impl Witnesses {
     pub(super) async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
         loop {
             // Asking afresh lets a witness that was outvoted give its corrected answer.
-            if let Ok(outcome) = timeout(CALL_TIMEOUT, self.read_once(from)).await {
+            if let Ok(outcome) = timeout(CALL_TIMEOUT, self.layout().retry_on_change(|_| self.read_once(from))).await {
                 return outcome;
             }
         }
@@ -71,8 +88,9 @@ impl Witnesses {
     /// Offers a tick to all witnesses without waiting, since a read shows the outcome. A witness that misses the offer
     /// copies the tick from the others.
     pub(super) fn offer(&self, index: TickIndex, tick: Bytes) {
-        for client in self.0.iter() {
-            let client = client.clone();
+        let layout = self.layout().get();
+        for address in (0..Self::COUNT).filter_map(|witness| layout.witness(witness)) {
+            let client = self.0.to(address);
             let request = WitnessRequest::Offer(index, tick.clone());
             tokio::spawn(async move { timeout(CALL_TIMEOUT, client.call(&request)).await });
         }
@@ -87,8 +105,12 @@ impl Witnesses {
         self.ask(witness, &WitnessRequest::Status).await?.clock
     }
 
+    /// Asks the witness that has this number in the current layout, and adopts the layout that it knows of.
     pub(super) async fn ask(&self, witness: usize, request: &WitnessRequest) -> Option<WitnessStatus> {
-        self.0[witness].call(request).await.ok()
+        let client = self.0.to(self.layout().get().witness(witness)?);
+        let status = client.call(request).await.ok()?;
+        self.layout().adopt(&status.layout);
+        Some(status)
     }
 
     /// Returns the ticks from `from` on that the first two agreeing witnesses have in common.
@@ -115,7 +137,8 @@ impl Witnesses {
         request: &WitnessRequest,
         counts: fn(&WitnessStatus) -> bool,
     ) -> Result<[WitnessStatus; 2]> {
-        let statuses = timeout(CALL_TIMEOUT, self.ask_all(request, counts).take(2).collect::<Vec<_>>()).await;
+        let attempt = |_| self.ask_all(request, counts).take(2).collect::<Vec<_>>();
+        let statuses = timeout(CALL_TIMEOUT, self.layout().retry_on_change(attempt)).await;
         let statuses = statuses.ok().and_then(|statuses| statuses.try_into().ok());
         statuses.ok_or_else(|| unavailable("cannot reach two of the log's three witnesses"))
     }

@@ -9,7 +9,7 @@ use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobName, BlobStore, Log, Sequencer, SystemClock, TickStore, Writer};
 use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type};
-use deltaflow_quorum::{Store, Stores};
+use deltaflow_quorum::{ClusterLayout, CurrentLayout, Store, Stores};
 use deltaflow_wire::ClusterId;
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -29,7 +29,7 @@ struct Rig {
 
 /// What becomes of a write.
 #[derive(Clone, Copy, Default, PartialEq)]
-enum Fate {
+pub(crate) enum Fate {
     #[default]
     Succeeds,
     Waits,
@@ -37,10 +37,10 @@ enum Fate {
     FailsOnce,
 }
 
-struct Disk {
-    folder: Folder,
-    fate: watch::Sender<Fate>,
-    reads_fail: Arc<AtomicBool>,
+pub(crate) struct Disk {
+    pub(crate) folder: Folder,
+    pub(crate) fate: watch::Sender<Fate>,
+    pub(crate) reads_fail: Arc<AtomicBool>,
 }
 
 #[async_trait::async_trait]
@@ -73,7 +73,8 @@ impl BlobStore for Disk {
 impl Rig {
     async fn new() -> Self {
         let addresses = reserve_addresses();
-        let client = Stores::connect(&addresses, ClusterId::named("test"));
+        let layout = ClusterLayout { stores: addresses.to_vec(), ..ClusterLayout::default() };
+        let client = Stores::connect(&CurrentLayout::new(layout, ClusterId::named("test")));
         let running = Default::default();
         let fates = Default::default();
         let reads_fail = Default::default();

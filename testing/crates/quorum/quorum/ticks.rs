@@ -9,7 +9,7 @@ use bytes::Bytes;
 use deltaflow_log::{Appended, TickIndex, TickStore};
 use deltaflow_model::Code;
 use deltaflow_quorum::etcd::{Etcd, Member, MemberAddress, check_installed};
-use deltaflow_quorum::{Ticks, Witness, Witnesses};
+use deltaflow_quorum::{ClusterLayout, CurrentLayout, Ticks, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -34,7 +34,8 @@ impl Rig {
         let members = [(); 3].map(|()| reserve_addresses()).map(|[client, peer]| MemberAddress { client, peer });
         let etcd = Etcd::new(&members.each_ref().map(|member| format!("http://{}", member.client)), "test");
         let witness_addresses = reserve_addresses();
-        let witnesses = Witnesses::connect(&witness_addresses, ClusterId::named("test"));
+        let layout = ClusterLayout { witnesses: witness_addresses.clone(), ..ClusterLayout::default() };
+        let witnesses = Witnesses::connect(&CurrentLayout::new(layout, ClusterId::named("test")));
         let ticks = Ticks::new(etcd.clone(), witnesses.clone());
         let processes = Default::default();
         let running = Default::default();
@@ -80,7 +81,7 @@ impl Rig {
     fn start_witness(&mut self, number: usize) {
         let witness = Witness::open(
             &self.path("witness", number),
-            number,
+            self.witness_addresses[number].clone(),
             self.witnesses.clone(),
             self.etcd.clone(),
             Arc::new(deltaflow_log::SystemClock),

@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use super::{
     Nemesis, backups, brokers, clients, definitions, degraded, disks, drives, expensive, intruders, laggard, networks,
-    operators, processes,
+    operators, processes, reshaping,
 };
 
 pub(crate) struct Fault {
@@ -21,6 +21,10 @@ pub(super) enum Needs {
     Drives,
     DrivesInCluster,
     Cluster,
+    /// A cluster whose nodes have no drives of their own, since a drive stays with one node for the whole run.
+    NoDrives,
+    /// Such a cluster, which also has stores.
+    StoresWithoutDrives,
     Isolation,
     Kafka,
     /// An engine with TLS and a token.
@@ -107,6 +111,10 @@ pub(crate) const FAULTS: &[Fault] = &[
     // These two find little unless `--memory` is so small that pages are read from the checkpoints' files.
     fault("rot-state", Needs::Nothing, 0, disks::rot_state),
     fault("lose-state-file", Needs::Nothing, 0, disks::lose_state_file),
+    // These three change which nodes the other faults strike, so they are dealt only when asked for.
+    fault("reshard", Needs::NoDrives, 0, reshaping::reshard),
+    fault("replace-store", Needs::StoresWithoutDrives, 0, reshaping::replace_store),
+    fault("move-etcd", Needs::NoDrives, 0, reshaping::move_etcd),
     // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
     fault("lying-disks", Needs::Drives, 0, drives::lie),

@@ -17,6 +17,7 @@ mod laggard;
 mod networks;
 mod operators;
 mod processes;
+mod reshaping;
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -102,6 +103,8 @@ impl<'a> Nemesis<'a> {
             Needs::Kafka => self.system.broker.is_some(),
             Needs::Tokens => self.system.is_secure,
             Needs::Cluster => self.is_cluster(),
+            Needs::NoDrives => self.is_cluster() && !self.has_drives(),
+            Needs::StoresWithoutDrives => self.is_cluster() && !self.has_drives() && self.system.bucket.is_none(),
             Needs::LongRun => self.is_cluster() && duration.as_secs() >= 300,
             Needs::Isolation => self.is_cluster() && self.system.is_isolated,
         }

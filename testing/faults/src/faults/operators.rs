@@ -96,7 +96,7 @@ fn edit_configuration(nemesis: &mut Nemesis, text: &str) -> String {
     text.replace(&old, &new)
 }
 
-fn see_through(nemesis: &mut Nemesis, verb: &str, arguments: &[String]) -> Result<()> {
+pub(super) fn see_through(nemesis: &mut Nemesis, verb: &str, arguments: &[String]) -> Result<()> {
     let status = nemesis.system.operate(verb, arguments, TIMEOUT)?;
     let status = status.ok_or_else(|| stalled(&format!("`cluster {verb}` to return")))?;
     let what = format!("`cluster {verb}` failed; see launcher.log");

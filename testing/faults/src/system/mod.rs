@@ -126,6 +126,37 @@ impl System {
         vec![format!("--nodes={nodes}"), format!("--processes-per-replica={}", layout.processes_per_replica)]
     }
 
+    /// Whether the configuration file no longer has this node, so that a command may stop it.
+    pub(crate) fn has_left(&self, node: usize) -> Result<bool> {
+        let file: toml::Table = fs::read_to_string(self.configuration_file())?.parse()?;
+        let Node { name, role, .. } = &self.nodes[node];
+        let number: i64 = name.rsplit('-').next().unwrap_or_default().parse()?;
+        let list = |table: &toml::Table, key: &str| {
+            table.get(key).and_then(toml::Value::as_array).cloned().unwrap_or_default()
+        };
+        let has_worker = |pool: &toml::Table| {
+            let first = pool.get("first-worker").and_then(toml::Value::as_integer).unwrap_or(0);
+            (first..first + list(pool, "workers").len() as i64).contains(&number)
+        };
+        Ok(match role.as_str() {
+            "store" => list(&file, "retired-stores").contains(&number.into()),
+            "worker" => {
+                !has_worker(&file) && !file.get("standby").and_then(toml::Value::as_table).is_some_and(has_worker)
+            }
+            _ => false,
+        })
+    }
+
+    /// The port that the etcd node with this `number` is created with. Each node takes three, and two gateways come first.
+    pub(crate) fn etcd_port(&self, number: u16) -> u16 {
+        self.base_port + 3 * (2 + number)
+    }
+
+    /// The first of three ports that no node is created with.
+    pub(crate) fn spare_port(&self) -> u16 {
+        self.base_port + 141
+    }
+
     /// Starts one node, and doesn't wait for it to catch up.
     pub(crate) fn launch(&mut self, node: usize) -> Result<()> {
         if self.shape == Shape::Serve {

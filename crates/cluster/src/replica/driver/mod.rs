@@ -124,12 +124,16 @@ impl Driver {
         loop {
             let decision = self.review_backpressure();
             done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done);
-            progress.applied(decision.applied);
+            if self.host.is_serving() {
+                progress.applied(decision.applied);
+            } else {
+                progress.stand_by();
+            }
             let takes_requests = self.position.time >= requests_from && !self.lookahead.is_leaving_out();
             tokio::select! {
                 error = self.process.failed() => return error,
                 tick = reader.next(), if decision.has_room => match tick {
-                    Ok(tick) if tick.position.catalog.build() > self.build => return superseded(),
+                    Ok(tick) if tick.position.catalog.build(self.host.pool()) > self.build => return superseded(),
                     Ok(tick) => self.apply(tick).await,
                     Err(error) => return error,
                 },

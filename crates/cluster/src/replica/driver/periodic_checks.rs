@@ -32,9 +32,14 @@ impl Driver {
         let queries =
             queries.filter(|(_, trouble)| trouble.cause > Cause::Lagging).map(|(id, trouble)| (id, trouble.reason));
         for (query, reason) in BTreeMap::from_iter(queries.chain(self.queries_over_limit(&usages))) {
-            self.end_query(query, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
+            // A standby pool leaves the serving pool's queries alone.
+            if self.host.is_serving() || self.queries.is_awaited(query) {
+                self.end_query(query, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
+            }
         }
-        self.queries.sweep(&self.position.catalog, self.running);
+        if self.host.is_serving() {
+            self.queries.sweep(&self.position.catalog, self.running);
+        }
         let fresh = self.lags().filter(|&(_, lag)| lag < CAUGHT_UP_WITHIN).map(|(view, _)| view).collect();
         let has_only_stragglers = has_only_stragglers(&Vec::from_iter(self.lags().map(|(_, lag)| lag)));
         let condition = &mut self.health.lock().condition;

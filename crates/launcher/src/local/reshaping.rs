@@ -1,0 +1,164 @@
+//! Changes a cluster's shards, stores and etcd nodes while it goes on serving.
+//!
+//! Each command is a series of edits of the configuration file, with a wait after each. An operator who runs
+//! `deltaflow node` can make the same edits.
+//!
+//! Invariant: the file records how far a change has got, so a command may be interrupted at any moment and run again.
+//! A worker or a store is stopped only once the log states a layout that does without it.
+
+use std::fs;
+use std::io::ErrorKind;
+
+use anyhow::{Context, Result, ensure};
+use deltaflow_quorum::ClusterLayout;
+use tokio::time::sleep;
+
+use super::{LocalCluster, POLL_EVERY, write_config};
+use crate::{Address, ClusterConfig, JoiningStore, LeavingStore, NodeName, NodeRole, Reshard, health};
+
+impl LocalCluster {
+    /// Changes the number of shards. New workers compute every view beside the old ones, and then take over from them.
+    /// `announce` is told of each step.
+    pub async fn reshard(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {
+        self.check_layout().await?;
+        if !reshard.is_met_by(&self.config.serving_pool()) {
+            if !self.config.standby.as_ref().is_some_and(|standby| reshard.is_met_by(standby)) {
+                self.remove_standby(&announce).await?;
+                self.change_config(reshard.begin(&self.config, |worker| self.own_host(worker))?)?;
+            }
+            let standby = Vec::from_iter(self.config.standby.iter().flat_map(|standby| standby.names()));
+            announce(&format!("{} new workers are computing the views in {} shards", standby.len(), reshard.shards));
+            self.keep_running_until_caught_up(&standby).await?;
+            announce("the new workers have caught up, and are taking over");
+            self.change_config(self.config.with_pools_swapped())?;
+        }
+        self.remove_standby(&announce).await
+    }
+
+    /// Adds a store, retires one, or does both at once. `announce` is told of each step.
+    pub async fn change_stores(
+        &mut self,
+        joining: Option<&JoiningStore>,
+        leaving: Option<&LeavingStore>,
+        announce: impl Fn(&str),
+    ) -> Result<()> {
+        self.check_layout().await?;
+        self.change_config(self.config.with_stores_changed(joining, leaving, self.own_host(0))?)?;
+        announce("the stores are copying the files that are now assigned to them");
+        // If the command was run earlier on another machine, that may have stopped the retiring store by now.
+        let leaving = leaving.map(|leaving| leaving.name);
+        let has_left = |layout: &ClusterLayout| leaving.is_some_and(|it| layout.retired_stores.contains(&it.number));
+        tokio::select! {
+            outcome = self.await_layout_and(NodeRole::Store) => outcome?,
+            _ = self.await_recorded(has_left) => {}
+        }
+        if let Some(name) = leaving {
+            announce(&format!("letting {name} go"));
+            self.change_config(self.config.with_store_retired(name.number))?;
+            self.await_layout_and(NodeRole::Store).await?;
+        }
+        self.check_is_recorded().await?;
+        self.remove_strays().await.map(drop)
+    }
+
+    /// Moves an etcd node to `address`, where it joins the other two as a new member. `announce` is told of each step.
+    pub async fn move_etcd(&mut self, name: NodeName, address: &Address, announce: impl Fn(&str)) -> Result<()> {
+        self.check_layout().await?;
+        let next = self.config.with_etcd_moved(name, address)?;
+        if next != self.config {
+            next.check()?;
+            let others = Vec::from_iter(self.named(NodeRole::Etcd).into_iter().filter(|&other| other != name));
+            self.keep_running_until_caught_up(&others).await?;
+            announce(&format!("removing {name} from {}", self.config.address(name)?));
+            self.remove_nodes(|node| node == name).await?;
+            // The disk names the old address, so the member must never start from it again.
+            remove_folder(&self.folder.join(name.to_string()).join("etcd"))?;
+            self.change_config(next)?;
+        }
+        announce(&format!("{name} is joining at {address}"));
+        self.await_layout_and(NodeRole::Etcd).await?;
+        self.check_is_recorded().await
+    }
+
+    /// Stops the standby pool, once the log and every gateway rely on the other.
+    async fn remove_standby(&mut self, announce: impl Fn(&str)) -> Result<()> {
+        self.await_layout_and(NodeRole::Gateway).await?;
+        self.check_is_recorded().await?;
+        if let Some(standby) = &self.config.standby {
+            announce(&format!("stopping the {} workers that are not needed", standby.workers.len()));
+            self.change_config(ClusterConfig { standby: None, ..self.config.clone() })?;
+        }
+        let stopped = self.remove_strays().await?.into_iter().filter(|name| name.role == NodeRole::Worker);
+        stopped.into_iter().try_for_each(|name| remove_folder(&self.folder.join(name.to_string())))
+    }
+
+    /// Writes the configuration file, unless the cluster could not make that change.
+    fn change_config(&mut self, next: ClusterConfig) -> Result<()> {
+        self.config.check_change(&next)?;
+        if next.layout_version() > self.config.layout_version() {
+            self.config.layout().check_successor(&next.layout())?;
+        }
+        next.check_exposure()?;
+        write_config(&self.folder, &next)?;
+        self.config = next;
+        Ok(())
+    }
+
+    /// Waits until the nodes of `role` have caught up under the configuration's layout.
+    async fn await_layout_and(&self, role: NodeRole) -> Result<()> {
+        let version = self.config.layout_version();
+        let names = self.named(role);
+        // A new store must be running before the log takes up a layout that names it.
+        self.start(&self.among_own(&names), None)?;
+        // The sequencers are asked only so that the operator is told what keeps them from changing the layout.
+        let explain = async {
+            self.keep_running_until_caught_up(&self.named(NodeRole::Sequencer)).await?;
+            std::future::pending().await
+        };
+        tokio::select! {
+            _ = self.await_recorded(|recorded| recorded.version >= version) => {}
+            outcome = explain => return outcome,
+        }
+        self.keep_running_until_caught_up(&names).await
+    }
+
+    /// Waits until the log states a layout that `is_awaited`, and returns that.
+    async fn await_recorded(&self, is_awaited: impl Fn(&ClusterLayout) -> bool) -> ClusterLayout {
+        loop {
+            match health::ask_for_layout(&self.config).await {
+                Some(recorded) if is_awaited(&recorded) => return recorded,
+                _ => sleep(POLL_EVERY).await,
+            }
+        }
+    }
+
+    /// Fails unless the configuration's layout is the one in force.
+    async fn check_is_recorded(&self) -> Result<()> {
+        let version = self.config.layout_version();
+        let recorded = self.await_recorded(|recorded| recorded.version >= version).await;
+        ensure!(
+            recorded.version == version,
+            "the cluster has layout {}, but this machine's cluster.toml has layout {version}\n\
+             hint: copy that file from the machine on which the cluster was last changed.",
+            recorded.version
+        );
+        self.config.check_layout(&recorded)
+    }
+
+    /// Stops the nodes that the configuration no longer has, and returns their names.
+    async fn remove_strays(&self) -> Result<Vec<NodeName>> {
+        self.remove_nodes(|name| self.config.address(name).is_err()).await
+    }
+
+    fn named(&self, role: NodeRole) -> Vec<NodeName> {
+        self.config.nodes().map(|(name, _)| name).filter(|name| name.role == role).collect()
+    }
+}
+
+fn remove_folder(folder: &std::path::Path) -> Result<()> {
+    match fs::remove_dir_all(folder) {
+        // A folder that is a mount point has been emptied, which is enough.
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::ResourceBusy) => Ok(()),
+        outcome => outcome.with_context(|| format!("cannot remove {}", folder.display())),
+    }
+}

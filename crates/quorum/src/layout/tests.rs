@@ -1,0 +1,100 @@
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_log::{Appended, TickIndex, TickStore};
+use parking_lot::Mutex;
+
+use super::*;
+
+#[derive(Clone, Default)]
+struct InMemory(Arc<Mutex<Vec<Bytes>>>);
+
+#[async_trait]
+impl TickStore for InMemory {
+    async fn append(&self, _: TickIndex, tick: Bytes) -> Result<Appended> {
+        self.0.lock().push(tick);
+        Ok(Appended::Won)
+    }
+
+    async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        Ok(self.0.lock()[from as usize..].to_vec())
+    }
+
+    async fn head(&self) -> Result<TickIndex> {
+        Ok(self.0.lock().len() as TickIndex)
+    }
+
+    async fn trim(&self, _: TickIndex) -> Result<()> {
+        Ok(())
+    }
+}
+
+fn first_layout() -> ClusterLayout {
+    let stores = ["a:1", "b:1", "c:1"].map(String::from);
+    ClusterLayout { shards: 2, stores: stores.to_vec(), witnesses: stores, ..ClusterLayout::default() }
+}
+
+/// The layout in which the store `d` takes over from `a`.
+fn second_layout() -> ClusterLayout {
+    let mut layout = ClusterLayout { version: 1, retiring_store: Some(0), ..first_layout() };
+    layout.stores.push("d:1".into());
+    layout.witnesses[0] = "d:1".into();
+    layout
+}
+
+fn node(ticks: &InMemory, layout: ClusterLayout) -> (TicksWithLayout<InMemory>, CurrentLayout) {
+    let current = CurrentLayout::new(layout, ClusterId::named("test"));
+    (TicksWithLayout::new(ticks.clone(), &current), current)
+}
+
+#[tokio::test]
+async fn a_tick_is_given_only_to_a_node_with_the_layout_that_it_states() {
+    let ticks = InMemory::default();
+    let (right, _) = node(&ticks, first_layout());
+    right.append(0, "first".into()).await.unwrap();
+    assert_eq!(right.read(0).await.unwrap(), ["first"]);
+
+    let more_shards = ClusterLayout { shards: 3, ..first_layout() };
+    assert_ne!(more_shards.cluster_id("test"), first_layout().cluster_id("test"));
+    let refusal = node(&ticks, more_shards).0.read(0).await.unwrap_err();
+    assert!(refusal.message.ends_with("`shards` is 3, but the cluster was created with 2"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_witness_is_replaced_only_after_a_tick_has_stood_on_the_other_two() {
+    let ticks = InMemory::default();
+    let (sequencer, current) = node(&ticks, first_layout());
+    sequencer.propose_unchecked(second_layout());
+    let mut first_witnesses = Vec::new();
+    for index in 0..4 {
+        sequencer.append(index, "tick".into()).await.unwrap();
+        let stated = ClusterLayout::of_tick(&ticks.0.lock()[index as usize]).unwrap();
+        first_witnesses.push(stated.witness(0).map(String::from));
+        // A witness may tell of a layout before its tick stands, and that must not lead to the next step.
+        current.adopt(&stated);
+        assert_eq!(*sequencer.next_layout(), stated);
+        sequencer.read(index).await.unwrap();
+    }
+    assert_eq!(first_witnesses, [Some("a:1".into()), None, Some("d:1".into()), Some("d:1".into())]);
+
+    // A node whose configuration is out of date follows the log, and still belongs to the cluster.
+    let (reader, followed) = node(&ticks, first_layout());
+    reader.read(0).await.unwrap();
+    assert_eq!(followed.get().keys(), second_layout().keys());
+    assert_eq!(followed.get().cluster_id("test"), first_layout().cluster_id("test"));
+}
+
+#[test]
+fn a_change_that_could_lose_data_is_refused() {
+    let refusal = |edit: fn(&mut ClusterLayout)| {
+        let mut next = second_layout();
+        edit(&mut next);
+        first_layout().check_successor(&next).unwrap_err().message
+    };
+    first_layout().check_successor(&second_layout()).unwrap();
+    assert!(refusal(|next| next.stores.swap(0, 1)).contains("end of the list"));
+    assert!(refusal(|next| next.retired_stores.extend([1, 2])).contains("only one store"));
+    assert!(refusal(|next| next.retired_stores.extend([1])).contains("three stores must stay"));
+    assert!(refusal(|next| next.witnesses[1] = "e:1".into()).contains("only one of the `witnesses`"));
+}

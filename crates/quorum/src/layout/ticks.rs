@@ -1,0 +1,122 @@
+//! Stores the layout with each tick, and lets a sequencer change it.
+//!
+//! Invariant: a tick states the same layout as the tick before it, or one step further. A sequencer takes a step only
+//! from a layout that it has read in a tick that stands.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use deltaflow_log::{Appended, TickIndex, TickStore};
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_wire::Format;
+use parking_lot::Mutex;
+
+use super::{ClusterLayout, CurrentLayout};
+use crate::{Stores, Witnesses};
+
+const FORMAT: Format = Format::new("tick with its layout", 2);
+
+/// A tick store that writes the layout into each tick, and keeps this process's layout in step with the ticks that it
+/// reads. It withholds a tick that contradicts this process's layout.
+pub struct TicksWithLayout<T> {
+    ticks: T,
+    layout: CurrentLayout,
+    /// The latest layout among the ticks that have been read.
+    standing: Mutex<Option<ClusterLayout>>,
+    /// The layout that this process's ticks should move on to.
+    proposal: Mutex<Option<ClusterLayout>>,
+}
+
+impl<T> TicksWithLayout<T> {
+    /// Wraps the store that keeps the `ticks`.
+    pub fn new(ticks: T, layout: &CurrentLayout) -> Self {
+        Self { ticks, layout: layout.clone(), standing: Mutex::default(), proposal: Mutex::default() }
+    }
+
+    /// Has the ticks that this process appends move on to `configured`, if that is later than the current layout. It
+    /// fails, and withdraws any earlier proposal, if the change is not allowed or would stop the log.
+    ///
+    /// Call it repeatedly, since a node may go down while another sequencer leads.
+    pub async fn propose(&self, configured: &ClusterLayout, witnesses: &Witnesses, stores: &Stores) -> Result<()> {
+        let current = self.layout.get();
+        let is_pending = configured.version > current.version;
+        let outcome = if is_pending { check_ready(&current, configured, witnesses, stores).await } else { Ok(()) };
+        *self.proposal.lock() = (is_pending && outcome.is_ok()).then(|| configured.clone());
+        outcome
+    }
+
+    pub(super) fn next_layout(&self) -> Arc<ClusterLayout> {
+        let current = self.layout.get();
+        let stands = self.standing.lock().as_ref().is_some_and(|standing| !current.is_later_than(standing));
+        let step = stands.then(|| current.step_towards(self.proposal.lock().as_ref())).flatten();
+        step.map_or(current, Arc::new)
+    }
+
+    #[cfg(test)]
+    pub(super) fn propose_unchecked(&self, layout: ClusterLayout) {
+        *self.proposal.lock() = Some(layout);
+    }
+}
+
+/// Fails unless `next` may follow `current`, and the nodes that the change depends on are running. Safety does not
+/// depend on the second part. It keeps a mistyped address or a node that is down from stopping the log.
+async fn check_ready(
+    current: &ClusterLayout,
+    next: &ClusterLayout,
+    witnesses: &Witnesses,
+    stores: &Stores,
+) -> Result<()> {
+    current.check_successor(next)?;
+    if let Some(replaced) = current.replaced_witness(next) {
+        witnesses.check_others(replaced).await?;
+    }
+    if !current.active_stores().eq(next.active_stores()) {
+        stores.check_reachable(next).await?;
+    }
+    Ok(())
+}
+
+impl ClusterLayout {
+    /// The layout that a stored tick states.
+    pub(crate) fn of_tick(stored: &[u8]) -> Option<Self> {
+        decode(stored).ok().map(|(layout, _)| layout)
+    }
+}
+
+#[async_trait]
+impl<T: TickStore> TickStore for TicksWithLayout<T> {
+    async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
+        self.ticks.append(index, FORMAT.encode(&(&*self.next_layout(), tick))).await
+    }
+
+    async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
+        let open = |stored: &Bytes| {
+            let (recorded, tick) = decode(stored)?;
+            let mut standing = self.standing.lock();
+            if standing.as_ref().is_none_or(|standing| !standing.is_later_than(&recorded) && *standing != recorded) {
+                self.layout.get().check_against(&recorded)?;
+                self.layout.adopt(&recorded);
+                *standing = Some(recorded);
+            }
+            Ok(tick)
+        };
+        self.ticks.read(from).await?.iter().map(open).collect()
+    }
+
+    async fn head(&self) -> Result<TickIndex> {
+        self.ticks.head().await
+    }
+
+    async fn trim(&self, before: TickIndex) -> Result<()> {
+        self.ticks.trim(before).await
+    }
+}
+
+/// The witnesses have checked the bytes, so a tick that can't be decoded was written by another release.
+fn decode(stored: &[u8]) -> Result<(ClusterLayout, Bytes)> {
+    FORMAT.decode(stored).map_err(|error| {
+        Error::new(Code::UnknownVersion, format!("cannot read the cluster's log: {error}"))
+            .with_hint("Take a backup with the release that wrote it, and restore that into a new cluster.")
+    })
+}

@@ -1,0 +1,42 @@
+# Resharding builds a second pool of workers beside the first
+
+**Problem.** The number of shards was fixed for a cluster's life. A shard can use 32 workers at most, so a cluster that outgrew its shards had to be
+restored from a backup into a new one, with an outage as long as computing every view. We want to change the number, up and down, with no row over a
+second late and no gap for subscribers, and a failure at any moment must lose nothing.
+
+## Options
+
+These were weighed, and only the chosen one was built.
+
+| option | what it costs | |
+| --- | --- | --- |
+| Rows map to a fixed number of virtual partitions, and live shards hand partitions to each other at a tick that the log names. | Only the tables and some indexes are keyed by a partition. Partial sums, `DISTINCT` counts and top-k candidates are kept for each shard, and have forgotten which rows they came from ([sharding a plan](sharding-a-plan.md)). Keeping them for each partition multiplies that state, and each tick's fixed cost, by the partitions in a shard. A plan's exchanges depend on the number of shards. The outboxes, and both replicas of giver and taker, must agree on the moment, through crashes. | not built |
+| A second pool starts from the old shards' checkpoints, filtered by partition. | The same state cannot be divided, so those operators and all that follow them are computed again anyway. It needs checkpoints of all shards at one tick, which we [do not take](sharding-a-plan.md#restarting), and one format of state in both pools. | not built |
+| A second pool starts from the log's snapshot, catches up, and takes over (chosen). | Room for both pools for a while. Every view is computed again, in time that grows with the rows held. | |
+
+The chosen way has no state to hand over and no moment to agree on. The serving pool is not touched until it is stopped, so a failure or an
+abandoned change costs only the new pool's work. It uses the path that a cluster already takes when a shard has lost every checkpoint, which the fault suite
+covers. And the two pools share nothing but the log and the feeds' format, so a release with another format of state can take over in the same way.
+
+**So there are no virtual partitions.** Nothing that we built would read them. A row's shard is still its hash scaled to the number of leaves.
+
+## Taking over
+
+| option | what it costs | |
+| --- | --- | --- |
+| Gateways switch feeds at a time that the log names. | The new pool may fail just then, so the switch needs a way back. Subscriptions must move from one set of views to another. | not built |
+| Both pools write into the same views in each gateway (chosen). | A gateway decodes each change four times in place of twice, once the new pool has caught up. | |
+
+A view in a gateway already took each time from the first of two replicas, and compared the other's checksum with it. With four it needs no
+switch at all, and the new pool's answers are checked against the old pool's for as long as both run. If they ever differ the view is stopped, as when two
+replicas differ.
+
+The log still names one pool as serving, in the layout of each tick. That pool alone holds back input, suspends views and is sent ad-hoc queries. A pool that
+is catching up looks just like one whose views have run away, and must not act on that. Each pool also has its own *build* in the catalog, so that starting from the
+tables restarts no other pool. Nothing about answers depends on when a node learns which pool serves.
+
+A standby replica counts as caught up only when all its views are within half a second of the log. The usual test lets a replica through after two
+minutes with views still backfilling, which is right for a restart and wrong here.
+
+**Look again** when computing every view takes too long to wait for. Loading the new pool's tables and partitioned indexes from the old checkpoints would
+shorten it, and would change nothing about taking over.

@@ -1,0 +1,99 @@
+//! Changes of a serving cluster's shards, stores and etcd nodes.
+
+use std::fs;
+use std::time::Duration;
+
+use deltaflow_launcher::{Address, ClusterConfig};
+use tokio::time::sleep;
+
+use crate::load::Load;
+use crate::rig::Cluster;
+
+#[tokio::test]
+async fn shards_are_added_and_removed_while_one_subscription_goes_on() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let load = Load::start(&cluster).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let gateway = cluster.listing().http.remove(0);
+    let mut subscription = http.get(format!("http://{gateway}/v1/subscribe?views=totals")).send().await.unwrap();
+    let subscribed = async {
+        while let Ok(Some(lines)) = subscription.chunk().await {
+            assert!(!String::from_utf8_lossy(&lines).contains("error"), "{lines:?}");
+        }
+        panic!("the subscription has ended");
+    };
+    // With several shards, ad-hoc queries go through the log, which both pools of workers read.
+    let queried = async {
+        loop {
+            let query = http.post(format!("http://{gateway}/v1/sql")).body("SELECT count(*) FROM scans");
+            query.send().await.unwrap().error_for_status().unwrap();
+        }
+    };
+    let changes = async {
+        for (shards, root_shards, workers) in [("3", "1", 2..8), ("1", "0", 0..2)] {
+            cluster.run("reshard", &["--shards", shards, "--root-shards", root_shards]).await;
+            let running = cluster.listing().nodes.into_iter().map(|node| node.name.to_string());
+            assert!(running.filter(|name| name.starts_with("worker")).eq(workers.map(|it| format!("worker-{it}"))));
+            load.carries_on().await;
+        }
+    };
+    tokio::select! {
+        () = changes => {}
+        () = subscribed => {}
+        () = queried => {}
+    }
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn every_store_is_replaced_and_an_etcd_node_moved_and_nothing_is_lost() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let load = Load::start(&cluster).await;
+    load.carries_on().await;
+    assert!(cluster.try_run("retire-store", &["store-0"]).await.unwrap_err().contains("three stores must stay"));
+
+    let disk = cluster.node("store-0").data;
+    cluster.run("replace-store", &["store-0", "store-3"]).await;
+    fs::remove_dir_all(disk).unwrap();
+
+    cluster.kill(&["store-1"]).await;
+    cluster.wipe("store-1");
+    cluster.run("replace-store", &["store-1", "store-4", "--lost"]).await;
+
+    // The third is replaced by editing the file, as someone who runs the nodes themselves would.
+    cluster.run("add-store", &["store-5"]).await;
+    let edit = |change: fn(&mut ClusterConfig)| {
+        let mut config = cluster.config();
+        change(&mut config);
+        config.layout_version = Some(config.layout_version() + 1);
+        let draft = cluster.config_file().with_extension("draft");
+        fs::write(&draft, toml::to_string(&config).unwrap()).unwrap();
+        fs::rename(draft, cluster.config_file()).unwrap();
+    };
+    edit(|config| {
+        config.retiring_store = Some(2);
+        config.witnesses = Some([3, 4, 5]);
+    });
+    let mut check = crate::rig::deltaflow();
+    check.args(["node", "store-2", "--check", "--config"]).arg(cluster.config_file());
+    while !check.output().await.unwrap().status.success() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    edit(|config| config.retired_stores.extend(config.retiring_store.take()));
+    cluster.kill(&["store-2"]).await;
+    cluster.wipe("store-2");
+    load.carries_on().await;
+
+    // Once a member has moved, the log goes on without another only if every sequencer has followed the move.
+    let moved = Address { host: "127.0.0.9".into(), ..cluster.config().etcd[0].clone() };
+    cluster.run("move-etcd", &["etcd-0", "--address", &moved.to_string()]).await;
+    cluster.kill(&["etcd-1"]).await;
+    load.carries_on().await;
+
+    // The answers now come from what the new stores hold, less one of them.
+    cluster.run("down", &[]).await;
+    ["worker-0", "worker-1", "store-4"].iter().for_each(|name| cluster.wipe(name));
+    cluster.run("up", &[]).await;
+    load.carries_on().await;
+    load.finish().await;
+}
