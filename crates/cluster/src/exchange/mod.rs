@@ -34,8 +34,9 @@ use self::outbox::{ExchangeOutbox, OutboxCursor, UnreadMessages};
 
 /// How often a shard tells the owner shards how far it has got, in commit time.
 pub(crate) const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
-/// How many bulk messages, of up to some 8 MiB each, may wait for the engine. One is decoded while the other is stored.
-const BULK_MESSAGES_AT_ONCE: usize = 2;
+/// How many bytes of bulk messages may wait for the engine. It is more than a connection buffers, so the engine takes in
+/// all that is ahead of a tick's message in one pass over its own queue.
+const MAX_WAITING_BULK_BYTES: usize = 24 << 20;
 
 /// One replica's outbox and inbox for exchange with other shards. Clones refer to the same endpoint.
 #[derive(Clone)]
@@ -48,6 +49,7 @@ struct EndpointState {
     /// For each destination shard, wakes the streams that wait for its next message.
     queued: Vec<Notify>,
     inbox: Mutex<Inbox>,
+    /// Has a permit for each byte of bulk that may yet wait for the engine.
     bulk_permits: Arc<Semaphore>,
     reassembly: Mutex<Reassembly>,
     /// The latest heartbeat from each shard: its time, and how many of its views are keeping up.
@@ -143,7 +145,8 @@ impl ExchangeEndpoint {
         let Some(fragments) = self.0.reassembly.lock().join(message, needed_from) else { return };
         let is_large = fragments.len() > 1;
         let inbox = self.0.inbox.lock().clone();
-        let permit = if is_bulk { self.0.bulk_permits.clone().acquire_owned().await.ok() } else { None };
+        let bytes = MAX_WAITING_BULK_BYTES.min(fragments.iter().map(|fragment| fragment.len()).sum()) as u32;
+        let permit = if is_bulk { self.0.bulk_permits.clone().acquire_many_owned(bytes).await.ok() } else { None };
         let open = move || {
             if let Some(message) = message::open(&fragments) {
                 inbox.put_with_permit(message, permit);
@@ -175,7 +178,7 @@ impl ExchangeEndpoint {
             outboxes: [(); 2].map(|()| Mutex::new(ExchangeOutbox::new(shards, &pool))),
             queued: std::iter::repeat_with(Notify::new).take(shards).collect(),
             inbox: Mutex::default(),
-            bulk_permits: Arc::new(Semaphore::new(BULK_MESSAGES_AT_ONCE)),
+            bulk_permits: Arc::new(Semaphore::new(MAX_WAITING_BULK_BYTES)),
             reassembly: Mutex::default(),
             heartbeats: Mutex::new(vec![Default::default(); shards]),
             saved: Mutex::default(),
