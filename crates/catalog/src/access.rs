@@ -135,6 +135,15 @@ impl Access {
         Ok(())
     }
 
+    /// Moves the grants on a table or a view to its new name.
+    pub(crate) fn rename(&mut self, from: &str, to: &str) {
+        for role in self.roles.values_mut().filter(|role| role.grants.contains_key(from)) {
+            let grants = &mut Arc::make_mut(role).grants;
+            let held = grants.remove(from).unwrap_or_default();
+            grants.insert(to.into(), held);
+        }
+    }
+
     /// Removes all grants on a dropped table or view, so that they do not apply to a new one with the same name.
     pub(crate) fn forget(&mut self, relation: &str) {
         for role in self.roles.values_mut().filter(|role| role.grants.contains_key(relation)) {

@@ -1,4 +1,4 @@
-//! The edits that alter an existing table or view: adding columns, replacing, resuming and purging.
+//! The edits that alter an existing table or view: adding columns, replacing, emptying, resuming and purging.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,9 +21,18 @@ impl Catalog {
         self.get(name)?.as_view().filter(|view| self.origin(view.id) == origin)
     }
 
-    /// A copy without the columns that tables have gained since `view` was created, for binding the view's SQL again.
+    /// A copy for binding the SQL of `view` again. It lacks the columns that tables have gained since the view was
+    /// created, and names mean in it what they meant then.
     pub fn known_to(&self, view: &View) -> Self {
-        let mut known = self.clone();
+        let mut known = Self { resolution: Arc::new(view.resolution.clone()), ..self.clone() };
+        for name in view.resolution.columns.keys().map(|(relation, _)| relation).collect::<BTreeSet<_>>() {
+            let item = self.ids.get(name.as_str()).and_then(|id| Arc::make_mut(&mut known.items).get_mut(id));
+            for field in item.into_iter().flat_map(Item::fields_mut) {
+                if let Some(written) = view.resolution.columns.get(&(name.clone(), field.name.clone())) {
+                    field.name.clone_from(written);
+                }
+            }
+        }
         for (id, &width) in &view.table_widths {
             if let Some(Item::Table(table)) = Arc::make_mut(&mut known.items).get_mut(&id.0) {
                 Arc::make_mut(table).fields.truncate(width);
@@ -53,6 +62,22 @@ impl Catalog {
         let plain = self.items().filter_map(Item::as_view).filter(|view| !view.materialized);
         let widened = Vec::from_iter(plain.map(|view| self.on_whole_tables(View::clone(view))));
         Arc::make_mut(&mut self.items).extend(widened.into_iter().map(|view| (view.id.0, Item::View(view.into()))));
+    }
+
+    pub(crate) fn set_rules(&mut self, table: &Arc<Table>) {
+        let old = self.table(table.id).expect("it was bound against this catalog");
+        assert!(old.anonymous() == table.anonymous(), "only the rules of a table may change");
+        Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table.clone()));
+    }
+
+    /// Replaces the table that has the same name. Grants, comments and connectors refer to names, so they pass to the
+    /// new table.
+    pub(crate) fn recreate(&mut self, table: &Arc<Table>) -> Result<()> {
+        let old = Arc::make_mut(&mut self.ids).remove(table.name.as_str()).expect("it was bound against this catalog");
+        self.remove_item(old);
+        self.create(&Item::Table(table.clone()))?;
+        self.redirect_readers(TableId(old), table);
+        Ok(())
     }
 
     /// Replaces the view that has the same name. Grants and connectors refer to names, so they pass to the new view.

@@ -11,7 +11,7 @@ use deltaflow_ir::Choice;
 use deltaflow_model::{Code, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, AdHocQuery, Connector, Item, Purge, Role, View};
+use crate::{Access, AdHocQuery, Connector, Item, NameResolution, Namespace, Purge, Role, View};
 
 /// A snapshot of all definitions. It is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,10 @@ pub struct Catalog {
     pub(crate) origins: Arc<BTreeMap<ViewId, ViewId>>,
     /// The new id of each view that is being planned again. See `replan.rs`.
     pub(crate) replanning: Arc<BTreeMap<ViewId, ViewId>>,
+    pub(crate) namespace: Arc<Namespace>,
+    /// This is set only in the copies that statements are bound against.
+    #[serde(skip)]
+    pub(crate) resolution: Arc<NameResolution>,
 }
 
 /// One start of all the shards of a pool of workers from the log's table files. The first build starts from the beginning of the log.
@@ -156,6 +160,7 @@ impl Catalog {
             items: Arc::new(ids.values().map(|id| (*id, self.items[id].clone())).collect()),
             suspensions: Arc::new(ids.values().filter_map(suspension).collect()),
             ids: Arc::new(ids),
+            namespace: self.namespace.clone(),
             ..Self::default()
         }
     }

@@ -8,7 +8,7 @@ use deltaflow_ir::Choice;
 use deltaflow_model::{Code, Error, Result, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, Item, Purge, View};
+use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, Item, NameEdit, Purge, View};
 
 /// Edits that take effect together, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +79,13 @@ pub enum Edit {
         /// The name of the table that takes its place. It must begin with the same columns.
         staging: String,
     },
+    /// Changes schemas, types, comments or names.
+    Names(NameEdit),
+    /// Gives the table that has this table's id these defaults and constraints. Nothing else in it may change.
+    SetRules(Arc<Table>),
+    /// Replaces the table of the same name with this empty one, whose id must be [`Catalog::next_id`] and whose columns
+    /// must have the same types. The views that depend on it get new ids, as if each had been replaced by itself.
+    Recreate(Arc<Table>),
 }
 
 impl CatalogChange {
@@ -131,6 +138,9 @@ impl Catalog {
                 connector.iter().flat_map(|it| it.staging_tables()).try_for_each(|table| self.remove(table))?;
             }
             Edit::SwapIn { name, staging } => self.swap_in(name, staging)?,
+            Edit::Names(edit) => self.edit_names(edit)?,
+            Edit::SetRules(table) => self.set_rules(table),
+            Edit::Recreate(table) => self.recreate(table)?,
             Edit::Widen(table) => self.widen(table),
             Edit::Replace(view) => self.replace(view)?,
             Edit::Purge(purge) => self.purge(purge),
@@ -152,6 +162,7 @@ impl Catalog {
         let missing = || Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
         let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
         Arc::make_mut(&mut self.access).forget(name);
+        self.move_comments(|relation, column| (relation != name).then_some((relation, column)));
         self.remove_item(id);
         Ok(())
     }

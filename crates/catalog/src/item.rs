@@ -7,6 +7,8 @@ use deltaflow_ir::{Graph, Node, Relation, ViewPlan};
 use deltaflow_model::{CommitTime, Field, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
+use crate::NameResolution;
+
 /// Separates a view's name from its id in the name of a shadow view.
 const SHADOW_INFIX: &str = " (replacement ";
 
@@ -40,6 +42,8 @@ pub struct View {
     pub dependencies: BTreeSet<String>,
     /// How many columns each of those tables had when `sql` was bound. Added columns could change what `sql` means.
     pub table_widths: BTreeMap<TableId, usize>,
+    /// What the names in `sql` mean.
+    pub resolution: NameResolution,
 }
 
 /// An ad-hoc query that several shards must start at the same tick. It has no name, and carries its own plan.
@@ -91,6 +95,13 @@ impl Item {
         }
     }
 
+    pub(crate) fn fields_mut(&mut self) -> &mut Vec<Field> {
+        match self {
+            Self::Table(table) => &mut Arc::make_mut(table).fields,
+            Self::View(view) => &mut Arc::make_mut(view).fields,
+        }
+    }
+
     /// The table, or `None` if the item is a view.
     pub fn as_table(&self) -> Option<&Arc<Table>> {
         if let Self::Table(table) = self { Some(table) } else { None }
@@ -101,7 +112,8 @@ impl Item {
         if let Self::View(view) = self { Some(view) } else { None }
     }
 
-    pub(crate) fn id(&self) -> u64 {
+    /// The id of the table or the view.
+    pub fn id(&self) -> u64 {
         match self {
             Self::Table(table) => table.id.0,
             Self::View(view) => view.id.0,

@@ -12,6 +12,7 @@ mod connector;
 mod edit;
 mod inline;
 mod item;
+mod names;
 mod purge;
 mod replan;
 mod replication;
@@ -23,5 +24,6 @@ pub use connector::{
 };
 pub use edit::{CatalogChange, Edit};
 pub use item::{AdHocQuery, Item, View};
+pub use names::{Commented, NameEdit, NameResolution, Namespace, PUBLIC, full_name, split_name};
 pub use purge::Purge;
 pub use replication::{PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn, UpstreamTable};

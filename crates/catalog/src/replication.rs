@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_model::{Code, Error, Result, Table, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Connector, Flow, Item, View};
@@ -127,22 +127,26 @@ impl Catalog {
         self.remove_item(old.id.0);
         Arc::make_mut(&mut self.items).insert(new.id.0, Item::Table(new.clone()));
         Arc::make_mut(&mut self.ids).insert(name.into(), new.id.0);
+        self.redirect_readers(old.id, &new);
+        Ok(())
+    }
 
-        // Point the views at the new table. Each goes on seeing only the columns that it was written for.
+    /// Points the views that read the table `old` at the table `new`, which has taken its name, and renews them. Each
+    /// goes on seeing only the columns that it was written for.
+    pub(crate) fn redirect_readers(&mut self, old: TableId, new: &Arc<Table>) {
         let readers = self.items().filter_map(Item::as_view).map(|view| {
             let relation = view.relation.rewrite(|_, operator| match &operator {
-                Operator::Table(read) if read.id == old.id => {
+                Operator::Table(read) if read.id == old => {
                     let whole = Relation::from(Operator::Table(new.clone()));
                     if read.fields.len() < new.fields.len() { whole.select(0..read.fields.len()) } else { whole }
                 }
                 _ => operator.into(),
             });
-            let renamed = |(&id, &width)| (if id == old.id { new.id } else { id }, width);
+            let renamed = |(&id, &width)| (if id == old { new.id } else { id }, width);
             View { relation, table_widths: view.table_widths.iter().map(renamed).collect(), ..View::clone(view) }
         });
         let readers = Vec::from_iter(readers.map(|view| (view.id.0, Item::View(view.into()))));
         Arc::make_mut(&mut self.items).extend(readers);
-        self.renew_views_keeping_suspensions(name);
-        Ok(())
+        self.renew_views_keeping_suspensions(&new.name);
     }
 }

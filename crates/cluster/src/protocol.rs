@@ -22,7 +22,7 @@ use crate::stats::{ProcessStats, Usage};
 pub(crate) struct WorkerProtocol;
 
 impl Protocol for WorkerProtocol {
-    const FORMAT: Format = Format::new("worker conversation", 13);
+    const FORMAT: Format = Format::new("worker conversation", 14);
     /// The timeout is generous, since giving up on a member restarts its whole replica, and the other replica serves
     /// meanwhile.
     const SILENCE: Duration = Duration::from_secs(3);

@@ -71,6 +71,11 @@ impl RowWriter<'_> {
             }
             (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_)) => string(bytes, out),
             (ValueRef::Bytes(json), Type::Jsonb) => out.extend_from_slice(json),
+            // Valid JSON has line breaks only between its tokens, and a row must stay on one line.
+            (ValueRef::Bytes(json), Type::Json) => {
+                out.extend(json.iter().map(|&byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte }));
+            }
+            (_, Type::Char(_) | Type::Bytea | Type::Enum(_)) => string(text::to_string(value, ty).as_bytes(), out),
             (ValueRef::Bytes(bytes), _) if let Some(element) = ty.element() => {
                 array(deltaflow_scalar::array::elements(bytes, ty), out, |value, out| self.value(value, element, out));
             }

@@ -179,7 +179,7 @@ pub struct Changes {
 }
 
 /// The version of the saved state. Raise it whenever a [`WorkerState`] that was saved earlier would be misread.
-pub const STATE_VERSION: u32 = 10;
+pub const STATE_VERSION: u32 = 11;
 
 /// All the state of one worker. To restore it with a different number of workers, see [`WorkerState::rescale`].
 #[derive(Clone, Default)]

@@ -252,7 +252,11 @@ pub struct NodeId(u128);
 impl Node {
     /// Computes the node's id by serializing and hashing the node.
     pub fn id(&self) -> NodeId {
-        let content = postcard::to_stdvec(self).expect("a node is plain data");
+        let content = match self {
+            Self::Table(table) => postcard::to_stdvec(&Self::Table(table.storage())),
+            _ => postcard::to_stdvec(self),
+        };
+        let content = content.expect("a node is plain data");
 
         // The caller has just built the node, and will derive its properties next. The factor of 4 pays for those
         // steps.

@@ -267,7 +267,8 @@ impl Relation {
         })
     }
 
-    /// A hash of the whole relation. Equal relations have equal digests, and in practice no others do.
+    /// A hash of the whole relation. Equal relations have equal digests, and in practice no others do. The names in
+    /// a table are left out, so a view keeps its plan when they change.
     pub fn digest(&self) -> u128 {
         self.0.digest
     }
@@ -421,7 +422,11 @@ impl Operator {
 
 impl From<Operator> for Relation {
     fn from(operator: Operator) -> Self {
-        let content = postcard::to_stdvec(&operator.map_inputs(|input| input.0.digest)).expect("it is plain data");
+        let identity = match &operator {
+            Operator::Table(table) => Operator::Table(Arc::new(table.anonymous())),
+            _ => operator.map_inputs(|input| input.0.digest),
+        };
+        let content = postcard::to_stdvec(&identity).expect("it is plain data");
         let types = operator.types();
         work::spend(size_of::<Inner>() + size_of_val(&*types) + content.len());
         if let Operator::Constant { rows, .. } = &operator {

@@ -122,4 +122,7 @@ codes! {
     DiskFull "disk_full" "53100",
     Damaged "damaged" "XX001",
     UnknownVersion "unknown_version" "XX000",
+    CheckViolation "check_violation" "23514",
+    UndefinedSchema "invalid_schema_name" "3F000",
+    DuplicateSchema "duplicate_schema" "42P06",
 }

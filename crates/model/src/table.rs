@@ -1,10 +1,11 @@
 //! The definition of a table, and the ids of tables and views.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Code, Column, Error, Field, Layout, ValueRef};
+use crate::{Chunk, Code, Column, Error, Field, Layout, Type, ValueRef, round_time};
 
 /// The permanent id of a table. A table that is dropped and created again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,6 +42,21 @@ pub struct Table {
     pub replicated: bool,
     /// A row whose values of variable length come to more than this is refused.
     pub max_row_bytes: usize,
+    /// The number of decimals of a second that each column such as a `timestamp(3)` keeps.
+    pub precisions: BTreeMap<usize, u8>,
+    /// The `DEFAULT` of each column that has one.
+    pub defaults: BTreeMap<usize, StoredExpr>,
+    /// The `CHECK` constraints, by name.
+    pub checks: BTreeMap<String, StoredExpr>,
+}
+
+/// An expression in a table's definition.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredExpr {
+    /// The text that was written, which tools are shown.
+    pub sql: String,
+    /// The bound expression, serialized by the crate that defines and evaluates expressions.
+    pub encoded: Vec<u8>,
 }
 
 /// What a batch does to a table.
@@ -76,7 +92,33 @@ impl Table {
             partition_by: Vec::new(),
             replicated: false,
             max_row_bytes: Self::DEFAULT_MAX_ROW_BYTES,
+            precisions: BTreeMap::new(),
+            defaults: BTreeMap::new(),
+            checks: BTreeMap::new(),
         }
+    }
+
+    /// The definition without its names, defaults and constraints, which apply before a row reaches the log. Plans are
+    /// identified by this, so that changing those changes no plan.
+    pub fn anonymous(&self) -> Self {
+        let fields = self.fields.iter().map(|field| Field { name: String::new(), ..*field }).collect();
+        Self {
+            name: String::new(),
+            fields,
+            defaults: BTreeMap::new(),
+            checks: BTreeMap::new(),
+            key: self.key.clone(),
+            partition_by: self.partition_by.clone(),
+            precisions: self.precisions.clone(),
+            ..*self
+        }
+    }
+
+    /// Like [`Self::anonymous`], and also without the labels of enums, on which the storing of rows does not depend.
+    pub fn storage(&self) -> Self {
+        let mut table = self.anonymous();
+        table.fields.iter_mut().filter(|field| field.ty.enum_type().is_some()).for_each(|field| field.ty = Type::Bytea);
+        table
     }
 
     /// The error for a row that is larger than `max_row_bytes`.
@@ -102,6 +144,22 @@ impl Table {
         let nulls = |field: &Field| Column::repeat(field.ty.layout(), ValueRef::Null, rows.len());
         let column = |(at, field)| rows.columns().get::<usize>(at).cloned().unwrap_or_else(|| nulls(field));
         rows.with_columns(self.fields.iter().enumerate().map(column).collect())
+    }
+
+    /// Rounds the times in `rows`, which have this table's columns, to the `precisions` of those columns.
+    pub fn round_times(&self, rows: Chunk) -> Chunk {
+        if self.precisions.is_empty() {
+            return rows;
+        }
+        let mut columns = rows.columns().to_vec();
+        for (&at, &decimals) in &self.precisions {
+            let rounded = columns[at].iter().map(|value| match value {
+                ValueRef::Word(micros) => ValueRef::Word(round_time(micros, self.fields[at].ty, decimals)),
+                null => null,
+            });
+            columns[at] = Column::from_values(Layout::Word, rounded);
+        }
+        rows.with_columns(columns)
     }
 
     /// The columns whose hash decides which worker holds a row. A row and whatever replaces or deletes it agree on

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::EnumType;
+
 /// A SQL type, with PostgreSQL's meaning.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Type {
@@ -33,53 +35,62 @@ pub enum Type {
     TimestampTz,
     /// Bytes, in an order-preserving encoding.
     Interval,
-    /// Bytes: the text that PostgreSQL prints. It is the only type that is not stored in its SQL order, so it must be
-    /// converted to a canonical form before it is sorted or compared.
+    /// Bytes: the text that PostgreSQL prints. It is not [stored in order](Type::is_stored_in_order).
     Jsonb,
-    /// Bytes, in an order-preserving encoding. It has one dimension, counted from 1. No table holds one.
+    /// Bytes: the elements, one after another. It has one dimension, counted from 1.
     Array(Element),
     /// Like an array of [`Type::Int2`], but counted from 0. PostgreSQL's catalog uses it to list an index's columns.
     Int2Vector,
+    /// Bytes: sixteen of them.
+    Uuid,
+    /// Bytes, as they are.
+    Bytea,
+    /// Bytes: JSON text, as it was written.
+    Json,
+    /// A word: microseconds since midnight, up to and including a whole day.
+    Time,
+    /// Bytes: UTF-8, in which trailing spaces do not count. If the type has a length, a value is stored without them
+    /// and is padded to that length when it is printed. Otherwise it is stored as it prints.
+    Char(Option<u32>),
+    /// Bytes: a rank and a label. See [`EnumType`].
+    Enum(&'static EnumType),
 }
 
-/// What an array can hold: the types whose values are equal only when their representations are.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Element {
-    /// An element of a `boolean[]`.
-    Bool,
-    /// An element of a `smallint[]`.
-    Int2,
-    /// An element of an `integer[]`.
-    Int4,
-    /// An element of a `bigint[]`.
-    Int8,
-    /// An element of a `real[]`.
-    Float4,
-    /// An element of a `double precision[]`.
-    Float8,
-    /// An element of a `text[]`, which is also what an array of `varchar` holds.
-    Text,
-    /// An element of a `date[]`.
-    Date,
-    /// An element of a `timestamp[]`.
-    Timestamp,
-    /// An element of a `timestamptz[]`.
-    TimestampTz,
+/// Declares [`Element`], which has a variant for each type that is not an array, and the conversions between the two.
+macro_rules! elements {
+    ($($variant:ident$(($name:ident: $modifier:ty))?),*) => {
+        /// What an array can hold: any type but another array.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub enum Element {
+            $(#[doc = concat!("An element of [`Type::", stringify!($variant), "`].")] $variant$(($modifier))?,)*
+        }
+
+        impl Type {
+            /// The type of the elements, if this is an array type.
+            pub fn element(self) -> Option<Self> {
+                match self {
+                    $(Self::Array(Element::$variant$(($name))?) => Some(Self::$variant$(($name))?),)*
+                    Self::Int2Vector => Some(Self::Int2),
+                    _ => None,
+                }
+            }
+
+            /// The type of an array of this type, unless this is an array type itself.
+            pub const fn array(self) -> Option<Self> {
+                match self {
+                    $(Self::$variant$(($name))? => Some(Self::Array(Element::$variant$(($name))?)),)*
+                    Self::Array(_) | Self::Int2Vector => None,
+                }
+            }
+        }
+    };
 }
 
-/// Each element with its type, in the order of declaration, so that an element can index the list.
-const ELEMENTS: [(Element, Type); 10] = [
-    (Element::Bool, Type::Bool),
-    (Element::Int2, Type::Int2),
-    (Element::Int4, Type::Int4),
-    (Element::Int8, Type::Int8),
-    (Element::Float4, Type::Float4),
-    (Element::Float8, Type::Float8),
-    (Element::Text, Type::Text),
-    (Element::Date, Type::Date),
-    (Element::Timestamp, Type::Timestamp),
-    (Element::TimestampTz, Type::TimestampTz),
-];
+elements!(
+    Bool, Int2, Int4, Int8, Float4, Float8, Text, Date, Timestamp, TimestampTz, Numeric(digits: Option<(u16, u16)>),
+    Varchar(length: Option<u32>), Interval, Jsonb, Uuid, Bytea, Json, Time, Char(length: Option<u32>),
+    Enum(definition: &'static EnumType)
+);
 
 /// How values are stored. Either way, their natural order is their SQL order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -107,24 +118,25 @@ impl Type {
         match self {
             Self::Numeric(_) | Self::Text | Self::Varchar(_) | Self::Interval | Self::Jsonb => Layout::Bytes,
             Self::Array(_) | Self::Int2Vector => Layout::Bytes,
+            Self::Uuid | Self::Bytea | Self::Json | Self::Char(_) | Self::Enum(_) => Layout::Bytes,
             Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Float4 | Self::Float8 => Layout::Word,
-            Self::Date | Self::Timestamp | Self::TimestampTz => Layout::Word,
+            Self::Date | Self::Timestamp | Self::TimestampTz | Self::Time => Layout::Word,
         }
     }
 
-    /// The type of the elements, if this is an array type.
-    pub fn element(self) -> Option<Self> {
-        match self {
-            Self::Array(element) => Some(ELEMENTS[element as usize].1),
-            Self::Int2Vector => Some(Self::Int2),
-            _ => None,
+    /// Whether a value that is less than another in SQL is also less as it is stored. A value of any other type must be
+    /// converted to a canonical form before it is sorted or compared.
+    pub fn is_stored_in_order(self) -> bool {
+        match self.element() {
+            Some(Self::Text | Self::Varchar(_) | Self::Char(Some(_)) | Self::Enum(_)) => true,
+            Some(element) => element.layout() == Layout::Word,
+            None => self != Self::Jsonb,
         }
     }
 
-    /// The type of an array of this type, if such arrays are supported.
-    pub fn array(self) -> Option<Self> {
-        let wanted = if matches!(self, Self::Varchar(_)) { Self::Text } else { self };
-        ELEMENTS.into_iter().find(|&(_, ty)| ty == wanted).map(|(element, _)| Self::Array(element))
+    /// The definition of the enum type that this type is, or is an array of.
+    pub fn enum_type(self) -> Option<&'static EnumType> {
+        if let Self::Enum(definition) | Self::Array(Element::Enum(definition)) = self { Some(definition) } else { None }
     }
 }
 
@@ -148,7 +160,14 @@ impl fmt::Display for Type {
             Self::TimestampTz => f.write_str("timestamp with time zone"),
             Self::Interval => f.write_str("interval"),
             Self::Jsonb => f.write_str("jsonb"),
-            Self::Array(element) => write!(f, "{}[]", ELEMENTS[*element as usize].1),
+            Self::Array(_) => write!(f, "{}[]", self.element().expect("it is an array")),
+            Self::Uuid => f.write_str("uuid"),
+            Self::Bytea => f.write_str("bytea"),
+            Self::Json => f.write_str("json"),
+            Self::Time => f.write_str("time without time zone"),
+            Self::Char(None) => f.write_str("bpchar"),
+            Self::Char(Some(length)) => write!(f, "character({length})"),
+            Self::Enum(definition) => f.write_str(definition.name()),
             Self::Int2Vector => f.write_str("int2vector"),
         }
     }

@@ -60,7 +60,8 @@ fn limit_first(mut input: Relation, mut window: Window, offset: u64, limit: u64)
         let mut kept = Vec::new();
         let mut later = exprs;
         for (column, expr) in later.iter_mut().enumerate().filter(|(_, expr)| as_column(expr).is_none()) {
-            let reads_json = expr.any(&|part| matches!(part, Expr::Column(_, Type::Jsonb))) && !expr.mentions_now();
+            let reads_json =
+                expr.any(&|part| matches!(part, Expr::Column(_, Type::Json | Type::Jsonb))) && !expr.mentions_now();
             if reads_json || window.order.iter().any(|key| key.column == column) {
                 let stored = Expr::Column(below.width() + kept.len(), expr.ty());
                 kept.push(std::mem::replace(expr, stored));

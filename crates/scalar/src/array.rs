@@ -1,14 +1,18 @@
 //! Arrays of one dimension: how they are stored, and their forms in text and in binary.
 //!
-//! Invariant: stored arrays order as SQL's do. Each element is a tag that puts nulls last, and then a word with its most
-//! significant byte first, or a text and a zero byte.
+//! Each element is a tag that puts nulls last, and then a word with its most significant byte first, or bytes and a zero
+//! byte. Bytes that contain a zero have another tag, and follow their length instead.
+//!
+//! Invariant: arrays of words and of texts, which contain no zero, are stored in SQL's order. Other arrays are compared
+//! by their [`sort_key`].
 
 use deltaflow_model::{Code, Error, Layout, Result, Type, Value, ValueRef};
 
-use crate::{binary, errors, postgres, text};
+use crate::{binary, errors, eval, postgres, text};
 
 const PRESENT: u8 = 1;
 const NULL: u8 = 2;
+const COUNTED: u8 = 3;
 
 /// Encodes these elements as an array.
 pub fn of<'a>(elements: impl IntoIterator<Item = ValueRef<'a>>) -> Value {
@@ -23,6 +27,10 @@ pub fn elements(mut array: &[u8], ty: Type) -> impl Iterator<Item = ValueRef<'_>
     std::iter::from_fn(move || {
         Some(match (*array.split_off_first()?, layout) {
             (NULL, _) => ValueRef::Null,
+            (COUNTED, _) => {
+                let length = u32::from_be_bytes(take(&mut array)?);
+                ValueRef::Bytes(array.split_off(..length as usize)?)
+            }
             (_, Layout::Word) => ValueRef::Word(i64::from_be_bytes(take(&mut array)?) ^ i64::MIN),
             (_, Layout::Bytes) => {
                 let end = array.iter().position(|&byte| byte == 0)?;
@@ -35,9 +43,22 @@ pub fn elements(mut array: &[u8], ty: Type) -> impl Iterator<Item = ValueRef<'_>
 /// The type of an array of `element`.
 pub fn type_of(element: Type) -> Result<Type> {
     element.array().ok_or_else(|| {
-        Error::new(Code::NotSupported, format!("an array of {} is not supported", postgres::unconstrained(element)))
-            .with_hint("Cast the elements to text or float8, or use jsonb.")
+        Error::new(Code::NotSupported, "an array of more than one dimension is not supported").with_hint("Use jsonb.")
     })
+}
+
+/// Bytes that compare as SQL compares arrays of type `ty`. A zero in an element is followed by a one, and two zeros end
+/// the element, so that a prefix sorts first.
+pub(crate) fn sort_key(array: &[u8], ty: Type, out: &mut Vec<u8>) {
+    for element in elements(array, ty) {
+        match eval::comparable(element, element_type(ty)) {
+            Value::Bytes(bytes) => {
+                let escaped = bytes.into_iter().flat_map(|byte| [Some(byte), (byte == 0).then_some(1)]).flatten();
+                out.extend([PRESENT].into_iter().chain(escaped).chain([0, 0]));
+            }
+            other => push(other.as_ref(), out),
+        }
+    }
 }
 
 /// The subscript of the first element.
@@ -55,6 +76,9 @@ pub(crate) fn push(element: ValueRef<'_>, array: &mut Vec<u8>) {
     match element {
         ValueRef::Null => array.push(NULL),
         ValueRef::Word(word) => array.extend([PRESENT].into_iter().chain((word ^ i64::MIN).to_be_bytes())),
+        ValueRef::Bytes(bytes) if bytes.contains(&0) => {
+            array.extend([COUNTED].iter().chain(&(bytes.len() as u32).to_be_bytes()).chain(bytes));
+        }
         ValueRef::Bytes(text) => array.extend([PRESENT].iter().chain(text).chain(&[0])),
     }
 }
@@ -63,7 +87,7 @@ pub(crate) fn push(element: ValueRef<'_>, array: &mut Vec<u8>) {
 pub(crate) fn parse_text(literal: &str, ty: Type, array: &mut Vec<u8>) -> Result<()> {
     let items = match ty {
         Type::Int2Vector => literal.split_ascii_whitespace().map(|item| Some(item.into())).collect(),
-        _ => items(literal).ok_or_else(|| errors::invalid_text(ty, literal))?,
+        _ => items(literal).ok_or_else(|| malformed(literal, ty))?,
     };
     for item in items {
         match item {
@@ -72,6 +96,15 @@ pub(crate) fn parse_text(literal: &str, ty: Type, array: &mut Vec<u8>) -> Result
         }
     }
     Ok(())
+}
+
+fn malformed(literal: &str, ty: Type) -> Error {
+    match literal.chars().filter(|&letter| !is_space(letter)).take(2).collect::<String>().as_bytes() {
+        b"{{" | [b'[', b'-' | b'0'..=b'9'] if literal.contains('{') => {
+            Error::new(Code::NotSupported, "an array of more than one dimension, or with bounds, is not supported")
+        }
+        _ => errors::invalid_text(ty, literal),
+    }
 }
 
 pub(crate) fn print_text(array: &[u8], ty: Type, out: &mut Vec<u8>) {
@@ -128,7 +161,7 @@ pub(crate) fn print_binary(array: &[u8], ty: Type, out: &mut Vec<u8>) {
 }
 
 /// Splits an array literal into its unquoted elements. Returns `None` if it is malformed or has several dimensions.
-fn items(literal: &str) -> Option<Vec<Option<String>>> {
+pub(crate) fn items(literal: &str) -> Option<Vec<Option<String>>> {
     let mut rest = literal.trim_matches(is_space).strip_prefix('{')?.trim_start_matches(is_space);
     let mut items = Vec::new();
     while !(items.is_empty() && rest == "}") {

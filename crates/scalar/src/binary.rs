@@ -18,16 +18,18 @@ pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
         Type::Bool => i64::from(exactly(bytes, ty)? != [0]),
         Type::Int2 => i16::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Int4 => i32::from_be_bytes(exactly(bytes, ty)?).into(),
-        Type::Int8 => i64::from_be_bytes(exactly(bytes, ty)?),
+        Type::Int8 | Type::Time => i64::from_be_bytes(exactly(bytes, ty)?),
         Type::Float4 => float_to_word(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => float_to_word(f64::from_be_bytes(exactly(bytes, ty)?)),
         Type::Date => i64::from(i32::from_be_bytes(exactly(bytes, ty)?)) + DAYS_TO_2000,
         Type::Timestamp | Type::TimestampTz => {
             i64::from_be_bytes(exactly(bytes, ty)?).saturating_add(DAYS_TO_2000 * DAY)
         }
-        Type::Text | Type::Varchar(_) => {
-            return Ok(text::fit(str::from_utf8(bytes).map_err(|_| malformed(ty))?, ty)?.into());
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Enum(_) => {
+            return Ok(text::parse(str::from_utf8(bytes).map_err(|_| malformed(ty))?, ty, &mut Vec::new())?.to_value());
         }
+        Type::Uuid => return Ok(Value::Bytes(exactly::<16>(bytes, ty)?.into())),
+        Type::Bytea => return Ok(Value::Bytes(bytes.into())),
         Type::Jsonb => {
             let json = bytes.strip_prefix(&[JSONB_VERSION]).and_then(|json| str::from_utf8(json).ok());
             return Ok(text::parse(json.ok_or_else(|| malformed(ty))?, ty, &mut Vec::new())?.to_value());
@@ -60,6 +62,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         }
         (ValueRef::Bytes(json), Type::Jsonb) => out.extend([JSONB_VERSION].iter().chain(json)),
         (ValueRef::Bytes(bytes), Type::Array(_) | Type::Int2Vector) => array::print_binary(bytes, ty, out),
+        (_, Type::Char(_) | Type::Enum(_)) => text::print(value, ty, out),
         (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }
 }

@@ -6,6 +6,7 @@
 
 use deltaflow_model::Type;
 
+use crate::array;
 use crate::json::MAX_DEPTH;
 use crate::numeric::MAX_DIGITS;
 
@@ -30,12 +31,19 @@ impl Cost {
     #[inline]
     pub fn of_text(text: &[u8], ty: Type) -> Self {
         let nanos = match ty {
-            Type::Text | Type::Varchar(_) => 10 + text.len(),
+            Type::Text | Type::Varchar(_) | Type::Char(None) => 10 + text.len(),
+            // Every reader gets the padding.
+            Type::Char(Some(length)) => {
+                return Self { growth_bytes: (length as usize).saturating_sub(text.len()), nanos: 10 + 2 * text.len() };
+            }
+            Type::Uuid | Type::Bytea | Type::Enum(_) => 100 + 4 * text.len(),
             Type::Bool | Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 => 20 + 4 * text.len(),
-            Type::Date | Type::Timestamp | Type::TimestampTz | Type::Interval => WORDY_BYTE_NANOS * text.len(),
-            Type::Array(_) | Type::Int2Vector => (ELEMENT_NANOS / 2 + WORDY_BYTE_NANOS) * text.len(),
+            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
+                WORDY_BYTE_NANOS * text.len()
+            }
+            Type::Array(_) | Type::Int2Vector => return Self::of_array(text, ty),
             Type::Numeric(_) => return Self::of_decimal(text),
-            Type::Jsonb => return Self::of_json(text),
+            Type::Json | Type::Jsonb => return Self::of_json(text),
         };
         Self { growth_bytes: 0, nanos }
     }
@@ -49,9 +57,36 @@ impl Cost {
                 let scale = usize::from(u16::from_be_bytes([scale_high, scale_low]));
                 Self::of_digits(2 * bytes.len(), 4 * place + scale)
             }
-            (Type::Jsonb, _) => Self::of_json(bytes),
+            (Type::Json | Type::Jsonb, _) => Self::of_json(bytes),
+            (Type::Array(_), _) => {
+                // The elements follow a header of five numbers, and each has its length before it.
+                let mut rest = bytes.get(20..).unwrap_or_default();
+                let elements = std::iter::from_fn(|| {
+                    let length = i32::from_be_bytes(rest.split_off(..4)?.try_into().ok()?);
+                    rest.split_off(..length.max(0) as usize)
+                });
+                Self::of_elements(elements.map(|element| Self::of_binary(element, array::element_type(ty))))
+            }
             _ => Self { growth_bytes: 0, nanos: WORDY_BYTE_NANOS * bytes.len() },
         }
+    }
+
+    /// The elements are split off to price them, which costs no more than a pass over a `jsonb` value.
+    fn of_array(text: &[u8], ty: Type) -> Self {
+        let element = array::element_type(ty);
+        let splitting = Self { growth_bytes: 0, nanos: (ELEMENT_NANOS / 2 + WORDY_BYTE_NANOS) * text.len() };
+        if !matches!(element, Type::Numeric(_) | Type::Json | Type::Jsonb | Type::Char(_)) {
+            return splitting;
+        }
+        let items = str::from_utf8(text).ok().and_then(array::items).unwrap_or_default();
+        Self::of_elements(items.iter().flatten().map(|item| Self::of_text(item.as_bytes(), element)).chain([splitting]))
+    }
+
+    fn of_elements(costs: impl Iterator<Item = Self>) -> Self {
+        costs.fold(Self { growth_bytes: 0, nanos: 0 }, |total, cost| Self {
+            growth_bytes: total.growth_bytes + cost.growth_bytes,
+            nanos: total.nanos + cost.nanos + ELEMENT_NANOS,
+        })
     }
 
     fn of_decimal(text: &[u8]) -> Self {

@@ -147,7 +147,7 @@ fn literal(value: &Value, ty: Type, f: &mut Formatter<'_>) -> fmt::Result {
         TypeFamily::Bool => (*value == Value::Word(1)).fmt(f),
         TypeFamily::Integer | TypeFamily::Float | TypeFamily::Numeric => f.write_str(&text),
         TypeFamily::Text => write!(f, "'{}'", text.replace('\'', "''").replace('\0', "")),
-        TypeFamily::Date | TypeFamily::Timestamp | TypeFamily::Interval | TypeFamily::Json | TypeFamily::Array => {
+        _ => {
             write!(f, "{} '{text}'", type_name(ty))
         }
     }
@@ -157,6 +157,7 @@ fn type_name(ty: Type) -> String {
     match ty {
         Type::Float8 => "float8".into(),
         Type::Timestamp => "timestamp".into(),
+        Type::Time => "time".into(),
         Type::TimestampTz => "timestamptz".into(),
         _ => ty.to_string().replace("character varying", "varchar"),
     }

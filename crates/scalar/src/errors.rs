@@ -11,7 +11,7 @@ pub(crate) fn division_by_zero() -> Error {
 pub(crate) fn out_of_range(ty: Type) -> Error {
     match ty {
         Type::Timestamp | Type::TimestampTz => Error::new(Code::DatetimeOverflow, "timestamp out of range"),
-        Type::Date | Type::Interval => Error::new(Code::DatetimeOverflow, format!("{ty} out of range")),
+        Type::Date | Type::Time | Type::Interval => Error::new(Code::DatetimeOverflow, format!("{ty} out of range")),
         Type::Float4 | Type::Float8 => Error::new(Code::OutOfRange, "value out of range: overflow"),
         _ => Error::new(Code::OutOfRange, format!("{ty} out of range")),
     }
@@ -35,6 +35,7 @@ pub(crate) fn field_overflow(precision: u16, scale: u16) -> Error {
 pub(crate) fn invalid_text(ty: Type, text: &str) -> Error {
     let (code, name) = match ty {
         Type::Timestamp => (Code::InvalidDatetime, "timestamp".to_owned()),
+        Type::Time => (Code::InvalidDatetime, "time".to_owned()),
         Type::TimestampTz | Type::Date | Type::Interval => (Code::InvalidDatetime, ty.to_string()),
         _ => (Code::InvalidText, ty.to_string()),
     };

@@ -39,6 +39,12 @@ pub enum Expr {
 impl Clone for Expr {
     fn clone(&self) -> Self {
         work::spend(size_of::<Self>());
+        // A stored plan repeats the labels of an enum wherever it names the type.
+        if let Self::Column(_, ty) | Self::Literal(_, ty) | Self::Call(_, _, ty) = self
+            && let Some(definition) = ty.enum_type()
+        {
+            work::spend(definition.bytes());
+        }
         match self {
             Self::Column(index, ty) => Self::Column(*index, *ty),
             Self::Literal(value, ty) => {
@@ -148,6 +154,12 @@ impl Expr {
         Self::Call(Function::Time(TimeFunction::Shift), vec![self, Self::bigint(by)], Type::Int8)
     }
 
+    /// Rounds a timestamp or a time to so many decimals of a second.
+    pub fn round_time(self, decimals: u8) -> Self {
+        let ty = self.ty();
+        Self::Call(Function::Time(TimeFunction::RoundTime(decimals)), vec![self], ty).fold_top()
+    }
+
     /// The value of a scalar subquery that has `count` rows, which fails if that is more than one. Like any failure,
     /// this matters only for the rows that read the value.
     pub fn unless_several(self, count: Self) -> Self {
@@ -171,11 +183,13 @@ impl Expr {
 
     /// Converts the value to a form whose stored bytes compare as SQL compares the values.
     ///
-    /// Only three types need this. Intervals and numerics without a fixed scale have several representations of one
-    /// value: `1.0 = 1.00` and `'1 day' = '24 hours'`. A `jsonb` becomes a text that is only useful as a sort key.
+    /// Few types need this. Intervals, and numerics and `bpchar`s without a fixed scale or length, have several
+    /// representations of one value: `1.0 = 1.00` and `'1 day' = '24 hours'`. A type that is not
+    /// [stored in order](Type::is_stored_in_order) becomes a value that is only useful as a sort key.
     pub fn canonical(self) -> Self {
         match self.ty() {
-            Type::Numeric(None) | Type::Interval | Type::Jsonb => self.canonicalised(),
+            Type::Numeric(None) | Type::Interval | Type::Char(None) => self.canonicalised(),
+            ty if !ty.is_stored_in_order() => self.canonicalised(),
             _ => self,
         }
     }
@@ -189,8 +203,8 @@ impl Expr {
         let canonical = |each: Self| match (each.ty(), largest) {
             (ty, Some(_)) if scale_of(ty) == largest => each,
             (Type::Numeric(_), Some(scale)) => each.with_scale(Self::bigint(scale.into())).fold_top(),
-            (Type::Numeric(_) | Type::Interval | Type::Jsonb, _) => each.canonicalised(),
-            _ => each,
+            (Type::Numeric(_), _) => each.canonicalised(),
+            _ => each.canonical(),
         };
         all.into_iter().map(canonical).collect()
     }
@@ -336,7 +350,8 @@ impl Expr {
     fn canonicalised(self) -> Self {
         let ty = match self.ty() {
             Type::Interval => Type::Interval,
-            Type::Jsonb => Type::Text,
+            Type::Jsonb | Type::Char(_) => Type::Text,
+            Type::Array(_) => Type::Bytea,
             _ => Type::Numeric(None),
         };
         match self {

@@ -11,8 +11,8 @@ use crate::numeric::{Numeric, scale_of, whole_digits_of};
 use crate::types::{TypeFamily, is_subtype, range};
 use crate::zones::Zone;
 use crate::{
-    ArrayFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction, TimeFunction,
-    eval,
+    ArrayFunction, BytesFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction,
+    TimeFunction, eval,
 };
 
 impl Expr {
@@ -38,13 +38,20 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         }
         Time(function) => {
             use TimeFunction::*;
-            matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | ToChar)
+            matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | ToChar | RoundTime(_))
         }
         Json(function) => {
             use JsonFunction::*;
             matches!(function, Member | Step | AsText | Contains | HasKey | HasAnyKey | HasAllKeys | Typeof)
         }
-        Array(function) => matches!(function, ArrayFunction::Subscript | ArrayFunction::Cardinality),
+        Array(function) => {
+            use ArrayFunction::*;
+            !matches!(function, MakeArray | ArrayCat | ArrayToString | ArrayReplace | ArrayPositions)
+        }
+        Bytes(function) => {
+            use BytesFunction::*;
+            matches!(function, Position | Btrim | Ltrim | Rtrim | ConvertTo | Sha(_) | BitCount | UuidFrom)
+        }
         List(function) => function != ListFunction::Join,
         Sum(function) => function != SumFunction::JoinInterval,
     }
@@ -57,8 +64,11 @@ pub(crate) fn is_total_cast(argument: &Expr, to: Type) -> bool {
     let whole_digits = max_whole_digits(argument).map(|digits| digits + i32::from(may_carry));
     match (TypeFamily::of(from), TypeFamily::of(to)) {
         _ if is_subtype(from, to) => true,
-        (TypeFamily::Text, to) => to == TypeFamily::Text,
-        (TypeFamily::Json, to) => to == TypeFamily::Text,
+        // The text of a `bytea` is twice as long as the value, so its growth is checked.
+        (TypeFamily::Bytea, _) => false,
+        (TypeFamily::Text | TypeFamily::Char, to) => matches!(to, TypeFamily::Text | TypeFamily::Char),
+        (TypeFamily::Json | TypeFamily::Array | TypeFamily::Enum, to) => to == TypeFamily::Text,
+        (TypeFamily::Time, _) | (_, TypeFamily::Time) => true,
         (TypeFamily::Bool | TypeFamily::Date | TypeFamily::Timestamp, _) | (_, TypeFamily::Bool | TypeFamily::Text) => {
             true
         }
@@ -102,7 +112,7 @@ fn is_total_arithmetic(function: Function, arguments: &[Expr], ty: Type) -> bool
             arguments.iter().any(|factor| whole_digits_of(factor.ty()).is_some())
         }
         (TypeFamily::Numeric, Function::Divide | Function::Modulo) => is_never_zero(last),
-        (TypeFamily::Numeric, _) | (TypeFamily::Float, Function::Negate) => true,
+        (TypeFamily::Numeric | TypeFamily::Time, _) | (TypeFamily::Float, Function::Negate) => true,
         (TypeFamily::Date | TypeFamily::Timestamp, _) => match TypeFamily::of(last.ty()) {
             TypeFamily::Interval => last.as_interval().is_some_and(calendar::is_ordinary),
             TypeFamily::Integer => last.as_word().is_some_and(calendar::are_ordinary_days),
@@ -164,7 +174,9 @@ fn max_bytes(expr: &Expr) -> Option<usize> {
         (Expr::Call(Function::Cast, from, _), Type::Text) => {
             max_bytes(&from[0]).filter(|_| from[0].ty().layout() == Layout::Word)
         }
-        (_, Type::Varchar(Some(characters))) => Some(characters as usize * char::MAX_LEN_UTF8),
+        (_, Type::Varchar(Some(characters)) | Type::Char(Some(characters))) => {
+            Some(characters as usize * char::MAX_LEN_UTF8)
+        }
         (_, ty) => (ty.layout() == Layout::Word).then_some(WORD_BYTES),
     }
 }

@@ -32,7 +32,7 @@ pub enum Function {
     Canonical,
     /// A cast to the result type of the call.
     Cast,
-    /// A cast to `varchar(n)` that fails where an explicit cast would truncate the text.
+    /// A cast to `varchar(n)` or `char(n)`, or an array of those, that fails where an explicit cast would truncate the text.
     FitLength,
     /// `+`. When a date, a timestamp or an interval is combined with another type, it is the first argument.
     Add,
@@ -65,6 +65,8 @@ pub enum Function {
     /// The number of bits in the distance from one word up to another, or zero if the second is not greater. A band
     /// join sorts its intervals by it.
     LengthClass,
+    /// A function of `bytea`.
+    Bytes(BytesFunction),
 }
 
 /// The functions of arrays, which have one dimension.
@@ -80,6 +82,57 @@ pub enum ArrayFunction {
     ArrayCat,
     /// `array_to_string`, which leaves out nulls.
     ArrayToString,
+    /// `array[i:j]`, whose subscripts start again from 1.
+    Slice,
+    /// `array_position`: the subscript of the first element that is not distinct from a value.
+    ArrayPosition,
+    /// `array_positions`: the subscripts of all such elements.
+    ArrayPositions,
+    /// `array_remove`, which drops all such elements.
+    ArrayRemove,
+    /// `array_replace`, which replaces all such elements.
+    ArrayReplace,
+    /// `@>`: whether each element of the second array equals one of the first.
+    ArrayContains,
+    /// `&&`: whether any element of the second array equals one of the first.
+    ArrayOverlaps,
+}
+
+/// The functions of `bytea`. Positions count bytes from 1, except in those that get or set a byte or a bit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum BytesFunction {
+    /// The bytes from a position on, optionally limited to a length.
+    Substring,
+    /// The position at which some bytes first occur in others, or 0.
+    Position,
+    /// Removes the given bytes from both ends.
+    Btrim,
+    /// Like `Btrim`, for the start only.
+    Ltrim,
+    /// Like `Btrim`, for the end only.
+    Rtrim,
+    /// Writes bytes as `hex`, `base64` or `escape`.
+    Encode,
+    /// Reads what `Encode` writes.
+    Decode,
+    /// The bytes of a text in UTF-8.
+    ConvertTo,
+    /// The text that some UTF-8 stands for.
+    ConvertFrom,
+    /// The SHA-2 hash with this number of bits.
+    Sha(u16),
+    /// The byte at a position from 0.
+    GetByte,
+    /// Replaces the byte at a position from 0.
+    SetByte,
+    /// The bit at a position from 0, which is the lowest bit of the first byte.
+    GetBit,
+    /// Replaces the bit at such a position.
+    SetBit,
+    /// The number of bits that are set.
+    BitCount,
+    /// See [`Expr::random_uuid`](crate::Expr::random_uuid).
+    UuidFrom,
 }
 
 /// The steps before and after an ordered aggregate, such as `string_agg`.
@@ -98,7 +151,7 @@ pub enum ListFunction {
     Join,
 }
 
-/// The functions and operators of `jsonb`.
+/// The functions and operators of `json` and `jsonb`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum JsonFunction {
     /// `->`, by a key or an index.
@@ -135,6 +188,16 @@ pub enum JsonFunction {
     StripNulls,
     /// `jsonb_set`.
     Set,
+    /// An object's values as an array, in the order of [`JsonFunction::Keys`].
+    Values,
+    /// `jsonb_insert`.
+    Insert,
+    /// `#-`, which removes the part at the end of a path.
+    RemovePath,
+    /// `jsonb_pretty`.
+    Pretty,
+    /// `row_to_json`, of names and values in turn. Unlike `BuildObject`, it writes no spaces.
+    BuildRow,
 }
 
 /// The mathematical and bitwise functions. Angles are in radians.
@@ -332,6 +395,10 @@ pub enum TimeFunction {
     InZone,
     /// `date_trunc` in the local time of a zone.
     TruncInZone(Unit),
+    /// Rounds to so many decimals of a second, as a cast to `timestamp(3)` does.
+    RoundTime(u8),
+    /// Builds a time from hours, minutes and seconds.
+    MakeTime,
 }
 
 /// The steps before and after a sum that make it exact. Only the planner calls them, through methods such as

@@ -2,12 +2,16 @@
 //!
 //! Invariant: a stored value is in normal form. It is valid, is not too deep, and has each object's keys distinct and
 //! in order. It can therefore be opened one level at a time, and any part of it is a stored value too.
+//!
+//! A `json` value is stored as it was written, but is checked, so it can be opened in the same way.
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use deltaflow_model::{Code, Error, Result, Type};
 use itertools::Itertools;
+use serde::Deserializer;
+use serde::de::{MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::numeric::{self, Numeric};
@@ -27,7 +31,25 @@ pub(crate) enum Json<'a> {
 
 impl<'a> Json<'a> {
     pub(crate) fn open(normal: &'a str) -> Self {
-        Self::read(normal).expect("stored JSON is valid")
+        Self::read(normal.trim_ascii()).expect("stored JSON is valid")
+    }
+
+    /// The members of an object as they were written, with any repeated keys. Any other value has none.
+    pub(crate) fn written_members(json: &'a str) -> Option<Vec<(String, &'a str)>> {
+        struct WrittenMembers;
+        impl<'de> Visitor<'de> for WrittenMembers {
+            type Value = Vec<(String, &'de str)>;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str("an object")
+            }
+
+            fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+                let members = std::iter::from_fn(|| map.next_entry::<String, &RawValue>().transpose());
+                members.map_ok(|(key, value)| (key, value.get())).collect()
+            }
+        }
+        serde_json::Deserializer::from_str(json).deserialize_map(WrittenMembers).ok()
     }
 
     fn read(json: &'a str) -> serde_json::Result<Self> {
@@ -50,6 +72,29 @@ pub(crate) fn normalise(text: &str, out: &mut Vec<u8>) -> Result<()> {
     let json: &RawValue = serde_json::from_str(text).map_err(|_| errors::invalid_text(Type::Jsonb, text))?;
     // Added spaces lengthen the text by at most half. More growth comes from numbers such as `1e99999`, and is limited.
     write(json.get(), 0, out.len() + 2 * text.len(), out)
+}
+
+/// Fails unless `text` can be the value of a `json`. The members that a repeated key hides must be valid too.
+pub(crate) fn check(text: &str) -> Result<()> {
+    fn check_part(json: &str, depth: usize) -> Result<()> {
+        if depth > MAX_DEPTH {
+            return Err(Error::new(Code::TooLarge, format!("json may nest at most {MAX_DEPTH} deep")));
+        }
+        let unsupported =
+            || Error::new(Code::NotSupported, "JSON with \\u0000 or half of a surrogate pair is not supported");
+        let check_string = |text: &str| if text.contains('\0') { Err(unsupported()) } else { Ok(()) };
+        if kind(json) == "object" {
+            let members = Json::written_members(json).ok_or_else(unsupported)?;
+            return members.iter().try_for_each(|(key, value)| check_string(key).and(check_part(value, depth + 1)));
+        }
+        match Json::read(json).map_err(|_| unsupported())? {
+            Json::String(text) => check_string(&text),
+            Json::Array(items) => items.into_iter().try_for_each(|item| check_part(item, depth + 1)),
+            _ => Ok(()),
+        }
+    }
+    let json: &RawValue = serde_json::from_str(text).map_err(|_| errors::invalid_text(Type::Json, text))?;
+    check_part(json.get(), 0)
 }
 
 fn write(json: &str, depth: usize, usual_end: usize, out: &mut Vec<u8>) -> Result<()> {
@@ -95,7 +140,7 @@ pub(crate) fn quote(text: &str) -> String {
 
 /// The type of a value, as `jsonb_typeof` names it.
 pub(crate) fn kind(json: &str) -> &'static str {
-    match json.as_bytes()[0] {
+    match json.trim_ascii_start().as_bytes()[0] {
         b'{' => "object",
         b'[' => "array",
         b'"' => "string",

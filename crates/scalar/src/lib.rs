@@ -24,6 +24,7 @@ pub mod meter;
 mod nulls;
 mod numeric;
 pub mod postgres;
+pub mod rules;
 pub mod text;
 mod types;
 mod typing;
@@ -35,8 +36,8 @@ pub use calendar::Unit;
 pub use cost::Cost;
 pub use expr::Expr;
 pub use function::{
-    ArrayFunction, Comparison, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction,
-    TimeFunction,
+    ArrayFunction, BytesFunction, Comparison, Function, JsonFunction, ListFunction, MathFunction, SumFunction,
+    TextFunction, TimeFunction,
 };
 pub use interval::Interval;
 pub use list::list;

@@ -21,7 +21,7 @@ impl Expr {
             }
             Self::Call(Function::IsNull | Function::Same, ..) => false,
             Self::Call(Function::Json(JsonFunction::Member | JsonFunction::Step | JsonFunction::AsText), ..)
-            | Self::Call(Function::Array(ArrayFunction::Subscript), ..)
+            | Self::Call(Function::Array(ArrayFunction::Subscript | ArrayFunction::ArrayPosition), ..)
             | Self::Call(
                 Function::Text(TextFunction::Matched | TextFunction::RegexpMatch | TextFunction::RegexpSubstr),
                 ..,
@@ -44,7 +44,10 @@ impl Expr {
             Self::Literal(value, _) => *value == Value::Null,
             Self::Now
             | Self::Call(Function::IsNull | Function::Same | Function::List(ListFunction::Key { .. }), ..) => false,
-            Self::Call(Function::Json(JsonFunction::BuildArray | JsonFunction::BuildObject), ..)
+            Self::Call(
+                Function::Json(JsonFunction::BuildArray | JsonFunction::BuildObject | JsonFunction::BuildRow),
+                ..,
+            )
             | Self::Call(Function::Array(ArrayFunction::MakeArray | ArrayFunction::ArrayCat), ..) => false,
             Self::Case(branches, otherwise) => {
                 propagates(otherwise) && branches.iter().all(|(_, result)| propagates(result))
@@ -56,7 +59,16 @@ impl Expr {
                 !parts.is_empty() && parts.iter().all(propagates)
             }
             Self::Call(
-                Function::In | Function::NullIf | Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray),
+                Function::In
+                | Function::NullIf
+                | Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray)
+                | Function::Array(
+                    ArrayFunction::ArrayPosition
+                    | ArrayFunction::ArrayPositions
+                    | ArrayFunction::ArrayRemove
+                    | ArrayFunction::ArrayReplace
+                    | ArrayFunction::ArrayToString,
+                ),
                 arguments,
                 _,
             ) => propagates(&arguments[0]),

@@ -1,6 +1,5 @@
 //! Describes each type as PostgreSQL's catalog and protocol do.
 
-use deltaflow_model::Element as E;
 use deltaflow_model::Type::{self, *};
 
 /// A row of `pg_type`.
@@ -18,38 +17,59 @@ pub struct About {
     pub category: &'static str,
 }
 
-/// Every supported type.
-pub const TYPES: [About; 25] = [
-    row(Bool, "bool", 16, 1, "B"),
-    row(Int2, "int2", 21, 2, "N"),
-    row(Int4, "int4", 23, 4, "N"),
-    row(Int8, "int8", 20, 8, "N"),
-    row(Float4, "float4", 700, 4, "N"),
-    row(Float8, "float8", 701, 8, "N"),
-    row(Numeric(None), "numeric", 1700, -1, "N"),
-    row(Text, "text", 25, -1, "S"),
-    row(Varchar(None), "varchar", 1043, -1, "S"),
-    row(Date, "date", 1082, 4, "D"),
-    row(Timestamp, "timestamp", 1114, 8, "D"),
-    row(TimestampTz, "timestamptz", 1184, 8, "D"),
-    row(Interval, "interval", 1186, 16, "T"),
-    row(Jsonb, "jsonb", 3802, -1, "U"),
-    row(Array(E::Bool), "_bool", 1000, -1, "A"),
-    row(Array(E::Int2), "_int2", 1005, -1, "A"),
-    row(Array(E::Int4), "_int4", 1007, -1, "A"),
-    row(Array(E::Int8), "_int8", 1016, -1, "A"),
-    row(Array(E::Float4), "_float4", 1021, -1, "A"),
-    row(Array(E::Float8), "_float8", 1022, -1, "A"),
-    row(Array(E::Text), "_text", 1009, -1, "A"),
-    row(Array(E::Date), "_date", 1182, -1, "A"),
-    row(Array(E::Timestamp), "_timestamp", 1115, -1, "A"),
-    row(Array(E::TimestampTz), "_timestamptz", 1185, -1, "A"),
-    row(Int2Vector, "int2vector", 22, -1, "A"),
-];
+/// The first OID of a user's object. It is the same as in PostgreSQL, since tools use it to tell those from system
+/// objects.
+pub const FIRST_USER_OID: u32 = 16_384;
+/// A table has three OIDs: its own, that of its key's index, and that of its key's constraint. An enum type uses the
+/// second for its array type.
+const OIDS_PER_OBJECT: u32 = 3;
 
-/// Looks up a type in [`TYPES`], ignoring its length, precision and scale.
+/// Declares [`TYPES`] from a line for each type, which ends with the OID of its array type.
+macro_rules! types {
+    ($($ty:expr, $name:literal, $oid:literal, $size:literal, $category:literal, $array_oid:literal;)*) => {
+        /// Every built-in type.
+        pub const TYPES: &[About] = &[
+            $(row($ty, $name, $oid, $size, $category),)*
+            $(row($ty.array().expect("it is no array"), concat!("_", $name), $array_oid, -1, "A"),)*
+            row(Int2Vector, "int2vector", 22, -1, "A"),
+        ];
+    };
+}
+
+types! {
+    Bool, "bool", 16, 1, "B", 1000;
+    Int2, "int2", 21, 2, "N", 1005;
+    Int4, "int4", 23, 4, "N", 1007;
+    Int8, "int8", 20, 8, "N", 1016;
+    Float4, "float4", 700, 4, "N", 1021;
+    Float8, "float8", 701, 8, "N", 1022;
+    Numeric(None), "numeric", 1700, -1, "N", 1231;
+    Text, "text", 25, -1, "S", 1009;
+    Varchar(None), "varchar", 1043, -1, "S", 1015;
+    Char(None), "bpchar", 1042, -1, "S", 1014;
+    Date, "date", 1082, 4, "D", 1182;
+    Time, "time", 1083, 8, "D", 1183;
+    Timestamp, "timestamp", 1114, 8, "D", 1115;
+    TimestampTz, "timestamptz", 1184, 8, "D", 1185;
+    Interval, "interval", 1186, 16, "T", 1187;
+    Json, "json", 114, -1, "U", 199;
+    Jsonb, "jsonb", 3802, -1, "U", 3807;
+    Uuid, "uuid", 2950, 16, "U", 2951;
+    Bytea, "bytea", 17, -1, "U", 1001;
+}
+
+/// Describes a type, ignoring its length, precision and scale. An array of an enum is given its element's name.
 pub fn about(ty: Type) -> About {
-    TYPES.into_iter().find(|known| known.ty == unconstrained(ty)).expect("every type is listed")
+    match (ty, ty.enum_type()) {
+        (Enum(_), Some(definition)) => row(ty, definition.name(), user_oid(definition.id()), 4, "E"),
+        (_, Some(definition)) => row(ty, definition.name(), user_oid(definition.id()) + 1, -1, "A"),
+        _ => *TYPES.iter().find(|known| known.ty == unconstrained(ty)).expect("every type is listed"),
+    }
+}
+
+/// The OID of the table, view, type or schema that has this id in the catalog.
+pub fn user_oid(id: u64) -> u32 {
+    FIRST_USER_OID.wrapping_add((id as u32).wrapping_mul(OIDS_PER_OBJECT))
 }
 
 /// The same type without a length, precision or scale.
@@ -57,6 +77,8 @@ pub fn unconstrained(ty: Type) -> Type {
     match ty {
         Numeric(_) => Numeric(None),
         Varchar(_) => Varchar(None),
+        Char(_) => Char(None),
+        Array(_) => ty.element().and_then(|element| unconstrained(element).array()).expect("it is an array"),
         _ => ty,
     }
 }
@@ -65,10 +87,10 @@ pub fn unconstrained(ty: Type) -> Type {
 /// computed numeric may have a known scale, but clients are told that it has none, as in PostgreSQL.
 pub fn modifier(ty: Type) -> i32 {
     const HEADER_BYTES: i32 = 4;
-    match ty {
+    match ty.element().unwrap_or(ty) {
         Numeric(Some((crate::MAX_PRECISION, _))) => -1,
         Numeric(Some((precision, scale))) => (i32::from(precision) << 16 | i32::from(scale)) + HEADER_BYTES,
-        Varchar(Some(length)) => length.cast_signed().saturating_add(HEADER_BYTES),
+        Varchar(Some(length)) | Char(Some(length)) => length.cast_signed().saturating_add(HEADER_BYTES),
         _ => -1,
     }
 }

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use deltaflow_model::{Result, Type};
 
-use crate::calendar::{DATES, TIMESTAMPS};
+use crate::calendar::{DATES, DAY, TIMESTAMPS};
 use crate::errors;
 
 /// Types of one family share a representation and a unit, so their values compare with no cast.
@@ -20,6 +20,11 @@ pub(crate) enum TypeFamily {
     Interval,
     Json,
     Array,
+    Uuid,
+    Bytea,
+    Time,
+    Char,
+    Enum,
 }
 
 impl TypeFamily {
@@ -33,7 +38,12 @@ impl TypeFamily {
             Type::Date => Self::Date,
             Type::Timestamp | Type::TimestampTz => Self::Timestamp,
             Type::Interval => Self::Interval,
-            Type::Jsonb => Self::Json,
+            Type::Jsonb | Type::Json => Self::Json,
+            Type::Uuid => Self::Uuid,
+            Type::Bytea => Self::Bytea,
+            Type::Time => Self::Time,
+            Type::Char(_) => Self::Char,
+            Type::Enum(_) => Self::Enum,
             Type::Array(_) | Type::Int2Vector => Self::Array,
         }
     }
@@ -49,6 +59,7 @@ pub fn check_range(word: i64, ty: Type) -> Result<i64> {
 pub(crate) fn range(ty: Type) -> RangeInclusive<i64> {
     match ty {
         Type::Bool => 0..=1,
+        Type::Time => 0..=DAY,
         Type::Int2 => i16::MIN.into()..=i16::MAX.into(),
         Type::Int4 => i32::MIN.into()..=i32::MAX.into(),
         Type::Date => DATES.start..=DATES.end - 1,
@@ -63,9 +74,13 @@ pub(crate) fn is_subtype(from: Type, to: Type) -> bool {
         (Type::Numeric(Some((precision, scale))), Type::Numeric(Some((to_precision, to_scale)))) => {
             scale == to_scale && precision <= to_precision
         }
-        (Type::Varchar(Some(length)), Type::Varchar(Some(to_length))) => length <= to_length,
+        (Type::Varchar(Some(length)) | Type::Char(Some(length)), Type::Varchar(Some(to_length)))
+        | (Type::Char(Some(length)), Type::Char(Some(to_length))) => length <= to_length,
+        (Type::Enum(this), Type::Enum(that)) => this.id() == that.id() && this.is_part_of(that),
         (Type::Numeric(_), Type::Numeric(None))
-        | (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None))
+        | (Type::Text | Type::Varchar(_) | Type::Char(Some(_)), Type::Text | Type::Varchar(None))
+        | (Type::Text | Type::Varchar(_), Type::Char(None))
+        | (Type::Jsonb, Type::Json)
         | (Type::Int2, Type::Int4 | Type::Int8)
         | (Type::Int4, Type::Int8)
         | (Type::Float4, Type::Float8)

@@ -16,7 +16,7 @@ use crate::parse::CopySyntax;
 pub struct CopyIn {
     /// The table that the rows are inserted into.
     pub table: Arc<Table>,
-    /// The positions of the columns that each line has, in the line's order. The other columns are null.
+    /// The positions of the columns that each line has, in the line's order. The others get their defaults.
     pub columns: Vec<usize>,
     /// The format of the lines.
     pub spelling: Spelling,

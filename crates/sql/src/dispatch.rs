@@ -20,8 +20,8 @@ use crate::{
 
 impl Parsed {
     /// Infers the types of the result's columns, and of the parameters that `declared` leaves open.
-    pub fn describe(&self, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
-        self.with_syntax(0, |syntax| syntax.describe(catalog, declared))
+    pub fn describe(&self, settings: &Settings, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
+        self.with_syntax(0, |syntax| syntax.describe(settings, &catalog.searching(settings.search_path()), declared))
     }
 
     /// Like [`Self::bind_in`], with the default settings.
@@ -40,6 +40,7 @@ impl Parsed {
         parameters: &[(Value, Type)],
         now: CommitTime,
     ) -> Result<Statement> {
+        let catalog = &catalog.searching(settings.search_path());
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
             let statement = syntax.bind(settings, catalog, parameters, now)?;
@@ -60,21 +61,24 @@ impl Parsed {
 }
 
 impl Syntax {
-    fn describe(&self, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
+    fn describe(&self, settings: &Settings, catalog: &Catalog, declared: &[Option<Type>]) -> Result<Description> {
         let mut binder = Binder::new(catalog, QueryParameters::Open(declared.to_vec()));
-        let settings = Settings::default();
-        binder.settings = Some(&settings);
+        binder.settings = Some(settings);
         let one_line = |name: &str| Some(vec![Field { name: name.into(), ty: Type::Text, nullable: false }]);
         let fields = match self {
             Syntax::Standard(statement) => match (binder.writing(statement)?, &**statement) {
                 (Some(writing), _) => writing.returning,
                 (None, ast::Statement::Query(query)) => Some(binder.query(query)?.fields),
+                (None, ast::Statement::CreateTable(ast::CreateTable { query: Some(query), .. })) => {
+                    binder.query(query).map(|_| None)?
+                }
                 (None, _) => None,
             },
             Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
             Syntax::Verify(_) => Some(Statement::verdict_fields()),
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
             Syntax::Connector(_)
+            | Syntax::Object(_)
             | Syntax::CancelQuery(_)
             | Syntax::SuspendView(_)
             | Syntax::ResumeView(_)
@@ -114,6 +118,7 @@ impl Syntax {
                 binder.now = Expr::Now;
                 match &**statement {
                     ast::Statement::Query(query) => select(binder.query(query)?, binder.locks),
+                    ast::Statement::CreateTable(table) => define::create_table(&mut binder, table),
                     other => definition(catalog, other),
                 }
             }
@@ -131,7 +136,7 @@ impl Syntax {
                     })
                 }
             },
-            Syntax::Verify(name) => match names::look_up(catalog, &names::relation(name)?)? {
+            Syntax::Verify(name) => match names::look_up(catalog, &names::relation(catalog, name)?)? {
                 Item::View(view) if view.materialized => Ok(Statement::Verify(view.id)),
                 other => Err(names::wrong_kind(other, "materialized view")),
             },
@@ -150,6 +155,7 @@ impl Syntax {
             Syntax::ExplainView { name, verbose, analyze } => {
                 Ok(Statement::Explain { relation: definition_of(catalog, name)?, verbose: *verbose, analyze: *analyze })
             }
+            Syntax::Object(object) => define::object(catalog, object),
             Syntax::Access(access) => define::access(catalog, access),
             Syntax::Connector(statement) => define::connector(catalog, statement),
             &Syntax::ListConnectors(kind) => {
@@ -164,7 +170,6 @@ impl Syntax {
 
 fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement> {
     match statement {
-        ast::Statement::CreateTable(table) => define::create_table(catalog, table),
         ast::Statement::AlterTable(table) => define::alter_table(catalog, table),
         ast::Statement::CreateView(view) => define::create_view(catalog, view, false),
         ast::Statement::Drop { object_type, names, if_exists, cascade, .. } => {
@@ -182,7 +187,7 @@ fn subscribed(catalog: &Catalog, views: &[ast::ObjectName]) -> Result<Vec<ViewId
     if views.is_empty() {
         return Ok(catalog.materialized_views().filter(|view| !view.is_shadow()).map(|view| view.id).collect());
     }
-    let id = |name| match names::look_up(catalog, &names::relation(name)?)? {
+    let id = |name| match names::look_up(catalog, &names::relation(catalog, name)?)? {
         Item::View(view) if view.materialized => Ok(view.id),
         other => Err(names::wrong_kind(other, "materialized view")
             .with_hint("Create a materialized view that selects from it, and subscribe to that.")),
@@ -191,7 +196,7 @@ fn subscribed(catalog: &Catalog, views: &[ast::ObjectName]) -> Result<Vec<ViewId
 }
 
 fn definition_of(catalog: &Catalog, name: &ast::ObjectName) -> Result<Relation> {
-    let item = names::look_up(catalog, &names::relation(name)?)?;
+    let item = names::look_up(catalog, &names::relation(catalog, name)?)?;
     let view = item.as_view().ok_or_else(|| names::wrong_kind(item, "view"))?;
     budget::add_view(catalog, view, &mut BTreeSet::new());
     Ok(view.relation.clone())

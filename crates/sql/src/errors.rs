@@ -14,6 +14,11 @@ pub(crate) fn refuse_any(features: &[(bool, &str)]) -> Result<()> {
     features.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(unsupported(name)))
 }
 
+pub(crate) fn no_sequences() -> Error {
+    unsupported("a sequence, a serial column or an identity column")
+        .with_hint("Use a plain integer that the writer supplies, or a uuid with DEFAULT gen_random_uuid().")
+}
+
 pub(crate) fn syntax(message: impl Into<String>) -> Error {
     Error::new(Code::Syntax, message)
 }

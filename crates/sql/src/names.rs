@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Item};
+use deltaflow_catalog::{Catalog, Item, full_name};
 use deltaflow_model::{Code, Error, Result, Table};
 use itertools::Itertools;
 use sqlparser::ast::{Ident, ObjectName};
@@ -11,8 +11,6 @@ use crate::errors::syntax;
 
 /// The name of the only database, which is also the user name of the server's own token.
 pub(crate) const DATABASE: &str = "deltaflow";
-/// The only schema.
-pub(crate) const SCHEMA: &str = "public";
 
 /// The text of an identifier, in lower case unless it was quoted.
 pub(crate) fn folded(ident: &Ident) -> String {
@@ -23,18 +21,66 @@ pub(crate) fn parts(name: &ObjectName) -> Vec<String> {
     name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), folded)).collect()
 }
 
-/// The name of a table or view, without its schema.
-pub(crate) fn relation(name: &ObjectName) -> Result<String> {
-    unqualified(&parts(name)).map(String::from)
+/// The full name of the table or view that `name` means. If there is none, it is a name that nothing has.
+pub(crate) fn relation(catalog: &Catalog, name: &ObjectName) -> Result<String> {
+    relation_at(catalog, &parts(name))
 }
 
-pub(crate) fn unqualified(parts: &[String]) -> Result<&str> {
-    match parts.iter().map(String::as_str).collect_vec()[..] {
-        [""] => Err(syntax("a quoted name cannot be empty")),
-        [name] | [SCHEMA, name] | [DATABASE, SCHEMA, name] => Ok(name),
-        _ => Err(Error::new(Code::UndefinedTable, format!("relation \"{}\" does not exist", parts.join(".")))
-            .with_hint(format!("The only schema is \"{SCHEMA}\"."))),
+/// Like [`relation`], for a name that has been split into its parts.
+pub(crate) fn relation_at(catalog: &Catalog, path: &[String]) -> Result<String> {
+    match catalog.resolution().relations.get(path) {
+        Some(known) => Ok(known.clone()),
+        None => search(catalog, path, |name| catalog.get(name).is_some()),
     }
+}
+
+/// The full name that `path` means among the objects for which `exists` holds. If there is none, it is a name for which
+/// that does not hold.
+pub(crate) fn search(catalog: &Catalog, path: &[String], exists: impl Fn(&str) -> bool) -> Result<String> {
+    match split(path)? {
+        (Some(schema), name) if !schema.contains('.') => Ok(full_name(schema, name)),
+        (None, name)
+            if let Some(found) =
+                catalog.searched_schemas().map(|schema| full_name(schema, name)).find(|it| exists(it)) =>
+        {
+            Ok(found)
+        }
+        (None, name) if !exists(name) => Ok(name.into()),
+        _ => Err(missing(&path.join("."))),
+    }
+}
+
+/// The full name of a new object. Without a schema, it goes into the first one of the search path.
+pub(crate) fn new_name(catalog: &Catalog, name: &ObjectName) -> Result<String> {
+    let path = parts(name);
+    let (schema, name) = split(&path)?;
+    let unselected = || Error::new(Code::UndefinedSchema, "no schema has been selected to create in");
+    Ok(full_name(schema_named(catalog, schema.or(catalog.searched_schemas().next()).ok_or_else(unselected)?)?, name))
+}
+
+/// Returns `name`, if a user's schema has it.
+pub(crate) fn schema_named<'a>(catalog: &Catalog, name: &'a str) -> Result<&'a str> {
+    let missing = || Error::new(Code::UndefinedSchema, format!("schema \"{name}\" does not exist"));
+    catalog.has_schema(name).then_some(name).ok_or_else(missing)
+}
+
+/// The last part of a name, which is how the rest of a query refers to a table.
+pub(crate) fn unqualified(name: &ObjectName) -> Result<String> {
+    split(&parts(name)).map(|(_, name)| name.into())
+}
+
+/// Splits a name into its schema, if it has one, and its last part.
+pub(crate) fn split(path: &[String]) -> Result<(Option<&str>, &str)> {
+    match path.iter().map(String::as_str).collect_vec()[..] {
+        [.., ""] => Err(syntax("a quoted name cannot be empty")),
+        [name] => Ok((None, name)),
+        [schema, name] | [DATABASE, schema, name] => Ok((Some(schema), name)),
+        _ => Err(missing(&path.join(".")).with_hint(format!("The only database is \"{DATABASE}\"."))),
+    }
+}
+
+fn missing(name: &str) -> Error {
+    Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"))
 }
 
 /// The name of a function or type, without the schema that PostgreSQL keeps them in.
@@ -43,14 +89,11 @@ pub(crate) fn builtin(name: &ObjectName) -> String {
 }
 
 pub(crate) fn look_up<'a>(catalog: &'a Catalog, name: &str) -> Result<&'a Item> {
-    catalog.get(name).ok_or_else(|| {
-        let error = Error::new(Code::UndefinedTable, format!("relation \"{name}\" does not exist"));
-        suggest(error, name, catalog.items().map(Item::name))
-    })
+    catalog.get(name).ok_or_else(|| suggest(missing(name), name, catalog.items().map(Item::name)))
 }
 
 pub(crate) fn table<'a>(catalog: &'a Catalog, name: &ObjectName) -> Result<&'a Arc<Table>> {
-    let item = look_up(catalog, &relation(name)?)?;
+    let item = look_up(catalog, &relation(catalog, name)?)?;
     item.as_table().ok_or_else(|| wrong_kind(item, "table"))
 }
 

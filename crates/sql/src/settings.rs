@@ -14,6 +14,7 @@ const MAX_SETTINGS: usize = 256;
 /// The maximum total size of the changed names and values, which are copied for each statement and each savepoint.
 const MAX_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
+const SEARCH_PATH: &str = "search_path";
 const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const READ_ONLY: &str = "transaction_read_only";
@@ -39,19 +40,24 @@ struct Setting {
 
 const SETTINGS: &[Setting] = &[
     free("application_name", ""),
+    free("check_function_bodies", "on"),
     fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]).reported(),
     free("client_min_messages", "notice"),
     fixed("DateStyle", "ISO, MDY", &["iso", "iso,mdy"]).reported(),
     fixed("default_table_access_method", "heap", &[]),
+    fixed("default_tablespace", "", &[]),
     free(DEFAULT_ISOLATION, "read committed"),
     free(DEFAULT_READ_ONLY, "off").reported(),
     fixed("extra_float_digits", "1", &["2", "3"]),
+    fixed("idle_in_transaction_session_timeout", "0", &[]),
     fixed("in_hot_standby", "off", &[]).reported(),
     fixed("integer_datetimes", "on", &[]).reported(),
     fixed("IntervalStyle", "postgres", &[]).reported(),
+    fixed("lock_timeout", "0", &[]),
     fixed("max_identifier_length", "63", &[]),
     fixed("max_index_keys", "32", &[]),
-    fixed("search_path", "public", &["\"$user\", public", "$user, public"]),
+    fixed("row_security", "on", &["off"]),
+    free(SEARCH_PATH, "public"),
     fixed("server_encoding", "UTF8", &[]).reported(),
     fixed("server_version", concat!("15.0 (DeltaFlow ", env!("CARGO_PKG_VERSION"), ")"), &[]).reported(),
     fixed("server_version_num", "150000", &[]),
@@ -60,6 +66,8 @@ const SETTINGS: &[Setting] = &[
     fixed("TimeZone", "UTC", &["etc/utc", "gmt", "z", "0", "+00:00"]).reported(),
     free(ISOLATION, "read committed"),
     free(READ_ONLY, "off"),
+    fixed("transaction_timeout", "0", &[]),
+    fixed("xmloption", "content", &[]),
 ];
 
 impl Settings {
@@ -122,6 +130,14 @@ impl Settings {
             (_, Some(value)) => _ = self.changed.insert(name.into(), value.into()),
         }
         Ok(())
+    }
+
+    /// The schemas in which to look for a name that has none, unless the setting is the default. A name is folded to
+    /// lower case unless it is in double quotes.
+    pub(crate) fn search_path(&self) -> Option<Vec<String>> {
+        let user = self.role.as_deref().unwrap_or(crate::names::DATABASE);
+        let schemas = crate::define::listed_names(self.changed.get(SEARCH_PATH)?).into_iter();
+        Some(schemas.map(|schema| if schema == "$user" { user.into() } else { schema }).collect())
     }
 
     /// Whether transactions are serializable, and not read committed.

@@ -29,7 +29,7 @@ fn source(sql: &str) -> SelectSource {
 }
 
 fn parameters(sql: &str, declared: &[Option<Type>]) -> Vec<Type> {
-    parse(sql).unwrap()[0].describe(&catalog(), declared).unwrap().parameters
+    parse(sql).unwrap()[0].describe(&Default::default(), &catalog(), declared).unwrap().parameters
 }
 
 #[test]

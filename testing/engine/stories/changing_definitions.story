@@ -80,7 +80,7 @@ HINT:   It is null in the rows that are there, and in those of producers that do
 ALTER TABLE scans DROP COLUMN weight
 ---
 ERROR:  ALTER TABLE ... DROP COLUMN weight is not supported [not_supported]
-HINT:   A table can only gain columns.
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
 
 DROP TABLE scans CASCADE
 ---

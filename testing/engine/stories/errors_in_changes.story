@@ -29,21 +29,20 @@ HINT:   Use an integer, or a numeric with a fixed scale, such as numeric(18, 2).
 CREATE TABLE t (a int UNIQUE)
 ---
 ERROR:  UNIQUE is not supported [not_supported]
-HINT:   A column can be NOT NULL, and a table can have a PRIMARY KEY.
+HINT:   Leave it out. The constraints are NOT NULL, CHECK and PRIMARY KEY.
 
-CREATE TABLE t (a int DEFAULT 1)
+CREATE TABLE t (a int DEFAULT (SELECT 1))
 ---
-ERROR:  DEFAULT 1 is not supported [not_supported]
-HINT:   A column can be NOT NULL, and a table can have a PRIMARY KEY.
+ERROR:  a subquery in a DEFAULT is not supported [not_supported]
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
 
 CREATE TABLE t (a numeric(2, 3))
 ---
 ERROR:  NUMERIC scale 3 must be between 0 and precision 2 [invalid_argument]
 
-CREATE TABLE t AS SELECT 1
+CREATE TABLE t AS SELECT 1 AS a, 2 AS a
 ---
-ERROR:  CREATE TABLE ... AS is not supported [not_supported]
-HINT:   Use CREATE MATERIALIZED VIEW, which stays current.
+ERROR:  column "a" specified more than once [duplicate_column]
 
 CREATE TABLE t (a int) INHERITS (hubs)
 ---
@@ -60,10 +59,9 @@ CREATE INDEX ON hubs (code)
 ERROR:  CREATE INDEX is not supported [not_supported]
 HINT:   Leave it out: views build and share the indexes that they need.
 
-ALTER TABLE hubs RENAME TO depots
+ALTER TABLE hubs RENAME TO hubs
 ---
-ERROR:  ALTER TABLE ... RENAME TO depots is not supported [not_supported]
-HINT:   A table can only gain columns.
+ERROR:  relation "hubs" already exists [duplicate_table]
 
 DROP TABLE codes
 ---

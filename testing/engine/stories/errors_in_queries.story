@@ -26,7 +26,6 @@ HINT:   Perhaps you meant "parcels".
 SELECT * FROM other.parcels
 ---
 ERROR:  relation "other.parcels" does not exist [undefined_table]
-HINT:   The only schema is "public".
 
 SELECT gram FROM parcels
 ---
@@ -95,13 +94,11 @@ HINT:   PostgreSQL has it, but DeltaFlow does not. docs/reference/sql.md lists t
 
 ALTER MATERIALIZED VIEW v RENAME TO w
 ---
-ERROR:  this form of ALTER MATERIALIZED VIEW is not supported [not_supported]
-HINT:   Use CREATE OR REPLACE to change a view.
+ERROR:  relation "v" does not exist [undefined_table]
 
 REFRESH MATERIALIZED VIEW v
 ---
-ERROR:  REFRESH is not supported [not_supported]
-HINT:   Leave it out: materialized views are always current.
+ERROR:  relation "v" does not exist [undefined_table]
 
 EXPLAIN ANALYZE SELECT 1
 ---
@@ -138,10 +135,10 @@ SELECT hub FROM hubs UNION SELECT region FROM hubs
 ---
 ERROR:  UNION types integer and text cannot be matched [type_mismatch]
 
-SELECT hub::uuid FROM hubs
+SELECT hub::uid FROM hubs
 ---
-ERROR:  type "uuid" does not exist [undefined_object]
-HINT:   The types are bool, int2, int4, int8, float4, float8, numeric, text, varchar, date, timestamp, timestamptz, interval, jsonb.
+ERROR:  type "uid" does not exist [undefined_object]
+HINT:   The types are bool, int2, int4, int8, float4, float8, numeric, text, varchar, bpchar, date, time, timestamp, timestamptz, interval, json, jsonb, uuid, bytea, enums and arrays.
 
 # Shapes.
 TABLE hubs UNION TABLE parcels
@@ -243,10 +240,10 @@ SELECT hub, count(*) FROM parcels GROUP BY ROLLUP (hub)
 ERROR:  the expression ROLLUP (hub) is not supported [not_supported]
 HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
 
-SELECT array_agg(1.5) FROM hubs
+SELECT array_agg(ARRAY[1]) FROM hubs
 ---
-ERROR:  an array of numeric is not supported [not_supported]
-HINT:   Cast the elements to text or float8, or use jsonb.
+ERROR:  an array of more than one dimension is not supported [not_supported]
+HINT:   Use jsonb.
 
 SELECT * FROM string_to_table('a b', ' ')
 ---

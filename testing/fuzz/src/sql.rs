@@ -77,8 +77,9 @@ pub(crate) fn each_table(decode: impl Fn(&Table, Op)) {
 }
 
 fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
-    let parameters =
-        Vec::from_iter(statement.describe(catalog, &[])?.parameters.into_iter().map(|ty| (Value::Null, ty)));
+    let parameters = Vec::from_iter(
+        statement.describe(&Default::default(), catalog, &[])?.parameters.into_iter().map(|ty| (Value::Null, ty)),
+    );
     match statement.bind(catalog, &parameters, NOW)? {
         Statement::Define { edits, .. } => {
             edits.iter().try_for_each(|edit| catalog.edit(edit))?;

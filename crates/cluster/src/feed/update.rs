@@ -39,7 +39,7 @@ pub struct Update {
 /// A cache of an update as encoded for subscribers, by format.
 #[derive(Debug)]
 enum Encodings {
-    Kept(Vec<(u8, Bytes)>),
+    Kept(Vec<(u64, Bytes)>),
     /// The cache has been freed, since every subscriber that keeps up has read the update.
     Released,
 }
@@ -108,7 +108,7 @@ impl Update {
 
     /// Returns the changes as `encode` writes them. While the update is recent, `encode` is called only once for each
     /// `format`, however many subscribers ask.
-    pub fn encoded(&self, format: u8, encode: impl FnOnce(&ChangeSet) -> Bytes) -> Bytes {
+    pub fn encoded(&self, format: u64, encode: impl FnOnce(&ChangeSet) -> Bytes) -> Bytes {
         let mut encodings = self.encodings.lock();
         let Encodings::Kept(kept) = &mut *encodings else {
             drop(encodings);

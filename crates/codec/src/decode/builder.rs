@@ -4,8 +4,12 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use deltaflow_model::{Chunk, Code, Column, ColumnBuilder, Error, Layout, Op, Result, Table, Type, Value, ValueRef};
+use deltaflow_model::{
+    Chunk, Code, Column, ColumnBuilder, Error, Field, Layout, Op, Result, Table, Type, Value, ValueRef,
+};
+use deltaflow_scalar::rules;
 
+use super::defaults::Defaults;
 use super::limits::{MAX_ROWS, too_large};
 use super::quota::{Cell, Quota};
 
@@ -19,7 +23,7 @@ const FAULT_NANOS: usize = 1_000;
 const COMPARISON_NANOS: usize = 4;
 
 /// Builds the columns of one batch. Rows are opened first and then filled, by row or by column. A cell that is never
-/// filled is null.
+/// filled gets its column's default, or is null.
 ///
 /// For example, with columns `(id, hub)`, `open_rows(2)` followed by pushing `1` and a fault to `id` and `"a"` to `hub`
 /// finishes as the row `(1, "a")`, with row 1 listed as malformed.
@@ -38,6 +42,8 @@ pub(super) struct BatchBuilder<'a> {
     scratch: Vec<u8>,
     /// The first fault in each row that has one.
     faults: BTreeMap<u32, String>,
+    /// This is `None` if the table has no defaults, and for a delete, which names rows that exist.
+    defaults: Option<Defaults>,
 }
 
 impl<'a> BatchBuilder<'a> {
@@ -54,6 +60,7 @@ impl<'a> BatchBuilder<'a> {
             row_bytes: Vec::new(),
             scratch: Vec::new(),
             faults: BTreeMap::new(),
+            defaults: (op == Op::Upsert && !table.defaults.is_empty()).then(Defaults::new),
         }
     }
 
@@ -85,7 +92,7 @@ impl<'a> BatchBuilder<'a> {
         self.table.fields[column].ty
     }
 
-    /// Adds `count` rows, whose cells are filled next. Unfilled cells of earlier rows become null.
+    /// Adds `count` rows, whose cells are filled next. The cells of earlier rows can no longer be filled.
     pub(super) fn open_rows(&mut self, count: usize) -> Result<()> {
         if count > MAX_ROWS - self.rows {
             return Err(too_large());
@@ -95,6 +102,7 @@ impl<'a> BatchBuilder<'a> {
             // An Arrow stream usually has all its rows in one message, and then no column has to grow.
             self.columns = empty_columns(self.table, count);
         }
+        self.fill_defaults()?;
         self.fill_with_nulls();
         self.rows += count;
         self.row_bytes.resize(self.rows, 0);
@@ -153,6 +161,27 @@ impl<'a> BatchBuilder<'a> {
         Ok(self.quota.parse(text, ty, self.table, &mut self.scratch)?.map(ValueRef::to_value))
     }
 
+    /// Decodes the `count` elements of some arrays that are meant for `column`, within this builder's quota. `fill`
+    /// pushes them to the only column of another builder. Returns each element or its fault.
+    pub(super) fn decode_elements(
+        &mut self,
+        column: usize,
+        count: usize,
+        fill: impl FnOnce(&mut BatchBuilder<'_>) -> Result<()>,
+    ) -> Result<(Column, BTreeMap<u32, String>)> {
+        let ty = self.ty(column).element().expect("the column holds arrays");
+        let field = Field { name: self.name(column).into(), ty, nullable: true };
+        let table = Table { max_row_bytes: self.table.max_row_bytes, ..Table::new(self.table.id, "", vec![field]) };
+        let mut elements = BatchBuilder::new(&table, Op::Upsert, self.quota);
+        elements.quota.spend_on_cells(count * (elements.cell_bytes_per_row + size_of::<usize>()))?;
+        elements.rows = count;
+        elements.row_bytes.resize(count, 0);
+        fill(&mut elements)?;
+        elements.fill_with_nulls();
+        self.quota = elements.quota;
+        Ok((elements.columns.remove(0).finish(), elements.faults))
+    }
+
     /// Leaves the column's next cell null, and marks its row as malformed.
     #[cold]
     pub(super) fn push_fault(&mut self, column: usize, fault: &Error) -> Result<()> {
@@ -183,7 +212,7 @@ impl<'a> BatchBuilder<'a> {
         self.quota.spend_nanos(FAULT_NANOS)
     }
 
-    /// Checks `NOT NULL` columns, and separates the well-formed rows from the malformed ones.
+    /// Checks `NOT NULL` columns and constraints, and separates the well-formed rows from the malformed ones.
     pub(super) fn finish(mut self) -> Decoded {
         self.fill_with_nulls();
         let columns: Vec<Column> = std::mem::take(&mut self.columns).into_iter().map(ColumnBuilder::finish).collect();
@@ -195,7 +224,10 @@ impl<'a> BatchBuilder<'a> {
             }
         }
         // A malformed row has kept its position until now, so that all columns stayed aligned.
-        let mut rows = Chunk::new(columns, vec![1; self.rows]);
+        let mut rows = self.table.round_times(Chunk::new(columns, vec![1; self.rows]));
+        if self.op == Op::Upsert {
+            rules::violations(self.table, &rows).into_iter().for_each(|(row, fault)| self.reject(row as usize, fault));
+        }
         if !self.faults.is_empty() {
             rows = rows.filter(|row| !self.faults.contains_key(&(row as u32)));
         }
@@ -205,6 +237,20 @@ impl<'a> BatchBuilder<'a> {
     /// Whether the operation needs this column. A delete from a table with a primary key needs only the key.
     fn needs(&self, column: usize) -> bool {
         self.op == Op::Upsert || self.table.key.is_empty() || self.table.key.contains(&column)
+    }
+
+    /// Fills the cells that the input has left out so far, in the columns that have defaults.
+    pub(super) fn fill_defaults(&mut self) -> Result<()> {
+        let table = self.table;
+        if let Some(mut defaults) = self.defaults.take() {
+            let filled = table.defaults.keys().try_for_each(|&column| {
+                let omitted = self.columns[column].len() as u32..self.rows as u32;
+                defaults.for_each(table, column, omitted, |value| self.push(column, value))
+            });
+            self.defaults = Some(defaults);
+            filled?;
+        }
+        Ok(())
     }
 
     fn fill_with_nulls(&mut self) {

@@ -6,6 +6,7 @@
 mod arrow;
 mod builder;
 mod csv;
+mod defaults;
 mod limits;
 mod ndjson;
 mod notation;
@@ -14,10 +15,11 @@ mod quota;
 mod text_rows;
 
 use bytes::Bytes;
-use deltaflow_model::{Op, Result, Table, ValueRef};
+use deltaflow_model::{Chunk, ColumnBuilder, Op, Result, Table, ValueRef};
 
 use self::builder::BatchBuilder;
 pub use self::builder::Decoded;
+use self::defaults::Defaults;
 pub use self::limits::{MAX_BYTES, MAX_ROWS};
 pub use self::notation::{Notation, Notations};
 pub use self::objects::Objects;
@@ -52,6 +54,7 @@ impl BatchFormat {
             Self::Csv => csv::read(&body, &mut builder)?,
             Self::Arrow => arrow::read(body, &mut builder)?,
         }
+        builder.fill_defaults()?;
         builder.charge_for_missing_values()?;
         Ok(builder.finish())
     }
@@ -64,6 +67,21 @@ impl BatchFormat {
             Self::Arrow => 256 << 10,
         }
     }
+}
+
+/// Gives their defaults to all the `rows`, in each column that has one and is not among those that were `given`.
+pub fn with_defaults(table: &Table, given: &[usize], rows: Chunk, quota: &mut Quota) -> Result<Chunk> {
+    let mut defaults = Defaults::new();
+    let mut columns = rows.columns().to_vec();
+    for &column in table.defaults.keys().filter(|column| !given.contains(column)) {
+        let mut values = ColumnBuilder::new(columns[column].layout(), rows.len());
+        defaults.for_each(table, column, rows.positions(), |value| {
+            let value = value?;
+            quota.spend_on_value(variable_bytes(value)).map(|()| values.push(value))
+        })?;
+        columns[column] = values.finish();
+    }
+    Ok(rows.with_columns(columns))
 }
 
 /// The bytes that a value adds to the size of its row, as a table's `max_row_bytes` counts them.

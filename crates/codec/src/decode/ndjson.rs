@@ -1,4 +1,4 @@
-//! Reads one JSON object a line. Blank lines are not rows, and a column that an object leaves out is null.
+//! Reads one JSON object a line. Blank lines are not rows, and a column that an object leaves out gets its default.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -51,13 +51,17 @@ fn lines(body: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 /// Returns the text to parse for a JSON value, or `None` for a null.
 ///
-/// A string may stand for a value of any type but `jsonb`, to which it is a string. Numbers are read from their digits,
+/// A string may stand for a value of any type but `json` and `jsonb`, to which it is a string. Numbers are read from their digits,
 /// so that none is rounded on the way.
 pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Result<Option<&'a str>> {
     let is_number = matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_));
     let text = match json.as_bytes() {
         b"null" => return Ok(None),
-        _ if ty == Type::Jsonb => json,
+        _ if matches!(ty, Type::Json | Type::Jsonb) => json,
+        [b'[', ..] if let Some(element) = ty.element() => {
+            *unescaped = array_literal(json, element)?;
+            unescaped
+        }
         b"true" | b"false" if ty == Type::Bool => json,
         [b'-' | b'0'..=b'9', ..] if is_number => json,
         [b'"', inner @ .., b'"'] if !inner.contains(&b'\\') => &json[1..json.len() - 1],
@@ -69,6 +73,22 @@ pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Re
         _ => return Err(Error::new(Code::TypeMismatch, format!("expected {ty}, but found {json}"))),
     };
     Ok(Some(text))
+}
+
+/// Rewrites a JSON array as an SQL array literal. For example, `[1, null]` becomes `{"1",NULL}`.
+fn array_literal(json: &str, element: Type) -> Result<String> {
+    let items: Vec<&RawValue> =
+        serde_json::from_str(json).map_err(|fault| Error::new(Code::InvalidText, fault.to_string()))?;
+    let mut literal = String::from("{");
+    let mut unescaped = String::new();
+    for (position, item) in items.into_iter().enumerate() {
+        literal.extend((position > 0).then_some(','));
+        match text(item.get(), element, &mut unescaped)? {
+            Some(item) => literal.extend(["\"", &item.replace('\\', "\\\\").replace('"', "\\\""), "\""]),
+            None => literal.push_str("NULL"),
+        }
+    }
+    Ok(literal + "}")
 }
 
 /// Caches the column that each member name fills, since most lines have the same names as the line before.

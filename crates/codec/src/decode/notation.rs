@@ -30,6 +30,8 @@ pub enum Notation {
     Base64Decimal(Option<i32>),
     /// A string whose content is JSON.
     QuotedJson,
+    /// Bytes as a string in Base64.
+    Base64,
 }
 
 /// Says which notation each member of an object is in.
@@ -61,7 +63,8 @@ impl Notations {
             (Some(Notation::Microseconds), b'-' | b'0'..=b'9', Type::Interval) => declared,
             (None, b'-' | b'0'..=b'9', Type::Timestamp | Type::TimestampTz) => self.epoch_unit.map(Notation::Epoch),
             (None, b'-' | b'0'..=b'9', Type::Date) if self.is_debezium => Some(Notation::Days),
-            (None, b'"', Type::Jsonb) if self.is_debezium => Some(Notation::QuotedJson),
+            (None, b'"', Type::Json | Type::Jsonb) if self.is_debezium => Some(Notation::QuotedJson),
+            (None, b'"', Type::Bytea) if self.is_debezium => Some(Notation::Base64),
             _ => None,
         }
     }
@@ -77,6 +80,11 @@ impl Notation {
         let text = match self {
             Self::Epoch(per_second) => return push_word(microseconds(json, per_second)),
             Self::Days => return push_word(json.parse().ok()),
+            Self::Base64 => {
+                let bytes =
+                    serde_json::from_str::<String>(json).ok().and_then(|text| BASE64_STANDARD.decode(text).ok());
+                return builder.push(column, bytes.as_deref().map(ValueRef::Bytes).ok_or_else(invalid));
+            }
             Self::Microseconds => Some(format!("{json} microseconds")),
             Self::Base64Decimal(scale) => decimal(json, scale),
             Self::QuotedJson => serde_json::from_str(json).ok(),

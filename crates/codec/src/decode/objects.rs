@@ -47,7 +47,7 @@ impl<'a> Objects<'a> {
     pub fn push(&mut self, json: &'a [u8], notations: &Notations) -> Result<()> {
         self.builder.quota.begin_record(json.len());
         self.builder.open_rows(1)?;
-        match self.fill_row(json, notations) {
+        match self.fill_row(json, notations).and_then(|()| self.builder.fill_defaults()) {
             Err(fault) if self.builder.quota.is_out_of_time() => {
                 self.builder.quota.begin_record(0);
                 self.builder.reject_row(fault)

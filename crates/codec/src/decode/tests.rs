@@ -58,6 +58,37 @@ fn json_values_keep_every_digit_and_escape() {
 }
 
 #[test]
+fn json_arrays_fill_array_columns_and_only_a_missing_member_gets_the_default() {
+    let mut table = table(&[("tags", Type::Text.array().unwrap()), ("note", Type::Json), ("n", Type::Int4)]);
+    table.defaults.insert(3, deltaflow_scalar::Expr::number("7").unwrap().stored("7".into()).unwrap());
+    let body = r#"{"id": 1, "tags": ["a\"\\", null, "NULL"], "note": {"b": 1,  "a": 2}}
+        {"id": 2, "tags": "{x}", "n": null}
+        {"id": 3, "tags": [1]}
+        {"id": 4}"#;
+    let expected = [
+        r#"[1,["a\"\\",null,"NULL"],{"b": 1,  "a": 2},7]"#,
+        r#"[2,["x"],null,null]"#,
+        "[4,null,null,7]",
+        r#"2: column "tags": expected text, but found 1"#,
+    ];
+    assert_eq!(read(BatchFormat::Ndjson, body, &table, Op::Upsert).unwrap(), expected);
+}
+
+#[test]
+fn arrow_lists_binaries_and_times_fill_their_columns() {
+    let lists = [Some(vec![Some(1), None]), None, Some(vec![]), Some(vec![Some(1 << 20)])];
+    let lists = ListArray::from_iter_primitive::<types::Int64Type, _, _>(lists);
+    let lines = converted(lists, Type::Int2.array().unwrap()).unwrap();
+    assert_eq!(lines[..3], ["[0,[1,null]]", "[1,null]", "[2,[]]"]);
+    assert!(lines[3].starts_with("3: ") && lines[3].ends_with("smallint out of range"), "{lines:?}");
+    let bytes = || BinaryArray::from_vec(vec![&[0xab; 16], b"a"]);
+    assert_eq!(converted(bytes(), Type::Bytea).unwrap()[1], r#"[1,"\\x61"]"#);
+    let uuids = [r#"[0,"abababab-abab-abab-abab-abababababab"]"#, r#"1: column "x": a uuid must have 16 bytes"#];
+    assert_eq!(converted(bytes(), Type::Uuid).unwrap(), uuids);
+    assert_eq!(converted(Time32MillisecondArray::from(vec![1_500]), Type::Time).unwrap(), [r#"[0,"00:00:01.5"]"#]);
+}
+
+#[test]
 fn each_bad_json_line_is_refused_alone() {
     let body = r#"[1]
         {"id": 2147483648}

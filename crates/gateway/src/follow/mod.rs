@@ -317,7 +317,10 @@ impl ViewFollower {
                 Bytes::from(out)
             };
             match encoding.key() {
-                Some(key) => update.encoded(key as u8, encode),
+                // Lines carry the name that the view had when the subscription began, and it may have been renamed since.
+                Some(key) => {
+                    update.encoded(xxhash_rust::xxh3::xxh3_64_with_seed(view.name.as_bytes(), key as u64), encode)
+                }
                 None => encode(&update.changes()),
             }
         };

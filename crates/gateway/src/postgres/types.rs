@@ -15,10 +15,11 @@ pub(super) fn from_oid(oid: u32) -> Result<Option<Type>> {
         return Ok(Some(known.ty));
     }
     match Pg::from_oid(oid) {
-        _ if oid == 0 => Ok(None),
+        // An enum is inferred from its use, which gives its current labels.
+        _ if oid == 0 || oid >= postgres::FIRST_USER_OID => Ok(None),
         Some(Pg::UNKNOWN) => Ok(None),
-        Some(Pg::NAME | Pg::BPCHAR) => Ok(Some(Type::Text)),
-        Some(Pg::NAME_ARRAY | Pg::BPCHAR_ARRAY | Pg::VARCHAR_ARRAY) => Ok(Type::Text.array()),
+        Some(Pg::NAME) => Ok(Some(Type::Text)),
+        Some(Pg::NAME_ARRAY) => Ok(Type::Text.array()),
         other => {
             let name = other.map_or_else(|| format!("with OID {oid}"), |pg| pg.name().into());
             Err(Error::new(Code::NotSupported, format!("parameters of type {name} are not supported")))

@@ -7,6 +7,7 @@ use deltaflow_catalog::{Catalog, Item};
 use deltaflow_codec::decode::{MAX_BYTES, variable_bytes};
 use deltaflow_log::Write;
 use deltaflow_model::{Chunk, Code, Column, Error, Op, Result, Table, ValueRef};
+use deltaflow_scalar::rules;
 
 use crate::budget::Allowance;
 
@@ -57,6 +58,10 @@ impl TransactionChanges {
         }
         self.allowance.grow(bytes)?;
         refuse_nulls(&table, changes)?;
+        if !table.checks.is_empty() {
+            let added = changes.filter(|row| changes.diffs()[row] > 0);
+            rules::violations(&table, &added).into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;
+        }
         if !changes.is_empty() {
             let pending = self.tables.entry(table.name.clone()).or_insert(Pending { table, chunks: Vec::new() });
             pending.chunks.push(changes.clone());
@@ -66,6 +71,13 @@ impl TransactionChanges {
 
     pub(super) fn forget(&mut self, table: &str) {
         self.tables.remove(table);
+    }
+
+    pub(super) fn rename(&mut self, from: &str, to: &str) {
+        if let Some(mut pending) = self.tables.remove(from) {
+            Arc::make_mut(&mut pending.table).name = to.into();
+            self.tables.insert(to.into(), pending);
+        }
     }
 
     /// Finds each table again in a later catalog.
@@ -109,14 +121,33 @@ pub(crate) fn too_large() -> Error {
     Error::new(Code::TooLarge, message).with_hint("Commit more often, or send a large file with `deltaflow load`.")
 }
 
-/// Finds the same table in a later catalog, where it may have more columns.
+/// Finds the same table in a later catalog, where it may have more columns, and its enums more labels. Rows that were
+/// checked against `table` are valid for the result.
 pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>> {
+    let old = table.storage();
     let is_same = |later: &&Arc<Table>| {
-        let Table { id, fields, partition_by, .. } = Table::clone(later);
-        fields.starts_with(&table.fields) && ***later == Table { id, fields, partition_by, ..table.clone() }
+        let new = later.storage();
+        let has_labels =
+            table.fields.iter().zip(&later.fields).all(|(old, new)| match (old.ty.enum_type(), new.ty.enum_type()) {
+                (Some(these), Some(those)) => {
+                    these.is_part_of(those) && old.ty.element().is_some() == new.ty.element().is_some()
+                }
+                (these, those) => these == those,
+            });
+        let Table { id, fields, partition_by, precisions, .. } = new.clone();
+        has_labels
+            && later
+                .checks
+                .iter()
+                .all(|(name, check)| table.checks.get(name).is_some_and(|known| known.sql == check.sql))
+            && fields.starts_with(&old.fields)
+            && new == Table { id, fields, partition_by, precisions, ..old.clone() }
     };
     catalog.get(&table.name).and_then(Item::as_table).filter(is_same).cloned().ok_or_else(|| {
-        Error::new(Code::UndefinedTable, format!("table \"{}\" was dropped during this transaction", table.name))
+        Error::new(
+            Code::UndefinedTable,
+            format!("table \"{}\" was dropped or redefined during this transaction", table.name),
+        )
     })
 }
 

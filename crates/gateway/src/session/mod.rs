@@ -9,6 +9,7 @@ mod call;
 mod changes;
 mod commit;
 mod control;
+mod initial_rows;
 mod overlay;
 mod parse;
 mod read_set;
@@ -78,6 +79,12 @@ impl SqlSession {
                 Err(Error::new(Code::ReadOnly, "cannot change or lock anything in a read-only transaction"))
             }
             Statement::Session(control) => self.control(control).await,
+            Statement::Define { edits, .. }
+                if !edits.is_empty()
+                    && let Some(query) = call.parsed.initial_rows()? =>
+            {
+                Box::pin(self.define_with_rows(call, query)).await
+            }
             Statement::Define { tag, edits } => {
                 // A purge removes only committed rows, so it would neither see the transaction's other statements nor
                 // be seen by them.
@@ -144,7 +151,8 @@ impl SqlSession {
             self.transaction.refresh().await?;
         }
         let catalog = self.gateway.rights(&self.caller)?.visible(self.transaction.catalog());
-        self.gateway.interpret(&self.caller, move || parsed.describe(&catalog, &declared)).await
+        let settings = self.settings.clone();
+        self.gateway.interpret(&self.caller, move || parsed.describe(&settings, &catalog, &declared)).await
     }
 
     /// Returns the views that a statement would subscribe to, or `None` if it is not a subscription.

@@ -4,7 +4,7 @@
 //! `SERIALIZABLE`. Other tables are read as of each statement's start and are not checked, so that a summary of a busy
 //! table need not hold up that table's writers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_log::{Position, Reading};
@@ -23,6 +23,8 @@ pub(super) struct ReadSet {
     targets: BTreeSet<String>,
     /// The tables that were read `FOR UPDATE` or as `SERIALIZABLE`.
     locked: BTreeSet<String>,
+    /// The committed name of each table that the transaction has renamed, by its new name.
+    committed_names: BTreeMap<String, String>,
 }
 
 impl ReadSet {
@@ -36,6 +38,17 @@ impl ReadSet {
     /// Notes a statement that may change this table, whether or not it finds any rows.
     pub(super) fn note_write_target(&mut self, table: &str) {
         self.targets.insert(table.into());
+    }
+
+    /// Notes that the transaction has renamed a table or a view.
+    pub(super) fn rename(&mut self, from: &str, to: &str) {
+        for names in [&mut self.consulted, &mut self.targets, &mut self.locked] {
+            if names.remove(from) {
+                names.insert(to.into());
+            }
+        }
+        let committed = self.committed_names.remove(from).unwrap_or_else(|| from.into());
+        self.committed_names.insert(to.into(), committed);
     }
 
     /// Whether `table` must be unchanged at the commit.
@@ -58,7 +71,9 @@ impl ReadSet {
     /// the transaction depends on no table.
     pub(super) fn reading(&self, catalog: &Catalog) -> Option<Reading> {
         let names: Vec<&String> = self.locked.union(&self.consulted).filter(|name| self.depends_on(name)).collect();
-        let tables = names.iter().filter_map(|name| catalog.get(name).and_then(Item::as_table));
+        // A dropped table may have had the name that another was then given, so both are checked.
+        let committed = names.iter().flat_map(|&name| [name].into_iter().chain(self.committed_names.get(name)));
+        let tables = committed.filter_map(|name| catalog.get(name).and_then(Item::as_table));
         let (time, _) = self.began.filter(|_| !names.is_empty())?;
         Some(Reading { tables: tables.map(|table| table.id).collect(), time })
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Privilege};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, NameEdit, Privilege};
 use deltaflow_ir::Statistics;
 use deltaflow_log::{Position, Reading, TableLease, Write};
 use deltaflow_model::containment::contain;
@@ -150,15 +150,20 @@ impl Transaction {
 
     pub(super) fn define(&mut self, definition: StatementCall, edits: Vec<Edit>) -> Result<()> {
         for edit in &edits {
-            if let Edit::Drop(name) = edit {
-                self.changes.forget(name);
+            match edit {
+                Edit::Drop(name) => self.changes.forget(name),
+                Edit::Recreate(table) => self.changes.forget(&table.name),
+                Edit::Names(NameEdit::Rename { from, to }) => {
+                    self.changes.rename(from, to);
+                    self.read_set.rename(from, to);
+                }
+                _ => {}
             }
         }
         self.definitions.push(definition.clone());
         self.note(Step::Define(definition))?;
-        let widens = edits.iter().any(|edit| matches!(edit, Edit::Widen(_)));
         self.edit(edits)?;
-        if widens { self.changes.follow(&self.catalog) } else { Ok(()) }
+        self.changes.follow(&self.catalog)
     }
 
     /// Adds rows that depend on nothing in any table.
@@ -204,8 +209,10 @@ impl Transaction {
             let writes = self.changes.writes();
             // Nobody else can have written to a table that this transaction creates, so the log need not check such
             // tables.
-            let reading =
-                self.read_set.reading(&self.head.catalog).filter(|_| !writes.is_empty() || self.read_set.spans_time());
+            // A table that is created anew from its own rows must be checked even if it had none.
+            let recreates = self.edits.iter().any(|edit| matches!(edit, Edit::Recreate(_)));
+            let needs_check = !writes.is_empty() || recreates || self.read_set.spans_time();
+            let reading = self.read_set.reading(&self.head.catalog).filter(|_| needs_check);
             if self.edits.is_empty() {
                 return self.commit_rows(writes, reading, table_lease).await;
             }

@@ -1,7 +1,8 @@
 //! Encodes rows as a Parquet file, and decodes them without loss.
 //!
 //! Integers and times are bit-packed as differences, which needs no sorting and no compressor. Text goes through a
-//! dictionary. Parquet has no type for every `numeric` or every `interval`, so those are stored as they print.
+//! dictionary. Parquet has no type for every `numeric` or every `interval`, so those are stored as they print,
+//! as are UUIDs, enums and arrays.
 
 use std::sync::Arc;
 
@@ -68,11 +69,18 @@ fn types(ty: Type) -> (Physical, Option<LogicalType>) {
         Type::Date => (Physical::INT32, Some(LogicalType::Date)),
         Type::Timestamp => (Physical::INT64, Some(LogicalType::timestamp(false, TimeUnit::MICROS))),
         Type::TimestampTz => (Physical::INT64, Some(LogicalType::timestamp(true, TimeUnit::MICROS))),
-        Type::Array(_) | Type::Int2Vector => (Physical::BYTE_ARRAY, None),
-        Type::Jsonb => (Physical::BYTE_ARRAY, Some(LogicalType::Json)),
-        Type::Text | Type::Varchar(_) | Type::Numeric(_) | Type::Interval => {
-            (Physical::BYTE_ARRAY, Some(LogicalType::String))
-        }
+        Type::Time => (Physical::INT64, Some(LogicalType::time(false, TimeUnit::MICROS))),
+        Type::Bytea => (Physical::BYTE_ARRAY, None),
+        Type::Json | Type::Jsonb => (Physical::BYTE_ARRAY, Some(LogicalType::Json)),
+        Type::Text
+        | Type::Varchar(_)
+        | Type::Char(_)
+        | Type::Numeric(_)
+        | Type::Interval
+        | Type::Uuid
+        | Type::Enum(_)
+        | Type::Array(_)
+        | Type::Int2Vector => (Physical::BYTE_ARRAY, Some(LogicalType::String)),
     }
 }
 
@@ -185,7 +193,7 @@ fn read_values<T: DataType>(
 }
 
 fn is_printed(ty: Type) -> bool {
-    matches!(ty, Type::Numeric(_) | Type::Interval)
+    matches!(ty, Type::Numeric(_) | Type::Interval | Type::Uuid | Type::Enum(_) | Type::Array(_) | Type::Int2Vector)
 }
 
 fn parse<'a>(printed: &'a [u8], ty: Type, scratch: &'a mut Vec<u8>) -> Result<ValueRef<'a>> {

@@ -53,7 +53,7 @@ async fn the_needed_blobs_follow_the_rows_from_segments_into_files_and_are_never
 
 #[tokio::test(start_paused = true)]
 async fn every_type_comes_back_exactly() {
-    let samples: [(Type, [&str; 3]); 14] = [
+    let samples: [(Type, [&str; 3]); 22] = [
         (Type::Bool, ["true", "false", "true"]),
         (Type::Int2, ["-32768", "32767", "0"]),
         (Type::Int4, ["-2147483648", "2147483647", "0"]),
@@ -63,6 +63,24 @@ async fn every_type_comes_back_exactly() {
         (Type::Numeric(None), ["1.500", "-1e60", "0.00"]),
         (Type::Numeric(Some((6, 2))), ["1.5", "-9999.99", "0"]),
         (Type::Text, ["", "naïve", "a string too long to be held inline"]),
+        (Type::Char(Some(3)), ["", "a ", "abc"]),
+        (Type::Time, ["00:00", "12:34:56.789", "24:00"]),
+        (Type::Bytea, ["", r"\x00ff", "abc"]),
+        (Type::Json, ["null", " [1,  2] ", r#"{"b":1,"a":2}"#]),
+        (
+            Type::Uuid,
+            [
+                "00000000000000000000000000000000",
+                "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
+                "ffffffffffffffffffffffffffffffff",
+            ],
+        ),
+        (
+            Type::Enum(deltaflow_model::EnumType::define(0, "e", &["z", "", "a"].map(String::from)).unwrap()),
+            ["z", "", "a"],
+        ),
+        (Type::Numeric(None).array().unwrap(), ["{}", "{0,1.50}", "{NULL}"]),
+        (Type::Text.array().unwrap(), ["{}", r#"{"","a\"b","NULL"}"#, "{NULL}"]),
         (Type::Varchar(Some(3)), ["a", "ab ", "abc"]),
         (Type::Date, ["0001-01-01", "1969-12-31", "9999-12-31"]),
         (Type::Timestamp, ["0001-01-01", "1969-12-31 23:59:59.999999", "9999-12-31"]),

@@ -91,6 +91,7 @@ fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
         order: Vec::new(),
         dependencies: relation.views().filter_map(|read| Some(draft.view(read)?.name.clone())).collect(),
         table_widths: BTreeMap::new(),
+        resolution: Default::default(),
     };
     let id = view.id;
     draft.edit(&Edit::Create(Item::View(Arc::new(view))))?;

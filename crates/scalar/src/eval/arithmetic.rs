@@ -19,6 +19,12 @@ pub(super) fn add(sign: i64, call: &Call<'_>) -> Evaluated {
         }),
         (TypeFamily::Numeric, _) => call.map2(if sign > 0 { Numeric::plus } else { Numeric::minus }),
         (TypeFamily::Interval, _) => call.map2(|a: Interval, b| a.plus(sign, b)),
+        (TypeFamily::Time, TypeFamily::Time) => {
+            call.map2(|a: i64, b: i64| Interval { months: 0, days: 0, micros: a - b })
+        }
+        (TypeFamily::Time, _) => {
+            call.map2(|time: i64, interval: Interval| (time + sign * (interval.micros % DAY)).rem_euclid(DAY))
+        }
         (TypeFamily::Date, TypeFamily::Date) => call.map2(|a: i64, b: i64| a - b),
         (TypeFamily::Date, _) => call.map2(|date: i64, days: i64| match date + sign * days {
             moved if calendar::are_ordinary_days(days) => Ok(moved),

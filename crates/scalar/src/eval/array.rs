@@ -1,10 +1,12 @@
 //! Functions of arrays.
 
-use deltaflow_model::{Result, Value, ValueRef};
+use std::collections::BTreeSet;
+
+use deltaflow_model::{Value, ValueRef};
 use itertools::Itertools;
 
 use super::call::Call;
-use super::{Evaluated, check_growth};
+use super::{Evaluated, check_growth, comparable};
 use crate::{ArrayFunction, array, text};
 
 pub(super) fn apply(function: ArrayFunction, call: &Call<'_>) -> Evaluated {
@@ -31,10 +33,60 @@ pub(super) fn apply(function: ArrayFunction, call: &Call<'_>) -> Evaluated {
             }
             [ValueRef::Null, other] | [other, _] => Ok(other.to_value()),
         }),
-        ArrayFunction::ArrayToString => call.map2(|array, separator: &str| -> Result<String> {
-            let present = array::elements(array, ty).filter(|&element| element != ValueRef::Null);
-            check_growth(present.clone().count() * separator.len().saturating_sub(2))?;
-            Ok(present.map(|element| text::to_string(element, array::element_type(ty))).join(separator))
+        ArrayFunction::ArrayToString => call.leniently(|row| {
+            let separator: &str = call.present(1, row)?;
+            let null: Option<&str> = call.present(2, row);
+            let elements = array::elements(call.present(0, row)?, ty);
+            let text = |element| match element {
+                ValueRef::Null => null.map(String::from),
+                _ => Some(text::to_string(element, array::element_type(ty))),
+            };
+            let growth = elements.clone().count() * (separator.len() + null.map_or(0, str::len)).saturating_sub(2);
+            Some(check_growth(growth).map(|()| elements.filter_map(text).join(separator)))
+        }),
+        ArrayFunction::Slice => call.map3(|array, first: i64, last: i64| {
+            let before = |subscript: i64| (subscript - array::first_subscript(ty)).max(0) as usize;
+            array::of(array::elements(array, ty).take(before(last + 1)).skip(before(first)))
+        }),
+        ArrayFunction::ArrayPosition => call.leniently(|row| {
+            let first = call.present(2, row).unwrap_or(i64::MIN);
+            let mut found = search(call, row)?.zip(array::first_subscript(ty)..);
+            found.find(|&((_, is_match), at)| is_match && at >= first).map(|(_, at)| at)
+        }),
+        ArrayFunction::ArrayPositions => call.leniently(|row| {
+            let found = search(call, row)?.zip(array::first_subscript(ty)..).filter(|&((_, is_match), _)| is_match);
+            let positions = found.map(|(_, at)| ValueRef::Word(at)).collect_vec();
+            Some(check_growth(positions.len() * size_of::<i64>()).map(|()| array::of(positions)))
+        }),
+        ArrayFunction::ArrayRemove => call.leniently(|row| {
+            Some(array::of(search(call, row)?.filter(|&(_, is_match)| !is_match).map(|(element, _)| element)))
+        }),
+        ArrayFunction::ArrayReplace => call.leniently(|row| {
+            let new: ValueRef<'_> = call.reader(2).read(row);
+            let found = search(call, row)?.collect_vec();
+            let new_bytes = if let ValueRef::Bytes(bytes) = new { bytes.len() } else { size_of::<i64>() };
+            let growth = found.iter().filter(|&&(_, is_match)| is_match).count() * new_bytes;
+            let replaced = found.into_iter().map(|(element, is_match)| if is_match { new } else { element });
+            Some(check_growth(growth).map(|()| array::of(replaced)))
+        }),
+        ArrayFunction::ArrayContains | ArrayFunction::ArrayOverlaps => call.map2(|whole, part| {
+            let keys = |array| array::elements(array, ty).map(|element| comparable(element, array::element_type(ty)));
+            let held: BTreeSet<Value> = keys(whole).filter(|key| *key != Value::Null).collect();
+            let mut found = keys(part).map(|key| held.contains(&key));
+            if function == ArrayFunction::ArrayContains {
+                found.all(|is_held| is_held)
+            } else {
+                found.any(|is_held| is_held)
+            }
         }),
     }
+}
+
+/// The elements of the first argument, each with whether it is not distinct from the second argument. Returns `None` if
+/// the array is null.
+fn search<'a>(call: &Call<'a>, row: usize) -> Option<impl Iterator<Item = (ValueRef<'a>, bool)> + use<'a>> {
+    let ty = call.type_of(0);
+    let wanted = comparable(call.reader(1).read(row), call.type_of(1));
+    let elements = array::elements(call.present(0, row)?, ty);
+    Some(elements.map(move |element| (element, comparable(element, array::element_type(ty)) == wanted)))
 }

@@ -38,6 +38,11 @@ impl<'a> Call<'a> {
         self.columns.get(argument).map(|column| Reader::new(column).read(row))
     }
 
+    /// Reads an argument, and returns `None` if it is null or the call does not have it.
+    pub(super) fn present<A: Input<'a>>(&self, argument: usize, row: usize) -> Option<A> {
+        self.columns.get(argument).map(Reader::new).filter(|reader| !reader.is_null(row)).map(|reader| reader.read(row))
+    }
+
     /// Applies `function` to the first argument of each row. A row with a null argument gives null.
     #[inline]
     pub(super) fn map<A: Input<'a>, O: Output>(&self, function: impl Fn(A) -> O) -> Evaluated {
@@ -243,6 +248,7 @@ outputs! {
     for bool = |boolean, sink, row| sink.words[row] = boolean.into();
     for f64 = |float, sink, row| sink.words[row] = float_to_word(float);
     for &[u8] = |bytes, sink, _row| sink.strings.push(bytes);
+    for Vec<u8> = |bytes, sink, _row| sink.strings.push(&bytes);
     for &str = |text, sink, _row| sink.strings.push(text.as_bytes());
     for String = |text, sink, _row| sink.strings.push(text.as_bytes());
     for Numeric = |number, sink, _row| sink.write_encoded(|out| number.encode(out));

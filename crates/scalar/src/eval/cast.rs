@@ -1,28 +1,47 @@
 //! Casts. Anything becomes text by being printed, and comes from text by being parsed.
 
-use deltaflow_model::{Result, Type, Value, ValueRef};
+use deltaflow_model::{Column, Result, Type, Value, ValueRef};
 
-use super::Evaluated;
 use super::arithmetic::{checked_float, checked_integer};
 use super::call::{Call, written};
+use super::{Evaluated, check_growth};
 use crate::calendar::DAY;
 use crate::numeric::{self, Numeric};
 use crate::types::{TypeFamily, is_subtype};
-use crate::{check_range, errors, json, text};
+use crate::{Expr, Interval, array, check_range, errors, json, text};
 
 pub(super) fn cast(call: &Call<'_>) -> Evaluated {
     let from = call.type_of(0);
     let to = call.ty;
     match (TypeFamily::of(from), TypeFamily::of(to)) {
         _ if is_subtype(from, to) => call.unchanged(),
-        (TypeFamily::Text, TypeFamily::Text) => match to {
-            Type::Varchar(Some(length)) => call.map(|text| text::first_chars(text, length as usize)),
-            _ => call.unchanged(),
-        },
+        (TypeFamily::Char, TypeFamily::Char) if to == Type::Char(None) => {
+            call.map(|value| written(move |out| text::print(value, from, out)))
+        }
+        (TypeFamily::Text | TypeFamily::Char, TypeFamily::Text | TypeFamily::Char) => call.map(|text: &str| {
+            let text = if from == Type::Char(None) { text.trim_end_matches(' ') } else { text };
+            match to {
+                Type::Varchar(Some(length)) => text::first_chars(text, length as usize),
+                Type::Char(Some(length)) => text::first_chars(text, length as usize).trim_end_matches(' '),
+                _ => text,
+            }
+        }),
+        (TypeFamily::Array, TypeFamily::Array) => each_element(call, cast),
+        (TypeFamily::Bytea, _) => call.map(|bytes: &[u8]| {
+            check_growth(bytes.len()).map(|()| written(move |out| text::print(ValueRef::Bytes(bytes), from, out)))
+        }),
         (TypeFamily::Bool, TypeFamily::Text) => call.map(|boolean: i64| if boolean == 0 { "false" } else { "true" }),
         (_, TypeFamily::Text) => call.map(|value| written(move |out| text::print(value, from, out))),
-        (TypeFamily::Text, _) => call.map(|text| text::parse(text, to, &mut Vec::new()).map(ValueRef::to_value)),
+        (TypeFamily::Text, _) | (TypeFamily::Json, TypeFamily::Json) => {
+            call.map(|text| text::parse(text, to, &mut Vec::new()).map(ValueRef::to_value))
+        }
 
+        (TypeFamily::Char | TypeFamily::Enum, _) => {
+            call.map(|value| text::parse(&text::to_string(value, from), to, &mut Vec::new()).map(ValueRef::to_value))
+        }
+        (TypeFamily::Time, _) => call.map(|micros| Interval { months: 0, days: 0, micros }),
+        (TypeFamily::Interval, _) => call.map(|interval: Interval| interval.micros.rem_euclid(DAY)),
+        (_, TypeFamily::Time) => call.map(|timestamp: i64| timestamp.rem_euclid(DAY)),
         (TypeFamily::Json, _) => call.map(|json| from_json(json, to)),
 
         (TypeFamily::Bool, _) => call.unchanged(),
@@ -45,6 +64,32 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
         (_, TypeFamily::Float) => call.map(|number| numeric_to_float(&number, to)),
         _ => call.map(|number: Numeric| number.fit(to)),
     }
+}
+
+/// Casts a text, or an array of texts, to a type with a length. It fails if anything but spaces would be cut off.
+pub(super) fn fit_length(call: &Call<'_>) -> Evaluated {
+    match call.family_of(0) {
+        TypeFamily::Array => each_element(call, fit_length),
+        _ => call.map(|text| text::fit(text, call.ty)),
+    }
+}
+
+/// Converts each array by applying `convert` to a column of its elements.
+fn each_element(call: &Call<'_>, convert: fn(&Call<'_>) -> Evaluated) -> Evaluated {
+    let from = array::element_type(call.type_of(0));
+    let arguments = [Expr::Column(0, from)];
+    call.map(|whole: &[u8]| {
+        let column = Column::from_values(from.layout(), array::elements(whole, call.type_of(0)));
+        let len = column.len();
+        let converted =
+            convert(&Call { arguments: &arguments, columns: &[column], ty: array::element_type(call.ty), len });
+        if let Some((_, error)) = converted.failures.into_vec().into_iter().next() {
+            return Err(error);
+        }
+        let mut result = Vec::new();
+        converted.column.iter().for_each(|element| array::push(element, &mut result));
+        check_growth(result.len().saturating_sub(4 * whole.len())).map(|()| result)
+    })
 }
 
 fn from_json(json: &str, to: Type) -> Result<Value> {

@@ -3,13 +3,13 @@
 
 use std::cmp::Ordering;
 
-use deltaflow_model::{Column, Type, ValueRef};
+use deltaflow_model::{Column, Layout, Type, Value, ValueRef};
 
 use super::Evaluated;
-use super::call::{Call, Reader};
+use super::call::{Call, written};
 use crate::numeric::{self, Numeric};
 use crate::types::TypeFamily;
-use crate::{Comparison, Expr, interval, json};
+use crate::{Comparison, Expr, array, interval, json};
 
 pub(super) fn compare(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let with_constant = match call.columns {
@@ -47,12 +47,12 @@ fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let right = call.reader(1);
     let ty = call.type_of(0);
     match TypeFamily::of(ty) {
-        TypeFamily::Text | TypeFamily::Array => {
+        TypeFamily::Numeric | TypeFamily::Interval => call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty)))),
+        _ if ty.layout() == Layout::Bytes => {
             let these = left.column.strings();
             let those = right.column.strings();
             call.strictly(move |row| comparison.holds(these.compare(left.index(row), those, right.index(row))))
         }
-        TypeFamily::Numeric | TypeFamily::Interval => call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty)))),
         _ => call.map2(move |a: i64, b: i64| comparison.holds(a.cmp(&b))),
     }
 }
@@ -78,9 +78,10 @@ pub(super) fn null_if(call: &Call<'_>) -> Evaluated {
     let left = call.reader(0);
     let right = call.reader(1);
     let ty = call.type_of(0);
-    if ty == Type::Jsonb {
-        let key = |side: Reader<'_>, row| (!side.is_null(row)).then(|| json::sort_key(side.read(row)));
-        return call.leniently(|row| (key(left, row) != key(right, row)).then(|| left.read::<ValueRef<'_>>(row)));
+    if !ty.is_stored_in_order() {
+        return call.leniently(|row| {
+            Some(left.read(row)).filter(|&value| comparable(value, ty) != comparable(right.read(row), ty))
+        });
     }
     call.leniently(|row| Some(left.read(row)).filter(|&value| key(value, ty) != key(right.read(row), ty)))
 }
@@ -88,7 +89,10 @@ pub(super) fn null_if(call: &Call<'_>) -> Evaluated {
 /// Computes `greatest` or `least`: the first argument that no other exceeds in `direction`. Nulls are ignored.
 pub(super) fn extreme(direction: Ordering, call: &Call<'_>) -> Evaluated {
     let readers: Vec<_> = (0..call.columns.len()).map(|argument| call.reader(argument)).collect();
-    let beats = |value, best| key(value, call.ty).cmp(&key(best, call.ty)) == direction;
+    let beats = |value, best| match call.ty.is_stored_in_order() {
+        true => key(value, call.ty).cmp(&key(best, call.ty)) == direction,
+        false => comparable(value, call.ty).cmp(&comparable(best, call.ty)) == direction,
+    };
     call.leniently(|row| {
         let values = readers.iter().map(|reader| reader.read(row)).filter(|&value| value != ValueRef::Null);
         values.reduce(|best, value| if beats(value, best) { value } else { best })
@@ -116,7 +120,24 @@ pub(super) fn canonical(call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
         TypeFamily::Interval => call.map(interval::comparable),
         TypeFamily::Json => call.map(json::sort_key),
+        TypeFamily::Char => call.map(|text: &str| text.trim_end_matches(' ')),
+        TypeFamily::Array => call.map(|array| written(move |out| array::sort_key(array, call.type_of(0), out))),
         _ => call.map(Numeric::trim),
+    }
+}
+
+/// A copy of a value of any type, which compares with other such copies as SQL compares the values.
+pub(crate) fn comparable(value: ValueRef<'_>, ty: Type) -> Value {
+    match value {
+        ValueRef::Bytes(json) if ty == Type::Jsonb => {
+            Value::Bytes(json::sort_key(str::from_utf8(json).expect("JSON is UTF-8")).into())
+        }
+        ValueRef::Bytes(elements) if !ty.is_stored_in_order() => {
+            let mut key = Vec::new();
+            array::sort_key(elements, ty, &mut key);
+            Value::Bytes(key)
+        }
+        _ => key(value, ty).to_value(),
     }
 }
 
@@ -126,6 +147,9 @@ fn key(value: ValueRef<'_>, ty: Type) -> ValueRef<'_> {
     match (value, ty) {
         (ValueRef::Bytes(bytes), Type::Numeric(_)) => ValueRef::Bytes(numeric::comparable(bytes)),
         (ValueRef::Bytes(bytes), Type::Interval) => ValueRef::Bytes(interval::comparable(bytes)),
+        (ValueRef::Bytes(text), Type::Char(None)) => {
+            ValueRef::Bytes(&text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)])
+        }
         _ => value,
     }
 }

@@ -1,4 +1,5 @@
-//! Functions of `jsonb`. Those that build a value write plain JSON, which [`json::normalise`] then puts in stored form.
+//! Functions of `json` and `jsonb`. Those that build a value write plain JSON, spaced as PostgreSQL spaces a `json`. For
+//! a `jsonb`, [`json::normalise`] then puts that in stored form.
 
 use std::collections::HashSet;
 
@@ -15,10 +16,12 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
     use JsonFunction::*;
     let by_index = call.arguments.len() == 2 && call.family_of(1) == TypeFamily::Integer;
     let argument = |index, row| to_json(call.reader(index).read(row), call.type_of(index));
+    let finish = |json: &str| text::parse(json, call.ty, &mut Vec::new()).map(ValueRef::to_value);
     match function {
         // PostgreSQL subscripts a scalar as if it were an array of one element.
         Member if by_index => call.map2(|json: &str, index| match Json::open(json) {
             Json::Object(_) => None,
+            Json::Plain(_) | Json::String(_) if call.ty == Type::Json => None,
             _ => item(&items(json), index),
         }),
         Member => call.map2(|json, key| member(&Json::open(json), key)),
@@ -29,7 +32,7 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
         AsText => call.map(|json: &str| match json::kind(json) {
             "null" => None,
             "string" if let Json::String(text) = Json::open(json) => Some(text),
-            _ => Some(json.to_owned()),
+            _ => Some(json.trim_ascii().to_owned()),
         }),
         Contains => call.map2(|whole: &str, part: &str| match (json::kind(whole), json::kind(part)) {
             ("array", "string" | "number" | "boolean" | "null") => contains(whole, &format!("[{part}]")),
@@ -40,26 +43,50 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
             let mut found = texts(keys, call.type_of(1)).flatten().map(|key| has_key(json, key));
             if function == HasAnyKey { found.any(|has| has) } else { found.all(|has| has) }
         }),
-        StripNulls => call.map(|json| normal(&without_nulls(json))),
-        Set => call.strictly(|row| {
+        StripNulls => call.map(|json| finish(&without_nulls(json))),
+        Set | Insert | RemovePath => call.strictly(|row| {
             let json: &str = call.reader(0).read(row);
-            let new: &str = call.reader(2).read(row);
+            let new: &str = call.optional(2, row).unwrap_or_default();
             if !matches!(json::kind(json), "object" | "array") {
                 return Err(errors::invalid_argument("cannot set path in scalar"));
             }
             check_growth(json.len().min(new.len()))?;
             let path: Vec<_> = texts(call.reader(1).read(row), call.type_of(1)).collect();
-            let created = call.optional::<i64>(3, row) != Some(0);
-            normal(&set(json, if json == "[]" && !created { &[] } else { &path }, new, created)?)
+            let flag = call.optional::<i64>(3, row).map(|flag| flag != 0);
+            let change = match function {
+                Set => PathChange::Set { new, may_add: flag != Some(false) },
+                Insert => PathChange::Insert { new, is_after: flag == Some(true) },
+                _ => PathChange::Remove,
+            };
+            let is_idle = matches!(json, "[]" | "{}")
+                && matches!(change, PathChange::Remove | PathChange::Set { may_add: false, .. });
+            normal(&change_at(json, if is_idle { &[] } else { &path }, change)?)
         }),
         Typeof => call.map(json::kind),
         ArrayLength => call.map(|json| match Json::open(json) {
             Json::Array(items) => Ok(items.len() as i64),
             _ => Err(errors::invalid_argument(format!("expected a jsonb array, but found a {}", json::kind(json)))),
         }),
-        Keys => call.map(|json| match Json::open(json) {
-            Json::Object(members) => array(members.iter().map(|(key, _)| quote(key))),
-            _ => Err(errors::invalid_argument(format!("expected a jsonb object, but found a {}", json::kind(json)))),
+        Keys | Values => call.map(|json| {
+            let mismatch =
+                || errors::invalid_argument(format!("expected a JSON object, but found a {}", json::kind(json)));
+            let members = Json::written_members(json).ok_or_else(mismatch)?.into_iter();
+            let mut parts = members.map(|(key, value)| if function == Keys { quote(&key) } else { value.into() });
+            Ok(format!("[{}]", parts.join(", ")))
+        }),
+        Pretty => call.map(|json: &str| {
+            let mut pretty = String::new();
+            indent(json, 0, &mut pretty);
+            check_growth(pretty.len().saturating_sub(4 * json.len())).map(|()| pretty)
+        }),
+        Remove if call.family_of(1) == TypeFamily::Array => call.map2(|json, keys| {
+            let keys: HashSet<&str> = texts(keys, call.type_of(1)).flatten().collect();
+            let is_listed = |item: &&str| matches!(Json::open(item), Json::String(text) if keys.contains(&*text));
+            match Json::open(json) {
+                Json::Array(items) => array(items.into_iter().filter(|item| !is_listed(item))),
+                Json::Object(members) => object(members.into_iter().filter(|(name, _)| !keys.contains(&**name))),
+                _ => Err(errors::invalid_argument("cannot delete from scalar")),
+            }
         }),
         Merge => call.map2(|this: &str, that: &str| {
             check_growth(this.len().min(that.len()))?;
@@ -79,18 +106,19 @@ pub(super) fn apply(function: JsonFunction, call: &Call<'_>) -> Evaluated {
             }
             _ => Err(errors::invalid_argument("cannot delete from a scalar, or from an object by an index")),
         }),
-        ToJsonb => call.strictly(|row| normal(&argument(0, row))),
-        BuildArray | BuildObject => call.leniently(|row| {
+        ToJsonb => call.strictly(|row| finish(&argument(0, row))),
+        BuildArray | BuildObject | BuildRow => call.leniently(|row| {
             let parts = (0..call.columns.len()).map(|index| argument(index, row)).collect_vec();
             check_growth(
                 parts.iter().map(String::len).sum::<usize>() - parts.iter().map(String::len).max().unwrap_or(0),
             )?;
             if function == BuildArray {
-                return array(parts.into_iter());
+                return finish(&format!("[{}]", parts.join(", ")));
             }
-            let members: Vec<_> =
-                parts.iter().tuples().map(|(key, value)| Ok((as_key(key)?, &**value))).collect::<Result<_>>()?;
-            object(members.into_iter())
+            let [colon, comma] = if function == BuildRow { [":", ","] } else { [" : ", ", "] };
+            let member = |(key, value): (&String, &String)| Ok(format!("{}{colon}{value}", quote(&as_key(key)?)));
+            let members: Vec<String> = parts.iter().tuples().map(member).collect::<Result<_>>()?;
+            finish(&format!("{{{}}}", members.join(comma)))
         }),
     }
 }
@@ -147,45 +175,82 @@ fn has_key(json: &str, key: &str) -> bool {
 fn without_nulls(json: &str) -> String {
     match Json::open(json) {
         Json::Array(items) => format!("[{}]", items.into_iter().map(without_nulls).join(",")),
-        Json::Object(members) => {
-            let present = members.iter().filter(|(_, value)| *value != "null");
-            format!("{{{}}}", present.map(|(key, value)| format!("{}:{}", quote(key), without_nulls(value))).join(","))
+        Json::Object(_) => {
+            let present = Json::written_members(json).into_iter().flatten().filter(|(_, value)| *value != "null");
+            format!("{{{}}}", present.map(|(key, value)| format!("{}:{}", quote(&key), without_nulls(value))).join(","))
         }
-        _ => json.into(),
+        Json::String(text) => quote(&text),
+        Json::Plain(plain) => plain.into(),
     }
 }
 
-/// Puts `new` at the end of `path`. A missing last step is added if `created` is set. If any other step is missing, the
-/// value is unchanged.
-fn set(json: &str, path: &[Option<&str>], new: &str, created: bool) -> Result<String> {
+/// Writes `json`, which is nested `depth` deep, with each element and member on a line of its own.
+fn indent(json: &str, depth: usize, out: &mut String) {
+    let parts = match Json::open(json) {
+        Json::Array(items) => items.into_iter().map(|item| (String::new(), item)).collect_vec(),
+        Json::Object(members) => members.into_iter().map(|(key, value)| (quote(&key) + ": ", value)).collect(),
+        _ => return out.push_str(json),
+    };
+    out.push_str(&json[..1]);
+    for (position, (key, value)) in parts.into_iter().enumerate() {
+        out.extend([if position == 0 { "\n" } else { ",\n" }, &"    ".repeat(depth + 1), &key]);
+        indent(value, depth + 1, out);
+    }
+    out.extend(["\n", &"    ".repeat(depth), &json[json.len() - 1..]]);
+}
+
+/// What happens at the end of a path.
+#[derive(Clone, Copy)]
+enum PathChange<'a> {
+    /// Replaces the part that is there or, if `may_add` is set, adds one that is missing.
+    Set {
+        new: &'a str,
+        may_add: bool,
+    },
+    /// Adds an element before or after the one that is there, or a member that is missing.
+    Insert {
+        new: &'a str,
+        is_after: bool,
+    },
+    Remove,
+}
+
+/// Makes a `change` at the end of `path`. If any earlier step is missing, the value is unchanged.
+fn change_at(json: &str, path: &[Option<&str>], change: PathChange<'_>) -> Result<String> {
     let Some((step, rest)) = path.split_first() else { return Ok(json.into()) };
     let step = step.ok_or_else(|| errors::invalid_argument("a path element is null"))?;
-    let within = |old| if rest.is_empty() { Ok(new.into()) } else { set(old, rest, new, created) };
-    let is_added = created && rest.is_empty();
-    Ok(match Json::open(json) {
+
+    // Find the parts, each with its key if it has one, and the part that the step names or the place for a new one.
+    let (mut parts, found, key) = match Json::open(json) {
         Json::Array(items) => {
-            let index: i64 =
-                step.trim_start().parse::<i32>().map_err(|_| errors::invalid_text(Type::Int4, step))?.into();
-            let mut parts: Vec<String> = items.iter().map(|&item| item.into()).collect();
-            match position(items.len(), index) {
-                Some(at) => parts[at] = within(items[at])?,
-                None if is_added => parts.insert(if index < 0 { 0 } else { items.len() }, new.into()),
-                None => {}
-            }
-            format!("[{}]", parts.join(","))
+            let index = step.trim_start().parse::<i32>().map_err(|_| errors::invalid_text(Type::Int4, step))?;
+            let found = position(items.len(), index.into()).ok_or(if index < 0 { 0 } else { items.len() });
+            (items.into_iter().map(String::from).collect_vec(), found, String::new())
         }
-        // The new member is appended. When two members have the same key, normalising keeps the last.
-        object @ Json::Object(_) => match member(&object, step) {
-            None if !is_added => json.into(),
-            old => {
-                let others = &json[1..json.len() - 1];
-                let comma = if others.is_empty() { "" } else { "," };
-                let value = old.map_or(Ok(new.into()), within)?;
-                format!("{{{others}{comma}{}:{value}}}", quote(step))
-            }
-        },
-        _ => json.into(),
-    })
+        Json::Object(members) => {
+            let found = members.iter().position(|(name, _)| name == step).ok_or(0);
+            let parts = members.iter().map(|(name, value)| format!("{}:{value}", quote(name)));
+            (parts.collect(), found, quote(step) + ":")
+        }
+        _ => return Ok(json.into()),
+    };
+    match (found, change) {
+        (Ok(at), _) if !rest.is_empty() => {
+            parts[at] = format!("{key}{}", change_at(&parts[at][key.len()..], rest, change)?)
+        }
+        (Err(_), _) if !rest.is_empty() => {}
+        (Ok(at), PathChange::Set { new, .. }) => parts[at] = key + new,
+        (Ok(at), PathChange::Insert { new, is_after }) if key.is_empty() => {
+            parts.insert(at + usize::from(is_after), new.into())
+        }
+        (Ok(_), PathChange::Insert { .. }) => return Err(errors::invalid_argument("cannot replace existing key")),
+        (Ok(at), PathChange::Remove) => drop(parts.remove(at)),
+        (Err(at), PathChange::Set { new, may_add: true } | PathChange::Insert { new, .. }) => {
+            parts.insert(at, key + new)
+        }
+        (Err(_), _) => {}
+    }
+    Ok([&json[..1], &parts.join(","), &json[json.len() - 1..]].concat())
 }
 
 fn texts(array: &[u8], ty: Type) -> impl Iterator<Item = Option<&str>> {

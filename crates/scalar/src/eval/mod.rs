@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod array;
+mod bytes;
 mod call;
 mod cast;
 mod compare;
@@ -22,11 +23,12 @@ mod time;
 
 use std::rc::Rc;
 
+pub(crate) use compare::comparable;
 use deltaflow_model::{Chunk, Column, Error, Result, Type, Value, ValueRef};
 pub(crate) use failures::Failures;
 pub(crate) use pattern::{check_like, check_regex, check_replace_flags, is_valid_pattern};
 pub(crate) use repeated::Repeated;
-pub(crate) use text::{MAX_GROWTH_BYTES, check_growth};
+pub(crate) use text::{MAX_GROWTH_BYTES, check_growth, starts_char};
 pub(crate) use time::stride;
 
 use crate::{Expr, Function, meter, work};
@@ -242,7 +244,8 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Canonical => compare::canonical(call),
         Function::LengthClass => compare::length_class(call),
         Function::Cast => cast::cast(call),
-        Function::FitLength => call.map(|text| crate::text::fit(text, call.ty)),
+        Function::FitLength => cast::fit_length(call),
+        Function::Bytes(function) => bytes::apply(function, call),
         Function::Add => arithmetic::add(1, call),
         Function::Subtract => arithmetic::add(-1, call),
         Function::Multiply => arithmetic::multiply(call),

@@ -1,13 +1,12 @@
 //! Functions of text. Positions count characters from 1, and as in the C collation, only ASCII letters have a case.
 
-use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
+use deltaflow_model::{Code, Error, Layout, Result, Type, Value, ValueRef};
 use itertools::Itertools;
 use md5::Digest;
 
 use super::call::{Call, written};
 use super::{Evaluated, pattern};
 use crate::text::{self, first_chars};
-use crate::types::TypeFamily;
 use crate::{TextFunction, array, check_range, errors, meter, work};
 
 /// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
@@ -87,9 +86,8 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         ToHex => call.map(|number: i64| format!("{number:x}")),
         FormatNumber => call.map2(text::format_number),
         StringToArray => call.leniently(|row| {
-            let delimiter = call.reader(1);
-            (!subject.is_null(row))
-                .then(|| split(subject.read(row), (!delimiter.is_null(row)).then(|| delimiter.read(row))))
+            let present = |argument| call.present(argument, row);
+            present(0).map(|text| split(text, present(1), present(2)))
         }),
         RegexpMatch => call.map2(pattern::groups),
         RegexpSubstr => call.map2(|text, pattern| Ok(pattern::matches_in(text, pattern, 1)?.pop().map(|at| &text[at]))),
@@ -109,7 +107,7 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
     }
 }
 
-pub(super) fn starts_char(byte: u8) -> bool {
+pub(crate) fn starts_char(byte: u8) -> bool {
     byte & 0xc0 != 0x80
 }
 
@@ -138,10 +136,14 @@ fn concat(call: &Call<'_>, row: usize, out: &mut Vec<u8>) {
     }
 }
 
-/// How many bytes longer than its longest argument the result of `concat_ws` is, counting only texts.
+/// How many bytes longer than its longest argument the result of `concat_ws` is, not counting words.
 fn concat_growth(call: &Call<'_>, row: usize) -> usize {
     let length = |argument| {
-        if call.family_of(argument) == TypeFamily::Text { call.reader(argument).read::<&[u8]>(row).len() } else { 0 }
+        if call.type_of(argument).layout() == Layout::Bytes {
+            call.reader(argument).read::<&[u8]>(row).len()
+        } else {
+            0
+        }
     };
     let parts = (1..call.columns.len()).map(length);
     parts.len() * length(0) + parts.clone().sum::<usize>() - parts.max().unwrap_or(0)
@@ -174,13 +176,15 @@ fn split_part<'a>(text: &'a str, delimiter: &str, position: i64) -> Result<&'a s
     Ok(part.unwrap_or(""))
 }
 
-/// Computes `string_to_array`. Without a delimiter, the text is split into its characters.
-fn split(text: &str, delimiter: Option<&str>) -> Result<Value> {
+/// Computes `string_to_array`. Without a delimiter, the text is split into its characters. A part that equals `null`
+/// becomes a null.
+fn split(text: &str, delimiter: Option<&str>, null: Option<&str>) -> Result<Value> {
+    let element = |part| Some(part).filter(|&part| Some(part) != null);
     array_of(match delimiter {
         _ if text.is_empty() => Vec::new(),
-        None => text.split_inclusive(|_| true).map(Some).collect(),
-        Some("") => vec![Some(text)],
-        Some(delimiter) => text.split(delimiter).map(Some).collect(),
+        None => text.split_inclusive(|_| true).map(element).collect(),
+        Some("") => vec![element(text)],
+        Some(delimiter) => text.split(delimiter).map(element).collect(),
     })
 }
 

@@ -1,7 +1,7 @@
 //! Functions of dates, timestamps and intervals.
 
 use chrono::NaiveDate;
-use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_model::{Code, Error, Result, Type, round_time};
 
 use super::Evaluated;
 use super::call::{Call, written};
@@ -19,6 +19,9 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         (Extract(unit), TypeFamily::Interval) => extract_from_interval(unit, call),
         (Extract(Unit::Epoch), TypeFamily::Date) => call.map(|days: i64| days * (DAY / SECOND)),
         (Extract(unit), TypeFamily::Date) => call.map(|days| i64::from(calendar::field(calendar::date(days), unit))),
+        (Extract(Unit::Hour), TypeFamily::Time) => call.map(|time: i64| time / HOUR),
+        (RoundTime(decimals), _) => call.map(|at| round_time(at, call.ty, decimals)),
+        (MakeTime, _) => call.map3(make_time),
         (Extract(unit), _) => extract(unit, call),
         (DateBin, _) => match call.arguments[0].as_interval().map(stride) {
             Some(Ok(stride)) => {
@@ -36,11 +39,7 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         (MakeDate, _) => call.map3(make_date),
         (MakeTimestamp, _) => call.strictly(|row| {
             let [year, month, day, hour, minute] = [0, 1, 2, 3, 4].map(|argument| call.reader(argument).read(row));
-            let micros = (call.reader(5).read::<f64>(row) * 1e6).round_ties_even();
-            let time = ((0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60e6).contains(&micros))
-                .then(|| hour * HOUR + minute * MINUTE + micros as i64)
-                .filter(|&time| time <= DAY);
-            let time = time.ok_or_else(|| Error::new(Code::DatetimeOverflow, "time field value out of range"))?;
+            let time = make_time(hour, minute, call.reader(5).read(row))?;
             check_range(make_date(year, month, day)? * DAY + time, call.ty)
         }),
         (FromChar, _) => call.map2(text::scan_timestamp),
@@ -163,6 +162,14 @@ fn from_epoch(seconds: f64) -> Result<i64> {
     let micros = ((seconds - SECONDS_TO_2000 as f64) * 1e6).round_ties_even();
     let micros = if micros.is_nan() { i64::MAX } else { micros as i64 };
     check_range(micros.saturating_add(SECONDS_TO_2000 * SECOND), Type::TimestampTz)
+}
+
+fn make_time(hour: i64, minute: i64, seconds: f64) -> Result<i64> {
+    let micros = (seconds * 1e6).round_ties_even();
+    let time = ((0..=24).contains(&hour) && (0..60).contains(&minute) && (0.0..=60e6).contains(&micros))
+        .then(|| hour * HOUR + minute * MINUTE + micros as i64)
+        .filter(|&time| time <= DAY);
+    time.ok_or_else(|| Error::new(Code::DatetimeOverflow, "time field value out of range"))
 }
 
 fn make_date(year: i64, month: i64, day: i64) -> Result<i64> {

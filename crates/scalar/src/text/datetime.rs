@@ -73,12 +73,20 @@ fn two_digits(number: u32) -> [u8; 2] {
 
 /// Parses a date or a timestamp. As in PostgreSQL, a `date` ignores the time, and a `timestamp` ignores the zone.
 pub(super) fn parse(text: &str, ty: Type) -> Result<i64> {
-    let Some(written) = Cursor(text.trim_ascii().as_bytes()).timestamp() else { return parse_name(text, ty) };
+    let cursor = || Cursor(text.trim_ascii().as_bytes());
+    let written = match ty {
+        Type::Time => {
+            cursor().time_of_day().or_else(|| cursor().timestamp().filter(|_| text.contains(':') && text.contains(' ')))
+        }
+        _ => cursor().timestamp(),
+    };
+    let Some(written) = written else { return parse_name(text, ty) };
     let overflow =
         |what: &str| Error::new(Code::DatetimeOverflow, format!("{what} out of range: {}", errors::quoted(text)));
     let (days, time) = written.validate().ok_or_else(|| overflow("date/time field value"))?;
     let word = match ty {
         Type::Date => days,
+        Type::Time => time,
         Type::Timestamp => days * DAY + time,
         _ => days * DAY + time - written.offset,
     };
@@ -88,8 +96,8 @@ pub(super) fn parse(text: &str, ty: Type) -> Result<i64> {
 fn parse_name(text: &str, ty: Type) -> Result<i64> {
     let refusal = errors::invalid_text(ty, text);
     match text.trim_ascii().to_ascii_lowercase().as_str() {
-        "epoch" => Ok(0),
-        "infinity" | "-infinity" => Err(errors::infinite_time()),
+        "epoch" if ty != Type::Time => Ok(0),
+        "infinity" | "-infinity" if ty != Type::Time => Err(errors::infinite_time()),
         "now" | "today" | "tomorrow" | "yesterday" => Err(refusal.with_hint("Use now().")),
         _ => Err(refusal.with_hint("Write it as 2027-01-31 09:30:00+01, with the zone as an offset.")),
     }
@@ -138,6 +146,14 @@ impl Cursor<'_> {
         self.0.is_empty().then_some(written)
     }
 
+    fn time_of_day(mut self) -> Option<WrittenDateTime> {
+        let mut written = WrittenDateTime { year: Some(1970), month: 1, day: 1, ..WrittenDateTime::default() };
+        self.time(&mut written)?;
+        self.skip_spaces();
+        self.offset()?;
+        self.0.is_empty().then_some(written)
+    }
+
     fn date(&mut self) -> Option<WrittenDateTime> {
         let sign = self.sign();
         let (year, month, day) = match self.number(8)? {
@@ -162,6 +178,10 @@ impl Cursor<'_> {
             if self.eat(".") {
                 written.fraction = self.fraction();
             }
+        } else if self.eat(".") {
+            // With a fraction, two numbers are minutes and seconds.
+            written.clock.rotate_right(1);
+            written.fraction = self.fraction();
         }
         Some(())
     }

@@ -1,5 +1,6 @@
 //! Values as text, read and written as PostgreSQL does with `DateStyle = ISO` and the time zone UTC.
 
+pub(crate) mod bytes;
 mod datetime;
 mod digits;
 mod interval;
@@ -10,7 +11,7 @@ use std::io::Write;
 use std::num::IntErrorKind;
 
 pub use datetime::print_rfc3339;
-use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word, word_to_float};
+use deltaflow_model::{Code, EnumType, Error, Result, Type, ValueRef, float_to_word, word_to_float};
 pub(crate) use digits::{check_number_template, format_number};
 pub(crate) use scan::{check_scan_template, scan_timestamp};
 pub(crate) use template::format_timestamp;
@@ -27,10 +28,21 @@ pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<Va
         Type::Bool => return parse_boolean(text).map(|boolean| ValueRef::Word(boolean.into())),
         Type::Int2 | Type::Int4 | Type::Int8 => return parse_integer(text, ty).map(ValueRef::Word),
         Type::Float4 | Type::Float8 => return parse_float(text, ty).map(float_to_word).map(ValueRef::Word),
-        Type::Date | Type::Timestamp | Type::TimestampTz => return datetime::parse(text, ty).map(ValueRef::Word),
-        Type::Text | Type::Varchar(_) => return fit(text, ty).map(|text| ValueRef::Bytes(text.as_bytes())),
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
+            return datetime::parse(text, ty).map(ValueRef::Word);
+        }
+        Type::Text | Type::Varchar(_) | Type::Char(_) => {
+            return fit(text, ty).map(|text| ValueRef::Bytes(text.as_bytes()));
+        }
         Type::Numeric(_) => Numeric::parse(text)?.fit(ty)?.encode(scratch),
         Type::Interval => text.parse::<Interval>()?.encode(scratch),
+        Type::Enum(definition) => {
+            let message = || format!("invalid input value for enum {ty}: {}", errors::quoted(text));
+            return definition.value(text).map(ValueRef::Bytes).ok_or_else(|| Error::new(Code::InvalidText, message()));
+        }
+        Type::Uuid => bytes::parse_uuid(text, scratch)?,
+        Type::Bytea => bytes::parse_bytea(text, scratch)?,
+        Type::Json => return json::check(text).map(|()| ValueRef::Bytes(text.as_bytes())),
         Type::Jsonb => json::normalise(text, scratch)?,
         Type::Array(_) | Type::Int2Vector => array::parse_text(text, ty, scratch)?,
     }
@@ -44,10 +56,22 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         (ValueRef::Word(word), Type::Bool) => out.push(if word == 0 { b'f' } else { b't' }),
         (ValueRef::Word(word), Type::Float4 | Type::Float8) => print_float(word_to_float(word), ty, out),
         (ValueRef::Word(word), Type::Date | Type::Timestamp | Type::TimestampTz) => datetime::print(word, ty, out),
+        (ValueRef::Word(word), Type::Time) => datetime::print_time(word as u64, out),
         (ValueRef::Word(word), _) => print_integer(word, 1, out),
         (ValueRef::Bytes(bytes), Type::Numeric(_)) => Numeric::decode(bytes).print(out),
         (ValueRef::Bytes(bytes), Type::Interval) => interval::print(Interval::decode(bytes), out),
         (ValueRef::Bytes(bytes), Type::Array(_) | Type::Int2Vector) => array::print_text(bytes, ty, out),
+        (ValueRef::Bytes(bytes), Type::Uuid) => bytes::print_uuid(bytes, out),
+        (ValueRef::Bytes(bytes), Type::Bytea) => {
+            out.extend_from_slice(b"\\x");
+            bytes::print_hex(bytes, out);
+        }
+        (ValueRef::Bytes(bytes), Type::Enum(_)) => out.extend_from_slice(EnumType::label(bytes)),
+        (ValueRef::Bytes(bytes), Type::Char(Some(length))) => {
+            let characters = bytes.iter().filter(|&&byte| crate::eval::starts_char(byte)).count();
+            out.extend_from_slice(bytes);
+            out.resize(out.len() + (length as usize).saturating_sub(characters), b' ');
+        }
         (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }
 }
@@ -71,6 +95,7 @@ pub(crate) fn fit(text: &str, ty: Type) -> Result<&str> {
             return Err(Error::new(Code::InvalidText, "text cannot contain the character 0x00"));
         }
         Type::Varchar(Some(length)) if text.len() > length as usize => first_chars(text, length as usize),
+        Type::Char(Some(length)) => first_chars(text, length as usize).trim_end_matches(' '),
         _ => return Ok(text),
     };
     if text[kept.len()..].bytes().any(|byte| byte != b' ') {

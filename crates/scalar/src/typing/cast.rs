@@ -1,6 +1,6 @@
 //! The rules for casts: which types convert to which, and in what contexts.
 
-use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
+use deltaflow_model::{Code, Element, Error, Result, Type, Value, ValueRef};
 
 use crate::numeric::{Numeric, numeric_type, scale_of, whole_digits_of};
 pub(super) use crate::postgres::unconstrained as base;
@@ -26,7 +26,9 @@ pub(super) enum Category {
     String,
     Instant,
     Span,
-    Json,
+    /// `json`, `jsonb`, `uuid` and `bytea`, none of which is cast to another implicitly.
+    Other,
+    Enum,
     Array,
 }
 
@@ -35,10 +37,11 @@ impl Category {
         match TypeFamily::of(ty) {
             TypeFamily::Bool => Self::Boolean,
             TypeFamily::Integer | TypeFamily::Float | TypeFamily::Numeric => Self::Number,
-            TypeFamily::Text => Self::String,
-            TypeFamily::Date | TypeFamily::Timestamp => Self::Instant,
+            TypeFamily::Text | TypeFamily::Char => Self::String,
+            TypeFamily::Date | TypeFamily::Time | TypeFamily::Timestamp => Self::Instant,
             TypeFamily::Interval => Self::Span,
-            TypeFamily::Json => Self::Json,
+            TypeFamily::Json | TypeFamily::Uuid | TypeFamily::Bytea => Self::Other,
+            TypeFamily::Enum => Self::Enum,
             TypeFamily::Array => Self::Array,
         }
     }
@@ -66,19 +69,22 @@ impl Expr {
             let error = Error::new(Code::TypeMismatch, format!("cannot cast type {from} to {to}"));
             return Err(if required(from, to).is_some() { error.with_hint("Write the cast out.") } else { error });
         }
-        Ok(match to {
-            Type::Varchar(Some(_)) if !is_subtype(from, to) => {
-                let function = if coercion == Coercion::Explicit { Function::Cast } else { Function::FitLength };
-                Self::Call(function, vec![self.convert(Type::Text)], to).fold_top()
-            }
-            _ => self.convert(to),
-        })
+        let has_length = matches!(to.element().unwrap_or(to), Type::Varchar(Some(_)) | Type::Char(Some(_)));
+        if !has_length || is_subtype(from, to) {
+            return Ok(self.convert(to));
+        }
+        let text = if to.element().is_some() { Type::Array(Element::Text) } else { Type::Text };
+        let function = if coercion == Coercion::Explicit { Function::Cast } else { Function::FitLength };
+        Ok(Self::Call(function, vec![self.convert(text)], to).fold_top())
     }
 
     /// Casts without checking that the cast is allowed.
     pub(super) fn convert(self, to: Type) -> Self {
         match (self.ty(), Category::of(to)) {
             (from, _) if from == to => self,
+            (from, _) if TypeFamily::of(to) == TypeFamily::Char && Category::of(from) != Category::String => {
+                self.convert(Type::Text).convert(to)
+            }
             (_, Category::Number) => Self::Call(Function::Cast, vec![self.unwrap_integer()], to).fold_top(),
             _ => Self::Call(Function::Cast, vec![self], to).fold_top(),
         }
@@ -124,7 +130,8 @@ pub fn common_type(construct: &str, types: &[Option<Type>]) -> Result<Type> {
     let mut known = types.iter().flatten().copied();
     let Some(first) = known.next() else { return Ok(Type::Text) };
     let common = known.try_fold(first, |common, next| {
-        if Category::of(common) != Category::of(next) || required(common, next).or(required(next, common)).is_none() {
+        let is_implicit = [required(common, next), required(next, common)].contains(&Some(Coercion::Implicit));
+        if Category::of(common) != Category::of(next) || !is_implicit {
             let message = format!("{construct} types {} and {} cannot be matched", base(common), base(next));
             return Err(Error::new(Code::TypeMismatch, message));
         }
@@ -135,6 +142,9 @@ pub fn common_type(construct: &str, types: &[Option<Type>]) -> Result<Type> {
 }
 
 fn wider(this: Type, that: Type) -> Type {
+    if let (Some(these), Some(those)) = (this.element(), that.element()) {
+        return wider(these, those).array().expect("an element is no array");
+    }
     let wider = base(if rank(that) > rank(this) { that } else { this });
     match (wider, scale_of(this), whole_digits_of(this), whole_digits_of(that)) {
         (Type::Numeric(_), Some(scale), Some(these), Some(those)) if scale_of(that) == Some(scale) => {
@@ -146,26 +156,34 @@ fn wider(this: Type, that: Type) -> Type {
 
 /// The most restrictive context that allows a cast, or `None` if there is no such cast.
 pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
-    match (Category::of(from), Category::of(to)) {
-        (Category::Array, Category::Array) => is_subtype(from, to).then_some(Coercion::Implicit),
-        (this, that) if this == that && rank(from) <= rank(to) => Some(Coercion::Implicit),
-        (this, that) if this == that => Some(Coercion::Assignment),
-        (_, Category::String) => Some(Coercion::Assignment),
-        (Category::String, _) | (Category::Json, Category::Number | Category::Boolean) => Some(Coercion::Explicit),
-        _ => matches!((from, to), (Type::Bool, Type::Int4) | (Type::Int4, Type::Bool)).then_some(Coercion::Explicit),
+    use Type::{Bool, Int4, Interval, Json, Jsonb, Time, Timestamp, TimestampTz};
+    match (from, to, Category::of(from), Category::of(to)) {
+        _ if from == to => Some(Coercion::Implicit),
+        (_, Type::Array(_), Category::Array, _) => required(from.element()?, to.element()?),
+        (Type::Enum(this), Type::Enum(that), ..) => (this.id() == that.id()).then_some(Coercion::Implicit),
+        (Time, Interval, ..) => Some(Coercion::Implicit),
+        (Timestamp | TimestampTz | Interval, Time, ..) | (Json, Jsonb, ..) | (Jsonb, Json, ..) => {
+            Some(Coercion::Assignment)
+        }
+        (Time, _, _, Category::Instant) | (_, Time, Category::Instant, _) => None,
+        (.., Category::Other, Category::Other) | (.., Category::Array, Category::Array) => None,
+        (.., this, that) if this == that && rank(from) <= rank(to) => Some(Coercion::Implicit),
+        (.., this, that) if this == that => Some(Coercion::Assignment),
+        (.., Category::String) => Some(Coercion::Assignment),
+        (.., Category::String, _) | (Jsonb, _, _, Category::Number | Category::Boolean) => Some(Coercion::Explicit),
+        _ => matches!((from, to), (Bool, Int4) | (Int4, Bool)).then_some(Coercion::Explicit),
     }
 }
 
 /// Within a category, a type is cast implicitly to any type of the same or a higher rank.
-fn rank(ty: Type) -> u8 {
+fn rank(ty: Type) -> usize {
     match ty {
-        Type::Bool | Type::Text | Type::Varchar(_) | Type::Interval | Type::Int2 | Type::Date | Type::Jsonb => 0,
         Type::Int4 | Type::Timestamp => 1,
         Type::Int8 | Type::TimestampTz => 2,
         Type::Numeric(_) => 3,
         Type::Float4 => 4,
         Type::Float8 => 5,
-        Type::Int2Vector => 0,
-        Type::Array(_) => 1 + ty.element().map_or(0, rank),
+        Type::Enum(definition) => definition.labels().len(),
+        _ => 0,
     }
 }

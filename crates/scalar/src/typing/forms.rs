@@ -4,15 +4,17 @@ use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use deltaflow_model::Type::{
-    self, Bool, Date, Float4, Float8, Int2, Int4, Int8, Interval, Jsonb, Text, Timestamp, TimestampTz,
+    self, Bool, Bytea, Date, Float4, Float8, Int2, Int4, Int8, Interval, Json, Jsonb, Text, Time, Timestamp,
+    TimestampTz, Uuid,
 };
 use deltaflow_model::{Code, Error, Result, float_to_word};
 use itertools::iproduct;
 
 use super::{json, time};
-use crate::{Comparison, Expr, Function, JsonFunction, MathFunction, TextFunction, TimeFunction};
+use crate::{BytesFunction, Comparison, Expr, Function, JsonFunction, MathFunction, TextFunction, TimeFunction};
 
 const NUMERIC: Type = Type::Numeric(None);
+const CHAR: Type = Type::Char(None);
 const INTEGERS: [Type; 3] = [Int2, Int4, Int8];
 const FLOATS: [Type; 2] = [Float4, Float8];
 const TIMESTAMPS: [Type; 2] = [Timestamp, TimestampTz];
@@ -40,7 +42,7 @@ pub(super) type Builder = fn(Vec<Expr>) -> Result<Expr>;
 pub(super) fn named(name: &str) -> &'static [Form] {
     static FORMS: LazyLock<Forms> = LazyLock::new(|| {
         let mut forms = Forms::default();
-        for add in [comparisons, arithmetic, math, text, time_arithmetic, time_functions, jsonb] {
+        for add in [comparisons, arithmetic, math, text, time_arithmetic, time_functions, json, jsonb, bytea] {
             add(&mut forms);
         }
         forms
@@ -80,7 +82,10 @@ fn number_pairs() -> impl Iterator<Item = [Type; 2]> {
 fn comparisons(forms: &mut Forms) {
     use Comparison::*;
     let timestamps = iproduct!(TIMESTAMPS, TIMESTAMPS).map(Into::into);
-    for pair in number_pairs().chain(timestamps).chain([Bool, Text, Date, Interval, Jsonb].map(|ty| [ty, ty])) {
+    for pair in number_pairs()
+        .chain(timestamps)
+        .chain([Bool, Text, CHAR, Date, Time, Interval, Jsonb, Uuid, Bytea].map(|ty| [ty, ty]))
+    {
         for (names, comparison) in [("=", Eq), ("<>, !=", Ne), ("<", Lt), ("<=", Le), (">", Gt), (">=", Ge)] {
             forms.call(names, &pair, Bool, Function::Compare(comparison));
         }
@@ -154,7 +159,9 @@ fn math(forms: &mut Forms) {
 fn text(forms: &mut Forms) {
     use TextFunction::*;
     for (name, function) in [("!~", Matches), ("!~*", MatchesAnyCase), ("!~~", Like), ("!~~*", Ilike)] {
-        forms.add(name, &[Text, Text], Meaning::Not(Function::Text(function)));
+        for subject in [Text, CHAR] {
+            forms.add(name, &[subject, Text], Meaning::Not(Function::Text(function)));
+        }
     }
     forms.built("bit_length", &[Text], |only| {
         Expr::call("*", vec![Expr::call("octet_length", only)?, Expr::number("8")?])
@@ -178,6 +185,13 @@ fn text(forms: &mut Forms) {
     add("like, ~~", &[Text, Text, Text], Bool, Like);
     add("ilike, ~~*", &[Text, Text, Text], Bool, Ilike);
 
+    // Only these functions see the spaces that pad a `char(n)`.
+    add("like, ~~", &[CHAR, Text, Text], Bool, Like);
+    add("ilike, ~~*", &[CHAR, Text, Text], Bool, Ilike);
+    add("~", &[CHAR, Text], Bool, Matches);
+    add("~*", &[CHAR, Text], Bool, MatchesAnyCase);
+    add("octet_length", &[CHAR], Int4, OctetLength);
+
     add("length, char_length, character_length", &[Text], Int4, Length);
     add("octet_length", &[Text], Int4, OctetLength);
     add("lower", &[Text], Text, Lower);
@@ -189,7 +203,7 @@ fn text(forms: &mut Forms) {
     add("||", &[Text, Text], Text, Append);
     add("left", &[Text, Int4], Text, Left);
     add("right", &[Text, Int4], Text, Right);
-    add("strpos", &[Text, Text], Int4, Strpos);
+    add("strpos, position", &[Text, Text], Int4, Strpos);
     add("starts_with, ^@", &[Text, Text], Bool, StartsWith);
     add("split_part", &[Text, Text, Int4], Text, SplitPart);
     add("repeat", &[Text, Int4], Text, Repeat);
@@ -201,6 +215,7 @@ fn text(forms: &mut Forms) {
     add("substring", &[Text, Text], Text, Matched);
     add("~, regexp_like", &[Text, Text], Bool, Matches);
     add("string_to_array", &[Text, Text], texts(), StringToArray);
+    add("string_to_array", &[Text, Text, Text], texts(), StringToArray);
     add("regexp_match", &[Text, Text], texts(), RegexpMatch);
     add("regexp_substr", &[Text, Text], Text, RegexpSubstr);
     add("regexp_count", &[Text, Text], Int4, RegexpCount);
@@ -209,12 +224,12 @@ fn text(forms: &mut Forms) {
 }
 
 fn time_arithmetic(forms: &mut Forms) {
-    use Function::*;
-    for ty in [Timestamp, TimestampTz, Interval] {
+    use Function::{Add, Divide, Multiply, Negate, Subtract};
+    for ty in [Time, Timestamp, TimestampTz, Interval] {
         forms.call("+", &[ty, Interval], ty, Add);
         forms.call("-", &[ty, Interval], ty, Subtract);
     }
-    for ty in TIMESTAMPS {
+    for ty in [Time, Timestamp, TimestampTz] {
         forms.call("-", &[ty, ty], Interval, Subtract);
     }
     forms.call("+", &[Date, Int4], Date, Add);
@@ -225,8 +240,11 @@ fn time_arithmetic(forms: &mut Forms) {
     forms.call("/", &[Interval, Float8], Interval, Divide);
 
     forms.built("+", &[Date, Interval], |arguments| time::from_midnight("+", arguments));
+    forms.built("+", &[Date, Time], |arguments| time::from_midnight("+", arguments));
     forms.built("-", &[Date, Interval], |arguments| time::from_midnight("-", arguments));
-    for parameters in [[Interval, Timestamp], [Interval, TimestampTz], [Interval, Date], [Int4, Date]] {
+    for parameters in
+        [[Interval, Timestamp], [Interval, TimestampTz], [Interval, Date], [Int4, Date], [Interval, Time], [Time, Date]]
+    {
         forms.built("+", &parameters, |arguments| Expr::call("+", arguments.into_iter().rev().collect()));
     }
     forms.built("*", &[Float8, Interval], |arguments| Expr::call("*", arguments.into_iter().rev().collect()));
@@ -246,7 +264,7 @@ fn time_functions(forms: &mut Forms) {
     for ty in [Timestamp, TimestampTz, Interval] {
         forms.built("date_trunc", &[Text, ty], time::date_trunc);
     }
-    for ty in [Date, Timestamp, TimestampTz, Interval] {
+    for ty in [Date, Time, Timestamp, TimestampTz, Interval] {
         forms.built("extract", &[Text, ty], time::extract);
         forms.built("date_part", &[Text, ty], time::date_part);
     }
@@ -264,6 +282,7 @@ fn time_functions(forms: &mut Forms) {
         });
     }
     forms.call("to_timestamp", &[Float8], TimestampTz, Function::Time(ToTimestamp));
+    forms.call("make_time", &[Int4, Int4, Float8], Time, Function::Time(MakeTime));
     forms.call("make_date", &[Int4, Int4, Int4], Date, Function::Time(MakeDate));
     forms.call("to_timestamp", &[Text, Text], TimestampTz, Function::Time(FromChar));
     forms.built("to_date", &[Text, Text], |arguments| Ok(Expr::call("to_timestamp", arguments)?.convert(Date)));
@@ -277,24 +296,80 @@ fn time_functions(forms: &mut Forms) {
     forms.call("justify_days", &[Interval], Interval, Function::Time(JustifyDays));
 }
 
+/// The functions that `json` and `jsonb` both have.
+fn json(forms: &mut Forms) {
+    use JsonFunction::*;
+    let of_json = ["json_typeof", "json_array_length", "json_strip_nulls"];
+    let of_jsonb = ["jsonb_typeof", "jsonb_array_length", "jsonb_strip_nulls"];
+    for (ty, [kind, length, strip]) in [(Json, of_json), (Jsonb, of_jsonb)] {
+        for key in [Text, Int4] {
+            forms.call("->", &[ty, key], ty, Function::Json(Member));
+            forms.built("->>", &[ty, key], |arguments| Ok(json::as_text(json::part(Member, arguments))));
+        }
+        forms.built("#>", &[ty, texts()], json::follow_array);
+        forms.built("#>>", &[ty, texts()], |arguments| json::follow_array(arguments).map(json::as_text));
+        forms.call(kind, &[ty], Text, Function::Json(Typeof));
+        forms.call(length, &[ty], Int4, Function::Json(ArrayLength));
+        forms.call(strip, &[ty], ty, Function::Json(StripNulls));
+    }
+}
+
 fn jsonb(forms: &mut Forms) {
     use JsonFunction::*;
-    for key in [Text, Int4] {
-        forms.call("->", &[Jsonb, key], Jsonb, Function::Json(Member));
-        forms.built("->>", &[Jsonb, key], |arguments| Ok(json::as_text(json::call(Member, arguments))));
-        forms.call("-", &[Jsonb, key], Jsonb, Function::Json(Remove));
+    for key in [Text, Int4, texts()] {
+        forms.call("-, jsonb_delete", &[Jsonb, key], Jsonb, Function::Json(Remove));
     }
-    forms.built("#>", &[Jsonb, Text], json::follow_literal);
-    forms.built("#>>", &[Jsonb, Text], |arguments| json::follow_literal(arguments).map(json::as_text));
-    forms.call("@>", &[Jsonb, Jsonb], Bool, Function::Json(Contains));
-    forms.built("<@", &[Jsonb, Jsonb], |arguments| Expr::call("@>", arguments.into_iter().rev().collect()));
+    forms.call("@>, jsonb_contains", &[Jsonb, Jsonb], Bool, Function::Json(Contains));
+    forms.built("<@, jsonb_contained", &[Jsonb, Jsonb], |arguments| {
+        Expr::call("@>", arguments.into_iter().rev().collect())
+    });
     forms.call("?, jsonb_exists", &[Jsonb, Text], Bool, Function::Json(HasKey));
-    forms.call("?|", &[Jsonb, texts()], Bool, Function::Json(HasAnyKey));
-    forms.call("?&", &[Jsonb, texts()], Bool, Function::Json(HasAllKeys));
-    forms.call("jsonb_strip_nulls", &[Jsonb], Jsonb, Function::Json(StripNulls));
-    forms.call("jsonb_set", &[Jsonb, texts(), Jsonb], Jsonb, Function::Json(Set));
-    forms.call("jsonb_set", &[Jsonb, texts(), Jsonb, Bool], Jsonb, Function::Json(Set));
-    forms.call("||", &[Jsonb, Jsonb], Jsonb, Function::Json(Merge));
-    forms.call("jsonb_typeof", &[Jsonb], Text, Function::Json(Typeof));
-    forms.call("jsonb_array_length", &[Jsonb], Int4, Function::Json(ArrayLength));
+    forms.call("?|, jsonb_exists_any", &[Jsonb, texts()], Bool, Function::Json(HasAnyKey));
+    forms.call("?&, jsonb_exists_all", &[Jsonb, texts()], Bool, Function::Json(HasAllKeys));
+    for (name, function) in [("jsonb_set", Set), ("jsonb_insert", Insert)] {
+        forms.call(name, &[Jsonb, texts(), Jsonb], Jsonb, Function::Json(function));
+        forms.call(name, &[Jsonb, texts(), Jsonb, Bool], Jsonb, Function::Json(function));
+    }
+    forms.call("#-, jsonb_delete_path", &[Jsonb, texts()], Jsonb, Function::Json(RemovePath));
+    forms.call("||, jsonb_concat", &[Jsonb, Jsonb], Jsonb, Function::Json(Merge));
+    forms.call("jsonb_pretty", &[Jsonb], Text, Function::Json(Pretty));
+}
+
+fn bytea(forms: &mut Forms) {
+    use BytesFunction::*;
+    // These functions of text work on its bytes.
+    forms.call("||", &[Bytea, Bytea], Bytea, Function::Text(TextFunction::Append));
+    forms.call("length, octet_length", &[Bytea], Int4, Function::Text(TextFunction::OctetLength));
+    forms.call("md5", &[Bytea], Text, Function::Text(TextFunction::Md5));
+    forms.built("bit_length", &[Bytea], |only| Expr::call("*", vec![Expr::call("length", only)?, Expr::number("8")?]));
+    forms.built("like", &[Bytea, Bytea], |_| Err(Error::new(Code::NotSupported, "LIKE on bytea is not supported")));
+    forms.built("convert_to", &[Text, Text], |both| in_utf8(ConvertTo, both, Bytea));
+    forms.built("convert_from", &[Bytea, Text], |both| in_utf8(ConvertFrom, both, Text));
+    let mut add =
+        |names, parameters: &[Type], result, function| forms.call(names, parameters, result, Function::Bytes(function));
+    add("substring, substr", &[Bytea, Int4], Bytea, Substring);
+    add("substring, substr", &[Bytea, Int4, Int4], Bytea, Substring);
+    add("position", &[Bytea, Bytea], Int4, Position);
+    for (name, function) in [("btrim", Btrim), ("ltrim", Ltrim), ("rtrim", Rtrim)] {
+        add(name, &[Bytea, Bytea], Bytea, function);
+    }
+    for (name, bits) in [("sha224", 224), ("sha256", 256), ("sha384", 384), ("sha512", 512)] {
+        add(name, &[Bytea], Bytea, Sha(bits));
+    }
+    add("encode", &[Bytea, Text], Text, Encode);
+    add("decode", &[Text, Text], Bytea, Decode);
+    add("get_byte", &[Bytea, Int4], Int4, GetByte);
+    add("set_byte", &[Bytea, Int4, Int4], Bytea, SetByte);
+    add("get_bit", &[Bytea, Int8], Int4, GetBit);
+    add("set_bit", &[Bytea, Int8, Int4], Bytea, SetBit);
+    add("bit_count", &[Bytea], Int8, BitCount);
+}
+
+/// Builds a conversion between text and bytes, whose second argument must name the encoding UTF-8.
+fn in_utf8(function: BytesFunction, mut arguments: Vec<Expr>, ty: Type) -> Result<Expr> {
+    let encoding = arguments.remove(1).fold();
+    if !encoding.as_text().is_some_and(|name| name.replace('-', "").eq_ignore_ascii_case("utf8")) {
+        return Err(Error::new(Code::NotSupported, "an encoding other than the constant 'UTF8' is not supported"));
+    }
+    Ok(Expr::Call(Function::Bytes(function), arguments, ty))
 }

@@ -8,7 +8,7 @@ use super::constants::check_constants;
 use super::forms::{self, Builder, Form, Meaning};
 use super::{array, format, json, numeric, overload};
 use crate::types::TypeFamily;
-use crate::{Comparison, Expr, Function, JsonFunction, TextFunction};
+use crate::{Coercion, Comparison, Expr, Function, JsonFunction, TextFunction};
 
 /// The overload of a function that suits some arguments.
 pub struct Signature {
@@ -22,7 +22,7 @@ impl Signature {
     ///
     /// `name` is an operator, or a function in lower case. SQL's special syntax has these names: `like` and `ilike`
     /// (text, pattern, and perhaps an escape), `is not distinct from`, `in` (value, items), `extract` (field as text,
-    /// source), `timezone` (zone, value), `substring`, `strpos`, `btrim`, `ltrim` and `rtrim`.
+    /// source), `timezone` (zone, value), `substring`, `position` (text, part), `btrim`, `ltrim` and `rtrim`.
     pub fn resolve(name: &str, arguments: &[Option<Type>]) -> Result<Self> {
         if let Some(Form { parameters, meaning }) = array::form(name, arguments) {
             return Ok(Self { parameters, meaning });
@@ -32,16 +32,27 @@ impl Signature {
         let is_text = |argument: &Option<Type>| argument.is_none_or(|ty| Category::of(ty) == Category::String);
         let (parameters, build): (Vec<Type>, Builder) = match (name, arguments) {
             ("coalesce", [_, ..]) => (alike()?, |choices| alike_call(choices, |choices, _| Expr::Coalesce(choices))),
-            ("greatest" | "least", _) if arguments.contains(&Some(Type::Jsonb)) => {
-                return Err(Error::new(Code::NotSupported, format!("{name} of jsonb is not supported")));
+            ("greatest" | "least" | "in", _) if arguments.contains(&Some(Type::Json)) => {
+                return Err(Error::new(Code::UndefinedFunction, "values of type json cannot be compared")
+                    .with_hint("Cast them to jsonb."));
             }
-            ("to_jsonb", &[Some(ty)]) => (vec![ty], |only| Ok(json::call(JsonFunction::ToJsonb, only))),
-            ("jsonb_build_array", _) => (as_given(), json::build_array),
-            ("jsonb_build_object", _) => (as_given(), json::build_object),
-            ("jsonb_extract_path" | "jsonb_extract_path_text", [None | Some(Type::Jsonb), steps @ ..])
-                if !steps.is_empty() && steps.iter().all(is_text) =>
+            ("to_jsonb", &[Some(ty)]) => (vec![ty], |only| Ok(json::call(JsonFunction::ToJsonb, only, Type::Jsonb))),
+            ("to_json", &[Some(ty)]) | ("array_to_json", &[Some(ty @ Type::Array(_))]) => {
+                (vec![ty], |only| Ok(json::call(JsonFunction::ToJsonb, only, Type::Json)))
+            }
+            ("json_build_array", _) => (as_given(), |items| json::build_array(items, Type::Json)),
+            ("jsonb_build_array", _) => (as_given(), |items| json::build_array(items, Type::Jsonb)),
+            ("json_build_object", _) => (as_given(), |pairs| json::build_object(pairs, Type::Json)),
+            ("jsonb_build_object", _) => (as_given(), |pairs| json::build_object(pairs, Type::Jsonb)),
+            (
+                "json_extract_path" | "json_extract_path_text" | "jsonb_extract_path" | "jsonb_extract_path_text",
+                [value, steps @ ..],
+            ) if let ty = (if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json })
+                && value.is_none_or(|value| value == ty)
+                && !steps.is_empty()
+                && steps.iter().all(is_text) =>
             {
-                let parameters = [vec![Type::Jsonb], vec![Type::Text; steps.len()]].concat();
+                let parameters = [vec![ty], vec![Type::Text; steps.len()]].concat();
                 (
                     parameters,
                     if name.ends_with("text") { |path| json::follow(path).map(json::as_text) } else { json::follow },
@@ -56,11 +67,18 @@ impl Signature {
             ("concat", [_, ..]) => {
                 (as_given(), |parts| Ok(concat([vec![Expr::parse("", Type::Text)?], parts].concat())))
             }
-            ("concat_ws", [separator, _, ..]) if is_text(separator) => (as_given(), |parts| Ok(concat(parts))),
+            ("concat_ws", [separator, _, ..]) if is_text(separator) => {
+                let mut parameters: Vec<Type> = as_given();
+                parameters[0] = Type::Text;
+                (parameters, |parts| Ok(concat(parts)))
+            }
             ("||", [left, right])
                 if is_text(left) != is_text(right)
                     && arguments.iter().flatten().all(|ty| ty.element().is_none())
-                    && !matches!(arguments, [Some(Type::Jsonb), None] | [None, Some(Type::Jsonb)]) =>
+                    && !matches!(
+                        arguments,
+                        [Some(Type::Jsonb | Type::Bytea), None] | [None, Some(Type::Jsonb | Type::Bytea)]
+                    ) =>
             {
                 (as_given(), |sides| Expr::call("||", sides.into_iter().map(|side| side.convert(Type::Text)).collect()))
             }
@@ -71,8 +89,13 @@ impl Signature {
 
     /// Builds the call, casting the arguments as needed.
     pub fn call(&self, arguments: Vec<Expr>) -> Result<Expr> {
-        let arguments =
-            arguments.into_iter().zip(&self.parameters).map(|(argument, &ty)| adapt(argument, ty)).collect_vec();
+        let is_comparison = matches!(self.meaning, Meaning::Call(Function::Compare(_) | Function::Same, _));
+        let adapt = |(argument, &ty): (Expr, &Type)| match (argument.ty(), ty) {
+            // A comparison ignores padding, so none is added for it.
+            (Type::Char(_), Type::Char(_)) if is_comparison => argument,
+            _ => adapt(argument, ty),
+        };
+        let arguments = arguments.into_iter().zip(&self.parameters).map(adapt).collect_vec();
         if let Meaning::Call(function, _) | Meaning::Not(function) = self.meaning {
             check_constants(function, &arguments)?;
         }
@@ -134,7 +157,7 @@ impl Expr {
 fn adapt(argument: Expr, parameter: Type) -> Expr {
     match TypeFamily::of(parameter) {
         TypeFamily::Numeric => argument.into_numeric(),
-        TypeFamily::Text => argument,
+        TypeFamily::Text if TypeFamily::of(argument.ty()) == TypeFamily::Text => argument,
         _ => argument.convert(parameter),
     }
 }
@@ -158,11 +181,12 @@ fn equality(function: Function, sides: Vec<Expr>) -> Expr {
 }
 
 /// Prepares the sides of a comparison. Integers that were only cast to numerics, as in `extract(hour FROM at) < 9`, are
-/// compared as integers. `jsonb` is compared in its canonical form.
+/// compared as integers. A type that is not stored in order is compared in its canonical form.
 fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
     match TypeFamily::of(sides[0].ty()) {
         TypeFamily::Numeric => {}
-        TypeFamily::Json => return sides.into_iter().map(Expr::canonical).collect(),
+        TypeFamily::Char => return without_padding(sides),
+        _ if !sides[0].ty().is_stored_in_order() => return sides.into_iter().map(Expr::canonical).collect(),
         _ => return sides,
     }
     let as_word = |side: &Expr| match side {
@@ -173,13 +197,27 @@ fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
     if words.iter().all(|word| TypeFamily::of(word.ty()) == TypeFamily::Integer) { words } else { sides }
 }
 
+/// Gives the sides of a comparison of `char(n)`s one type that is stored without padding. A column that is compared with
+/// constants, or with a column of its own length, stays as it is, so that it can still be recognised as a key.
+fn without_padding(sides: Vec<Expr>) -> Vec<Expr> {
+    let own = sides.iter().filter(|side| !side.is_literal()).map(Expr::ty).all_equal_value().ok();
+    let fitted = own.filter(|&ty| ty != Type::Char(None)).and_then(|ty| {
+        let fit = |side: &Expr| {
+            side.clone().cast(ty, Coercion::Assignment).ok().filter(|cast| !cast.can_fail() || cast == side)
+        };
+        sides.iter().map(fit).collect()
+    });
+    fitted.unwrap_or_else(|| sides.into_iter().map(|side| side.convert(Type::Text)).collect())
+}
+
 /// The parameter types of `IN`. Only untyped arguments take the list's common type here, and [`is_among`] casts the
 /// others.
 fn in_parameters(value: Option<Type>, items: &[Option<Type>]) -> Result<Vec<Type>> {
     let all = [&[value], items].concat();
+    // Without a common type, each item is compared with the value as `=` would compare them.
     let common = common_type("IN", &all).or_else(|mismatch| {
         items.iter().try_for_each(|&item| Signature::resolve("=", &[value, item]).map(drop))?;
-        Err(mismatch)
+        value.ok_or(mismatch)
     })?;
     Ok(all.into_iter().map(|ty| ty.unwrap_or(common)).collect())
 }
@@ -195,15 +233,20 @@ fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
     let (mut listed, mut others): (Vec<Expr>, Vec<Expr>) =
         arguments.into_iter().map(Expr::fold).partition(|item| item.is_literal() || parts > MAX_PARTS_COPIED);
     let mut terms = Vec::new();
-    if listed.len() > 1 {
+    let common = common_type("IN", &[vec![Some(value.ty())], types_of(&listed)].concat());
+    if let Ok(mut ty) = common
+        && listed.len() > 1
+    {
         listed.insert(0, value.clone());
-        let mut ty = common_type("IN", &types_of(&listed))?;
         // Any other numeric type is compared with a `real` as `double precision`.
         if ty == Type::Float4 && value.ty() != ty {
             listed[1..].iter_mut().for_each(|item| *item = adapt(item.clone(), ty));
             ty = Type::Float8;
         }
-        let adapt = |argument| if TypeFamily::of(ty) == TypeFamily::Integer { argument } else { adapt(argument, ty) };
+        let adapt = |argument: Expr| match (TypeFamily::of(ty), argument.ty()) {
+            (TypeFamily::Integer, _) | (TypeFamily::Char, Type::Char(_)) => argument,
+            _ => adapt(argument, ty),
+        };
         terms.push(equality(Function::In, listed.into_iter().map(adapt).collect()));
     } else {
         others.append(&mut listed);

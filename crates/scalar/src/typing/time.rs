@@ -22,6 +22,7 @@ pub(super) fn extract(arguments: Vec<Expr>) -> Result<Expr> {
     let Some(name) = name else { return Ok(Expr::null(Type::Numeric(None))) };
     let unit = unit(&name, source.ty(), |unit| match source.ty() {
         Type::Date => unit >= Unit::Day,
+        Type::Time => unit <= Unit::Hour || unit == Unit::Epoch,
         Type::Interval => unit == Unit::Epoch || (unit != Unit::Week && unit.length().is_some()),
         _ => true,
     })?;

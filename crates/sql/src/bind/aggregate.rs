@@ -77,7 +77,7 @@ impl Binder<'_> {
         match &values[..] {
             [value]
                 if function.result_type(value.ty()).is_some()
-                    && (value.ty() != Type::Jsonb || function == AggregateFunction::Count) =>
+                    && (value.ty().is_stored_in_order() || function == AggregateFunction::Count) =>
             {
                 Ok(values.remove(0))
             }

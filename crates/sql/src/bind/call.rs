@@ -14,14 +14,14 @@ use super::ordered_set::is_ordered_set;
 use super::series::gives_values;
 use super::spread::Spread;
 use super::window::WINDOW_FUNCTIONS;
-use crate::errors::{refuse_any, unsupported};
+use crate::errors::{no_sequences, refuse_any, unsupported};
 use crate::{names, system};
 
 /// The result of `version()`. Drivers read PostgreSQL's version from it, to learn what they may send.
 const VERSION: &str = concat!("PostgreSQL 15.0 (DeltaFlow ", env!("CARGO_PKG_VERSION"), ")");
 
 /// Functions that are refused because their results do not follow from the log, so replicas would disagree.
-const VOLATILE: [&str; 6] = ["random", "gen_random_uuid", "clock_timestamp", "timeofday", "nextval", "setseed"];
+const VOLATILE: [&str; 5] = ["random", "gen_random_uuid", "clock_timestamp", "timeofday", "setseed"];
 
 /// The arguments and modifiers between a call's parentheses.
 #[derive(Default)]
@@ -67,18 +67,34 @@ impl Binder<'_> {
         if WINDOW_FUNCTIONS.contains(&&*name) {
             return misused(format!("window function {name} requires an OVER clause"));
         }
+        if let Some(entropy) = self.level().entropy.clone().filter(|_| arguments.values.is_empty()) {
+            match name.strip_prefix("public.").unwrap_or(&name) {
+                "gen_random_uuid" | "uuid_generate_v4" => {
+                    return Ok(entropy.random_uuid(self.new_variable("?column?", false).index()));
+                }
+                "clock_timestamp" => return Ok(self.now.clone()),
+                _ => {}
+            }
+        }
+        if name == "nextval" {
+            return Err(no_sequences());
+        }
         if VOLATILE.contains(&&*name) {
             return Err(volatile(&name));
         }
         let expr = match self.about_the_system(&name) {
             Some(value) if arguments.values.is_empty() => value?,
+            Some(value)
+                if let [decimals] = arguments.values[..]
+                    && matches!(&*name, "current_timestamp" | "localtimestamp" | "localtime") =>
+            {
+                value?.round_time(self.count(Some(decimals), "a precision")?.unwrap_or(6).min(6) as u8)
+            }
             _ if name == "current_setting" => self.current_setting(&arguments.values)?,
             _ if let Some(function) = system::function(&name, arguments.values.len()) => {
                 let arguments = self.operands(arguments.values)?;
                 self.system_function(function, arguments)?
             }
-            // There is no type `json`, so this returns `jsonb`.
-            _ if name == "json_build_object" => self.call("jsonb_build_object", arguments.values)?,
             _ => self.call(&name, arguments.values)?,
         };
         let modifiers = [(arguments.star, "*"), (arguments.distinct, "DISTINCT"), (call.filter.is_some(), "FILTER")];
@@ -127,7 +143,8 @@ impl Binder<'_> {
             "localtimestamp" => self.now.clone().cast(Type::Timestamp, Coercion::Explicit),
             "current_date" => self.now.clone().cast(Type::Date, Coercion::Explicit),
             "version" => text(VERSION),
-            "current_schema" => text(names::SCHEMA),
+            "localtime" => self.now.clone().cast(Type::Time, Coercion::Explicit),
+            "current_schema" => self.catalog.searched_schemas().next().map_or(Ok(Expr::null(Type::Text)), text),
             "current_database" | "current_catalog" => text(names::DATABASE),
             "current_user" | "current_role" | "session_user" | "user" => {
                 text(self.settings.and_then(|settings| settings.role.as_deref()).unwrap_or(names::DATABASE))

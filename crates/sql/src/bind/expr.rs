@@ -73,7 +73,7 @@ impl Binder<'_> {
             CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             TypedString(typed) => {
                 let operand = self.literal(&typed.value.value)?;
-                self.coerce(operand, types::named(&typed.data_type)?, Coercion::Explicit)
+                self.cast_to(operand, &typed.data_type)
             }
             Interval(interval) => self.interval(interval),
             Case { operand, conditions, else_result, .. } => {
@@ -91,17 +91,22 @@ impl Binder<'_> {
             return self.object(registry, value);
         }
         let alias = if let ast::DataType::Custom(name, _) = to { names::builtin(name) } else { String::new() };
-        let to = types::of_value(to)?;
-        let value = match (value, to.element()) {
+        let element = types::of_value(self.catalog, to)?.element();
+        let value = match (value, element) {
             (ast::Expr::Array(array), element @ Some(_)) => self.array(&array.elem, element)?.into(),
             _ => self.operand(value)?,
         };
         let cast = match &*alias {
             "oid" => self.cast_to_oid(value)?,
             "char" => self.cast_to_single_byte(value)?,
-            _ => self.coerce(value, to, Coercion::Explicit)?,
+            _ => self.cast_to(value, to)?,
         };
         Ok(cast.into())
+    }
+
+    fn cast_to(&mut self, value: BoundOperand, to: &ast::DataType) -> Result<Expr> {
+        let cast = self.coerce(value, types::of_value(self.catalog, to)?, Coercion::Explicit)?;
+        Ok(types::time_precision(to).into_iter().fold(cast, Expr::round_time))
     }
 
     /// An `oid` is an unsigned 32-bit number, which we hold as a `bigint`. A negative `integer` wraps around.
@@ -142,7 +147,7 @@ impl Binder<'_> {
             AtTimeZone { timestamp, time_zone } => self.call("timezone", [&**time_zone, timestamp]),
             Ceil { expr, field } if *field == PLAIN => self.call("ceil", [&**expr]),
             Floor { expr, field } if *field == PLAIN => self.call("floor", [&**expr]),
-            Position { expr, r#in } => self.call("strpos", [&**r#in, expr]),
+            Position { expr, r#in } => self.call("position", [&**r#in, expr]),
             Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
                 let start = Expr::Literal(1.into(), Type::Int4).into();
                 let arguments = vec![self.operand(expr)?, start, self.operand(count)?];

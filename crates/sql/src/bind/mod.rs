@@ -60,8 +60,8 @@ pub(crate) struct Binder<'a> {
     pub parameters: QueryParameters<'a>,
     /// The expression that `now()` binds to.
     pub now: Expr,
-    /// The tables and views that have been mentioned.
-    pub dependencies: BTreeSet<String>,
+    /// The full name of each table and view that has been mentioned, by the parts of the name that was written.
+    pub mentions: BTreeMap<Vec<String>, String>,
     /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
     pub locks: bool,
     /// The session's settings. They are `None` for a view, which outlives the session and so may read neither them nor
@@ -106,6 +106,8 @@ struct Level {
     /// The `TUMBLE`, `HOP` and `SESSION` items in the query's `FROM`.
     time_windows: Vec<TimeWindows>,
     named_windows: Vec<(String, sqlparser::ast::WindowSpec)>,
+    /// Random bytes from which `gen_random_uuid()` makes its results, if the level is computed once and before the log.
+    entropy: Option<Expr>,
 }
 
 /// Where in its query an expression stands, which decides what it may contain.
@@ -125,6 +127,7 @@ enum Clause {
     Limit,
     Set,
     Returning,
+    Default,
 }
 
 /// What is known about a variable.
@@ -142,7 +145,7 @@ impl<'a> Binder<'a> {
             catalog,
             parameters,
             now: Expr::Now,
-            dependencies: BTreeSet::new(),
+            mentions: BTreeMap::new(),
             locks: false,
             settings: None,
             inlined_views: BTreeSet::new(),
@@ -226,6 +229,7 @@ impl Clause {
             Self::Limit => "LIMIT",
             Self::Set => "UPDATE",
             Self::Returning => "RETURNING",
+            Self::Default => "DEFAULT expressions",
         }
     }
 }

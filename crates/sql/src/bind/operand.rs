@@ -1,7 +1,7 @@
 //! Values whose type comes from where they are used: quoted literals, `NULL` and parameters.
 
-use deltaflow_model::{Code, Error, Result, Type};
-use deltaflow_scalar::{Coercion, Expr, Signature, common_type, meter};
+use deltaflow_model::{Code, EnumType, Error, Result, Type};
+use deltaflow_scalar::{Coercion, Expr, Signature, common_type, meter, work};
 use sqlparser::ast;
 
 use super::system::Registry;
@@ -57,6 +57,8 @@ impl Binder<'_> {
     }
 
     pub(super) fn coerce(&mut self, operand: BoundOperand, ty: Type, coercion: Coercion) -> Result<Expr> {
+        // A stored plan repeats the labels of an enum wherever it names the type.
+        work::spend(ty.enum_type().map_or(0, EnumType::bytes));
         let typed = match operand {
             BoundOperand::Typed(expr) => expr,
             BoundOperand::Quoted(text) => Expr::parse(&text, unconstrained(ty))?,

@@ -44,7 +44,7 @@ impl Binder<'_> {
             _ => return Err(no_such_function("It orders by one value.")),
         };
         let (mut value, key) = Ordering::new(self.expr(&term.expr)?, term)?.into_pair();
-        refuse_any(&[(value.ty() == Type::Jsonb, &format!("{name} of jsonb"))])?;
+        refuse_any(&[(!value.ty().is_stored_in_order(), &format!("{name} of {}", value.ty()))])?;
         if name == "percentile_cont" && value.ty() != Type::Interval {
             value = value
                 .cast(Type::Float8, Coercion::Implicit)

@@ -1,5 +1,6 @@
 //! The select list: its columns, their names, and references to them.
 
+use deltaflow_catalog::Catalog;
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::postgres;
 use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
@@ -113,10 +114,12 @@ fn weak_title(value: &ast::Expr) -> String {
     use ast::Expr::*;
     match value {
         Nested(inner) => weak_title(inner),
-        Cast { data_type: ast::DataType::Custom(name, _), .. } => names::builtin(name),
+        Cast { data_type: ast::DataType::Custom(name, _), .. } => names::parts(name).pop().unwrap_or_default(),
         Cast { data_type: ast::DataType::Regclass, .. } => "regclass".into(),
         Cast { data_type, .. } | TypedString(ast::TypedString { data_type, .. }) => {
-            types::of_value(data_type).map_or("?column?", |ty| postgres::about(ty.element().unwrap_or(ty)).name).into()
+            types::of_value(&Catalog::default(), data_type)
+                .map_or("?column?", |ty| postgres::about(ty.element().unwrap_or(ty)).name)
+                .into()
         }
         Interval(_) => "interval".into(),
         Case { .. } => "case".into(),

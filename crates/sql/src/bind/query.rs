@@ -90,8 +90,8 @@ impl Binder<'_> {
         if let Some(relation) = system::relation(&path) {
             return Ok((self.system_relation(relation)?, Vec::new()));
         }
-        let item = names::look_up(self.catalog, names::unqualified(&path)?)?;
-        self.dependencies.insert(item.name().into());
+        let item = names::look_up(self.catalog, &names::relation_at(self.catalog, &path)?)?;
+        self.mentions.insert(path, item.name().into());
         let fields = item.fields().to_vec();
         Ok(match item {
             Item::Table(table) => (Query::unordered(Operator::Table(table.clone()).into(), fields), table.key.clone()),

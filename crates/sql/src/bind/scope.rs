@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::Binder;
 use super::input_order::InputOrder;
-use crate::{names, system};
+use crate::names;
 
 /// The columns and tables that a part of a `FROM` clause makes visible.
 #[derive(Clone, Default)]
@@ -105,10 +105,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn range(&self, qualifier: &[String]) -> Result<&Range> {
-        let name = match qualifier {
-            [schema, name] if system::SCHEMAS.contains(&&**schema) => name,
-            _ => names::unqualified(qualifier)?,
-        };
+        let (_, name) = names::split(qualifier)?;
         self.scopes().find_map(|scope| scope.range(name)).ok_or_else(|| {
             let error = Error::new(Code::UndefinedTable, format!("missing FROM-clause entry for table \"{name}\""));
             names::suggest(error, name, self.scopes().flat_map(|scope| &scope.ranges).map(|range| &*range.name))

@@ -58,7 +58,7 @@ impl Binder<'_> {
             _ => return Err(misuse(name)),
         };
         let query = self.named(&source)?.0;
-        let (rows, scope) = self.name_columns(&query, Some(names::relation(&source)?), alias)?;
+        let (rows, scope) = self.name_columns(&query, Some(names::unqualified(&source)?), alias)?;
         let mut columns: Vec<Expr> = self.in_scope(scope.clone(), |binder| {
             [time].into_iter().chain(keys).map(|column| binder.expr(column)).try_collect()
         })?;

@@ -1,15 +1,15 @@
 //! `VALUES`, and the rows of an `INSERT`.
 
-use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, Error, Field, Result, Table, Type};
-use deltaflow_scalar::{Coercion, Expr, common_type};
+use deltaflow_ir::{Operator, Ranking, Relation, Window};
+use deltaflow_model::{Code, Error, Field, Result, Table, Type, Value};
+use deltaflow_scalar::{Coercion, Expr, common_type, rules};
 use itertools::Itertools;
 use sqlparser::ast;
 
 use super::operand::BoundOperand;
 use super::{Binder, Clause, Query, sets};
-use crate::algebra::{LogicalRows, check_size, project};
-use crate::errors::syntax;
+use crate::algebra::{LogicalRows, Variable, check_size, project};
+use crate::errors::{refuse_any, syntax};
 
 impl Binder<'_> {
     pub(super) fn values(&mut self, values: &ast::Values) -> Result<Query> {
@@ -44,61 +44,102 @@ impl Binder<'_> {
         &mut self,
         table: &Table,
         targets: Option<&[usize]>,
-        source: &ast::Query,
+        source: Option<&ast::Query>,
     ) -> Result<Relation> {
-        let ast::Query { body, with, order_by, limit_clause, fetch, .. } = source;
+        let types = || table.fields.iter().map(|field| field.ty).collect();
+        let Some(source @ ast::Query { body, with, order_by, limit_clause, fetch, .. }) = source else {
+            let defaults = self.assigned(table, None, Vec::new(), &Expr::bigint(0))?;
+            return self.listed(types(), vec![defaults]);
+        };
         let is_bare = with.is_none() && order_by.is_none() && limit_clause.is_none() && fetch.is_none();
         if let ast::SetExpr::Values(values) = &**body
             && is_bare
         {
             // Each value takes its column's type, whatever the other rows hold.
             return self.in_new_level(Clause::Values, |binder| {
+                binder.level().entropy =
+                    Some(Expr::Literal(Value::Bytes(rand::random::<[u8; 16]>().into()), Type::Bytea));
                 let rows = values.rows.iter().map(|row| {
                     let values = row.content.iter().map(|value| binder.value_or_default(value)).try_collect()?;
-                    binder.assigned(table, targets, values)
+                    binder.assigned(table, targets, values, &Expr::bigint(0))
                 });
                 let rows = rows.try_collect()?;
-                binder.listed(table.fields.iter().map(|field| field.ty).collect(), rows)
+                binder.listed(types(), rows)
             });
         }
         let query = self.query(source)?;
-        let values = (0..query.fields.len()).map(|index| sets::operand(&query, index)).collect();
-        Ok(project(query.relation, self.assigned(table, targets, values)?))
-    }
-
-    /// Binds a value, or the word `DEFAULT`. Every column's default is null.
-    pub(super) fn value_or_default(&mut self, value: &ast::Expr) -> Result<BoundOperand> {
-        match value {
-            ast::Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default") => {
-                Ok(BoundOperand::Null)
-            }
-            _ => self.operand(value),
+        let values = (0..query.fields.len()).map(|index| Some(sets::operand(&query, index))).collect();
+        let width = query.relation.width();
+        let row = self.assigned(table, targets, values, &Expr::Column(width, Type::Int8))?;
+        // The rows are numbered only if a default needs to tell them apart.
+        if row.iter().any(|value| value.columns().contains(&width)) {
+            let window = Window { group: Vec::new(), order: Vec::new(), ranking: Ranking::RowNumber };
+            return Ok(project(Operator::Number { input: query.relation, window }.into(), row));
         }
+        Ok(project(query.relation, row))
     }
 
-    fn assigned(&mut self, table: &Table, targets: Option<&[usize]>, values: Vec<BoundOperand>) -> Result<Vec<Expr>> {
+    /// Binds a value, or returns `None` for the word `DEFAULT`.
+    pub(super) fn value_or_default(&mut self, value: &ast::Expr) -> Result<Option<BoundOperand>> {
+        (!is_default(value)).then(|| self.operand(value)).transpose()
+    }
+
+    /// Binds the `DEFAULT` in the definition of a column.
+    pub(crate) fn column_default(&mut self, table: &Table, column: usize, default: &ast::Expr) -> Result<Expr> {
+        let value = self.in_new_level(Clause::Default, |binder| {
+            binder.level().entropy = Some(rules::ENTROPY);
+            binder.operand(default)
+        })?;
+        let value = self.assign(value, table, column)?.fold();
+        refuse_any(&[(Variable::all_in(&value).next().is_some(), "a subquery in a DEFAULT")])?;
+        Ok(value)
+    }
+
+    /// The default of a column, for the rows that `row_number` tells apart. Its random values are chosen now, so they
+    /// are constants to whoever computes the rows.
+    pub(super) fn default(&self, table: &Table, column: usize, row_number: &Expr) -> Expr {
+        let ty = table.fields[column].ty;
+        // The default of an enum may have an earlier version of the type.
+        let default = table
+            .defaults
+            .contains_key(&column)
+            .then(|| rules::default_of(table, column, &self.now, rand::random(), row_number));
+        default.flatten().and_then(|value| value.cast(ty, Coercion::Implicit).ok()).unwrap_or(Expr::null(ty))
+    }
+
+    fn assigned(
+        &mut self,
+        table: &Table,
+        targets: Option<&[usize]>,
+        values: Vec<Option<BoundOperand>>,
+        row_number: &Expr,
+    ) -> Result<Vec<Expr>> {
         if values.len() > targets.map_or(table.fields.len(), <[usize]>::len) {
             return Err(syntax("INSERT has more expressions than target columns"));
         } else if targets.is_some_and(|targets| targets.len() > values.len()) {
             return Err(syntax("INSERT has more target columns than expressions"));
         }
-        let mut row: Vec<Expr> = table.fields.iter().map(|field| Expr::null(field.ty)).collect();
+        let mut row = vec![None; table.fields.len()];
         for (index, value) in values.into_iter().enumerate() {
             let column = targets.map_or(index, |targets| targets[index]);
-            row[column] = self.assign(value, &table.fields[column])?;
+            row[column] = value.map(|value| self.assign(value, table, column)).transpose()?;
         }
-        Ok(row)
+        let or_default =
+            |(column, value): (usize, Option<Expr>)| value.unwrap_or_else(|| self.default(table, column, row_number));
+        Ok(row.into_iter().enumerate().map(or_default).collect())
     }
 
-    pub(super) fn assign(&mut self, value: BoundOperand, Field { name, ty, .. }: &Field) -> Result<Expr> {
+    pub(super) fn assign(&mut self, value: BoundOperand, table: &Table, column: usize) -> Result<Expr> {
+        let Field { name, ty, .. } = &table.fields[column];
         let given = value.ty();
-        self.coerce(value, *ty, Coercion::Assignment).map_err(|error| match given {
+        let value = self.coerce(value, *ty, Coercion::Assignment).map_err(|error| match given {
             Some(given) if error.code == Code::TypeMismatch => {
                 let message = format!("column \"{name}\" is of type {ty} but expression is of type {given}");
                 Error::new(error.code, message).with_hint("You will need to rewrite or cast the expression.")
             }
             _ => error,
-        })
+        })?;
+        Ok(table.precisions.get(&column).copied().into_iter().fold(value, Expr::round_time))
     }
 
     /// Builds a relation from listed rows. The constant rows are evaluated now, and form one operator however many
@@ -119,4 +160,9 @@ impl Binder<'_> {
         check_size(&relation)?;
         Ok(relation)
     }
+}
+
+/// Whether `value` is the word `DEFAULT`.
+pub(super) fn is_default(value: &ast::Expr) -> bool {
+    matches!(value, ast::Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
 }

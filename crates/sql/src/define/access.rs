@@ -90,6 +90,13 @@ fn drop_role(access: &Access, name: &str, cascade: bool) -> Result<AccessEdit> {
     }
 }
 
+/// The tables and views in these schemas, or in all schemas if none is listed.
+fn items_in<'a>(catalog: &'a Catalog, schemas: &[String]) -> Result<impl Iterator<Item = &'a Item>> {
+    let schemas: Vec<&str> = schemas.iter().map(|schema| names::schema_named(catalog, schema)).try_collect()?;
+    let named = catalog.items().filter_map(|item| catalog.get(item.name()));
+    Ok(named.filter(move |item| schemas.is_empty() || schemas.contains(&deltaflow_catalog::split_name(item.name()).0)))
+}
+
 fn regrant(
     catalog: &Catalog,
     GrantSyntax { privileges, on, roles }: &GrantSyntax,
@@ -97,15 +104,15 @@ fn regrant(
 ) -> Result<Vec<AccessEdit>> {
     let items: Vec<&Item> = match on {
         Targets::Named(listed) => {
-            listed.iter().map(|it| names::look_up(catalog, &names::relation(it)?)).try_collect()?
+            listed.iter().map(|it| names::look_up(catalog, &names::relation(catalog, it)?)).try_collect()?
         }
         // In PostgreSQL `ALL TABLES` includes views, so revoking less would leave access that the user meant to remove.
-        Targets::AllTables => catalog
-            .items()
-            .filter_map(|item| catalog.get(item.name()))
-            .filter(|item| !applicable(item).is_empty())
-            .collect(),
-        Targets::AllMaterializedViews => catalog.materialized_views().filter_map(|it| catalog.get(&it.name)).collect(),
+        Targets::AllTables(schemas) => {
+            items_in(catalog, schemas)?.filter(|item| !applicable(item).is_empty()).collect()
+        }
+        Targets::AllMaterializedViews(schemas) => {
+            items_in(catalog, schemas)?.filter(|item| item.as_view().is_some_and(|view| view.materialized)).collect()
+        }
     };
     let asked = privileges.as_deref().unwrap_or(&Privilege::ALL);
     let fitting = |item| asked.iter().filter(move |privilege| applicable(item).contains(privilege));

@@ -1,15 +1,26 @@
-//! `ALTER TABLE ... ADD COLUMN`.
+//! `ALTER TABLE`, apart from the forms that rename.
 
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit};
-use deltaflow_model::{Code, Error, Result, Table};
-use sqlparser::ast::{self, AlterTableOperation, ColumnOption};
+use deltaflow_model::{Code, Error, Result, Table, TableId};
+use sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, ColumnOption, TableConstraint};
 
 use super::invalid;
-use super::table::{MAX_COLUMNS, field};
-use crate::errors::unsupported;
+use super::table::{MAX_COLUMNS, add_column, add_constraint, set_default};
+use crate::errors::{no_sequences, refuse_any, unsupported};
 use crate::{Statement, names};
+
+/// Whether an operation adds a rule that the table's rows must be checked against. The table is then created anew, and
+/// the caller must copy its rows.
+pub(crate) fn checks_rows(operation: &AlterTableOperation) -> bool {
+    use AlterTableOperation::{AddConstraint, AlterColumn};
+    matches!(
+        operation,
+        AddConstraint { constraint: TableConstraint::PrimaryKey(_) | TableConstraint::Check(_), .. }
+            | AlterColumn { op: AlterColumnOperation::SetNotNull, .. }
+    )
+}
 
 pub(crate) fn alter_table(catalog: &Catalog, syntax: &ast::AlterTable) -> Result<Statement> {
     let statement = |edits| Ok(Statement::Define { tag: "ALTER TABLE", edits });
@@ -17,29 +28,62 @@ pub(crate) fn alter_table(catalog: &Catalog, syntax: &ast::AlterTable) -> Result
         Err(error) if error.code == Code::UndefinedTable && syntax.if_exists => return statement(Vec::new()),
         table => table?,
     };
-    // Rows in flight or in a checkpoint were partitioned by the table's old columns, so the partitioning must not
-    // change.
-    let mut table = Table { partition_by: old.placement(), ..Table::clone(old) };
-    for operation in &syntax.operations {
-        let AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } = operation else {
-            return Err(
-                unsupported(format_args!("ALTER TABLE ... {operation}")).with_hint("A table can only gain columns.")
-            );
-        };
-        if let Some(constraint) = column_def.options.iter().find(|it| it.option != ColumnOption::Null) {
-            return Err(unsupported(format_args!("adding a column with {constraint}"))
-                .with_hint("It is null in the rows that are there, and in those of producers that don't know of it."));
+    let mut table = Table::clone(old);
+    syntax.operations.iter().try_for_each(|operation| apply(catalog, &mut table, operation))?;
+    let is_wider = table.fields.len() > old.fields.len();
+    statement(if syntax.operations.iter().any(checks_rows) {
+        refuse_any(&[(is_wider, "adding a column and a constraint in one statement")])?;
+        vec![Edit::Recreate(Arc::new(Table { id: TableId(catalog.next_id()), ..table }))]
+    } else if is_wider {
+        // Rows in flight or in a checkpoint were partitioned by the table's old columns, so the partitioning must not
+        // change.
+        vec![Edit::Widen(Arc::new(Table { partition_by: old.placement(), ..table }))]
+    } else {
+        Vec::from_iter((table != **old).then(|| Edit::SetRules(Arc::new(table))))
+    })
+}
+
+fn apply(catalog: &Catalog, table: &mut Table, operation: &AlterTableOperation) -> Result<()> {
+    let lacking = || unsupported(format_args!("ALTER TABLE ... {operation}"));
+    match operation {
+        AlterTableOperation::AddColumn { if_not_exists, column_def, column_position: None, .. } => {
+            if let Some(constraint) = column_def.options.iter().find(|it| it.option != ColumnOption::Null) {
+                return Err(unsupported(format_args!("adding a column with {constraint}")).with_hint(
+                    "It is null in the rows that are there, and in those of producers that don't know of it.",
+                ));
+            }
+            let name = names::folded(&column_def.name);
+            if table.fields.iter().any(|known| known.name == name) {
+                let message = format!("column \"{name}\" of relation \"{}\" already exists", table.name);
+                return if *if_not_exists { Ok(()) } else { Err(Error::new(Code::DuplicateColumn, message)) };
+            }
+            if table.fields.len() == MAX_COLUMNS {
+                return Err(invalid(format!("a table can have at most {MAX_COLUMNS} columns")));
+            }
+            add_column(catalog, table, column_def)?;
         }
-        let field = field(column_def)?;
-        if !table.fields.iter().any(|known| known.name == field.name) {
-            table.fields.push(field);
-        } else if !if_not_exists {
-            let message = format!("column \"{}\" of relation \"{}\" already exists", field.name, table.name);
-            return Err(Error::new(Code::DuplicateColumn, message));
+        AlterTableOperation::AlterColumn { column_name, op } => {
+            let column = names::columns_of(table, &[names::folded(column_name)])?[0];
+            match op {
+                AlterColumnOperation::SetDefault { value } => set_default(catalog, table, column, value)?,
+                AlterColumnOperation::DropDefault => drop(table.defaults.remove(&column)),
+                AlterColumnOperation::SetNotNull => table.fields[column].nullable = false,
+                AlterColumnOperation::AddGenerated { .. } => return Err(no_sequences()),
+                AlterColumnOperation::DropNotNull | AlterColumnOperation::SetDataType { .. } => return Err(lacking()),
+            }
         }
+        AlterTableOperation::AddConstraint { constraint, not_valid: false } => {
+            add_constraint(catalog, table, constraint)?
+        }
+        AlterTableOperation::DropConstraint { if_exists, name, .. } => {
+            let name = names::folded(name);
+            refuse_any(&[(!table.key.is_empty() && name.ends_with("_pkey"), "dropping a primary key")])?;
+            if table.checks.remove(&name).is_none() && !if_exists {
+                let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", table.name);
+                return Err(Error::new(Code::UndefinedObject, message));
+            }
+        }
+        _ => return Err(lacking()),
     }
-    if table.fields.len() > MAX_COLUMNS {
-        return Err(invalid(format!("a table can have at most {MAX_COLUMNS} columns")));
-    }
-    statement(Vec::from_iter((table.fields.len() > old.fields.len()).then(|| Edit::Widen(Arc::new(table)))))
+    Ok(())
 }

@@ -24,7 +24,7 @@ pub(crate) fn drop(
     };
     let mut doomed = BTreeSet::new();
     for target in targets {
-        match names::look_up(catalog, &names::relation(target)?) {
+        match names::relation(catalog, target).and_then(|name| names::look_up(catalog, &name)) {
             Ok(item) if names::kind_of(item) == kind => doomed.insert(item.name()),
             Ok(item) => {
                 let hint = format!("Use DROP {}.", names::kind_of(item).to_uppercase());
@@ -34,6 +34,17 @@ pub(crate) fn drop(
             Err(error) => return Err(error),
         };
     }
+    Ok(Statement::Define { tag, edits: drop_all(catalog, doomed, kind, cascade)? })
+}
+
+/// The edits that drop the `doomed` tables and views, which are of this `kind`, and with `cascade` all that depends on
+/// them.
+pub(super) fn drop_all<'a>(
+    catalog: &'a Catalog,
+    mut doomed: BTreeSet<&'a str>,
+    kind: &str,
+    cascade: bool,
+) -> Result<Vec<Edit>> {
     // Each view comes after all that it reads, so one pass finds indirect dependents too.
     for view in catalog.items().filter_map(Item::as_view) {
         let Some(needed) = view.dependencies.iter().find(|name| doomed.contains(name.as_str())) else { continue };
@@ -50,5 +61,5 @@ pub(crate) fn drop(
         catalog.connectors().filter(|it| cascade && it.dependencies().iter().any(|name| doomed.contains(name)));
     let edits =
         stranded.map(|it| Edit::Disconnect(it.name.clone())).chain(newest_first.map(|name| Edit::Drop(name.into())));
-    Ok(Statement::Define { tag, edits: edits.collect() })
+    Ok(edits.collect())
 }

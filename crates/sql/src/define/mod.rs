@@ -4,6 +4,7 @@ mod access;
 mod alter;
 mod connector;
 mod drop;
+mod objects;
 mod options;
 mod recovery;
 mod replace;
@@ -11,14 +12,16 @@ mod suspension;
 mod table;
 mod view;
 
-use deltaflow_catalog::{Catalog, Edit, Item};
+use deltaflow_catalog::{Catalog, Edit, Item, split_name};
 use deltaflow_model::{Code, Error, Result};
 use sqlparser::ast;
 
 pub(crate) use self::access::access;
-pub(crate) use self::alter::alter_table;
+pub(crate) use self::alter::{alter_table, checks_rows};
 pub(crate) use self::connector::connector;
 pub(crate) use self::drop::drop;
+pub(crate) use self::objects::object;
+pub(crate) use self::options::listed_names;
 pub(crate) use self::recovery::{cancel_query, purge};
 pub(crate) use self::suspension::{replan_view, resume_view, suspend_view};
 pub(crate) use self::table::create_table;
@@ -33,17 +36,24 @@ fn create(
     if_not_exists: bool,
     item: impl FnOnce(String) -> Result<Item>,
 ) -> Result<Statement> {
-    let name = names::relation(name)?;
-    // With such a name, queries would read the system relation while writes went to the user's.
-    if system::relation(std::slice::from_ref(&name)).is_some() {
-        return Err(invalid(format!("the name \"{name}\" belongs to the system catalog")).with_hint("Choose another."));
-    }
+    let name = names::new_name(catalog, name)?;
+    check_not_system(&name)?;
     let edits = match catalog.get(&name) {
         None => vec![Edit::Create(item(name)?)],
         Some(_) if if_not_exists => Vec::new(),
         Some(_) => return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists"))),
     };
     Ok(Statement::Define { tag, edits })
+}
+
+/// Fails for the name of a system relation. With such a name, queries would read the system relation while writes went
+/// to the user's.
+fn check_not_system(full_name: &str) -> Result<()> {
+    let (_, name) = split_name(full_name);
+    if system::relation(&[name.into()]).is_some() {
+        return Err(invalid(format!("the name \"{name}\" belongs to the system catalog")).with_hint("Choose another."));
+    }
+    Ok(())
 }
 
 fn invalid(message: impl Into<String>) -> Error {

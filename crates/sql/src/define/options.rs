@@ -101,7 +101,7 @@ fn columns(table: &Table, text: &str) -> Result<Vec<usize>> {
 }
 
 /// Parses a list of names such as `a, "B"`. Names without quotes are put in lower case.
-pub(super) fn listed_names(text: &str) -> Vec<String> {
+pub(crate) fn listed_names(text: &str) -> Vec<String> {
     let folded = |name: &str| match name.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')) {
         Some(quoted) => quoted.to_owned(),
         None => name.to_ascii_lowercase(),

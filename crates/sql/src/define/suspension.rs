@@ -36,7 +36,7 @@ pub(crate) fn replan_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<S
 }
 
 fn materialized_view<'a>(catalog: &'a Catalog, name: &ast::ObjectName) -> Result<&'a View> {
-    match names::look_up(catalog, &names::relation(name)?)? {
+    match names::look_up(catalog, &names::relation(catalog, name)?)? {
         Item::View(view) if view.materialized => Ok(view),
         other => Err(names::wrong_kind(other, "materialized view")),
     }

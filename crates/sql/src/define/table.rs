@@ -1,67 +1,136 @@
-//! `CREATE TABLE`: its columns and its key.
+//! `CREATE TABLE`: its columns, their defaults, and its constraints.
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Item};
-use deltaflow_model::{Field, Result, Table, TableId};
+use deltaflow_catalog::{Catalog, Item, split_name};
+use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type, Value};
+use deltaflow_scalar::Expr;
+use deltaflow_scalar::postgres::unconstrained;
 use itertools::Itertools;
 use sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use sqlparser::ast::{self, ColumnOption, TableConstraint};
 
 use super::{create, invalid, options};
 use crate::algebra::equality::is_canonical;
-use crate::errors::{refuse_any, unsupported};
+use crate::bind::{Binder, QueryParameters};
+use crate::errors::{no_sequences, refuse_any, unsupported};
 use crate::{Statement, names, types};
 
 /// The maximum number of columns in a table, as in PostgreSQL.
 pub(super) const MAX_COLUMNS: usize = 1_600;
+/// The maximum number of `CHECK` constraints on a table. Each takes a pass over every batch that arrives.
+const MAX_CHECKS: usize = 100;
 
-pub(crate) fn create_table(catalog: &Catalog, syntax: &ast::CreateTable) -> Result<Statement> {
+/// Binds `CREATE TABLE`. With `AS`, it defines only the empty table, which the caller then fills.
+pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -> Result<Statement> {
     refuse_other_clauses(syntax)?;
+    let catalog = binder.catalog;
     create(catalog, "CREATE TABLE", &syntax.name, syntax.if_not_exists, |name| {
-        if !(1..=MAX_COLUMNS).contains(&syntax.columns.len()) {
+        let mut table = Table::new(TableId(catalog.next_id()), name, Vec::new());
+        if let Some(query) = &syntax.query {
+            table.fields = binder.query(query)?.fields.into_iter().map(copied).try_collect()?;
+        }
+        syntax.columns.iter().take(MAX_COLUMNS + 1).try_for_each(|column| add_column(catalog, &mut table, column))?;
+        if !(1..=MAX_COLUMNS).contains(&table.fields.len()) {
             return Err(invalid(format!("a table must have between 1 and {MAX_COLUMNS} columns")));
         }
-        let mut table = Table::new(TableId(catalog.next_id()), name, syntax.columns.iter().map(field).try_collect()?);
         names::check_distinct(table.fields.iter().map(|field| &field.name))?;
-        set_key(&mut table, syntax)?;
+        for column in &syntax.columns {
+            for ast::ColumnOptionDef { name, option } in &column.options {
+                match option {
+                    ColumnOption::PrimaryKey(_) => set_key(&mut table, &[names::folded(&column.name)])?,
+                    ColumnOption::Check(check) => add_check(catalog, &mut table, name.as_ref(), check)?,
+                    _ => {}
+                }
+            }
+        }
+        syntax.constraints.iter().try_for_each(|constraint| add_constraint(catalog, &mut table, constraint))?;
         options::apply(&mut table, &syntax.table_options)?;
         Ok(Item::Table(Arc::new(table)))
     })
 }
 
-pub(super) fn field(column: &ast::ColumnDef) -> Result<Field> {
-    let mut field = Field { name: names::folded(&column.name), ty: types::named(&column.data_type)?, nullable: true };
+/// The column that holds a column of a query's result. A scale that was only inferred would round later values.
+fn copied(field: Field) -> Result<Field> {
+    refuse_any(&[(field.ty == Type::Int2Vector, "a column of type int2vector")])?;
+    let is_numeric = matches!(field.ty.element().unwrap_or(field.ty), Type::Numeric(_));
+    Ok(Field { ty: if is_numeric { unconstrained(field.ty) } else { field.ty }, nullable: true, ..field })
+}
+
+/// Appends a column with its default. Its keys and checks are left to the caller, since they may name later columns.
+pub(super) fn add_column(catalog: &Catalog, table: &mut Table, column: &ast::ColumnDef) -> Result<()> {
+    let position = table.fields.len();
+    let ty = types::named(catalog, &column.data_type)?;
+    table.fields.push(Field { name: names::folded(&column.name), ty, nullable: true });
+    table.precisions.extend(types::time_precision(&column.data_type).map(|decimals| (position, decimals)));
     for definition in &column.options {
         match &definition.option {
-            ColumnOption::NotNull => field.nullable = false,
-            ColumnOption::Null | ColumnOption::PrimaryKey(_) => {}
+            ColumnOption::NotNull => table.fields[position].nullable = false,
+            ColumnOption::Default(default) => set_default(catalog, table, position, default)?,
+            ColumnOption::Collation(name) if matches!(&*names::builtin(name), "C" | "POSIX" | "default") => {}
+            ColumnOption::Null | ColumnOption::PrimaryKey(_) | ColumnOption::Check(_) => {}
+            ColumnOption::Generated { generation_expr: None, .. } => return Err(no_sequences()),
             other => return Err(unenforced(other)),
         }
     }
-    Ok(field)
+    Ok(())
 }
 
-fn set_key(table: &mut Table, syntax: &ast::CreateTable) -> Result<()> {
-    let mut keys: Vec<Vec<String>> = Vec::new();
-    for column in &syntax.columns {
-        let marks = column.options.iter().filter(|definition| matches!(definition.option, ColumnOption::PrimaryKey(_)));
-        keys.extend(marks.map(|_| vec![names::folded(&column.name)]));
+pub(super) fn set_default(catalog: &Catalog, table: &mut Table, column: usize, syntax: &ast::Expr) -> Result<()> {
+    let default = Binder::new(catalog, QueryParameters::Given(&[])).column_default(table, column, syntax)?;
+    match default {
+        Expr::Literal(Value::Null, _) => table.defaults.remove(&column),
+        _ => table.defaults.insert(column, default.stored(syntax.to_string())?),
+    };
+    Ok(())
+}
+
+pub(super) fn add_constraint(catalog: &Catalog, table: &mut Table, constraint: &TableConstraint) -> Result<()> {
+    let name = |part: &ast::IndexColumn| match &part.column.expr {
+        ast::Expr::Identifier(name) => Ok(names::folded(name)),
+        _ => Err(invalid("a primary key is made of columns, not expressions")),
+    };
+    match constraint {
+        TableConstraint::PrimaryKey(key) => set_key(table, &key.columns.iter().map(name).collect::<Result<Vec<_>>>()?),
+        TableConstraint::Check(check) => add_check(catalog, table, check.name.as_ref(), check),
+        other => Err(unenforced(other)),
     }
-    for constraint in &syntax.constraints {
-        let TableConstraint::PrimaryKey(key) = constraint else { return Err(unenforced(constraint)) };
-        let name = |part: &ast::IndexColumn| match &part.column.expr {
-            ast::Expr::Identifier(name) => Ok(names::folded(name)),
-            _ => Err(invalid("a primary key is made of columns, not expressions")),
-        };
-        keys.push(key.columns.iter().map(name).try_collect()?);
+}
+
+/// Adds a `CHECK` constraint. Without a name it gets one as in PostgreSQL, such as `scans_weight_check`.
+fn add_check(
+    catalog: &Catalog,
+    table: &mut Table,
+    name: Option<&ast::Ident>,
+    check: &ast::CheckConstraint,
+) -> Result<()> {
+    refuse_any(&[(check.enforced == Some(false), "NOT ENFORCED")])?;
+    let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
+    let condition = binder.row_condition(&Arc::new(table.clone()), &check.expr, "CHECK")?.fold();
+    let name = name.map(names::folded).unwrap_or_else(|| {
+        let column = condition.columns().into_iter().exactly_one().ok().map(|at| &*table.fields[at].name);
+        let stem = [split_name(&table.name).1].into_iter().chain(column).chain(["check"]).join("_");
+        let mut candidates = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
+        candidates.find(|name| !table.checks.contains_key(name)).expect("the candidates never end")
+    });
+    if table.checks.len() == MAX_CHECKS {
+        return Err(invalid(format!("a table can have at most {MAX_CHECKS} CHECK constraints")));
     }
-    let several = |_| invalid(format!("multiple primary keys for table \"{}\" are not allowed", table.name));
-    table.key = names::columns_of(table, &keys.into_iter().at_most_one().map_err(several)?.unwrap_or_default())?;
+    match table.checks.insert(name.clone(), condition.stored(check.expr.to_string())?) {
+        Some(_) => Err(Error::new(Code::DuplicateObject, format!("constraint \"{name}\" already exists"))),
+        None => Ok(()),
+    }
+}
+
+fn set_key(table: &mut Table, columns: &[String]) -> Result<()> {
+    if !table.key.is_empty() {
+        return Err(invalid(format!("multiple primary keys for table \"{}\" are not allowed", table.name)));
+    }
+    table.key = names::columns_of(table, columns)?;
     for &column in &table.key {
         let Field { name, ty, nullable } = &mut table.fields[column];
         *nullable = false;
-        if !is_canonical(*ty) {
+        if !is_canonical(*ty) || *ty == Type::Json {
             return Err(invalid(format!("column \"{name}\" of type {ty} cannot be part of a primary key"))
                 .with_detail("Keys are matched as they are stored, and this type stores equal values in several ways.")
                 .with_hint("Use an integer, or a numeric with a fixed scale, such as numeric(18, 2)."));
@@ -70,18 +139,24 @@ fn set_key(table: &mut Table, syntax: &ast::CreateTable) -> Result<()> {
     Ok(())
 }
 
-fn unenforced(constraint: &impl std::fmt::Display) -> deltaflow_model::Error {
-    unsupported(constraint).with_hint("A column can be NOT NULL, and a table can have a PRIMARY KEY.")
+fn unenforced(constraint: &impl std::fmt::Display) -> Error {
+    unsupported(constraint).with_hint("Leave it out. The constraints are NOT NULL, CHECK and PRIMARY KEY.")
 }
 
 fn refuse_other_clauses(syntax: &ast::CreateTable) -> Result<()> {
-    if syntax.query.is_some() {
-        return Err(unsupported("CREATE TABLE ... AS").with_hint("Use CREATE MATERIALIZED VIEW, which stays current."));
-    }
     let understood = CreateTableBuilder::new(syntax.name.clone())
         .if_not_exists(syntax.if_not_exists)
+        .query(syntax.query.clone())
+        .unlogged(syntax.unlogged)
         .columns(syntax.columns.clone())
         .constraints(syntax.constraints.clone())
         .table_options(syntax.table_options.clone());
-    refuse_any(&[(syntax.temporary, "a temporary table"), (understood.build() != *syntax, "this form of CREATE TABLE")])
+    refuse_any(&[
+        (
+            syntax.query.is_some() && !(syntax.columns.is_empty() && syntax.constraints.is_empty()),
+            "a list of columns in CREATE TABLE ... AS",
+        ),
+        (syntax.temporary, "a temporary table"),
+        (understood.build() != *syntax, "this form of CREATE TABLE"),
+    ])
 }

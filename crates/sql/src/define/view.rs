@@ -1,9 +1,9 @@
 //! `CREATE VIEW` and `CREATE MATERIALIZED VIEW`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Item, View};
+use deltaflow_catalog::{Catalog, Item, NameResolution, View};
 use deltaflow_model::{Code, Error, Result, ViewId};
 use deltaflow_plan::{check_cost, check_heights};
 use sqlparser::ast;
@@ -28,7 +28,7 @@ pub(crate) fn create_view(catalog: &Catalog, statement: &ast::CreateView, is_fin
         }
         outcome => outcome,
     };
-    match catalog.get(&names::relation(&statement.name)?).filter(|_| statement.or_replace) {
+    match catalog.get(&names::new_name(catalog, &statement.name)?).filter(|_| statement.or_replace) {
         Some(Item::View(old)) if old.materialized == statement.materialized => {
             Ok(Statement::Define { tag, edits: replace(catalog, view(old.name.clone())?)? })
         }
@@ -39,20 +39,21 @@ pub(crate) fn create_view(catalog: &Catalog, statement: &ast::CreateView, is_fin
     }
 }
 
-/// Binds a view's query, and also returns the names of the tables and views that it mentions.
+/// Binds a view's query, and also returns the full name of each table and view by the name that it is mentioned by.
 pub(super) fn bind_query(
     catalog: &Catalog,
     statement: &ast::CreateView,
     is_final: bool,
-) -> Result<(Query, BTreeSet<String>)> {
+) -> Result<(Query, BTreeMap<Vec<String>, String>)> {
     let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
     let query = if is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
-    Ok((query, binder.dependencies))
+    Ok((query, binder.mentions))
 }
 
 pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateView, is_final: bool) -> Result<View> {
-    let (Query { relation, mut fields, order, .. }, dependencies) = bind_query(catalog, statement, is_final)?;
+    let (Query { relation, mut fields, order, .. }, relations) = bind_query(catalog, statement, is_final)?;
+    let dependencies: BTreeSet<String> = relations.values().cloned().collect();
     if statement.columns.len() > fields.len() {
         return Err(syntax("CREATE VIEW specifies more column names than columns"));
     }
@@ -75,5 +76,6 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateVi
         order,
         table_widths: tables.map(|table| (table.id, table.fields.len())).collect(),
         dependencies,
+        resolution: NameResolution { relations, ..catalog.resolution().clone() },
     })
 }

@@ -29,8 +29,10 @@ pub(crate) struct GrantSyntax {
 #[derive(Debug)]
 pub(crate) enum Targets {
     Named(Vec<ObjectName>),
-    AllTables,
-    AllMaterializedViews,
+    /// `ALL TABLES`, in the listed schemas or else in all.
+    AllTables(Vec<String>),
+    /// `ALL MATERIALIZED VIEWS`, likewise.
+    AllMaterializedViews(Vec<String>),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -104,16 +106,19 @@ fn grant(parser: &mut Parser<'_>, preposition: &str) -> Result<GrantSyntax, Pars
     let privileges = (!is_all).then(|| parser.parse_comma_separated(privilege)).transpose()?;
     expect(parser, "on")?;
     let on = if take_words(parser, &["all", "tables"]) {
-        Targets::AllTables
+        Targets::AllTables(schemas(parser)?)
     } else if take_words(parser, &["all", "materialized", "views"]) {
-        Targets::AllMaterializedViews
+        Targets::AllMaterializedViews(schemas(parser)?)
     } else {
         take_words(parser, &["table"]);
         Targets::Named(parser.parse_comma_separated(|parser| parser.parse_object_name(false))?)
     };
-    take_words(parser, &["in", "schema", names::SCHEMA]);
     expect(parser, preposition)?;
     Ok(GrantSyntax { privileges, on, roles: parser.parse_comma_separated(name)? })
+}
+
+fn schemas(parser: &mut Parser<'_>) -> Result<Vec<String>, ParserError> {
+    if take_words(parser, &["in", "schema"]) { parser.parse_comma_separated(name) } else { Ok(Vec::new()) }
 }
 
 fn create_tokens(parser: &mut Parser<'_>, or_replace: bool) -> Result<AccessSyntax, ParserError> {

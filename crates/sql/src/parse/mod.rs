@@ -7,6 +7,7 @@ mod access;
 mod connector;
 mod copy;
 mod dialect;
+mod objects;
 mod respell;
 mod session;
 mod stack;
@@ -24,6 +25,7 @@ pub(crate) use self::access::{AccessSyntax, GrantSyntax, Limit, Targets};
 pub(crate) use self::connector::{Action, ConnectorOptionValue, ConnectorStatement, ExternalSystem};
 pub(crate) use self::copy::{CopySyntax, Subject};
 use self::dialect::{MeteredDialect, TOKEN_UNITS, text_bytes};
+pub(crate) use self::objects::{DropList, NameChange, ObjectSyntax};
 use self::stack::StackSize;
 use crate::errors::too_deep;
 use crate::{Control, budget};
@@ -60,6 +62,7 @@ pub(crate) enum Syntax {
         verbose: bool,
         analyze: bool,
     },
+    Object(ObjectSyntax),
     Access(AccessSyntax),
     Connector(ConnectorStatement),
     ListConnectors(ConnectorKind),
@@ -136,6 +139,22 @@ impl Parsed {
         self.stack.run(|| budget::for_binding(self.text_bytes + parameter_bytes, || bind(&self.syntax)))
     }
 
+    /// If the statement defines a table that starts with rows, the query for those rows. That is so for `CREATE TABLE
+    /// AS`, and for an `ALTER TABLE` that adds a constraint. The query must be run before the definition takes effect.
+    pub fn initial_rows(&self) -> Result<Option<Self>> {
+        let Syntax::Standard(statement) = &self.syntax else { return Ok(None) };
+        match &**statement {
+            ast::Statement::CreateTable(ast::CreateTable { query: Some(query), .. }) => {
+                let syntax = self.stack.run(|| Syntax::Standard(Box::new(ast::Statement::Query(query.clone()))));
+                Ok(Some(Self { syntax, ..*self }))
+            }
+            ast::Statement::AlterTable(alter) if alter.operations.iter().any(crate::define::checks_rows) => {
+                Ok(parse(&format!("SELECT * FROM {} FOR SHARE", alter.name))?.pop())
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Whether the statement binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
     pub fn is_subscription(&self) -> bool {
         matches!(self.syntax, Syntax::Subscribe { .. })
@@ -178,6 +197,9 @@ fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
 fn syntax_of(tokens: Vec<TokenWithSpan>, is_final: bool) -> Result<Syntax> {
     let dialect = MeteredDialect::new(&tokens);
     let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    if let Some(syntax) = objects::parse(&mut parser).map_err(syntax_error)? {
+        return parser.expect_token(&Token::EOF).map(|_| Syntax::Object(syntax)).map_err(syntax_error);
+    }
     unsupported::check_variant(&parser)?;
     let syntax = match own_statement(&mut parser).map_err(syntax_error)? {
         Some(syntax) => syntax,

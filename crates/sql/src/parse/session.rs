@@ -6,7 +6,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Word};
 
 use super::take_words;
-use crate::{Control, names};
+use crate::{Control, names, system};
 
 /// Parses a statement about the session. Returns `None`, and consumes nothing, if the statement is of another kind.
 pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserError> {
@@ -50,7 +50,8 @@ fn set(parser: &mut Parser<'_>) -> Result<Control, ParserError> {
     } else {
         let name = setting(parser)?;
         take_any(parser, &["to", "="]);
-        (name, (!take_words(parser, &["default"])).then(|| remaining_text(parser)))
+        let value = (!take_words(parser, &["default"])).then(|| remaining_text(parser, name == "search_path"));
+        (name, value)
     };
     let name = if is_default { "default_" } else { "" }.to_owned() + &name;
     let local = local || name.starts_with("transaction_");
@@ -82,13 +83,17 @@ fn setting(parser: &mut Parser<'_>) -> Result<String, ParserError> {
     }
 }
 
-fn remaining_text(parser: &mut Parser<'_>) -> String {
+/// The value of a setting. If it `is_of_names`, those that were quoted keep their case by being quoted in the text.
+fn remaining_text(parser: &mut Parser<'_>, is_of_names: bool) -> String {
     let mut text = String::new();
     loop {
         match parser.next_token().token {
             Token::EOF => return text.trim_end().into(),
             Token::Comma => text.replace_range(text.trim_end().len().., ", "),
             Token::Minus => text.push('-'),
+            Token::SingleQuotedString(value) | Token::Word(Word { value, quote_style: Some(_), .. }) if is_of_names => {
+                text += &system::quoted(&value);
+            }
             Token::SingleQuotedString(value) | Token::Word(Word { value, .. }) => text += &(value + " "),
             other => text += &format!("{other} "),
         }

@@ -8,7 +8,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::is_word;
-use crate::errors::{syntax, unsupported};
+use crate::errors::{no_sequences, syntax, unsupported};
 
 /// The first words of the statements that `sqlparser` reads for us, other than definitions.
 const QUERIES_AND_WRITES: &str = "( select with values insert update delete";
@@ -32,10 +32,6 @@ pub(super) fn check_kind(parser: &Parser<'_>) -> Result<()> {
     };
     if is_among(0, QUERIES_AND_WRITES) {
         return Ok(());
-    }
-    if is_among(0, "refresh") {
-        return not_supported(0)
-            .map_err(|error| error.with_hint("Leave it out: materialized views are always current."));
     }
     if is_among(0, OTHER_COMMANDS) {
         return not_supported(0);
@@ -66,6 +62,10 @@ pub(super) fn check_variant(parser: &Parser<'_>) -> Result<()> {
     let names_our_action = || (4..11).any(|at| is(at, "suspend") || is(at, "resume") || is(at, "replan"));
     if is(0, "show") && is(1, "create") {
         Err(unsupported("SHOW CREATE").with_hint("Read the definition from pg_views or pg_matviews."))
+    } else if is(0, "alter") && (3..10).any(|at| is(at, "owner") && is(at + 1, "to")) {
+        Err(unsupported("OWNER TO").with_hint("Administrators own everything. Give pg_dump the option --no-owner."))
+    } else if is(1, "sequence") && (is(0, "create") || is(0, "alter")) {
+        Err(no_sequences())
     } else if is(0, "alter") && is(1, "materialized") && !names_our_action() {
         Err(unsupported("this form of ALTER MATERIALIZED VIEW").with_hint("Use CREATE OR REPLACE to change a view."))
     } else {

@@ -12,14 +12,18 @@ CREATE FUNCTION regtype_out(oid) RETURN coalesce((SELECT max(spelled) FROM pg_df
 CREATE FUNCTION regnamespace_in(text) RETURN (SELECT max(oid) FROM pg_df_namespaces WHERE name = $1);
 CREATE FUNCTION regnamespace_out(oid) RETURN coalesce((SELECT max(name) FROM pg_df_namespaces WHERE oid = $1), $1::text);
 
-CREATE FUNCTION format_type(oid, int4) RETURN regtype_out($1) || CASE
-  WHEN $2 >= 4 AND $1 = 'varchar'::regtype THEN format('(%s)', $2 - 4)
-  WHEN $2 >= 4 AND $1 = 'numeric'::regtype THEN format('(%s,%s)', ($2 - 4) >> 16, ($2 - 4) & 65535)
-  ELSE '' END;
+-- The modifier goes after the first word of the name of a time, and otherwise at the end or before an array's brackets.
+CREATE FUNCTION format_type(oid, int4) RETURN CASE
+  WHEN $2 >= 0 AND $1 IN ('time'::regtype::oid, 'timestamp'::regtype::oid, 'timestamptz'::regtype::oid)
+    THEN replace(regtype_out($1), ' with', format('(%s) with', $2))
+  WHEN $2 >= 4 AND $1 IN ('numeric'::regtype::oid, 'numeric[]'::regtype::oid)
+    THEN replace(regtype_out($1), 'numeric', format('numeric(%s,%s)', ($2 - 4) >> 16, ($2 - 4) & 65535))
+  WHEN $2 >= 4 THEN regexp_replace(regtype_out($1), '^character( varying)?', format('\&(%s)', $2 - 4))
+  ELSE regtype_out($1) END;
 
-CREATE FUNCTION current_schemas(bool) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
-CREATE FUNCTION pg_table_is_visible(oid) RETURN
-  (SELECT bool_or(namespace <> 'information_schema'::regnamespace) FROM pg_df_classes WHERE oid = $1);
+CREATE FUNCTION current_schemas(bool) RETURN CASE WHEN $1 THEN ARRAY['pg_catalog'] END
+  || ARRAY(SELECT name FROM pg_df_namespaces WHERE searched IS NOT NULL ORDER BY searched);
+CREATE FUNCTION pg_table_is_visible(oid) RETURN (SELECT bool_or(is_visible) FROM pg_df_classes WHERE oid = $1);
 CREATE FUNCTION pg_type_is_visible(oid) RETURN $1 > 0;
 CREATE FUNCTION pg_function_is_visible(oid) RETURN $1 > 0;
 CREATE FUNCTION pg_collation_is_visible(oid) RETURN $1 > 0;
@@ -30,15 +34,23 @@ CREATE FUNCTION pg_relation_is_publishable(oid) RETURN false;
 
 CREATE FUNCTION pg_get_viewdef(oid) RETURN (SELECT max(query) FROM pg_df_classes WHERE oid = $1);
 CREATE FUNCTION pg_get_viewdef(oid, bool) RETURN pg_get_viewdef($1);
-CREATE FUNCTION pg_get_constraintdef(oid) RETURN
-  (SELECT 'PRIMARY KEY (' || max(spelled_columns) || ')' FROM pg_df_keys WHERE constraint_oid = $1);
+CREATE FUNCTION pg_get_constraintdef(oid) RETURN coalesce(
+  (SELECT 'PRIMARY KEY (' || max(spelled_columns) || ')' FROM pg_df_keys WHERE constraint_oid = $1),
+  (SELECT 'CHECK (' || max(condition) || ')' FROM pg_df_checks WHERE oid = $1));
 CREATE FUNCTION pg_get_constraintdef(oid, bool) RETURN pg_get_constraintdef($1);
 CREATE FUNCTION pg_get_indexdef(oid) RETURN (
-  SELECT max(format('CREATE UNIQUE INDEX %s ON public.%s USING btree (%s)', spelled, spelled_table, spelled_columns))
+  SELECT max(format('CREATE UNIQUE INDEX %s ON %s USING btree (%s)', spelled, spelled_table, spelled_columns))
   FROM pg_df_keys WHERE index_oid = $1);
 CREATE FUNCTION pg_get_indexdef(oid, int4, bool) RETURN CASE $2
   WHEN 0 THEN pg_get_indexdef($1)
   ELSE (SELECT max(spelled) FROM pg_df_columns WHERE class = $1 AND position = $2) END;
+
+CREATE FUNCTION pg_get_expr(text, oid) RETURN $1;
+CREATE FUNCTION pg_get_expr(text, oid, bool) RETURN $1;
+CREATE FUNCTION col_description(oid, int4) RETURN
+  (SELECT max(description) FROM pg_description WHERE objoid = $1 AND objsubid = $2);
+CREATE FUNCTION obj_description(oid) RETURN col_description($1, 0);
+CREATE FUNCTION obj_description(oid, text) RETURN col_description($1, 0);
 
 CREATE FUNCTION pg_size_pretty(int8) RETURN CASE
   WHEN abs($1) < 10240 THEN $1 || ' bytes'
@@ -54,12 +66,7 @@ CREATE FUNCTION pg_total_relation_size(oid) RETURN NULL::int8;
 
 -- These functions describe features that DeltaFlow lacks.
 
-CREATE FUNCTION obj_description(oid) RETURN NULL::text;
-CREATE FUNCTION obj_description(oid, text) RETURN NULL::text;
 CREATE FUNCTION shobj_description(oid, text) RETURN NULL::text;
-CREATE FUNCTION col_description(oid, int4) RETURN NULL::text;
-CREATE FUNCTION pg_get_expr(text, oid) RETURN $1;
-CREATE FUNCTION pg_get_expr(text, oid, bool) RETURN $1;
 CREATE FUNCTION pg_get_function_arguments(oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_function_result(oid) RETURN NULL::text;
 CREATE FUNCTION pg_get_ruledef(oid, bool) RETURN NULL::text;

@@ -24,7 +24,7 @@ pub(crate) fn keywords() -> Query {
 }
 
 /// The name as SQL must spell it.
-pub(super) fn quoted(name: &str) -> String {
+pub(crate) fn quoted(name: &str) -> String {
     let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
         && !name.starts_with(|first: char| first.is_ascii_digit())
         && !RESERVED.split(' ').contains(&name);

@@ -12,11 +12,11 @@ mod rows;
 
 use std::sync::LazyLock;
 
-use deltaflow_catalog::Catalog;
+use deltaflow_catalog::{Catalog, split_name};
 use deltaflow_model::{Field, Type};
 use deltaflow_scalar::postgres;
 use itertools::Itertools;
-pub(crate) use keywords::keywords;
+pub(crate) use keywords::{keywords, quoted};
 pub(crate) use rows::table;
 use sqlparser::ast;
 
@@ -77,28 +77,26 @@ pub(crate) fn function(name: &str, arguments: usize) -> Option<&'static SystemFu
 
 pub(crate) fn find_relation(catalog: &Catalog, text: &str) -> Option<i64> {
     let path = names::parts(&phrase(text, |parser| parser.parse_object_name(false))?);
-    let (schema, name) = match relation(&path) {
-        Some(relation) => (relation.schema, &*relation.name),
-        None => (names::SCHEMA, names::unqualified(&path).ok()?),
-    };
+    let full_name = names::relation_at(catalog, &path).unwrap_or_default();
+    let (schema, name) = relation(&path).map_or(split_name(&full_name), |relation| (relation.schema, &*relation.name));
     rows::classes(catalog).into_iter().find(|class| class.schema == schema && class.name == name).map(|class| class.oid)
 }
 
-pub(crate) fn find_type(_: &Catalog, text: &str) -> Option<i64> {
-    let ty = types::of_value(&phrase(text, |parser| parser.parse_data_type())?).ok()?;
+pub(crate) fn find_type(catalog: &Catalog, text: &str) -> Option<i64> {
+    let ty = types::of_value(catalog, &phrase(text, |parser| parser.parse_data_type())?).ok()?;
     Some(postgres::about(ty).oid.into())
 }
 
-pub(crate) fn find_schema(_: &Catalog, text: &str) -> Option<i64> {
+pub(crate) fn find_schema(catalog: &Catalog, text: &str) -> Option<i64> {
     let name = names::folded(&phrase(text, |parser| parser.parse_identifier())?);
-    rows::NAMESPACES.into_iter().find(|(_, known)| *known == name).map(|(oid, _)| oid)
+    rows::schema_oid(catalog, &name)
 }
 
 impl System {
     fn read() -> Self {
         const OURS: &str = "the system catalog is well written";
         let mut system = Self::default();
-        let type_of = |name: &_| types::of_value(name).expect(OURS);
+        let type_of = |name: &_| types::of_value(&Catalog::default(), name).expect(OURS);
         for statement in SOURCES.into_iter().flat_map(|source| parse_trusted(source).expect(OURS)) {
             match statement {
                 ast::Statement::CreateTable(table) => {

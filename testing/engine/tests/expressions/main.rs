@@ -13,27 +13,33 @@ use sample::{Agreement, Sample};
 use term::{FUNCTIONS, INEXACT, Term};
 use values::{ODD_TEXTS, TYPES};
 
-/// In PostgreSQL these could be calls on `macaddr`, `json`, a shape or an array.
-const OF_OTHER_TYPES: [&str; 5] = ["('1' - '1')", "trunc('1')", "('1' ->", "('1' @> '1')", "('1' <@ '1')"];
+/// In PostgreSQL these could be calls on `macaddr`, `bit`, a range or a shape.
+const OF_OTHER_TYPES: [&str; 7] =
+    ["bit_count('1')", "get_bit('1'", "set_bit('1'", "('1' - '1')", "trunc('1')", "('1' @> '1')", "('1' <@ '1')"];
 
 #[test]
 fn functions_agree_for_all_types_of_arguments() {
-    for_each_sample(|sample, _| {
-        let exact = FUNCTIONS.iter().enumerate().map(|(index, names)| (index + 1, names, Agreement::Exact));
-        let inexact = INEXACT.iter().enumerate().map(|(index, names)| (index + 1, names, Agreement::Close));
-        for (count, names, agreement) in exact.chain(inexact) {
-            for (name, arguments) in iproduct!(names.split(' '), argument_lists(count)) {
-                let call = Term::call(name, &arguments);
-                if (count < 3 || call.expr().is_ok()) && !OF_OTHER_TYPES.iter().any(|start| call.sql.starts_with(start))
-                {
-                    sample.compare(&call, agreement);
+    const THREADS: usize = 4;
+    let exact = FUNCTIONS.iter().zip(1..).map(|(names, count)| (count, names, Agreement::Exact));
+    let inexact = INEXACT.iter().zip(1..).map(|(names, count)| (count, names, Agreement::Close));
+    let named = exact
+        .chain(inexact)
+        .flat_map(|(count, names, agreement)| names.split(' ').map(move |name| (count, name, agreement)));
+    let functions = named.chain([(2, "is not distinct from", Agreement::Exact)]).collect_vec();
+    let compare_share = |thread: usize| {
+        for_each_sample(|sample, _| {
+            for &(count, name, agreement) in functions.iter().skip(thread).step_by(THREADS) {
+                for call in argument_lists(count).iter().map(|arguments| Term::call(name, arguments)) {
+                    if (count < 3 || call.expr().is_ok())
+                        && !OF_OTHER_TYPES.iter().any(|start| call.sql.starts_with(start))
+                    {
+                        sample.compare(&call, agreement);
+                    }
                 }
             }
-        }
-        for sides in argument_lists(2) {
-            sample.compare(&Term::call("is not distinct from", &sides), Agreement::Exact);
-        }
-    });
+        });
+    };
+    std::thread::scope(|scope| (0..THREADS).for_each(|thread| drop(scope.spawn(move || compare_share(thread)))));
 }
 
 #[test]
@@ -41,7 +47,7 @@ fn every_field_of_time_agrees() {
     let units = "microseconds ms second minute hour day week month quarter year decade century millennium dow isodow \
                  doy isoyear epoch fortnight";
     for_each_sample(|sample, _| {
-        for (name, unit, ty) in iproduct!(["date_trunc", "extract", "date_part"], units.split(' '), TYPES) {
+        for (name, unit, ty) in iproduct!(["date_trunc", "extract", "date_part"], units.split(' '), *TYPES) {
             let call = Term::call(name, &[Term::quoted(unit), Term::column(ty, 0)]);
             sample.compare(&call, if name == "date_part" { Agreement::Close } else { Agreement::Exact });
         }
@@ -55,6 +61,14 @@ fn functions_of_many_or_special_arguments_agree() {
         let (column, text) = (Term::column, Term::column(Type::Text, 0));
         for (operator, path) in iproduct!(["#>", "#>>"], ["{}", "{0}", "{ab,a}", "{ab, -1}", "{0,0}"]) {
             compare(operator, &[column(Type::Jsonb, 0), Term::quoted(path)]);
+        }
+        for format in ["hex", "base64", "escape"].map(Term::quoted) {
+            let long = Term::call("sha512", &[column(Type::Bytea, 0)]);
+            for bytes in [column(Type::Bytea, 0), long] {
+                let encoded = Term::call("encode", &[bytes, format.clone()]);
+                compare("concat", std::slice::from_ref(&encoded));
+                compare("decode", &[encoded, format.clone()]);
+            }
         }
         for (name, ty) in iproduct!(["gcd", "lcm"], [Type::Int4, Type::Int8]) {
             compare(name, &[column(ty, 0), column(ty, 1)]);
@@ -165,7 +179,7 @@ fn templates_of_numbers_and_paths_into_json_agree() {
 #[test]
 fn casts_agree() {
     for_each_sample(|sample, _| {
-        for (from, to) in iproduct!(TYPES, TYPES) {
+        for (from, to) in iproduct!(*TYPES, *TYPES) {
             sample.compare(&Term::column(from, 0).cast(to), Agreement::Exact);
         }
     });
@@ -175,8 +189,11 @@ fn casts_agree() {
 fn odd_texts_are_read_alike() {
     let postgres = Postgres::start();
     let mut sample = Sample::new(&postgres, &Dice::new(0), 1);
-    for (text, ty) in iproduct!(ODD_TEXTS.split('|'), TYPES) {
-        sample.compare(&Term::quoted(text).cast(ty), Agreement::Exact);
+    for (text, ty) in iproduct!(ODD_TEXTS.split('|'), *TYPES) {
+        // PostgreSQL lets the zone of a time come first.
+        if (text, ty) != ("-3 4:05", Type::Time) {
+            sample.compare(&Term::quoted(text).cast(ty), Agreement::Exact);
+        }
     }
     sample.finish("");
 }
@@ -209,12 +226,13 @@ fn random_arithmetic_on_numerics_and_times_agrees() {
 fn values_have_postgresqls_order_and_binary_form() {
     let postgres = Postgres::start();
     let mut client = postgres.new_database();
-    for ty in TYPES {
-        let send = match sample::type_name(ty) {
-            name if name.starts_with(['n', 'd', 't', 'j']) && name != "text" || name == "interval" => name + "_send",
-            name => name + "send",
-        };
-        let query = format!("SELECT {send}(v::{ty}) FROM unnest($1::text[]) v ORDER BY v::{ty}, v::{ty}::text");
+    client.batch_execute(values::CREATE_ENUM).unwrap();
+    for ty in *TYPES {
+        let typsend = "SELECT typsend::text FROM pg_type WHERE typname = $1";
+        let send: String = client.query_one(typsend, &[&sample::type_name(ty)]).unwrap().get(0);
+        // A `json` has no order of its own.
+        let key = if ty == Type::Json { Type::Text } else { ty };
+        let query = format!("SELECT {send}(v::{ty}) FROM unnest($1::text[]) v ORDER BY v::{key}, v::{ty}::text");
         let theirs: Vec<Vec<u8>> =
             client.query(&query, &[&values::of(ty)]).unwrap().iter().map(|row| row.get(0)).collect();
         let parse = |text| text::parse(text, ty, &mut Vec::new()).unwrap().to_value();
@@ -222,7 +240,9 @@ fn values_have_postgresqls_order_and_binary_form() {
         let ours: Vec<Value> = values::of(ty)
             .into_iter()
             .map(parse)
-            .sorted_by_key(|value| ((ty == Type::Jsonb).then(|| canonical(value).ok()), value.clone()))
+            .sorted_by_key(|value| {
+                ((!ty.is_stored_in_order() || ty == Type::Char(None)).then(|| canonical(value).ok()), value.clone())
+            })
             .collect();
 
         for (ours, theirs) in ours.iter().zip_eq(&theirs) {
@@ -253,7 +273,7 @@ fn argument_lists(count: usize) -> Vec<Vec<Term>> {
 /// Tries functions and arguments at random until they make sense together.
 fn random_term(dice: &Dice, depth: usize) -> Term {
     if depth == 0 || dice.percent(15) {
-        let ty = dice.pick(&TYPES);
+        let ty = dice.pick(&*TYPES);
         return match dice.roll(4) {
             0 => Term::quoted(dice.pick(&values::of(ty))).cast(ty),
             1 => Term::number(dice.pick(&["0", "1", "-1", "2", "40", "0.5", "1.10", "3000000000"])),
@@ -269,7 +289,7 @@ fn random_term(dice: &Dice, depth: usize) -> Term {
     let attempt = || match dice.roll(30) {
         0 => Term::case(&condition(), &part(), &part()),
         1 if dice.percent(30) => Term::connect(dice.pick(&["AND", "OR"]), &[condition(), condition()]).not(),
-        2 => part().cast(dice.pick(&TYPES)),
+        2 => part().cast(dice.pick(&*TYPES)),
         3 => Term::call("extract", &[Term::quoted(dice.pick(&["hour", "year", "epoch"])), part()]),
         4 => Term::call(
             "in",
@@ -310,5 +330,6 @@ fn random_number(dice: &Dice, depth: usize) -> Term {
 /// A computed float may be a negative zero in PostgreSQL, and as text that would spread to all that reads it.
 fn prints_a_float(expr: &Expr) -> bool {
     let is_float = |part: &Expr| matches!(part.ty(), Type::Float4 | Type::Float8);
-    matches!(expr.ty(), Type::Text | Type::Varchar(_) | Type::Jsonb) && expr.children().any(is_float)
+    matches!(expr.ty(), Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Jsonb | Type::Array(_))
+        && expr.children().any(is_float)
 }

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use postgres::Client;
 
 use crate::term::Term;
-use crate::values::{self, TYPES};
+use crate::values::{self, CREATE_ENUM, TYPES};
 
 /// Gives an expression's text for each row, or `!` and the SQLSTATE of the row's error.
 const EACH_ROW: &str = "
@@ -51,8 +51,10 @@ impl Sample {
         let quoted = |text: &Option<&str>| text.map_or("NULL".into(), |text| format!("'{text}'"));
         let tuples = texts.iter().enumerate().map(|(id, row)| format!("({id}, {})", row.iter().map(quoted).join(", ")));
         let mut client = postgres.new_database();
-        let script =
-            format!("CREATE TEMP TABLE sample (id int, {columns}); INSERT INTO sample VALUES {}", tuples.format(", "));
+        let script = format!(
+            "{CREATE_ENUM}; CREATE TEMP TABLE sample (id int, {columns}); INSERT INTO sample VALUES {}",
+            tuples.format(", ")
+        );
         client.batch_execute(&format!("{script}; {EACH_ROW}")).expect("PostgreSQL takes the sample");
 
         let value = |(text, &ty): (&Option<&str>, &Type)| {
@@ -198,6 +200,8 @@ fn agree(ours: &Result<String, Error>, theirs: &str, ty: Type, agreement: Agreem
         {
             true
         }
+        // It takes any word with a dot in it for the name of a time zone.
+        (Err(error), Some("22023")) if error.code == Code::InvalidDatetime => true,
         // PostgreSQL has a few more states for arguments that are out of bounds.
         (Err(error), Some(state)) => {
             error.code.sqlstate() == state
@@ -249,8 +253,6 @@ fn fits(value: ValueRef<'_>, ty: Type) -> bool {
 
 /// As in `pg_type`.
 pub(crate) fn type_name(ty: Type) -> String {
-    if let Type::Array(_) = ty {
-        return format!("_{}", type_name(ty.element().expect("it is an array")));
-    }
-    format!("{ty:?}").to_lowercase().split('(').next().unwrap_or_default().to_owned()
+    let prefix = if ty.element().is_some() { "_" } else { "" };
+    format!("{prefix}{}", deltaflow_scalar::postgres::about(ty.element().unwrap_or(ty)).name)
 }

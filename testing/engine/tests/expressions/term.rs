@@ -10,11 +10,15 @@ use crate::values::TYPES;
 pub(crate) const FUNCTIONS: [&str; 3] = [
     "- + ~ abs sign round trunc ceil floor sqrt scale trim_scale length octet_length lower upper initcap reverse ascii \
      chr btrim ltrim rtrim to_timestamp justify_hours justify_days justify_interval jsonb_strip_nulls concat md5 to_hex bit_length \
-     to_jsonb jsonb_typeof jsonb_array_length jsonb_build_array",
+     to_jsonb jsonb_typeof jsonb_array_length jsonb_build_array to_json json_typeof json_array_length json_build_array \
+     json_strip_nulls jsonb_pretty sha224 sha512 bit_count cardinality array_ndims array_dims enum_range enum_last",
     "+ - * / % & | # << >> || = <> < <= > >= ~ !~* like ilike in nullif coalesce greatest least round trunc div left \
      right strpos starts_with btrim ltrim rtrim lpad repeat substr concat age to_char -> ->> @> <@ ? \
-     jsonb_build_object jsonb_extract_path_text substring regexp_like string_to_array regexp_match regexp_substr regexp_count regexp_split_to_array",
-    "in coalesce greatest substr split_part lpad rpad replace translate concat_ws date_bin make_date overlay regexp_replace",
+     jsonb_build_object jsonb_extract_path_text substring regexp_like string_to_array regexp_match regexp_substr regexp_count \
+     regexp_split_to_array json_build_object && #- get_byte get_bit array_append array_prepend array_position array_positions \
+     array_remove array_to_string trim_array",
+    "in coalesce greatest substr split_part lpad rpad replace translate concat_ws date_bin make_date overlay \
+     regexp_replace make_time set_byte set_bit array_replace array_to_string string_to_array jsonb_insert",
 ];
 
 /// Those whose last digit depends on whose library computes them.
@@ -50,7 +54,7 @@ impl Term {
     }
 
     pub(crate) fn cast(&self, to: Type) -> Self {
-        let unconstrained = if let Type::Varchar(_) = to { Type::Text } else { to };
+        let unconstrained = if let Type::Varchar(_) | Type::Char(_) = to { Type::Text } else { to };
         let cast = self.as_type(unconstrained).and_then(|expr| expr.cast(to, Coercion::Explicit));
         Self::typed(format!("CAST({} AS {to})", self.sql), cast)
     }

@@ -1,29 +1,69 @@
 //! Awkward values of every type, as text.
 
-use deltaflow_model::Type;
+use std::sync::LazyLock;
 
-pub(crate) const TYPES: [Type; 15] = [
-    Type::Bool,
-    Type::Int2,
-    Type::Int4,
-    Type::Int8,
-    Type::Float4,
-    Type::Float8,
-    Type::Numeric(None),
-    Type::Numeric(Some((6, 2))),
-    Type::Text,
-    Type::Varchar(Some(3)),
-    Type::Date,
-    Type::Timestamp,
-    Type::TimestampTz,
-    Type::Interval,
-    Type::Jsonb,
-];
+use deltaflow_model::{Element, EnumType, Type};
+
+/// Defines the enum among [`TYPES`] in PostgreSQL.
+pub(crate) const CREATE_ENUM: &str = "CREATE TYPE mood AS ENUM ('sad', '1', 'a b', '', 'happy')";
+
+pub(crate) static TYPES: LazyLock<[Type; 26]> = LazyLock::new(|| {
+    [
+        Type::Bool,
+        Type::Int2,
+        Type::Int4,
+        Type::Int8,
+        Type::Float4,
+        Type::Float8,
+        Type::Numeric(None),
+        Type::Numeric(Some((6, 2))),
+        Type::Text,
+        Type::Varchar(Some(3)),
+        Type::Date,
+        Type::Timestamp,
+        Type::TimestampTz,
+        Type::Interval,
+        Type::Jsonb,
+        Type::Json,
+        Type::Uuid,
+        Type::Bytea,
+        Type::Time,
+        Type::Char(Some(3)),
+        Type::Char(None),
+        Type::Enum(mood()),
+        Type::Array(Element::Int4),
+        Type::Array(Element::Text),
+        Type::Array(Element::Numeric(None)),
+        Type::Array(Element::Bytea),
+    ]
+});
+
+/// The enum, with one of its labels added afterwards.
+fn mood() -> &'static EnumType {
+    let first = EnumType::define(0, "mood", &["sad", "1", "", "happy"].map(String::from));
+    first.and_then(|first| first.with_label(2, "a b")).expect("the labels are valid")
+}
 
 /// Values that `ty` holds.
 pub(crate) fn of(ty: Type) -> Vec<&'static str> {
     let list = match ty {
-        Type::Array(_) | Type::Int2Vector => unreachable!("no table holds an array"),
+        Type::Array(Element::Int4) => "{}|{1}|{1,2}|{2,1}|{ 1 , 2 , 3 }|{NULL}|{1,NULL,1}|{-1,2147483647}|{0,0,3,5}",
+        Type::Array(Element::Text) => r#"{}|{a}|{""}|{a,b}|{ab}|{ab,a}|{0}|{"a b",NULL,"NULL"}|{"\"\\",é}|{12,1}"#,
+        Type::Array(Element::Numeric(_)) => "{}|{1}|{1.0}|{1.00,2}|{1,1.5}|{0}|{-2.5,NULL}|{10000,0.0001}",
+        Type::Array(Element::Bytea) => r#"{}|{a}|{""}|{"\\x00"}|{"\\x0001",a}|{"\\x00",NULL}|{"\\x6100"}|{a,""}"#,
+        Type::Array(_) | Type::Int2Vector => unreachable!("{ty} is not sampled"),
+        Type::Uuid => {
+            "00000000-0000-0000-0000-000000000000|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|A0EEBC999C0B4EF8BB6D6BB9BD380A11|\
+             {a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a12}|ffffffff-ffff-ffff-ffff-ffffffffffff"
+        }
+        Type::Bytea => r"|a|ab|abcabc|\x00|\x0061 00|\xDEADbeef|\\\001\377|é",
+        Type::Time => "00:00|24:00:00|12:34:56.789|1:02:03.000004|23:59:59.999999|08:00+02|2024-02-29 17:00",
+        Type::Char(Some(_)) => "|a|a |ab|abc| a|é€😀|7|ab    |a\t|a%",
+        Type::Char(None) => "| |a|a  |ab|abc |abcd|12|t ",
+        Type::Enum(_) => "sad|1|a b||happy",
+        Type::Json => {
+            r#"null| true |1.50|1e2|"a"|"é\n\u00e9"|[ ]|{}|[1.0,  "a",null]| {"b":1, "a" : [1,{"ab":null}] }|{"a":1,"a":2,"ab":{"a":"x"}}"#
+        }
         Type::Bool => "t|false| YES |of|1|0",
         Type::Int2 => "0|1|-1|2|3|7|-2|16|181|182|32767|-32768",
         Type::Int4 => "0|1|-1|2|3|-3|5|12|31|32|97|233|-100|2024|46341|2147483647|-2147483648",
@@ -72,4 +112,5 @@ pub(crate) const ODD_TEXTS: &str = "+5| 5 |5 5|--5|5.|.5|1e|1e+2|1E-2|1e400|1e-4
     2023-01-02 03:04:05.1234565|2023-01-02 03:04:05.9999999|2023-01-02 03:04:05 +0530|2023-01-02 03:04:05 UTC|\
     2023-01-02 03:04:05+16|4714-11-24 BC|4714-11-23 BC|300000-01-01 03:04 x|1-2|-1-2|3 4:05:06|-3 4:05|1:2.5|@ 1 min ago|\
     1.5 years|1.55 mons|0.3 days|2 h 3 m 4.5 s|1d2h|1 day 1 day|5 ms 7 us|1 decade, 1 century|- 1 hour|day|1 fortnight|\
-    2147483648 days|178956971 years|9223372036854775807 hours|PT1.5H|P-1W|P|[[1,]]x|{a:1}|01|[-0.0, 1E-3 ]|\"\\u0000\"|\"\\ud83d\"|nul";
+    2147483648 days|178956971 years|9223372036854775807 hours|PT1.5H|P-1W|P|[[1,]]x|{a:1}|01|[-0.0, 1E-3 ]|\"\\u0000\"|\"\\ud83d\"|nul|\
+    24:00:01|1:2|12:60|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a1|a-0eebc999c0b4ef8bb6d6bb9bd380a11|\\x1|\\xzz|\\400x|\\|{a,}|{a\\,b}|{{a}}|SAD";

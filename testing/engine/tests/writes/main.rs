@@ -7,3 +7,4 @@ mod pair;
 mod queries;
 mod races;
 mod random;
+mod schemas;

@@ -9,14 +9,15 @@ use arrow_array::types::{
     Date32Type, Date64Type, Decimal32Type, Decimal64Type, Decimal128Type, Decimal256Type, DecimalType,
     DurationMicrosecondType, DurationMillisecondType, DurationNanosecondType, DurationSecondType, Float32Type,
     Float64Type, Int8Type, Int16Type, Int32Type, Int64Type, IntervalDayTimeType, IntervalMonthDayNanoType,
-    IntervalYearMonthType, TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
-    TimestampSecondType, UInt8Type, UInt16Type, UInt32Type, UInt64Type,
+    IntervalYearMonthType, Time32MillisecondType, Time32SecondType, Time64MicrosecondType, Time64NanosecondType,
+    TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType, TimestampSecondType, UInt8Type,
+    UInt16Type, UInt32Type, UInt64Type,
 };
-use arrow_array::{Array, ArrowPrimitiveType};
+use arrow_array::{Array, ArrowPrimitiveType, GenericListArray, NullArray, OffsetSizeTrait};
 use arrow_buffer::NullBuffer;
 use arrow_schema::{DataType, IntervalUnit, TimeUnit};
 use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word};
-use deltaflow_scalar::{Cost, Interval, check_range};
+use deltaflow_scalar::{Cost, Interval, array, check_range};
 use foldhash::HashMap;
 
 use crate::decode::builder::BatchBuilder;
@@ -24,12 +25,17 @@ use crate::decode::quota::Quota;
 
 const MILLIS_PER_DAY: i64 = 86_400_000;
 
-/// Whether arrays of this type are flat, so that decoding one costs no more than its buffers.
+/// Whether arrays of this type are flat, or are lists of such, so that decoding one costs no more than its buffers.
 pub(super) fn is_readable(data_type: &DataType) -> bool {
-    let is_plain =
-        |ty: &DataType| ty.is_primitive() || ty.is_string() || matches!(ty, DataType::Boolean | DataType::Null);
+    use DataType::{Binary, Boolean, FixedSizeBinary, LargeBinary, Null};
+    let is_plain = |ty: &DataType| {
+        ty.is_primitive()
+            || ty.is_string()
+            || matches!(ty, Boolean | Null | Binary | LargeBinary | FixedSizeBinary(1..))
+    };
     match data_type {
         DataType::Dictionary(keys, values) => keys.is_dictionary_key_type() && is_plain(values),
+        DataType::List(element) | DataType::LargeList(element) => is_plain(element.data_type()),
         _ => is_plain(data_type),
     }
 }
@@ -37,8 +43,9 @@ pub(super) fn is_readable(data_type: &DataType) -> bool {
 /// Appends the values of `array` to `column`, for the rows that the builder has opened.
 pub(super) fn append(array: &dyn Array, column: usize, builder: &mut BatchBuilder<'_>) -> Result<()> {
     let (values, keys) = match array.as_any_dictionary_opt() {
-        // Every key is null, and so the cells may stay unfilled.
-        Some(dictionary) if dictionary.values().is_empty() => return Ok(()),
+        Some(dictionary) if dictionary.values().is_empty() => {
+            return append(&NullArray::new(array.len()), column, builder);
+        }
         Some(dictionary) => {
             // Each record batch looks through the whole dictionary for nulls and extremes.
             builder.quota.spend_nanos(dictionary.values().len())?;
@@ -74,7 +81,7 @@ impl Cells<'_, '_> {
         let values = self.values;
         let ty = self.ty;
         match (values.data_type(), ty) {
-            (Arrow::Null, _) => Ok(()),
+            (Arrow::Null, _) => self.fill(|_, _| Ok(ValueRef::Null)),
             (Arrow::Utf8, _) => {
                 let strings = values.as_string::<i32>();
                 self.strings(|at, _| Ok(Ok(strings.value(at))))
@@ -90,6 +97,21 @@ impl Cells<'_, '_> {
                     quota.spend_nanos(views.value(at).len())?;
                     Ok(str::from_utf8(views.value(at)).map_err(|_| Error::new(Code::InvalidText, "not valid UTF-8")))
                 })
+            }
+            (Arrow::Binary, Type::Bytea | Type::Uuid) => self.binaries(|at| values.as_binary::<i32>().value(at)),
+            (Arrow::LargeBinary, Type::Bytea | Type::Uuid) => self.binaries(|at| values.as_binary::<i64>().value(at)),
+            (Arrow::FixedSizeBinary(_), Type::Bytea | Type::Uuid) => {
+                self.binaries(|at| values.as_fixed_size_binary().value(at))
+            }
+            (Arrow::List(_), Type::Array(_)) => self.lists(values.as_list::<i32>()),
+            (Arrow::LargeList(_), Type::Array(_)) => self.lists(values.as_list::<i64>()),
+            (Arrow::Time32(Second), Type::Time) => self.words::<Time32SecondType>(|time| micros(time.into(), Second)),
+            (Arrow::Time32(Millisecond), Type::Time) => {
+                self.words::<Time32MillisecondType>(|time| micros(time.into(), Millisecond))
+            }
+            (Arrow::Time64(Microsecond), Type::Time) => self.words::<Time64MicrosecondType>(Some),
+            (Arrow::Time64(Nanosecond), Type::Time) => {
+                self.words::<Time64NanosecondType>(|time| micros(time, Nanosecond))
             }
             (Arrow::Boolean, Type::Bool) => {
                 let booleans = values.as_boolean();
@@ -109,6 +131,33 @@ impl Cells<'_, '_> {
             (_, Type::Interval) => self.spans(),
             _ => Err(self.mismatch()),
         }
+    }
+
+    /// Appends byte strings. `bytes` returns the one at an index of `values`.
+    fn binaries<'s>(self, bytes: impl Fn(usize) -> &'s [u8]) -> Result<()> {
+        (0..self.len).try_for_each(|cell| {
+            let value = match self.place(cell).map(&bytes) {
+                Some(bytes) if self.ty == Type::Uuid && bytes.len() != 16 => {
+                    Err(Error::new(Code::InvalidText, "a uuid must have 16 bytes"))
+                }
+                bytes => Ok(bytes.map_or(ValueRef::Null, ValueRef::Bytes)),
+            };
+            self.builder.push(self.column, value)
+        })
+    }
+
+    /// Converts the elements of all the lists as one column, and then cuts that into arrays.
+    fn lists<O: OffsetSizeTrait>(self, lists: &GenericListArray<O>) -> Result<()> {
+        let all = lists.values();
+        let (elements, faults) = self.builder.decode_elements(self.column, all.len(), |inner| append(all, 0, inner))?;
+        (0..self.len).try_for_each(|cell| {
+            let Some(at) = self.place(cell) else { return self.builder.push(self.column, Ok(ValueRef::Null)) };
+            let range = lists.offsets()[at].as_usize()..lists.offsets()[at + 1].as_usize();
+            match faults.range(range.start as u32..range.end as u32).next() {
+                Some((_, fault)) => self.builder.push_fault(self.column, &Error::new(Code::BadRow, fault)),
+                None => self.builder.push(self.column, Ok(array::of(range.map(|at| elements.get(at))).as_ref())),
+            }
+        })
     }
 
     fn numbers(self) -> Result<()> {

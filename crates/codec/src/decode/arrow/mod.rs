@@ -13,7 +13,7 @@ use arrow_array::ArrayRef;
 use arrow_buffer::Buffer;
 use arrow_ipc::reader::{read_dictionary, read_record_batch};
 use arrow_ipc::{CompressionType, Message, RecordBatch as BatchHeader};
-use arrow_schema::{DataType, Schema, SchemaRef};
+use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
 use flatbuffers::VerifierOptions;
@@ -65,8 +65,7 @@ impl ArrowReader {
             return Err(convert::mismatch(field.name(), field.data_type(), "any SQL type"));
         }
         let columns = builder.match_names(schema.fields().iter().map(|field| field.name()))?;
-        let fields =
-            schema.fields().iter().map(|field| (**field).clone().with_data_type(unvalidated(field.data_type())));
+        let fields = schema.fields().iter().map(|field| unvalidated_field(field));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
         Ok(Self { schema, columns, dictionaries: HashMap::new(), dictionary_bytes: 0 })
     }
@@ -99,8 +98,14 @@ fn unvalidated(data_type: &DataType) -> DataType {
     match data_type {
         DataType::Utf8View => DataType::BinaryView,
         DataType::Dictionary(keys, values) => DataType::Dictionary(keys.clone(), Box::new(unvalidated(values))),
+        DataType::List(item) => DataType::List(Arc::new(unvalidated_field(item))),
+        DataType::LargeList(item) => DataType::LargeList(Arc::new(unvalidated_field(item))),
         other => other.clone(),
     }
+}
+
+fn unvalidated_field(field: &Field) -> Field {
+    field.clone().with_data_type(unvalidated(field.data_type()))
 }
 
 /// Charges a message's buffers to the quota before they are decompressed, and returns their decompressed size in bytes.

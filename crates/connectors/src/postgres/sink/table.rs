@@ -232,10 +232,11 @@ fn as_copy_lines(rows: &Chunk, fields: &[Field]) -> Vec<(Vec<u8>, Diff)> {
 }
 
 /// The type that a new column gets in PostgreSQL. A computed numeric has the highest precision, and is a plain
-/// `numeric`.
+/// `numeric`. An enum need not exist there, so it is a text.
 fn postgres_type(ty: Type) -> String {
     match ty {
         Type::Numeric(Some((MAX_PRECISION, _))) => "numeric".into(),
+        _ if ty.enum_type().is_some() => if ty.element().is_some() { "text[]" } else { "text" }.into(),
         _ => ty.to_string(),
     }
 }

@@ -243,7 +243,7 @@ impl<'a> PointBound<'a> {
         let side_of = |operand: &Expr| {
             let columns = operand.columns();
             let [first, last] = [columns.first()?, columns.last()?].map(|&column| usize::from(column >= split));
-            (first == last && operand.ty() != Type::Jsonb && fails_only_by_overflow(operand)).then_some(first)
+            (first == last && operand.ty().is_stored_in_order() && fails_only_by_overflow(operand)).then_some(first)
         };
         let read_as = |point: usize, comparison: Comparison| {
             let side = side_of(&operands[point])?;

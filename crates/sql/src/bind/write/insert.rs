@@ -1,5 +1,6 @@
 //! Binds `INSERT` and its `ON CONFLICT` clause.
 
+use deltaflow_catalog::split_name;
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Code, Error, Result, Table};
 use deltaflow_scalar::Expr;
@@ -14,9 +15,12 @@ use crate::{Verb, names};
 
 impl Binder<'_> {
     pub(super) fn insert(&mut self, insert: &ast::Insert) -> Result<Writing> {
-        let (ast::TableObject::TableName(name), Some(source), None, false) =
-            (&insert.table, &insert.source, &insert.or, insert.ignore || insert.overwrite || insert.replace_into)
-        else {
+        let (ast::TableObject::TableName(name), source, None, false) = (
+            &insert.table,
+            insert.source.as_deref(),
+            &insert.or,
+            insert.ignore || insert.overwrite || insert.replace_into,
+        ) else {
             return Err(unsupported("this form of INSERT"));
         };
         let target = self.target(name, insert.table_alias.as_ref().map(|alias| &alias.alias))?;
@@ -75,7 +79,9 @@ fn action<'a>(table: &Table, on: Option<&'a ast::OnInsert>) -> Result<Option<&'a
     let names_the_key = match conflict_target {
         None if *action == OnConflictAction::DoNothing => return Ok((!table.key.is_empty()).then_some(action)),
         None => return Err(syntax("ON CONFLICT DO UPDATE requires inference specification or constraint name")),
-        Some(ConflictTarget::OnConstraint(name)) => names::relation(name)? == format!("{}_pkey", table.name),
+        Some(ConflictTarget::OnConstraint(name)) => {
+            names::unqualified(name)? == format!("{}_pkey", split_name(&table.name).1)
+        }
         Some(ConflictTarget::Columns(listed)) => {
             let columns = names::columns_of(table, &listed.iter().map(names::folded).unique().collect_vec())?;
             columns.iter().sorted().eq(table.key.iter().sorted())

@@ -6,14 +6,15 @@ mod update;
 
 use std::sync::Arc;
 
-use deltaflow_catalog::Purge;
+use deltaflow_catalog::{Purge, split_name};
 use deltaflow_ir::{Operator, Ranking, Relation, Window};
-use deltaflow_model::{Code, Error, Field, Result, Table};
+use deltaflow_model::{Code, Error, Field, Result, Table, Type};
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr};
 
 use super::scope::{Scope, ScopeColumn};
+use super::values::is_default;
 use super::{Binder, Clause, Query};
 use crate::algebra::{LogicalRows, Variable, check_size};
 use crate::errors::{syntax, unsupported};
@@ -55,23 +56,29 @@ impl Binder<'_> {
     /// Binds `PURGE`. Each node applies the condition by itself, at its own time, so it may depend on nothing but the row.
     pub(crate) fn purge(&mut self, name: &ast::ObjectName, condition: &ast::Expr) -> Result<Purge> {
         let target = self.target(name, None)?;
+        let condition = self.row_condition(&target.table, condition, "PURGE")?;
+        Ok(Purge { table: target.table, condition })
+    }
+
+    /// Binds the condition of `construct`, which may depend on nothing but one row of `table`.
+    pub(crate) fn row_condition(&mut self, table: &Arc<Table>, condition: &ast::Expr, construct: &str) -> Result<Expr> {
+        let target = Target { table: table.clone(), name: split_name(&table.name).1.into() };
         let condition = self.in_new_level(Clause::From, |binder| {
-            let (rows, scope) =
-                binder.rows_named(&target, &target.name, Operator::Table(target.table.clone()).into())?;
+            let (rows, scope) = binder.rows_named(&target, &target.name, Operator::Table(table.clone()).into())?;
             binder.level().scope = scope;
             Ok(rows.place(Expr::and(binder.optional_condition(Some(condition), Clause::Where)?)))
         })?;
         // Whatever is still a variable stands for a subquery.
         if condition.mentions_now() || Variable::all_in(&condition).next().is_some() {
-            return Err(unsupported("a subquery or now() in PURGE")
+            return Err(unsupported(format_args!("a subquery or now() in {construct}"))
                 .with_hint("Write the values out: the condition may depend on nothing but the row."));
         }
-        Ok(Purge { table: target.table, condition })
+        Ok(condition)
     }
 
     fn target(&self, name: &ast::ObjectName, alias: Option<&ast::Ident>) -> Result<Target> {
         let table = names::table(self.catalog, name)?.clone();
-        Ok(Target { name: alias.map_or_else(|| table.name.clone(), names::folded), table })
+        Ok(Target { name: alias.map_or_else(|| split_name(&table.name).1.into(), names::folded), table })
     }
 
     /// Names the columns of `relation` as those of the target table, under the table name `name`.
@@ -101,8 +108,13 @@ impl Binder<'_> {
             return Err(syntax(format!("multiple assignments to same column \"{name}\"")));
         }
         for (column, (_, value)) in names::columns_of(table, &listed)?.into_iter().zip(pairs) {
-            let value = self.in_clause(Clause::Set, |binder| binder.value_or_default(value))?;
-            row[column] = self.assign(value, &table.fields[column])?;
+            row[column] = match self.in_clause(Clause::Set, |binder| binder.value_or_default(value))? {
+                Some(value) => self.assign(value, table, column)?,
+                None => self.default(table, column, &Expr::Column(0, Type::Int8)),
+            };
+            if is_default(value) && !row[column].columns().is_empty() {
+                return Err(unsupported("setting a column to a random DEFAULT"));
+            }
         }
         Ok(row)
     }

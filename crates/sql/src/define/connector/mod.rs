@@ -28,7 +28,7 @@ const POSTGRES_ORIGIN_COLUMNS: &str = "upstream_table text NOT NULL, lsn text NO
 
 pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Result<Statement> {
     let kind = statement.kind;
-    let name = names::relation(&statement.name)?;
+    let name = names::unqualified(&statement.name)?;
     let existing = catalog.connector(&name);
     let found = existing.filter(|connector| connector.kind() == kind).map(|connector| Connector::clone(connector));
     let found = found.ok_or_else(|| Error::new(Code::UndefinedObject, format!("{kind} \"{name}\" does not exist")));
@@ -38,7 +38,7 @@ pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Re
             return Err(Error::new(Code::DuplicateTable, format!("{} \"{name}\" already exists", other.kind())));
         }
         (Action::Create { relations, system, options, .. }, None) => {
-            let relations = relations.iter().map(names::relation).collect::<Result<_>>()?;
+            let relations = relations.iter().map(|name| names::relation(catalog, name)).collect::<Result<_>>()?;
             let flow = default_flow(kind, *system, &name, relations)?;
             create(catalog, name, flow, options)?
         }

@@ -1,0 +1,58 @@
+//! Gives their defaults to the cells that an input leaves out.
+//!
+//! This is the only place where decoding reads the clock or draws random numbers. A resent batch is recognised by its
+//! bytes, so it does not matter that its defaults would be different.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use deltaflow_model::{Chunk, Result, Table, Type, ValueRef};
+use deltaflow_scalar::{Expr, Map, Mapped, PreparedMap, rules};
+
+/// How many rows get a default at once. The caller's quota is charged for each value afterwards, and a function may
+/// lengthen a text by 128 KiB, so this keeps what has not been charged yet to tens of megabytes.
+const SLICE_ROWS: u32 = 256;
+
+/// Computes the defaults of one input, all at the same time and from the same seed.
+pub(super) struct Defaults {
+    now: Expr,
+    seed: u128,
+    /// The default of each column that has needed one, as a function of the row's position.
+    prepared: BTreeMap<usize, PreparedMap>,
+}
+
+impl Defaults {
+    pub(super) fn new() -> Self {
+        let micros = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
+        Self { now: Expr::Literal(micros.into(), Type::TimestampTz), seed: rand::random(), prepared: BTreeMap::new() }
+    }
+
+    /// Calls `use_value` with the default of `column` for each of `rows`, or with the error in computing that.
+    pub(super) fn for_each(
+        &mut self,
+        table: &Table,
+        column: usize,
+        rows: Range<u32>,
+        mut use_value: impl FnMut(Result<ValueRef<'_>>) -> Result<()>,
+    ) -> Result<()> {
+        let map = self.prepared.entry(column).or_insert_with(|| {
+            let default = rules::default_of(table, column, &self.now, self.seed, &Expr::Column(0, Type::Int8));
+            Map { filter: Vec::new(), project: vec![default.expect("the column has a default").fold()] }.prepare()
+        });
+        for first in rows.clone().step_by(SLICE_ROWS as usize) {
+            let positions = Vec::from_iter((first..rows.end.min(first + SLICE_ROWS)).map(i64::from));
+            let count = positions.len();
+            let Mapped { rows: computed, failures } = map.apply(&Chunk::new(vec![positions.into()], vec![1; count]));
+            let mut values = computed.column(0).iter();
+            let mut failures = failures.into_iter().peekable();
+            for position in 0..count as u32 {
+                use_value(match failures.next_if(|(failed, _)| *failed == position) {
+                    Some((_, error)) => Err(error),
+                    None => Ok(values.next().expect("a row that did not fail has a value")),
+                })?;
+            }
+        }
+        Ok(())
+    }
+}

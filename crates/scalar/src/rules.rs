@@ -1,0 +1,64 @@
+//! Evaluates a table's defaults and `CHECK` constraints, which happens before a row reaches the log.
+//!
+//! A default may read `now()` and [`ENTROPY`]. Whoever accepts a row supplies both, so the default is computed once,
+//! and every replica finds its value in the log. See `journal/ordinary-types.md`.
+
+use deltaflow_model::{Chunk, Code, Error, Result, StoredExpr, Table, Type};
+
+use crate::{BytesFunction, Expr, Function, Map, TextFunction};
+
+/// In a default, this stands for random bytes that no other row has.
+pub const ENTROPY: Expr = Expr::Column(0, Type::Bytea);
+/// The largest stored expression. Every view keeps a copy of its tables' definitions, and a constraint is evaluated for
+/// every row that arrives. A list of a few hundred permitted values fits.
+const MAX_BYTES: usize = 32 << 10;
+
+impl Expr {
+    /// A version 4 UUID that follows from these random bytes. `call_number` tells apart the calls that share them.
+    pub fn random_uuid(self, call_number: usize) -> Self {
+        Self::Call(Function::Bytes(BytesFunction::UuidFrom), vec![self, Self::bigint(call_number as i64)], Type::Uuid)
+    }
+
+    /// Serializes the expression for a table's definition. `sql` is its text.
+    pub fn stored(&self, sql: String) -> Result<StoredExpr> {
+        let encoded = postcard::to_stdvec(self).expect("an expression is plain data");
+        if encoded.len() + sql.len() > MAX_BYTES {
+            let message = format!("a default or a constraint may take at most {} KiB", MAX_BYTES >> 10);
+            return Err(Error::new(Code::TooLarge, message));
+        }
+        Ok(StoredExpr { sql, encoded })
+    }
+}
+
+/// The default of a column, if it has one, at the time `now`. `seed` must be random, and `row_number` must be a
+/// `bigint` that differs for each row that is given the same seed.
+pub fn default_of(table: &Table, column: usize, now: &Expr, seed: u128, row_number: &Expr) -> Option<Expr> {
+    let seed = Expr::Literal(
+        deltaflow_model::Value::Bytes([seed.to_be_bytes(), (column as u128).to_be_bytes()].concat()),
+        Type::Bytea,
+    );
+    let number = Expr::Call(Function::Cast, vec![row_number.clone()], Type::Text);
+    let entropy = Expr::Call(Function::Text(TextFunction::Append), vec![seed, number], Type::Bytea);
+    let mut default = decode(table.defaults.get(&column)?).substitute(|_, _| entropy.clone());
+    default.replace_now(now);
+    Some(default)
+}
+
+/// Each of the `rows` that fails one of the table's constraints, by position, with its error. A row may be listed once
+/// for each constraint.
+pub fn violations(table: &Table, rows: &Chunk) -> Vec<(u32, Error)> {
+    let mut found = Vec::new();
+    for (name, check) in &table.checks {
+        // Each row carries its position through the filter as its diff. A constraint that is null is satisfied.
+        let numbered = rows.with_diffs(rows.positions().map(i64::from).collect());
+        let failing = Map { filter: vec![!decode(check)], project: Vec::new() }.prepare().apply(&numbered);
+        let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
+        found.extend(failing.rows.diffs().iter().map(|&row| (row as u32, Error::new(Code::CheckViolation, &message))));
+        found.extend(failing.failures);
+    }
+    found
+}
+
+fn decode(stored: &StoredExpr) -> Expr {
+    postcard::from_bytes(&stored.encoded).expect("the catalog holds what `Expr::stored` wrote")
+}
