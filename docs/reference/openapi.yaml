@@ -43,6 +43,27 @@ paths:
         default: { $ref: "#/components/responses/Trouble" }
 
   /v1/tables/{name}/rows:
+    get:
+      tags: [data]
+      operationId: readTable
+      summary: Reads a table, in the order of its key
+      description: A role that may not send SQL may make only the reads that an index serves.
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/bigint"
+        - $ref: "#/components/parameters/where"
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/max_staleness"
+        - $ref: "#/components/parameters/not_before"
+      responses:
+        "200": { $ref: "#/components/responses/Answer" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Trouble" }
     post:
       tags: [data]
       operationId: sendBatch
@@ -98,10 +119,16 @@ paths:
       tags: [data]
       operationId: readView
       summary: Reads a materialized view, in its own order
-      description: The answer's time is no earlier than anything that was acknowledged or declared before the request.
+      description: Without `max_staleness`, the answer's time is no earlier than anything that was acknowledged or declared before the request.
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/bigint"
+        - $ref: "#/components/parameters/where"
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/max_staleness"
+        - $ref: "#/components/parameters/not_before"
         - name: as_of
           in: query
           description: Reads at this time instead, which must be in about the last minute.
@@ -339,6 +366,40 @@ components:
       in: query
       description: JavaScript rounds numbers beyond 2^53, so a browser asks for strings.
       schema: { enum: [number, string], default: number }
+    where:
+      name: where
+      in: query
+      description: >-
+        Filters, each written `where.COLUMN=OPERATOR.VALUE`, as in `where.parcel_id=eq.7`. The operators are `eq`, `ne`,
+        `lt`, `lte`, `gt`, `gte`, `in` (with commas between the values) and `is` (with `null` or `not_null`).
+      style: form
+      explode: true
+      schema: { type: object, additionalProperties: { type: string } }
+    order:
+      name: order
+      in: query
+      description: Columns, separated by commas, each of which may end in `.desc`.
+      schema: { type: string }
+    limit:
+      name: limit
+      in: query
+      description: The most rows to give. The answer then has `next`.
+      schema: { type: integer, minimum: 1, maximum: 10000 }
+    cursor:
+      name: cursor
+      in: query
+      description: The `next` of the page before, which any gateway may have given. Each page has a time of its own.
+      schema: { type: string }
+    max_staleness:
+      name: max_staleness
+      in: query
+      description: Reads at the latest complete time, if that is no staler than this, such as `500ms`. It is a minute at most.
+      schema: { type: string }
+    not_before:
+      name: not_before
+      in: query
+      description: The answer's time is no earlier than this stamp, or time of an earlier answer.
+      schema: { $ref: "#/components/schemas/Time" }
 
   responses:
     Answer:
@@ -396,6 +457,9 @@ components:
             type: object
             required: [message, hint]
             properties: { message: { type: string }, hint: { type: string } }
+        next:
+          description: For a read with a `limit`, the `cursor` of the next page, or null if this is the last.
+          type: [string, "null"]
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
 
     Acknowledgement:

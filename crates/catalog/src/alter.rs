@@ -76,6 +76,7 @@ impl Catalog {
         let old = Arc::make_mut(&mut self.ids).remove(table.name.as_str()).expect("it was bound against this catalog");
         self.remove_item(old);
         self.create(&Item::Table(table.clone()))?;
+        self.move_indexes(old, table.id.0);
         self.redirect_readers(TableId(old), table);
         Ok(())
     }
@@ -84,6 +85,7 @@ impl Catalog {
     pub(crate) fn replace(&mut self, view: &Arc<View>) -> Result<()> {
         let old = Arc::make_mut(&mut self.ids).remove(view.name.as_str()).expect("it was bound against this catalog");
         let origin = self.origin(ViewId(old));
+        self.carry_indexes_over(&self.view(ViewId(old)).expect("only a view is replaced").clone(), view);
         self.remove_item(old);
         Arc::make_mut(&mut self.origins).insert(view.id, origin);
         self.create(&Item::View(view.clone()))

@@ -11,7 +11,7 @@ use deltaflow_ir::Choice;
 use deltaflow_model::{Code, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, AdHocQuery, Connector, Item, NameResolution, Namespace, Purge, Role, View};
+use crate::{Access, AdHocQuery, Connector, DeclaredIndex, Item, NameResolution, Namespace, Purge, Role, View};
 
 /// A snapshot of all definitions. It is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub struct Catalog {
     /// Connectors by name. Their names are separate from those of tables and views.
     pub(crate) connectors: Arc<BTreeMap<String, Arc<Connector>>>,
     pub(crate) access: Arc<Access>,
+    /// The indexes that were declared, by name.
+    pub(crate) indexes: Arc<BTreeMap<String, Arc<DeclaredIndex>>>,
     /// For each view that replaced another, the id of the first view in that chain of replacements.
     pub(crate) origins: Arc<BTreeMap<ViewId, ViewId>>,
     /// The new id of each view that is being planned again. See `replan.rs`.

@@ -8,7 +8,7 @@ use deltaflow_ir::Choice;
 use deltaflow_model::{Code, Error, Result, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, Item, NameEdit, Purge, View};
+use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, DeclaredIndex, Item, NameEdit, Purge, View};
 
 /// Edits that take effect together, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +86,10 @@ pub enum Edit {
     /// Replaces the table of the same name with this empty one, whose id must be [`Catalog::next_id`] and whose columns
     /// must have the same types. The views that depend on it get new ids, as if each had been replaced by itself.
     Recreate(Arc<Table>),
+    /// Declares an index, whose name must be free.
+    CreateIndex(Arc<DeclaredIndex>),
+    /// Drops the index with this name, if there is one.
+    DropIndex(String),
 }
 
 impl CatalogChange {
@@ -141,6 +145,8 @@ impl Catalog {
             Edit::Names(edit) => self.edit_names(edit)?,
             Edit::SetRules(table) => self.set_rules(table),
             Edit::Recreate(table) => self.recreate(table)?,
+            Edit::CreateIndex(index) => _ = Arc::make_mut(&mut self.indexes).insert(index.name.clone(), index.clone()),
+            Edit::DropIndex(name) => drop(Arc::make_mut(&mut self.indexes).remove(name)),
             Edit::Widen(table) => self.widen(table),
             Edit::Replace(view) => self.replace(view)?,
             Edit::Purge(purge) => self.purge(purge),
@@ -163,6 +169,7 @@ impl Catalog {
         let id = Arc::make_mut(&mut self.ids).remove(name).ok_or_else(missing)?;
         Arc::make_mut(&mut self.access).forget(name);
         self.move_comments(|relation, column| (relation != name).then_some((relation, column)));
+        self.drop_indexes_on(self.origin(ViewId(id)).0);
         self.remove_item(id);
         Ok(())
     }

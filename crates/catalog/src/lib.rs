@@ -10,6 +10,7 @@ mod alter;
 mod catalog;
 mod connector;
 mod edit;
+mod index;
 mod inline;
 mod item;
 mod names;
@@ -23,6 +24,7 @@ pub use connector::{
     Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Envelope, Flow, Inflow, Outflow, PostgresOutflow, Secret,
 };
 pub use edit::{CatalogChange, Edit};
+pub use index::DeclaredIndex;
 pub use item::{AdHocQuery, Item, View};
 pub use names::{Commented, NameEdit, NameResolution, Namespace, PUBLIC, full_name, split_name};
 pub use purge::Purge;

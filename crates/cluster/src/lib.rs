@@ -12,6 +12,7 @@ mod feed;
 pub mod fuzz;
 mod host;
 mod leaders;
+mod lookup;
 mod mirror;
 mod placement;
 mod pools;

@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 use crate::feed::{Content, Feed, FeedMessage, FeedReceiver, ViewDirectory};
 use crate::leaders::{Leaders, ReplicaLeader};
+use crate::lookup::TableClient;
 use crate::protocol::{WorkerRequest, WorkerResponse};
 use crate::stats::ProcessStats;
 use crate::threads::blocking_if;
@@ -39,6 +40,7 @@ const MAX_REFETCH_WAIT: Duration = Duration::from_secs(320);
 pub(crate) struct Mirror {
     pub(crate) topology: watch::Sender<Topology>,
     pub(crate) sharding: Sharding,
+    pub(crate) tables: TableClient,
     /// The mirrored feed and the leaders of each owner shard.
     owners: Vec<(Feed, Leaders)>,
     /// Counts ad-hoc queries, so that they go to the owner shards in turn.
@@ -60,11 +62,17 @@ impl Mirror {
             tasks
                 .spawn(leaders.keep_listening(topology.subscribe(), shard, move |leader| follow(leader, feed.clone())));
         }
-        Self { topology, sharding, owners, queries: AtomicUsize::new(0), _tasks: tasks }
+        let tables = TableClient::new(topology.subscribe());
+        Self { topology, sharding, tables, owners, queries: AtomicUsize::new(0), _tasks: tasks }
     }
 
     pub(crate) fn feed_of(&self, view: ViewId) -> &Feed {
         &self.owners[self.sharding.owner_of(view) - self.sharding.owners().start].0
+    }
+
+    /// The latest tick that any owner shard has told of.
+    pub(crate) fn latest_tick(&self) -> CommitTime {
+        self.owners.iter().map(|(feed, _)| feed.listing().time).max().unwrap_or_default()
     }
 
     /// Runs an ad-hoc query on the next owner shard. It asks the replica that is furthest along, and then the other if

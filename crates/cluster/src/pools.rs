@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::feed::ViewDirectory;
+use crate::lookup::{ProbeOutcome, TableProbe};
 use crate::mirror::Mirror;
 use crate::{Content, Topology, ViewFeed};
 
@@ -79,6 +80,19 @@ impl PoolMirrors {
                     answer => return answer,
                 },
                 _ = changes.wait_for(is_gone) => {}
+            }
+        }
+    }
+
+    /// Probes a table on the serving pool, and again on another that takes over before it has answered.
+    pub(crate) async fn probe_table(&self, request: TableProbe, is_replicated: bool) -> ProbeOutcome {
+        let mut changes = self.mirrors.clone();
+        loop {
+            let mirror = self.serving();
+            tokio::select! {
+                biased;
+                outcome = mirror.tables.probe(request.clone(), is_replicated) => return outcome,
+                _ = changes.wait_for(|mirrors| !Arc::ptr_eq(&mirrors[0], &mirror)) => {}
             }
         }
     }

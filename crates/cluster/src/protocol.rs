@@ -15,6 +15,7 @@ use crate::checkpoint::manifest::Extent;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
 use crate::exchange::OutboxMessage;
 use crate::feed::Positions;
+use crate::lookup::{ProbeOutcome, TableProbe};
 use crate::replica::Condition;
 use crate::stats::{ProcessStats, Usage};
 
@@ -22,7 +23,7 @@ use crate::stats::{ProcessStats, Usage};
 pub(crate) struct WorkerProtocol;
 
 impl Protocol for WorkerProtocol {
-    const FORMAT: Format = Format::new("worker conversation", 14);
+    const FORMAT: Format = Format::new("worker conversation", 15);
     /// The timeout is generous, since giving up on a member restarts its whole replica, and the other replica serves
     /// meanwhile.
     const SILENCE: Duration = Duration::from_secs(3);
@@ -69,6 +70,8 @@ pub(crate) enum WorkerRequest {
     Condition,
     /// Asks for the worker's sketches of these tables, if possible as of the tick `at_least` or later.
     Sketches { tables: Vec<TableId>, at_least: CommitTime },
+    /// Probes the worker's share of a table, if it runs this `process` of a replica that has so many `processes`.
+    Probe { probe: TableProbe, process: usize, processes: usize },
 }
 
 /// A worker's response, or one item of a stream of responses.
@@ -99,6 +102,7 @@ pub(crate) enum WorkerResponse {
     CheckpointTrouble(Option<String>),
     Condition(Condition),
     Sketches(Vec<TableSketch>),
+    Probed(ProbeOutcome),
 }
 
 /// What a worker is doing, as seen by the other workers of its shard.

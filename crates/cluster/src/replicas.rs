@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_dataflow::{RowStore, statistics_of};
 use deltaflow_ir::{Relation, Sharding, Statistics};
@@ -11,6 +12,7 @@ use tokio::sync::watch;
 
 use crate::checkpoint::{Incarnation, choose};
 use crate::host::memory_budget;
+use crate::lookup::{ProbeOutcome, TableProbe, ViewIndexes, answer_probe};
 use crate::pools::PoolMirrors;
 use crate::replica::{Replica, Restored, restore, superseded};
 use crate::stats::{SharedHealth, sketch_tables};
@@ -23,7 +25,10 @@ pub const LOCAL_NODE: &str = "local";
 /// A handle through which a gateway reads views and runs ad-hoc queries. The tasks that it started stop when its last
 /// clone is dropped.
 #[derive(Clone)]
-pub struct Replicas(Arc<ReplicaLocation>);
+pub struct Replicas {
+    location: Arc<ReplicaLocation>,
+    view_indexes: Arc<ViewIndexes>,
+}
 
 enum ReplicaLocation {
     Local(Replica, BackgroundTask),
@@ -55,19 +60,21 @@ impl Replicas {
                 }
             }
         });
-        Self(Arc::new(ReplicaLocation::Local(replica, task)))
+        let view_indexes = Arc::new(ViewIndexes::new(replica.feed.store().clone()));
+        Self { location: Arc::new(ReplicaLocation::Local(replica, task)), view_indexes }
     }
 
     /// Follows whichever replicas the workers of the `pools` form, on the current Tokio runtime. Large views are kept
     /// under `data`, so that the process can stay within `memory_bytes`.
     pub fn remote(pools: watch::Receiver<Vec<Topology>>, data: &Path, memory_bytes: usize) -> Self {
         let store = RowStore::new(&memory_budget(data, memory_bytes));
-        Self(Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))))
+        let view_indexes = Arc::new(ViewIndexes::new(store.clone()));
+        Self { location: Arc::new(ReplicaLocation::Remote(PoolMirrors::start(pools, store))), view_indexes }
     }
 
     /// The store in which this process keeps large sets of rows.
     pub fn row_store(&self) -> &RowStore {
-        match &*self.0 {
+        match &*self.location {
             ReplicaLocation::Local(replica, _) => replica.feed.store(),
             ReplicaLocation::Remote(pools) => &pools.store,
         }
@@ -75,7 +82,7 @@ impl Replicas {
 
     #[cfg(test)]
     pub(crate) fn exchange(&self) -> crate::exchange::ExchangeEndpoint {
-        let ReplicaLocation::Local(replica, _) = &*self.0 else {
+        let ReplicaLocation::Local(replica, _) = &*self.location else {
             panic!("only a local replica has an exchange endpoint")
         };
         replica.exchange.clone()
@@ -83,7 +90,7 @@ impl Replicas {
 
     /// How the computation is divided among shards.
     pub fn sharding(&self) -> Sharding {
-        match &*self.0 {
+        match &*self.location {
             ReplicaLocation::Local(..) => Sharding::WHOLE,
             ReplicaLocation::Remote(pools) => pools.serving().sharding,
         }
@@ -91,7 +98,7 @@ impl Replicas {
 
     /// The view that the catalog listed under `id` as of `listed_at`. Fails if it has been dropped since.
     pub async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<ViewFeed>> {
-        match &*self.0 {
+        match &*self.location {
             ReplicaLocation::Local(replica, _) => replica.feed.view(id, listed_at).await,
             ReplicaLocation::Remote(pools) => pools.view(id, listed_at).await,
         }
@@ -99,7 +106,7 @@ impl Replicas {
 
     /// The view with this `id`, if the feed lists it now. Unlike [`Self::view`], this does not wait.
     pub fn view_if_heard(&self, id: ViewId) -> Option<Arc<ViewFeed>> {
-        let listing = match &*self.0 {
+        let listing = match &*self.location {
             ReplicaLocation::Local(replica, _) => replica.feed.listing(),
             ReplicaLocation::Remote(pools) => pools.serving().feed_of(id).listing(),
         };
@@ -109,7 +116,7 @@ impl Replicas {
     /// Runs an ad-hoc query at one complete time, `at_least` or later. The query is cancelled if the future is dropped,
     /// or if it holds more than `max_bytes` on any node.
     pub async fn query(&self, relation: Relation, at_least: CommitTime, max_bytes: Option<u64>) -> Result<Content> {
-        match &*self.0 {
+        match &*self.location {
             ReplicaLocation::Local(replica, _) => replica.query(relation, at_least, max_bytes).await,
             ReplicaLocation::Remote(pools) => pools.query(relation, at_least, max_bytes).await,
         }
@@ -117,7 +124,7 @@ impl Replicas {
 
     /// Whether every serving shard that owns views has a replica that is reachable and has caught up with the log.
     pub fn is_ready(&self) -> bool {
-        match &*self.0 {
+        match &*self.location {
             ReplicaLocation::Local(replica, _) => replica.is_caught_up(),
             ReplicaLocation::Remote(pools) => pools.serving().is_ready(),
         }
@@ -125,7 +132,7 @@ impl Replicas {
 
     /// The names of each shard's workers, by rank.
     pub fn shards(&self) -> Vec<Vec<String>> {
-        match &*self.0 {
+        match &*self.location {
             ReplicaLocation::Local(..) => vec![vec![LOCAL_NODE.into()]],
             ReplicaLocation::Remote(pools) => pools.serving().shards(),
         }
@@ -133,7 +140,7 @@ impl Replicas {
 
     /// The latest statistics of each worker that answers.
     pub async fn stats(&self) -> Vec<ProcessStats> {
-        match &*self.0 {
+        match &*self.location {
             ReplicaLocation::Local(replica, _) => vec![replica.health.lock().stats(LOCAL_NODE, vec![0])],
             ReplicaLocation::Remote(pools) => pools.serving().stats().await,
         }
@@ -142,7 +149,7 @@ impl Replicas {
     /// Measures `tables`, if possible as of the tick `at_least` or later. It takes half a second at most, and leaves out
     /// the tables about which no worker has answered by then.
     pub async fn statistics(&self, tables: Vec<TableId>, at_least: CommitTime) -> Statistics {
-        statistics_of(match &*self.0 {
+        statistics_of(match &*self.location {
             _ if tables.is_empty() => Vec::new(),
             ReplicaLocation::Local(replica, _) => sketch_tables(&replica.health, &tables, at_least).await,
             ReplicaLocation::Remote(pools) => pools.serving().sketches(tables, at_least).await,
@@ -152,9 +159,42 @@ impl Replicas {
     /// Resolves if a local replica stops for good, after which the process should exit. Remote replicas are replaced
     /// automatically, so for them it never resolves.
     pub async fn failed(&self) -> Error {
-        match &*self.0 {
+        match &*self.location {
             ReplicaLocation::Local(_, task) => task.failed().await,
             ReplicaLocation::Remote(_) => std::future::pending().await,
+        }
+    }
+
+    /// The indexes that this process has of views.
+    pub(crate) fn view_indexes(&self) -> &ViewIndexes {
+        &self.view_indexes
+    }
+
+    /// The latest tick that the replicas are known to have begun.
+    pub(crate) fn latest_tick(&self) -> CommitTime {
+        match &*self.location {
+            ReplicaLocation::Local(replica, _) => replica.feed.listing().time,
+            ReplicaLocation::Remote(pools) => pools.serving().latest_tick(),
+        }
+    }
+
+    /// Probes a table. It waits for as long as no replica has the rows.
+    pub(crate) async fn probe_table(&self, request: TableProbe, is_replicated: bool) -> ProbeOutcome {
+        /// How often a local replica that is starting is checked for an engine.
+        const START_CHECK_EVERY: Duration = Duration::from_millis(20);
+        let replica = match &*self.location {
+            ReplicaLocation::Local(replica, _) => replica,
+            // The future is boxed, since it is large and most lookups are of views.
+            ReplicaLocation::Remote(pools) => return Box::pin(pools.probe_table(request, is_replicated)).await,
+        };
+        loop {
+            let snapshots = replica.health.lock().snapshots.clone();
+            if let Some(snapshots) = snapshots
+                && let Some(outcome) = answer_probe(&snapshots, &request).await
+            {
+                return outcome;
+            }
+            tokio::time::sleep(START_CHECK_EVERY).await;
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{NodeStats, TableSketch, TableSketches, WorkerStats};
+use deltaflow_dataflow::{NodeStats, TableSketch, TableSketches, TableSnapshots, WorkerStats};
 use deltaflow_model::{CommitTime, TableId, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,8 @@ pub(crate) struct HealthReadings {
     pub(crate) workers: Vec<WorkerStats>,
     /// The measurements of the tables by the process's latest engine, if it has had one.
     pub(crate) sketches: Option<TableSketches>,
+    /// The snapshots of the tables' indexes in the process's latest engine, if it has had one.
+    pub(crate) snapshots: Option<TableSnapshots>,
     /// In a leader, the latest usage that each other process of the replica has reported.
     pub(crate) members: BTreeMap<usize, Usage>,
     /// When the latest checkpoint was taken that this process saved, or restored from its own disk.

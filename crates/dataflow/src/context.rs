@@ -9,7 +9,7 @@ use deltaflow_ir::Place;
 use deltaflow_model::{CommitTime, ViewId, containment};
 
 use crate::operators::WorkingMemory;
-use crate::{CrashRecord, EngineReport, MemoryBudget, TableSketches, WorkerStats};
+use crate::{CrashRecord, EngineReport, MemoryBudget, TableSketches, TableSnapshots, WorkerStats};
 
 /// The state that all of the engine's threads share.
 pub(crate) struct EngineContext {
@@ -24,6 +24,7 @@ pub(crate) struct EngineContext {
     /// See [`Engine::sent_before`](crate::Engine::sent_before).
     pub(crate) sent_before: Mutex<BTreeMap<ViewId, CommitTime>>,
     pub(crate) sketches: TableSketches,
+    pub(crate) snapshots: TableSnapshots,
     pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,
 }
 

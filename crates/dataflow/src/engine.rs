@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle, Thread};
 
-use deltaflow_ir::{Among, Node, NodeId, Place, Route};
+use deltaflow_ir::{Among, Node, NodeId, Place, Route, TableIndex};
 use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId, ViewId};
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
@@ -23,7 +23,7 @@ use crate::worker::{self, FirstWorkerLinks, WorkerCommand};
 use crate::worker_commands::WorkerCommands;
 use crate::{
     Command, CrashRecord, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, TableSketches,
-    WorkerState, WorkerStats, collector,
+    TableSnapshots, WorkerState, WorkerStats, collector,
 };
 
 /// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
@@ -42,6 +42,8 @@ pub struct Engine {
     rescaled_nodes: Option<BTreeSet<NodeId>>,
     /// The arguments of the last [`Command::Hold`].
     held: (HeldNodes, Opening),
+    /// The argument of a [`Command::Index`] that the next install takes.
+    indexes: Option<BTreeMap<TableIndex, NodeId>>,
     threads: Option<WorkerGuards<()>>,
     collector: Option<JoinHandle<()>>,
     sockets: Vec<TcpStream>,
@@ -89,6 +91,8 @@ impl Engine {
         report: impl Fn(EngineReport) + Send + Sync + 'static,
     ) -> Self {
         assert!(restored.is_empty() || restored.len() == shape.threads, "each worker restores, or none does");
+        let first_worker = shape.process * shape.threads;
+        let workers = shape.threads * shape.peers.len();
         let shared = Arc::new(EngineContext {
             sent_before: Default::default(),
             place: shape.place,
@@ -99,10 +103,9 @@ impl Engine {
             crash_record: shape.crash_record.clone(),
             stats: Mutex::default(),
             sketches: TableSketches::default(),
+            snapshots: TableSnapshots::new(first_worker..first_worker + shape.threads, workers),
             report: Box::new(report),
         });
-        let first_worker = shape.process * shape.threads;
-        let workers = shape.threads * shape.peers.len();
         let mut engine = Self {
             shared,
             commands: None,
@@ -111,6 +114,7 @@ impl Engine {
             tables: BTreeMap::new(),
             rescaled_nodes: restored.first().and_then(|state| state.rescaling.as_ref()).map(RescalingState::nodes),
             held: (HeldNodes::default(), Opening::Content),
+            indexes: None,
             threads: None,
             collector: None,
             sockets: Vec::new(),
@@ -162,12 +166,15 @@ impl Engine {
                     deltaflow_plan::rescaling_routes(&graph).into_iter().filter(move |(node, _)| saved.contains(node))
                 };
                 let rescaling_routes = self.rescaled_nodes.take().into_iter().flat_map(rescaling_routes).collect();
+                let indexes = self.indexes.take();
+                let graph = Arc::new(graph);
                 vec![
-                    WorkerCommand::Install { graph: Arc::new(graph), tables, views, held, opening, rescaling_routes };
+                    WorkerCommand::Install { graph, tables, indexes, views, held, opening, rescaling_routes };
                     self.workers
                 ]
             }
             Command::Hold { held, opening } => return self.held = (held, opening),
+            Command::Index(indexes) => return self.indexes = Some(indexes),
             Command::Drop { tables, views } => {
                 self.tables.retain(|table, _| !tables.contains(table));
                 vec![WorkerCommand::Drop { tables, views }; self.workers]
@@ -196,6 +203,11 @@ impl Engine {
     /// A handle to this process's measurements of the tables, which are updated at every tick.
     pub fn table_sketches(&self) -> TableSketches {
         self.shared.sketches.clone()
+    }
+
+    /// A handle to the snapshots of this process's share of the tables' indexes.
+    pub fn table_snapshots(&self) -> TableSnapshots {
+        self.shared.snapshots.clone()
     }
 
     /// Gives each worker its rows of each table, in the order in which they were sent. Rows of other shards are left
@@ -253,6 +265,7 @@ impl Engine {
 impl Drop for Engine {
     fn drop(&mut self) {
         self.shared.stopping.store(true, Ordering::Relaxed);
+        self.shared.snapshots.close();
         for socket in &self.sockets {
             let _ = socket.shutdown(Shutdown::Both);
         }

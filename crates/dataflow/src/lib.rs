@@ -15,6 +15,7 @@ mod context;
 mod crash_record;
 mod engine;
 mod inbox;
+mod lookup;
 mod operators;
 mod peer;
 mod protocol;
@@ -30,6 +31,10 @@ pub use buffer::{Buffer, BufferPool, Spillable};
 pub use crash_record::CrashRecord;
 pub use engine::{Engine, Shape};
 pub use inbox::Inbox;
+pub use lookup::{
+    IndexSnapshot, IndexWriter, LookupBudget, LookupRun, LookupStep, ProbeFailure, ReadTime, SnapshotMiss,
+    TableSnapshots,
+};
 pub use protocol::{
     BackfillStats, ChangeSet, Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, OutputSize,
     RescalingState, STATE_VERSION, TraceId, WorkerState, WorkerStats,

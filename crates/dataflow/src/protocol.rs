@@ -1,10 +1,10 @@
 //! The commands that an [`Engine`](crate::Engine) takes, and the reports that it makes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_ir::{Graph, NodeId, ViewPlan};
+use deltaflow_ir::{Graph, NodeId, TableIndex, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,9 @@ pub enum Command {
         /// What the nodes that are not running yet first send to other shards. It must match the views of that install.
         opening: Opening,
     },
+    /// From the next install on, maintains these indexes of tables in place of any earlier ones, and publishes their
+    /// [snapshots](crate::TableSnapshots). The graph of that install must have their nodes.
+    Index(BTreeMap<TableIndex, NodeId>),
     /// Removes tables and views, and frees whatever only they used.
     Drop {
         /// The tables to remove.

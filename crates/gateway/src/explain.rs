@@ -10,6 +10,7 @@ use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::{ExplainOptions, OperatorUsage, explain, tables_to_measure};
 
 use crate::Gateway;
+use crate::lookup::plan_lookup;
 use crate::offload::offload;
 
 /// How long `EXPLAIN ANALYZE` watches the workers. They publish their counts about once a second, so this time covers
@@ -31,6 +32,13 @@ impl Gateway {
         let usage = if analyze { Some(self.watch_operators().await?) } else { None };
         let options = ExplainOptions { sharding: self.replicas.sharding(), measured, verbose, usage };
         offload(move || explain(&catalog, &relation, &options)).await
+    }
+
+    /// Prints the probes by which a `query` would be answered, if it would be a lookup.
+    pub(crate) async fn explain_lookup(&self, catalog: &Catalog, query: Option<&Relation>) -> Option<String> {
+        let catalog = catalog.clone();
+        let query = query?.clone();
+        offload(move || Some(plan_lookup(&catalog, &query, &[])?.describe(&catalog))).await
     }
 
     /// Measures each node on one replica of each shard. The other replica does the same work.

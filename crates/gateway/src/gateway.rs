@@ -14,6 +14,7 @@ use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
 use crate::intake::IntakeStats;
 use crate::read::ANSWER_BUDGET_BYTES;
+use crate::recent_heads::RecentHeads;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
@@ -34,6 +35,7 @@ pub struct Parts {
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
     pub(crate) counters: Counters,
+    pub(crate) recent_heads: RecentHeads,
     pub(crate) intake: IntakeStats,
     /// Held by the one `VERIFY` that may run at a time.
     pub(crate) verifying: tokio::sync::Mutex<()>,
@@ -61,6 +63,10 @@ pub(crate) struct Counters {
     pub rows: Arc<RowCounters>,
     /// Batches that were refused as overloaded, and that the client should send again.
     pub batches_deferred: AtomicU64,
+    /// Reads that were answered from indexes.
+    pub lookups: AtomicU64,
+    /// Reads that ran as dataflows.
+    pub queries: AtomicU64,
     pub subscribers: AtomicU64,
     pub subscribers_dropped: AtomicU64,
     pub subscription_bytes: AtomicU64,
@@ -81,6 +87,7 @@ impl Gateway {
             budget: ByteBudget::new(IN_FLIGHT_BYTES),
             answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
             counters: Counters::default(),
+            recent_heads: RecentHeads::default(),
             intake: IntakeStats::default(),
             verifying: tokio::sync::Mutex::default(),
             neighbours,

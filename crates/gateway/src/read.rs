@@ -2,8 +2,9 @@
 //!
 //! Invariant: every read is given a `head` that was fetched from the log after its request arrived. The read resolves
 //! names in that catalog and answers at that time or later, so no gateway's answer is older than one that another
-//! gateway has already given.
+//! gateway has already given. Only a client that [accepts stale answers](crate::recent_heads) is given an older head.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Catalog, Item, View};
@@ -20,6 +21,7 @@ use crate::access::{Principal, Rights};
 use crate::budget::Allowance;
 use crate::follow::PIECE_BYTES;
 use crate::offload::{QUICK_ROWS, offload, offload_if};
+use crate::recent_heads::{REFUSE_AFTER, too_stale};
 
 /// The budget for answers that are being sent. It is the same size as the budget for input.
 pub(crate) const ANSWER_BUDGET_BYTES: usize = 512 << 20;
@@ -40,21 +42,55 @@ pub(crate) struct Answer {
     pub rows: RowSet,
 }
 
+/// How recent an answer must be.
+#[derive(Clone, Copy)]
+pub(crate) struct Freshness {
+    /// The earliest time that will do. It is the time of a tick, at which the read's catalog was in force.
+    pub at_least: CommitTime,
+    /// Whether the client has limited the answer's staleness, and so would rather be refused than wait for that time.
+    pub may_be_stale: bool,
+}
+
+impl Freshness {
+    /// Awaits `wait`, which waits for the time that will do, but not for long if the client would rather be refused.
+    pub(crate) async fn bound<T>(self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        if !self.may_be_stale {
+            return wait.await;
+        }
+        tokio::time::timeout(REFUSE_AFTER, wait).await.unwrap_or_else(|_| Err(too_stale()))
+    }
+}
+
 impl Gateway {
-    /// Reads a materialized view in its order, at the time `as_of` or else at `head` or later.
-    pub(crate) async fn read_view(&self, head: &Position, view: &View, as_of: Option<CommitTime>) -> Result<Answer> {
-        let content = self.replicas.while_live(async {
-            let feed = self.replicas.view(view.id, head.time).await?;
-            match as_of {
-                Some(time) => feed.read_as_of(declared(time, head)?).await,
-                None => feed.read(head.time).await,
-            }
-        });
-        let content = unbroken(content.await?).map_err(|error| {
-            let detail = format!("A row breaks view \"{}\", so it has no answer at this time.", view.name);
-            error.with_detail(detail).with_hint(how_to_mend(&head.catalog, view))
-        })?;
+    /// Reads a materialized view in its order, at the time `as_of` or else at its latest complete time.
+    pub(crate) async fn read_view(
+        &self,
+        head: &Position,
+        view: &View,
+        freshness: Freshness,
+        as_of: Option<CommitTime>,
+    ) -> Result<Answer> {
+        let content = self.view_content(head, view, freshness, as_of).await?;
         self.sorted(content, view.fields.clone(), view.order.clone()).await
+    }
+
+    /// Like [`Self::read_view`], but the rows are in no order, and have the columns that only the view's order needs.
+    pub(crate) async fn view_content(
+        &self,
+        head: &Position,
+        view: &View,
+        freshness: Freshness,
+        as_of: Option<CommitTime>,
+    ) -> Result<Content> {
+        let content = self.replicas.while_live(async {
+            let feed = freshness.bound(self.replicas.view(view.id, freshness.at_least)).await?;
+            let time = match as_of {
+                Some(time) => declared(time, head)?,
+                None => freshness.bound(feed.reach(freshness.at_least)).await?,
+            };
+            feed.read_as_of(time).await
+        });
+        unbroken(content.await?).map_err(|error| explain_broken(error, &head.catalog, view))
     }
 
     /// Sorts the rows by `order`, which may name columns beyond `fields`, and then by all their columns.
@@ -88,10 +124,11 @@ impl Gateway {
         Ok(Some(allowance))
     }
 
-    /// Runs an ad-hoc query at `head` or later, within the memory limit of the caller's role.
-    pub(crate) async fn query(&self, head: &Position, relation: Relation, rights: &Rights) -> Result<Content> {
+    /// Runs an ad-hoc query as a dataflow, within the memory limit of the caller's role.
+    pub(crate) async fn query(&self, relation: Relation, freshness: Freshness, rights: &Rights) -> Result<Content> {
+        self.counters.queries.fetch_add(1, Ordering::Relaxed);
         let max_bytes = rights.limits().map(|limits| limits.query_bytes);
-        unbroken(self.replicas.while_live(self.replicas.query(relation, head.time, max_bytes)).await?)
+        unbroken(self.replicas.while_live(self.replicas.query(relation, freshness.at_least, max_bytes)).await?)
     }
 
     /// Whether a read may have failed only because a view was replaced after `head`, and so is worth making again.
@@ -150,6 +187,16 @@ pub(crate) fn declared(time: CommitTime, head: &Position) -> Result<CommitTime> 
     }
     Err(Error::new(Code::BadRequest, format!("time {time} has not come yet: the log is at {}", head.time))
         .with_hint("Give a time that was declared complete, in milliseconds since the Unix epoch."))
+}
+
+/// Adds what to do to an `error` that a row causes in `view`. Errors of the node or of the whole view have their own
+/// hints.
+pub(crate) fn explain_broken(error: Error, catalog: &Catalog, view: &View) -> Error {
+    if matches!(error.code, Code::Unavailable | Code::UndefinedTable | Code::ViewSuspended | Code::Damaged) {
+        return error;
+    }
+    let detail = format!("A row breaks view \"{}\", so it has no answer at this time.", view.name);
+    error.with_detail(detail).with_hint(how_to_mend(catalog, view))
 }
 
 /// The hint for a view in which a row causes an error.

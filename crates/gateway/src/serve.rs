@@ -24,6 +24,7 @@ impl Gateway {
             postgres,
             deltaflow_connectors::serve(context, address),
             self.watch_access(),
+            self.keep_declared_indexes(),
             self.keep_plans_current()
         )
         .0

@@ -24,6 +24,11 @@ impl SortKey {
         Self { column, descending: false, nulls_first: false }
     }
 
+    /// The term that puts rows in the opposite order.
+    pub fn reversed(self) -> Self {
+        Self { descending: !self.descending, nulls_first: !self.nulls_first, ..self }
+    }
+
     /// Extends `keys` with each of the `width` columns that they do not name. Only equal rows tie under the result, so
     /// every node breaks ties in the same way.
     pub fn total(keys: &[Self], width: usize) -> Vec<Self> {

@@ -6,11 +6,12 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_catalog::Catalog;
-use deltaflow_ir::{Choice, Graph, Node, NodeId, Operator, Relation, Selection, Statistics, ViewPlan};
+use deltaflow_ir::{Choice, Graph, Node, NodeId, Operator, Relation, Selection, Statistics, TableIndex, ViewPlan};
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::failures;
+use crate::indexes::{add_index, table_indexes};
 use crate::lower::{Lowered, LoweringContext, Sharing, lower};
 use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
@@ -21,16 +22,19 @@ use crate::windows::share_schedules;
 pub struct Planner {
     graph: Graph,
     tables: BTreeMap<TableId, NodeId>,
+    indexes: BTreeMap<TableIndex, NodeId>,
     plans: BTreeMap<ViewId, ViewPlan>,
 }
 
 /// What the engine must do to follow a change of the catalog: install first, and then drop.
 #[derive(Clone, Debug, Default)]
 pub struct Migration {
-    /// Every node that `tables` and `views` need.
+    /// Every node that `tables`, `indexes` and `views` need.
     pub graph: Graph,
     /// The nodes of the tables that are new, or that have gained columns.
     pub tables: Vec<NodeId>,
+    /// All the indexes of tables that there are from now on, each with its node, or `None` if they have not changed.
+    pub indexes: Option<BTreeMap<TableIndex, NodeId>>,
     /// The views and ad-hoc queries to start, each with its plan.
     pub views: Vec<(ViewId, ViewPlan)>,
     /// The tables that no longer exist.
@@ -58,6 +62,9 @@ impl Planner {
             }
         }
 
+        let indexes = self.add_indexes(catalog);
+        let have_indexes_changed = std::mem::replace(&mut self.indexes, indexes) != self.indexes;
+
         // Plan the new views, and adopt the ready-made plans of new ad-hoc queries.
         let views = catalog.materialized_views().map(|view| view.id);
         let mut views: Vec<ViewId> = views.filter(|&id| is_live(id) && !self.plans.contains_key(&id)).collect();
@@ -73,15 +80,17 @@ impl Planner {
         let dropped_tables: Vec<_> =
             self.tables.extract_if(.., |&id, _| catalog.table(id).is_none()).map(|(id, _)| id).collect();
         let dropped_views: Vec<_> = self.plans.extract_if(.., |&id, _| !is_live(id)).map(|(id, _)| id).collect();
-        if has_widened || !(dropped_tables.is_empty() && dropped_views.is_empty()) {
-            self.graph.retain(self.tables.values().copied().chain(self.plans.values().flat_map(ViewPlan::nodes)));
+        if has_widened || have_indexes_changed || !(dropped_tables.is_empty() && dropped_views.is_empty()) {
+            let stored = self.tables.values().chain(self.indexes.values()).copied();
+            self.graph.retain(stored.chain(self.plans.values().flat_map(ViewPlan::nodes)));
         }
-        Migration { dropped_tables, dropped_views, ..self.installation(tables, views) }
+        let migration = Migration { dropped_tables, dropped_views, ..self.installation(tables, views) };
+        if have_indexes_changed { self.with_indexes(migration) } else { migration }
     }
 
-    /// The migration that installs all of this planner's tables and views in an empty engine.
+    /// The migration that installs all of this planner's tables, indexes and views in an empty engine.
     pub fn everything(&self) -> Migration {
-        self.installation(self.tables.values().copied().collect(), self.views().collect())
+        self.with_indexes(self.installation(self.tables.values().copied().collect(), self.views().collect()))
     }
 
     /// The migration that installs one view, with its usual plan, and the tables that it reads in an empty engine.
@@ -210,6 +219,25 @@ impl Planner {
         let plans: Vec<ViewPlan> = parameterized.instances.iter().map(plan).collect();
         graph.retain(plans[0].nodes());
         (graph, plans)
+    }
+
+    /// Adds a node for each index of the tables in `catalog`, which have their nodes already.
+    fn add_indexes(&mut self, catalog: &Catalog) -> BTreeMap<TableIndex, NodeId> {
+        let mut indexes = BTreeMap::new();
+        for table in catalog.tables() {
+            for shape in table_indexes(catalog, table) {
+                let index = TableIndex { table: table.id, shape };
+                let node = add_index(&mut self.graph, self.tables[&table.id], &index);
+                indexes.insert(index, node);
+            }
+        }
+        indexes
+    }
+
+    /// Makes `migration` also set the indexes.
+    fn with_indexes(&self, mut migration: Migration) -> Migration {
+        migration.graph.import(&self.graph, self.indexes.values().copied());
+        Migration { indexes: Some(self.indexes.clone()), ..migration }
     }
 
     /// The migration that installs these tables and views, and drops nothing.

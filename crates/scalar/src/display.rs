@@ -73,6 +73,8 @@ impl Display for NamedExpr<'_> {
                 let first = operand(&arguments[0]);
                 match function {
                     Function::Not => write!(f, "NOT {first}"),
+                    Function::Parameter if *self.expr == Expr::time_parameter() => f.write_str("now()"),
+                    Function::Parameter => write!(f, "${first}"),
                     Function::List(ListFunction::Key { descending, .. }) => {
                         write!(f, "key({}{})", first.part, if *descending { " DESC" } else { "" })
                     }

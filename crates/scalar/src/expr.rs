@@ -116,6 +116,28 @@ impl Expr {
         Self::Literal(value.into(), Type::Int8)
     }
 
+    /// A placeholder for the statement's parameter with this `number`, counted from 1. It lets one plan serve every
+    /// execution of a prepared statement. Evaluating it fails, so [`Self::with_parameters`] must replace it first.
+    pub fn parameter(number: usize, ty: Type) -> Self {
+        Self::Call(Function::Parameter, vec![Self::bigint(number as i64)], ty)
+    }
+
+    /// A placeholder for `now()` in a query that runs at one time, which is not known yet. It is parameter 0.
+    pub fn time_parameter() -> Self {
+        Self::parameter(0, Type::TimestampTz)
+    }
+
+    /// Replaces each [placeholder](Self::parameter) by the one of `values` that has its number.
+    pub fn with_parameters(mut self, values: &[Value]) -> Self {
+        self.rewrite(&mut |part| {
+            if let Self::Call(Function::Parameter, number, ty) = part {
+                let number = number[0].as_word().expect("a parameter has a number");
+                *part = Self::Literal(values[number as usize].clone(), *ty);
+            }
+        });
+        self
+    }
+
     /// The conjunction of `terms`, flattened.
     pub fn and(terms: impl IntoIterator<Item = Self>) -> Self {
         let terms: Vec<Self> = terms.into_iter().flat_map(Self::conjuncts).collect();

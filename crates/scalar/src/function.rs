@@ -67,6 +67,8 @@ pub enum Function {
     LengthClass,
     /// A function of `bytea`.
     Bytes(BytesFunction),
+    /// See [`Expr::parameter`](crate::Expr::parameter). Its argument is its number.
+    Parameter,
 }
 
 /// The functions of arrays, which have one dimension.

@@ -29,7 +29,7 @@ impl Expr {
             Self::Call(Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray), arguments, _) => {
                 nullable(&arguments[0])
             }
-            Self::Call(Function::NullIf | Function::Time(TimeFunction::ToChar), ..)
+            Self::Call(Function::NullIf | Function::Parameter | Function::Time(TimeFunction::ToChar), ..)
             | Self::Call(Function::Sum(SumFunction::ExactNumeric | SumFunction::Mean), ..) => true,
             _ => self.children().any(nullable),
         }

@@ -58,6 +58,28 @@ impl Parsed {
             Ok(statement)
         })
     }
+
+    /// Binds a query for any values of its parameters, which have these `types`, by putting
+    /// [placeholders](Expr::parameter) for them. Returns `None` if the statement is [not a query](Self::is_query), and
+    /// fails if binding it takes one of the values.
+    pub fn bind_generically(
+        &self,
+        settings: &Settings,
+        catalog: &Catalog,
+        types: &[Type],
+    ) -> Result<Option<Statement>> {
+        let catalog = &catalog.searching(settings.search_path());
+        self.with_syntax(0, |syntax| {
+            let Syntax::Standard(statement) = syntax else { return Ok(None) };
+            let (ast::Statement::Query(query), true) = (&**statement, self.is_query()) else { return Ok(None) };
+            let placeholders = (1..).zip(types).map(|(number, &ty)| Expr::parameter(number, ty)).collect();
+            let mut binder = Binder::new(catalog, QueryParameters::Arguments(placeholders));
+            binder.settings = Some(settings);
+            let Query { relation, fields, order, .. } = binder.query(query)?;
+            check_cost(catalog, &relation, None)?;
+            Ok(Some(Statement::Select { fields, source: SelectSource::Query { relation, order }, locks: binder.locks }))
+        })
+    }
 }
 
 impl Syntax {
@@ -149,12 +171,18 @@ impl Syntax {
             Syntax::Subscribe { views, after, copy } => {
                 Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })
             }
-            Syntax::ExplainQuery { query, verbose, analyze } => {
-                Ok(Statement::Explain { relation: binder.query(query)?.relation, verbose: *verbose, analyze: *analyze })
-            }
-            Syntax::ExplainView { name, verbose, analyze } => {
-                Ok(Statement::Explain { relation: definition_of(catalog, name)?, verbose: *verbose, analyze: *analyze })
-            }
+            Syntax::ExplainQuery { query, verbose, analyze } => Ok(Statement::Explain {
+                relation: binder.query(query)?.relation,
+                is_query: true,
+                verbose: *verbose,
+                analyze: *analyze,
+            }),
+            Syntax::ExplainView { name, verbose, analyze } => Ok(Statement::Explain {
+                relation: definition_of(catalog, name)?,
+                is_query: false,
+                verbose: *verbose,
+                analyze: *analyze,
+            }),
             Syntax::Object(object) => define::object(catalog, object),
             Syntax::Access(access) => define::access(catalog, access),
             Syntax::Connector(statement) => define::connector(catalog, statement),
@@ -172,13 +200,13 @@ fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement
     match statement {
         ast::Statement::AlterTable(table) => define::alter_table(catalog, table),
         ast::Statement::CreateView(view) => define::create_view(catalog, view, false),
+        ast::Statement::Drop { object_type: ast::ObjectType::Index, names, if_exists, .. } => {
+            define::drop_index(catalog, names, *if_exists)
+        }
         ast::Statement::Drop { object_type, names, if_exists, cascade, .. } => {
             define::drop(catalog, *object_type, names, *if_exists, *cascade)
         }
-        ast::Statement::CreateIndex(_) => {
-            Err(unsupported("CREATE INDEX")
-                .with_hint("Leave it out: views build and share the indexes that they need."))
-        }
+        ast::Statement::CreateIndex(index) => define::create_index(catalog, index),
         other => Err(unsupported(format_args!("{} ...", other.to_string().split(' ').take(2).join(" ")))),
     }
 }

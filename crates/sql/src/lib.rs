@@ -24,6 +24,6 @@ mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
 pub use parse::{Parsed, parse};
-pub use settings::Settings;
+pub use settings::{MAX_STALENESS, Settings, parse_staleness};
 pub use statement::{Control, Description, Issue, SelectSource, Statement};
 pub use write::{Verb, WriteEffect, WriteStatement};

@@ -15,13 +15,17 @@ const MAX_SETTINGS: usize = 256;
 const MAX_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const SEARCH_PATH: &str = "search_path";
+const STALENESS: &str = "max_staleness";
+/// The most staleness that a client may accept. It is also how long a revoked token may go on reading at a gateway that is
+/// cut off from the log.
+pub const MAX_STALENESS: Duration = Duration::from_mins(1);
 const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";
 const READ_ONLY: &str = "transaction_read_only";
 const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 
 /// The settings of one session. The default has none changed.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Settings {
     /// The values that `SET` has changed, by lower-case name.
     changed: BTreeMap<String, String>,
@@ -56,6 +60,7 @@ const SETTINGS: &[Setting] = &[
     fixed("lock_timeout", "0", &[]),
     fixed("max_identifier_length", "63", &[]),
     fixed("max_index_keys", "32", &[]),
+    free(STALENESS, "0"),
     fixed("row_security", "on", &["off"]),
     free(SEARCH_PATH, "public"),
     fixed("server_encoding", "UTF8", &[]).reported(),
@@ -126,6 +131,12 @@ impl Settings {
                 let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
                 return Err(Error::new(Code::InvalidArgument, message).with_hint("Give milliseconds, or such as '5s'."));
             }
+            (_, Some(value))
+                if name == STALENESS
+                    && let Err(error) = parse_staleness(value) =>
+            {
+                return Err(error);
+            }
             _ if self.changed.len() >= MAX_SETTINGS => return Err(Error::new(Code::TooLarge, "too many settings")),
             (_, Some(value)) => _ = self.changed.insert(name.into(), value.into()),
         }
@@ -154,6 +165,20 @@ impl Settings {
     pub fn statement_timeout(&self) -> Option<Duration> {
         timeout(self.changed.get(STATEMENT_TIMEOUT)?).filter(|limit| !limit.is_zero())
     }
+
+    /// How stale the answer to a query may be, or `None` if it must include all that was acknowledged before it.
+    pub fn max_staleness(&self) -> Option<Duration> {
+        parse_staleness(self.changed.get(STALENESS)?).ok()?
+    }
+}
+
+/// Reads a limit on staleness, in milliseconds or with a unit. Zero gives `None`.
+pub fn parse_staleness(text: &str) -> Result<Option<Duration>> {
+    let limit = timeout(text).filter(|&limit| limit <= MAX_STALENESS).ok_or_else(|| {
+        Error::new(Code::InvalidArgument, format!("invalid value for parameter \"{STALENESS}\": \"{text}\""))
+            .with_hint("Give milliseconds, or such as '1s', up to one minute.")
+    })?;
+    Ok(Some(limit).filter(|limit| !limit.is_zero()))
 }
 
 fn timeout(text: &str) -> Option<Duration> {

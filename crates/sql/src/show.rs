@@ -2,7 +2,7 @@
 
 use deltaflow_catalog::{Catalog, ConnectorKind, Item, Limits};
 use deltaflow_ir::Operator;
-use deltaflow_model::{Field, Result, Type, Value};
+use deltaflow_model::{Field, Result, SortKey, Type, Value};
 use itertools::Itertools;
 
 use crate::bind::Query;
@@ -26,6 +26,20 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
         Listing::MaterializedViews => answer(
             [("name", Type::Text), ("definition", Type::Text)],
             views.filter(|view| view.materialized).map(|view| [text(&view.name), text(&view.sql)]),
+        ),
+        Listing::Indexes => answer(
+            [("name", Type::Text), ("on", Type::Text), ("method", Type::Text), ("columns", Type::Text)],
+            items.flat_map(|item| catalog.indexes_on(catalog.permanent_id(item)).map(move |index| (item, index))).map(
+                |(item, index)| {
+                    let columns = index.columns.iter().map(|key| spelled_sort_key(item, key)).join(", ");
+                    [
+                        text(&index.name),
+                        text(item.name()),
+                        text(if index.is_hash { "hash" } else { "btree" }),
+                        text(&columns),
+                    ]
+                },
+            ),
         ),
         Listing::Roles => answer(
             [
@@ -69,6 +83,17 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
             )
         }
     })
+}
+
+/// A column of an index on `item`, as `CREATE INDEX` would give it.
+fn spelled_sort_key(item: &Item, key: &SortKey) -> String {
+    let direction = match (key.descending, key.nulls_first) {
+        (false, false) => "",
+        (false, true) => " NULLS FIRST",
+        (true, true) => " DESC",
+        (true, false) => " DESC NULLS LAST",
+    };
+    format!("{}{direction}", item.fields()[key.column].name)
 }
 
 /// The columns of `SHOW SOURCES` or `SHOW SINKS`. The gateway makes the rows, since a connector's status is not in the

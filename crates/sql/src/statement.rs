@@ -53,6 +53,8 @@ pub enum Statement {
     Explain {
         /// The query, or the definition of the view that was named.
         relation: Relation,
+        /// Whether a query was given, which may be answered as a lookup, and not the name of a view.
+        is_query: bool,
         /// Whether each operator is shown with its id.
         verbose: bool,
         /// Whether each operator is shown with the time and the memory that it is using.

@@ -54,10 +54,10 @@ CREATE VIEW v AS SELECT hub, hub FROM hubs
 ERROR:  column "hub" specified more than once [duplicate_column]
 HINT:   Give each column of a view its own name, with AS.
 
-CREATE INDEX ON hubs (code)
+CREATE UNIQUE INDEX ON hubs (code)
 ---
-ERROR:  CREATE INDEX is not supported [not_supported]
-HINT:   Leave it out: views build and share the indexes that they need.
+ERROR:  a unique index is not supported [not_supported]
+HINT:   Leave UNIQUE out. Only a primary key is kept unique.
 
 ALTER TABLE hubs RENAME TO hubs
 ---

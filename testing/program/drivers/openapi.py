@@ -104,6 +104,8 @@ def answers():
     check(413, "POST", "/v1/sql", " " * (17 << 20))
 
     check(200, "GET", "/v1/views/inverse?bigint=string")
+    for status, table, limit in (200, "events", 1), (404, "nothing", 1), (400, "events", 0):
+        check(status, "GET", f"/v1/tables/{table}/rows?limit={limit}")
     for status, view, option in (404, "nothing", "1"), (410, "inverse", "1"), (400, "inverse", "soon"):
         check(status, "GET", f"/v1/views/{view}?as_of={option}")
         check(status, "GET", f"/v1/subscribe?views={view}&after={option}")

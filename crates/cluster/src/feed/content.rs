@@ -79,7 +79,7 @@ impl DeferredContent {
             sorter.push_set(&changes.rows, is_backwards);
             errors.extend(changes.errors.into_iter().map(|(diff, it)| (if is_backwards { -diff } else { diff }, it)));
         }
-        (sorter, consolidate(errors))
+        (sorter, consolidate_errors(errors))
     }
 }
 
@@ -91,11 +91,15 @@ impl Content {
         self.rows.stream().for_each(|rows| sorter.push(rows.project(0..width)));
         earlier.rows.stream().for_each(|rows| sorter.push(rows.project(0..width).negate()));
         let retracted = earlier.errors.into_iter().map(|(copies, error)| (-copies, error));
-        ChangeSet { rows: sorter.finish(), errors: consolidate(self.errors.into_iter().chain(retracted).collect()) }
+        ChangeSet {
+            rows: sorter.finish(),
+            errors: consolidate_errors(self.errors.into_iter().chain(retracted).collect()),
+        }
     }
 }
 
-fn consolidate(errors: Vec<(Diff, Error)>) -> Vec<(Diff, Error)> {
+/// Adds up the copies of each error, and leaves out the errors that have none.
+pub(crate) fn consolidate_errors(errors: Vec<(Diff, Error)>) -> Vec<(Diff, Error)> {
     let mut sums = BTreeMap::new();
     for (diff, error) in errors {
         let (sum, _) = sums.entry((error.code, error.message.clone())).or_insert((0, error));

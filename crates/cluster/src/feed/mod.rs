@@ -25,6 +25,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use self::content::Content;
+pub(crate) use self::content::consolidate_errors;
 pub(crate) use self::directory::ViewDirectory;
 pub(crate) use self::history::{History, Outline};
 pub(crate) use self::message::{FeedMessage, FeedReceiver, Follower, Positions};

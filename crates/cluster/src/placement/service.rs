@@ -15,6 +15,7 @@ use crate::checkpoint::PartId;
 use crate::checkpoint::manifest::Extent;
 use crate::exchange_client;
 use crate::feed::{Content, Follower, Positions};
+use crate::lookup::answer_probe;
 use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
 use crate::reading::unreadable;
 use crate::replica::Replica;
@@ -52,6 +53,13 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
             }
             WorkerStatus::Idle | WorkerStatus::Absent => Vec::new(),
         })),
+        WorkerRequest::Probe { probe, process, processes } => {
+            let snapshots = node.health.lock().snapshots.clone();
+            match snapshots.filter(|snapshots| snapshots.process() == (process, processes)) {
+                Some(snapshots) => answer_probe(&snapshots, &probe).await.map(WorkerResponse::Probed),
+                None => None,
+            }
+        }
         WorkerRequest::Parts => Some(WorkerResponse::Parts(node.host.folder.parts().await)),
         WorkerRequest::Fetch { part, held } => return send_part(&node, part, held, &replies).await,
         WorkerRequest::Join { config, process } => return formation::join(&node, config, process, replies).await,

@@ -65,6 +65,7 @@ impl Process {
             report => publish(report),
         });
         health.lock().sketches = Some(engine.table_sketches());
+        health.lock().snapshots = Some(engine.table_snapshots());
         let saver =
             Saver { states, fail: fail_saver, ledger, folder, incarnation, process, health: health.clone(), every };
         (Self { engine: Some(engine), failure, health: health.clone() }, saver)

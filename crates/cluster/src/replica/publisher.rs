@@ -91,8 +91,8 @@ impl Publisher {
 
     /// Prepares for the reports that a migration will cause, and returns the commands that carry it out. The
     /// migration's views must already have been listed.
-    pub(super) fn migrate(&self, migration: Migration, opening_of: impl Fn(ViewId) -> Opening) -> [Command; 2] {
-        let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
+    pub(super) fn migrate(&self, migration: Migration, opening_of: impl Fn(ViewId) -> Opening) -> Vec<Command> {
+        let Migration { graph, tables, indexes, views, dropped_tables, dropped_views } = migration;
         let listed = self.feed.listing().views;
         let mut sinks = self.sinks.lock();
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
@@ -104,10 +104,9 @@ impl Publisher {
             }));
             (id, plan, opening)
         });
-        [
-            Command::Install { graph, tables, views: views.collect() },
-            Command::Drop { tables: dropped_tables, views: dropped_views },
-        ]
+        let install = Command::Install { graph, tables, views: views.collect() };
+        let drop = Command::Drop { tables: dropped_tables, views: dropped_views };
+        indexes.map(Command::Index).into_iter().chain([install, drop]).collect()
     }
 
     /// The views and queries that the engine has given up on since the last call, and why.

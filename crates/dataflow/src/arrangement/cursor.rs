@@ -48,7 +48,11 @@ struct RunCursor {
 
 impl MergeCursor {
     /// Creates a cursor over `runs`, oldest first, that reads the given `positions` of each.
-    pub(super) fn new(format: &Arc<RunFormat>, runs: &[Arc<Run>], positions: impl Fn(&Run) -> Range<usize>) -> Self {
+    pub(super) fn new(
+        format: &Arc<RunFormat>,
+        runs: &[Arc<Run>],
+        mut positions: impl FnMut(&Run) -> Range<usize>,
+    ) -> Self {
         let cursor = |run: &Arc<Run>| {
             let Range { start, end } = positions(run);
             (start < end).then(|| RunCursor { run: Arc::clone(run), start, passed: start, end })

@@ -129,6 +129,16 @@ impl RunFormat {
         Groups { rows, key: self.key.clone(), ranks, starts }
     }
 
+    /// Makes a group of each row of `keys`, which are distinct and have just the key's columns.
+    pub(super) fn groups_of_keys(&self, keys: &Chunk) -> Groups {
+        let key = Vec::from_iter(0..keys.width());
+        let unsorted_ranks = ranks(keys, &key);
+        let mut order = Vec::from_iter(keys.positions());
+        order.sort_unstable_by_key(|&row| unsorted_ranks[row as usize]);
+        let rows = if order.is_sorted() { keys.clone() } else { keys.gather(&order) };
+        Groups { rows, key, ranks: gather(&unsorted_ranks, &order), starts: (0..=keys.positions().end).collect() }
+    }
+
     /// The terms of the order that distinguish the rows of one run.
     pub(super) fn stored_order(&self) -> &[SortKey] {
         if self.is_unique { self.key_terms() } else { &self.order }

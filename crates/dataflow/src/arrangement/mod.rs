@@ -20,6 +20,7 @@ mod merge_thread;
 mod nearby;
 mod page;
 mod page_block;
+mod probe;
 mod ranges;
 mod rank;
 mod run;

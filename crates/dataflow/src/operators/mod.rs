@@ -14,6 +14,7 @@ mod distinct;
 mod join;
 mod list;
 mod number;
+mod once;
 mod percentiles;
 mod piece_sizer;
 mod ranking;
@@ -38,6 +39,7 @@ use deltaflow_ir::{Graph, Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime};
 use itertools::Either;
 
+pub(crate) use self::once::evaluate_once;
 pub(crate) use self::scan_progress::ScanProgress;
 pub(crate) use self::table::{Narrow, content as table_content};
 pub(crate) use self::workspace::{WorkingMemory, Workspace};

@@ -57,6 +57,10 @@ impl RowStore {
         Self(Arc::clone(memory))
     }
 
+    pub(crate) fn memory(&self) -> &Arc<MemoryBudget> {
+        &self.0
+    }
+
     /// A store that keeps everything in memory.
     pub fn unbounded() -> Self {
         Self(MemoryBudget::unbounded())

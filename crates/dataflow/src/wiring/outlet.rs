@@ -19,6 +19,8 @@ pub(crate) struct Outlet {
     /// A lower bound on the times of future changes.
     frontier: Cell<CommitTime>,
     subscriptions: RefCell<Vec<Weak<Subscription>>>,
+    /// Whether the writer runs at full speed whatever its readers do, since lookups wait for its state.
+    pub(crate) never_waits: Cell<bool>,
 }
 
 /// Gathers an outlet's changes from some time on for one reader, until it is dropped.
@@ -70,6 +72,9 @@ impl Outlet {
 
     /// The earliest time for which no reader has room, or [`CommitTime::END`] if there is none.
     pub(crate) fn full_from(&self) -> CommitTime {
+        if self.never_waits.get() {
+            return CommitTime::END;
+        }
         let mut latest = None;
         for subscription in self.subscriptions.borrow().iter().filter_map(Weak::upgrade) {
             match subscription.demand.get() {

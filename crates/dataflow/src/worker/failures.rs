@@ -40,6 +40,10 @@ impl Worker {
                 escalate(format!("table \"{}\" has failed: {reason}", table.name));
             }
         }
+        // An index takes only what its table has taken, and no view can be dropped to be rid of it either.
+        if let Some(reason) = self.graph.reachable(self.indexes.nodes()).iter().find_map(|node| nodes.get(node)) {
+            escalate(format!("an index of a table has failed: {reason}"));
+        }
         let failures = self.views.iter().filter_map(|(&view, (plan, watched))| {
             let of_node = self.graph.reachable(plan.nodes()).into_iter().find_map(|node| nodes.get(&node));
             let reason = of_node.or_else(|| watched.iter().find_map(|sink| sinks.get(sink)))?;

@@ -4,10 +4,10 @@
 //! reader, and, if it keeps state, the input's content at that time, which a [`Backfill`] reads
 //! out of the arrangements upstream.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use deltaflow_ir::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
+use deltaflow_ir::{Graph, Node, NodeId, Route, Selection, TableIndex, Tier, ViewPlan};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, CommitTime, ViewId};
 
@@ -30,20 +30,23 @@ impl PhysicalOperator for Unbuilt {
 }
 
 impl Worker {
-    /// Starts the nodes of `graph` that the `tables` and `views` need and that are not running yet.
+    /// Starts the nodes of `graph` that the `tables`, `indexes` and `views` need and that are not running yet.
     pub(super) fn install(
         &mut self,
         graph: &Graph,
         tables: &[NodeId],
+        indexes: Option<BTreeMap<TableIndex, NodeId>>,
         views: Vec<(ViewId, ViewPlan, Opening)>,
         opening: Opening,
         rescaling_routes: &RescalingRoutes,
     ) {
         let selected = views.iter().flat_map(|(_, plan, _)| plan.selections()).map(|selection| selection.node);
         // Tables come first, since their older versions are fed from them.
-        let mut new = graph.reachable(selected.chain(self.held.iter().chain(tables).copied()));
+        let indexed = indexes.iter().flat_map(BTreeMap::values);
+        let mut new = graph.reachable(selected.chain(self.held.iter().chain(indexed).chain(tables).copied()));
         new.retain(|&id| !self.graph.contains(id));
         new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, rescaling_routes.get(&id).cloned()));
+        indexes.into_iter().for_each(|indexes| self.indexes.set(indexes, &self.graph, &self.nodes, self.now));
         self.installs += 1;
         let ids = views.iter().map(|&(view, ..)| view).collect();
         views.into_iter().for_each(|(view, plan, opening)| self.add_view(view, plan, opening));

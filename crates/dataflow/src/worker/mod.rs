@@ -3,6 +3,7 @@
 //! Invariant: every worker gets the same commands in the same order, and so builds the same dataflows.
 
 mod failures;
+mod indexes;
 mod install;
 mod mailbox;
 mod rescaling;
@@ -19,11 +20,12 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use deltaflow_ir::{Graph, NodeId, Place, Route, ViewPlan};
+use deltaflow_ir::{Graph, NodeId, Place, Route, TableIndex, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 use timely::communication::Allocator;
 
+use self::indexes::WorkerIndexes;
 use self::mailbox::Mailbox;
 use self::sink::{SinkOutbox, WorkerSink};
 use self::snapshots::PendingSnapshots;
@@ -51,6 +53,8 @@ pub(crate) enum WorkerCommand {
     Install {
         graph: Arc<Graph>,
         tables: Vec<NodeId>,
+        /// All the indexes of tables, if they change.
+        indexes: Option<BTreeMap<TableIndex, NodeId>>,
         views: Vec<(ViewId, ViewPlan, Opening)>,
         /// All the nodes that are to run although no view reads them.
         held: Vec<NodeId>,
@@ -98,6 +102,7 @@ struct Worker {
     nodes: BTreeMap<NodeId, InstalledNode>,
     /// Each table's node, and the outlet through which that is sent the table's batches.
     tables: BTreeMap<TableId, (NodeId, Rc<Outlet>)>,
+    indexes: WorkerIndexes,
     /// The relays, by the older version of a table that each feeds.
     relays: BTreeMap<NodeId, Relay>,
     /// The outlets through which the rows from other shards reach each node.
@@ -176,6 +181,7 @@ impl Worker {
             graph: Graph::default(),
             nodes: BTreeMap::new(),
             tables: BTreeMap::new(),
+            indexes: WorkerIndexes::new(index, context.snapshots.clone()),
             relays: BTreeMap::new(),
             imports: BTreeMap::new(),
             unacknowledged_imports: Vec::new(),
@@ -200,6 +206,7 @@ impl Worker {
         self.scheduler.sweep(self.now);
         self.multiplexer.send();
         self.acknowledge_imports();
+        self.indexes.publish();
         self.snapshots.advance(&self.graph, self.index, report);
         self.scheduler.next_sweep_in(self.now)
     }
@@ -207,9 +214,9 @@ impl Worker {
     fn execute(&mut self, command: WorkerCommand) {
         match command {
             WorkerCommand::Tick { time, rows } => self.tick(time, rows),
-            WorkerCommand::Install { graph, tables, views, held, opening, rescaling_routes } => {
+            WorkerCommand::Install { graph, tables, indexes, views, held, opening, rescaling_routes } => {
                 self.held = held;
-                self.install(&graph, &tables, views, opening, &rescaling_routes);
+                self.install(&graph, &tables, indexes, views, opening, &rescaling_routes);
             }
             WorkerCommand::Drop { tables, views } => self.remove(&tables, views),
             WorkerCommand::Checkpoint { views } => {
@@ -227,6 +234,7 @@ impl Worker {
     fn tick(&mut self, time: CommitTime, mut rows: BTreeMap<TableId, Chunk>) {
         assert!(time >= self.clock.frontier(), "a tick at {time} came after one at {}", self.now);
         self.now = time;
+        self.indexes.tick(time);
         self.announce(CollectorEvent::Tick(time));
         let pool = self.scheduler.pool();
         self.clock.send(time, &pool.hold(Chunk::empty(&[])));
@@ -276,10 +284,16 @@ impl Worker {
         }
     }
 
-    /// The nodes of the tables and of `views`, and those that are held.
+    /// The nodes of the tables, of their indexes and of `views`, and those that are held.
     fn roots<'a>(&self, views: impl Iterator<Item = &'a (ViewPlan, Vec<SinkId>)>) -> Vec<NodeId> {
         let selected = views.flat_map(|(plan, _)| plan.selections()).map(|selection| selection.node);
-        self.tables.values().map(|(node, _)| *node).chain(selected).chain(self.held.iter().copied()).collect()
+        self.tables
+            .values()
+            .map(|(node, _)| *node)
+            .chain(self.indexes.nodes())
+            .chain(selected)
+            .chain(self.held.iter().copied())
+            .collect()
     }
 
     /// Tells the collector of something that every worker does. Only the first worker's copy is sent.

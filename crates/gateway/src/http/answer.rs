@@ -11,7 +11,6 @@ use serde_json::json;
 use crate::budget::Allowance;
 use crate::listing::RowListing;
 use crate::read::{Answer, outward};
-use crate::session::SqlNotice;
 
 const PIECE_BYTES: usize = 128 << 10;
 
@@ -24,17 +23,17 @@ struct AnswerPieces {
     _room: Option<Allowance>,
 }
 
-/// Makes the response for an answer. The allowance `room` is held until the answer's rows have been sent.
+/// Makes the response for an answer, with perhaps one `extra` member. The allowance `room` is held until the answer's rows have been sent.
 ///
 /// If the rows cannot be read after the first piece, the connection is broken off, so the client cannot mistake what it
 /// has for the whole answer.
 pub(super) async fn respond(
     answer: Answer,
-    notices: &[SqlNotice],
+    extra: Option<(&str, serde_json::Value)>,
     bigints: Bigints,
     room: Option<Allowance>,
 ) -> Result<Response> {
-    let opening = opening(&answer, notices);
+    let opening = opening(&answer, extra);
     let listing = RowListing::new(&answer.rows);
     let pieces = AnswerPieces { fields: answer.fields, bigints, listing, has_rows: false, _room: room };
     let body = match pieces.write(opening).await? {
@@ -69,14 +68,14 @@ impl AnswerPieces {
     }
 }
 
-fn opening(Answer { time, fields, .. }: &Answer, notices: &[SqlNotice]) -> Vec<u8> {
+fn opening(Answer { time, fields, .. }: &Answer, extra: Option<(&str, serde_json::Value)>) -> Vec<u8> {
     let columns: Vec<_> =
         fields.iter().map(|field| json!({"name": field.name, "type": outward(field.ty).to_string()})).collect();
     let mut out = format!(r#"{{"time":{time},"columns":"#).into_bytes();
     json::any(&columns, &mut out);
-    if !notices.is_empty() {
-        out.extend_from_slice(br#","notices":"#);
-        json::any(notices, &mut out);
+    if let Some((name, value)) = extra {
+        out.extend_from_slice(format!(r#","{name}":"#).as_bytes());
+        json::any(&value, &mut out);
     }
     out.extend_from_slice(br#","rows":["#);
     out

@@ -140,6 +140,8 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     single("rows_refused_total", "Rows refused one by one.", counters.rows.refused.load(Relaxed));
     single("batches_deferred_total", "Batches answered with 429.", counters.batches_deferred.load(Relaxed));
     single("in_flight_bytes", "Input that this gateway holds.", gateway.budget.spent_bytes() as u64);
+    single("lookups_total", "Reads that were answered from indexes.", counters.lookups.load(Relaxed));
+    single("queries_total", "Reads that ran as dataflows.", counters.queries.load(Relaxed));
     single("subscribers", "Open subscriptions.", counters.subscribers.load(Relaxed));
     single("subscribers_dropped_total", "Subscribers that fell behind.", counters.subscribers_dropped.load(Relaxed));
     single("subscription_bytes_total", "Bytes sent to subscribers.", counters.subscription_bytes.load(Relaxed));

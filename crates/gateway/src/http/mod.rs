@@ -10,6 +10,7 @@ mod guard;
 mod ingest;
 mod inspect;
 mod metrics;
+mod read;
 mod sql;
 mod subscribe;
 
@@ -17,28 +18,23 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use axum::Router;
 use axum::body::Body;
-use axum::extract::{Path, Query, Request, State};
+use axum::extract::{Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Extension, Router};
-use deltaflow_catalog::Privilege;
-use deltaflow_codec::json::Bigints;
-use deltaflow_model::{Code, CommitTime, Error};
+use deltaflow_model::{Code, Error};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use serde::Deserialize;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
-use self::extract::{Name, Options};
 use self::failure::HttpFailure;
 use self::guard::ConnectionGuard;
-use crate::access::Principal;
 use crate::listener::is_near_connection_limit;
 use crate::{Gateway, Listener};
 
@@ -115,7 +111,8 @@ async fn respond(
 fn router(gateway: Gateway) -> Router {
     Router::new()
         .route("/v1/sql", post(sql::run))
-        .route("/v1/views/{name}", get(read_view))
+        .route("/v1/views/{name}", get(read::view))
+        .route("/v1/tables/{name}/rows", get(read::table))
         .route("/v1/subscribe", get(subscribe::open))
         .route("/v1/backup", get(backup::inventory))
         .route("/v1/backup/blob", get(backup::blob))
@@ -130,36 +127,6 @@ fn router(gateway: Gateway) -> Router {
         .method_not_allowed_fallback(wrong_method)
         .fallback(unknown_path)
         .with_state(gateway)
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ReadOptions {
-    as_of: Option<CommitTime>,
-    #[serde(default)]
-    bigint: Bigints,
-}
-
-async fn read_view(
-    gateway: State<Gateway>,
-    caller: Extension<Principal>,
-    name: Name,
-    options: Options<ReadOptions>,
-) -> Result<Response, HttpFailure> {
-    let Path(name) = name?;
-    let Query(options) = options?;
-    loop {
-        let (head, rights) = gateway.head_for(&caller).await?;
-        rights.check(Privilege::Select, &name)?;
-        match gateway.read_view(&head, head.catalog.require_materialized_view(&name)?, options.as_of).await {
-            Err(error) if gateway.was_overtaken(&head, &error).await => {}
-            answer => {
-                let answer = answer.map_err(HttpFailure::of_view)?;
-                let room = gateway.room_to_send(&caller, &answer.rows)?;
-                return Ok(answer::respond(answer, &[], options.bigint, room).await?);
-            }
-        }
-    }
 }
 
 async fn ready(gateway: State<Gateway>) -> Result<&'static str, HttpFailure> {

@@ -42,7 +42,8 @@ pub(super) async fn run(
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
     let mut session = SqlSession::new(gateway, caller, Settings::default());
     let answer = run_script(script, &mut session).await.map_err(HttpFailure::of_statement)?;
-    Ok(answer::respond(answer, &session.notices, options.bigint, None).await?)
+    let notices = (!session.notices.is_empty()).then(|| ("notices", serde_json::json!(session.notices)));
+    Ok(answer::respond(answer, notices, options.bigint, None).await?)
 }
 
 async fn run_script(script: String, session: &mut SqlSession) -> Result<Answer> {

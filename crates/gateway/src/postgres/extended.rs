@@ -1,6 +1,6 @@
 //! The extended protocol: statements that are prepared once, and portals that give them parameters.
 //!
-//! A prepared statement keeps its text's syntax tree and is bound anew for each run, so it follows the catalog.
+//! A prepared statement keeps its text's syntax tree and is bound anew for each run, so it follows the catalog. Only a lookup keeps its plan, for as long as the catalog stays the same.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -35,7 +35,7 @@ impl Connection {
                 let subscribe = self.session.subscription(call).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
                 Prepared {
-                    call: Some(call.clone()),
+                    call: Some(call.clone().prepared()),
                     parameters: description.parameters,
                     columns: columns.map(Arc::from),
                 }

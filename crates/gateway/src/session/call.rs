@@ -7,6 +7,7 @@ use std::sync::Arc;
 use deltaflow_model::{Type, Value};
 use deltaflow_sql::{Parsed, Settings};
 
+use super::prepared::PlanCache;
 use crate::budget::AccountCharge;
 
 /// The longest script. It is limited because parsing takes many times a script's size in memory.
@@ -17,8 +18,17 @@ pub(crate) const MAX_SCRIPT_BYTES: usize = 16 << 20;
 pub(crate) struct StatementCall {
     pub parsed: Arc<Parsed>,
     pub parameters: Vec<(Value, Type)>,
+    /// The plan that is kept between executions, if the statement is a prepared query.
+    pub(super) plan_cache: Option<Arc<PlanCache>>,
     /// The session's settings, which are filled in when the statement starts to run.
     pub(super) settings: Settings,
     /// The charges for the call's text and parameters against its role's memory limit.
     pub(super) room: Vec<Arc<AccountCharge>>,
+}
+
+impl StatementCall {
+    /// The call as a prepared statement, whose executions may share a plan.
+    pub(crate) fn prepared(self) -> Self {
+        Self { plan_cache: self.parsed.is_query().then(Arc::default), ..self }
+    }
 }

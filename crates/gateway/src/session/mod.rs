@@ -12,6 +12,7 @@ mod control;
 mod initial_rows;
 mod overlay;
 mod parse;
+mod prepared;
 mod read_set;
 mod rows;
 mod savepoints;
@@ -65,8 +66,16 @@ impl SqlSession {
         Ok(outcome)
     }
 
-    /// Binds and executes one statement. `is_told` says whether the client sees this outcome before the commit.
+    /// Executes one statement. `is_told` says whether the client sees this outcome before the commit.
     async fn perform(&mut self, call: &StatementCall, is_told: bool) -> Result<StatementOutcome> {
+        if let Some(answer) = self.run_prepared(call).await? {
+            return Ok(StatementOutcome::Rows(answer));
+        }
+        // The future is boxed, since it is large and a prepared lookup has no use for it.
+        Box::pin(self.bind_and_perform(call, is_told)).await
+    }
+
+    async fn bind_and_perform(&mut self, call: &StatementCall, is_told: bool) -> Result<StatementOutcome> {
         let call = &StatementCall { settings: self.settings.clone(), ..call.clone() };
         match self.bind(call).await? {
             Statement::Define { .. }
@@ -105,7 +114,7 @@ impl SqlSession {
                 match self.touch_rows(call, statement, self.time(), is_told).await {
                     Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {
                         self.transaction.refresh().await?;
-                        Box::pin(self.perform(call, is_told)).await
+                        Box::pin(self.bind_and_perform(call, is_told)).await
                     }
                     outcome => outcome,
                 }
@@ -129,10 +138,12 @@ impl SqlSession {
                 let rows = self.gateway.list_backfills(&catalog).await;
                 Ok(StatementOutcome::Rows(Answer { time: self.time(), fields, rows: rows.into() }))
             }
-            Statement::Explain { relation, verbose, analyze } => {
+            Statement::Explain { relation, is_query, verbose, analyze } => {
                 let catalog = self.transaction.catalog().clone();
+                let lookup = self.gateway.explain_lookup(&catalog, is_query.then_some(&relation)).await;
                 let plan =
                     self.interruptible(self.gateway.explain(catalog, relation, self.time(), verbose, analyze)).await?;
+                let plan = lookup.map_or_else(String::new, |lookup| lookup + "As a materialized view:\n") + &plan;
                 Ok(StatementOutcome::Rows(Answer::text(self.time(), "QUERY PLAN", plan.trim_end())))
             }
         }
@@ -174,7 +185,11 @@ impl SqlSession {
         if self.block != Block::Outside {
             return Ok(None);
         }
+        let has_changes = !self.transaction.is_empty();
         let last = self.commit().await?;
+        if has_changes {
+            self.seen = self.seen.max(self.time());
+        }
         self.settle(self.settings_on_commit.clone());
         Ok(last)
     }
@@ -206,6 +221,14 @@ impl SqlSession {
                     self.finish().await?
                 }
                 _ => {}
+            }
+        }
+        // Only a query that locks nothing may be stale, and which kind a query is shows once it is bound.
+        let max_staleness = self.settings.max_staleness().filter(|_| !self.settings.is_serializable());
+        if max_staleness.is_some() && call.parsed.is_query() {
+            self.transaction.refresh_for_read(max_staleness).await?;
+            if let plain @ Ok(Statement::Select { locks: false, .. }) = self.transaction.bind(call).await {
+                return plain;
             }
         }
         self.transaction.refresh().await?;

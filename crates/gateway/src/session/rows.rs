@@ -30,11 +30,18 @@ impl SqlSession {
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks } => {
                 let matters = self.note_read(&source, locks, false);
-                (StatementOutcome::Rows(self.read(fields, source).await?), matters)
+                let reads_rows = !matches!(source, SelectSource::Rows(_));
+                let answer = self.read(fields, source).await?;
+                if reads_rows {
+                    self.seen = self.seen.max(answer.time);
+                }
+                (StatementOutcome::Rows(answer), matters)
             }
             Statement::CopyOut { fields, source, spelling } => {
                 let matters = self.note_read(&source, false, false);
-                (StatementOutcome::CopyOut(self.read(fields, source).await?, spelling), matters)
+                let answer = self.read(fields, source).await?;
+                self.seen = self.seen.max(answer.time);
+                (StatementOutcome::CopyOut(answer, spelling), matters)
             }
             Statement::Write(write) => {
                 self.transaction.read_set.note_write_target(&write.table.name);
@@ -80,6 +87,7 @@ impl SqlSession {
             SelectSource::Query { relation, .. } => {
                 // The rows are sorted, so that their order does not depend on the workers.
                 let Content { time, rows, .. } = self.query(relation).await?;
+                self.seen = self.seen.max(time);
                 let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
                 (time, offload_if(is_long, move || contain(|| rows.to_chunk().sort(&[]))).await.map_err(unreadable)?)
             }
@@ -108,7 +116,8 @@ impl SqlSession {
             SelectSource::View(id) => {
                 let view = self.view(id);
                 if self.transaction.is_empty() {
-                    let answer = self.interruptible(self.gateway.read_view(head, &view, None)).await?;
+                    let answer =
+                        self.interruptible(self.gateway.read_view(head, &view, self.freshness(), None)).await?;
                     return Ok(Answer { fields, ..answer });
                 }
                 (Operator::View { id, types: view.relation.types().to_vec() }.into(), view.order.clone())
@@ -128,7 +137,13 @@ impl SqlSession {
         if !self.transaction.is_empty() {
             check_heights(&relation).map_err(|error| error.with_hint("COMMIT first, and then read the view."))?;
         }
-        self.interruptible(self.gateway.query(self.transaction.head(), relation, &rights)).await
+        let head = self.transaction.head();
+        if let Some(plan) = self.gateway.plan_lookup(&self.caller, &head.catalog, &relation, Vec::new()).await?
+            && let Some(content) = self.interruptible(self.gateway.lookup(&plan, &[], self.freshness())).await?
+        {
+            return Ok(content);
+        }
+        self.interruptible(self.gateway.query(relation, self.freshness(), &rights)).await
     }
 }
 

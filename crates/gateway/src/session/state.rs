@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use super::transaction::Transaction;
 use crate::Gateway;
 use crate::access::Principal;
-use crate::read::Answer;
+use crate::read::{Answer, Freshness};
 
 /// One client's SQL session: its open transaction, its settings and its savepoints.
 pub(crate) struct SqlSession {
@@ -27,6 +27,8 @@ pub(crate) struct SqlSession {
     pub(super) settings_on_rollback: Settings,
     /// The savepoints of the open transaction, oldest first.
     pub(super) savepoints: Vec<Savepoint>,
+    /// The latest time at which the session has read rows or committed. No later read is answered at an earlier one.
+    pub(super) seen: CommitTime,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
     /// Set to cancel the statement that is running.
@@ -106,6 +108,7 @@ impl SqlSession {
             settings_on_rollback: settings.clone(),
             settings,
             savepoints: Vec::new(),
+            seen: CommitTime::default(),
             notices: Vec::new(),
             cancelled: watch::Sender::new(false),
         }
@@ -118,6 +121,14 @@ impl SqlSession {
     /// The time of the last commit, or of the last head that was seen.
     pub(crate) fn time(&self) -> CommitTime {
         self.transaction.head().time
+    }
+
+    /// How recent the answer to the statement that is running must be.
+    pub(super) fn freshness(&self) -> Freshness {
+        match self.transaction.stale_from() {
+            Some(earliest) => Freshness { at_least: earliest.max(self.seen), may_be_stale: true },
+            None => Freshness { at_least: self.time(), may_be_stale: false },
+        }
     }
 
     /// Runs `read` until it ends, is cancelled, times out, or the caller's token is revoked. Commits must not use this:

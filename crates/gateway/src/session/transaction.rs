@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, NameEdit, Privilege};
 use deltaflow_ir::Statistics;
@@ -12,7 +13,7 @@ use deltaflow_log::{Position, Reading, TableLease, Write};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
 use deltaflow_plan::{choose_plans, tables_to_measure};
-use deltaflow_sql::Statement;
+use deltaflow_sql::{Settings, Statement};
 
 use super::call::StatementCall;
 use super::changes::TransactionChanges;
@@ -33,6 +34,8 @@ pub(super) struct Transaction {
     gateway: Gateway,
     caller: Principal,
     head: Position,
+    /// If `head` is only the latest position that the gateway knows, the earliest time at which a read may be answered.
+    stale_from: Option<CommitTime>,
     catalog: Catalog,
     edits: Vec<Edit>,
     definitions: Vec<StatementCall>,
@@ -75,6 +78,7 @@ impl Transaction {
             gateway,
             caller,
             head,
+            stale_from: None,
             catalog,
             edits: Vec::new(),
             definitions: Vec::new(),
@@ -98,6 +102,10 @@ impl Transaction {
         &self.head
     }
 
+    pub(super) fn stale_from(&self) -> Option<CommitTime> {
+        self.stale_from
+    }
+
     pub(super) fn catalog(&self) -> &Catalog {
         &self.catalog
     }
@@ -115,10 +123,7 @@ impl Transaction {
     pub(super) async fn bind_at(&self, call: &StatementCall, now: CommitTime) -> Result<Statement> {
         let rights = self.gateway.rights(&self.caller)?;
         let catalog = rights.visible(&self.catalog);
-        let mut call = call.clone();
-        if let Principal::Holder(token) = &self.caller {
-            call.settings.role = Some(token.role.clone());
-        }
+        let call = StatementCall { settings: self.with_role(call.settings.clone()), ..call.clone() };
         self.gateway
             .interpret(&self.caller, move || {
                 let statement = call.parsed.bind_in(&call.settings, &catalog, &call.parameters, now)?;
@@ -127,9 +132,35 @@ impl Transaction {
             .await
     }
 
+    /// Fills in the caller's role.
+    pub(super) fn with_role(&self, mut settings: Settings) -> Settings {
+        if let Principal::Holder(token) = &self.caller {
+            settings.role = Some(token.role.clone());
+        }
+        settings
+    }
+
+    /// Prepares for a query that changes and locks nothing. If it may be up to `max_staleness` old, this moves only to
+    /// the latest position that the gateway knows, and otherwise to the head of the log.
+    pub(super) async fn refresh_for_read(&mut self, max_staleness: Option<Duration>) -> Result<()> {
+        let Some(max_staleness) = max_staleness.filter(|_| self.is_empty()) else { return self.refresh().await };
+        let (latest, earliest) = self.gateway.recent_head(max_staleness).await?;
+        // The gateway may have yet to hear of the tick in which this session last committed.
+        if latest.time < self.head.time {
+            return self.refresh().await;
+        }
+        if !Arc::ptr_eq(&latest.catalog, &self.head.catalog) || self.catalog.version() != latest.catalog.version() {
+            self.catalog = Catalog::clone(&latest.catalog);
+        }
+        self.head = latest;
+        self.stale_from = Some(earliest);
+        Ok(())
+    }
+
     /// Moves to the head of the log. If others have changed the catalog, the definitions are bound again.
     pub(super) async fn refresh(&mut self) -> Result<()> {
         self.head = self.gateway.writer.head().await?;
+        self.stale_from = None;
         if self.head.catalog.version() == self.catalog.version() {
             // Ad-hoc queries are added to the catalog and removed from it without a change of version.
             if self.definitions.is_empty() {

@@ -24,7 +24,7 @@ mod time;
 use std::rc::Rc;
 
 pub(crate) use compare::comparable;
-use deltaflow_model::{Chunk, Column, Error, Result, Type, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef};
 pub(crate) use failures::Failures;
 pub(crate) use pattern::{check_like, check_regex, check_replace_flags, is_valid_pattern};
 pub(crate) use repeated::Repeated;
@@ -243,6 +243,9 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         Function::Least => compare::extreme(std::cmp::Ordering::Less, call),
         Function::Canonical => compare::canonical(call),
         Function::LengthClass => compare::length_class(call),
+        Function::Parameter => call.map(|number: i64| {
+            Err::<bool, _>(Error::new(Code::UndefinedParameter, format!("the value of ${number} is not known yet")))
+        }),
         Function::Cast => cast::cast(call),
         Function::FitLength => cast::fit_length(call),
         Function::Bytes(function) => bytes::apply(function, call),

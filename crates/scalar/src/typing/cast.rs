@@ -115,7 +115,7 @@ impl Expr {
 
     /// Gives a numeric literal a type with its scale. The precision is rounded up, so that views which differ only in
     /// such a literal have the same types and can share a parameterized plan.
-    fn with_known_scale(self) -> Self {
+    pub fn with_known_scale(self) -> Self {
         const STEP: u32 = 10;
         let Self::Literal(Value::Bytes(encoded), Type::Numeric(None)) = self else { return self };
         let number = Numeric::decode(&encoded);

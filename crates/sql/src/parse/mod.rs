@@ -98,6 +98,7 @@ pub(crate) enum Listing {
     Grants,
     Tokens,
     Queries,
+    Indexes,
 }
 
 /// The statements of `script`, leaving out empty ones. A syntax error anywhere fails them all.
@@ -158,6 +159,12 @@ impl Parsed {
     /// Whether the statement binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
     pub fn is_subscription(&self) -> bool {
         matches!(self.syntax, Syntax::Subscribe { .. })
+    }
+
+    /// Whether the statement is a query that changes no rows, though it may lock some.
+    pub fn is_query(&self) -> bool {
+        matches!(&self.syntax, Syntax::Standard(statement) if matches!(**statement, ast::Statement::Query(_)))
+            && !self.writes()
     }
 
     /// Whether the statement binds to a [`Statement::Write`](crate::Statement::Write).
@@ -302,6 +309,8 @@ fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
         Some(Listing::Views)
     } else if take_words(parser, &["show", "materialized", "views"]) {
         Some(Listing::MaterializedViews)
+    } else if take_words(parser, &["show", "indexes"]) {
+        Some(Listing::Indexes)
     } else if take_words(parser, &["show", "roles"]) {
         Some(Listing::Roles)
     } else if take_words(parser, &["show", "grants"]) {

@@ -42,8 +42,7 @@ pub(super) fn check_kind(parser: &Parser<'_>) -> Result<()> {
     // The longest run of modifiers is `OR REPLACE GLOBAL TEMPORARY`.
     let object = (1..5).find(|&at| !is_among(at, MODIFIERS)).unwrap_or(5);
     let supported = match () {
-        () if is_among(0, "create") => "table view index",
-        () if is_among(0, "drop") => "table view",
+        () if is_among(0, "create drop") => "table view index",
         () => "table",
     };
     if is_among(object, supported) {

@@ -4,6 +4,7 @@
 //! Nothing waits unless it says so, so ticks, new views and checkpoints overlap as they do in a cluster.
 
 mod faults;
+mod lookup;
 mod network;
 mod replica;
 

@@ -113,9 +113,10 @@ impl Replica {
     }
 
     fn migrate(&mut self, migration: Migration, opened: &[ViewId]) {
-        let Migration { graph, tables, views, dropped_tables, dropped_views } = migration;
+        let Migration { graph, tables, indexes, views, dropped_tables, dropped_views } = migration;
         let opening = |view| if opened.contains(&view) { Opening::Changes } else { Opening::Content };
         let views = views.into_iter().map(|(view, plan)| (view, plan, opening(view))).collect();
+        indexes.into_iter().for_each(|indexes| self.send(Command::Index(indexes)));
         self.send(Command::Install { graph, tables, views });
         self.send(Command::Drop { tables: dropped_tables, views: dropped_views });
     }

@@ -2,14 +2,18 @@
 //! rescaled.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deltaflow_catalog::Item;
 use deltaflow_dataflow::Changes;
-use deltaflow_model::{CommitTime, Type, ViewId};
+use deltaflow_model::{Code, CommitTime, Type, ViewId};
 use deltaflow_tests::dice::Dice;
 use deltaflow_tests::rig::{Rig, Size};
 
 use crate::script::{OracleQuery, Step};
+
+/// Counts the lookups that have found rows, which shows that the generator reaches them.
+pub(crate) static LOOKUPS_WITH_ROWS: AtomicUsize = AtomicUsize::new(0);
 
 /// All that was reported of one view or one-off query.
 pub(crate) struct Record<'a> {
@@ -22,7 +26,8 @@ pub(crate) struct Record<'a> {
 
 /// Without `faults`, it waits after each step, and never crashes.
 pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice>) -> Vec<Record<'a>> {
-    let mut player = Player { rig, records: BTreeMap::new(), waiting: Vec::new() };
+    let lookup_dice = Dice::new((script.len() + rig.replicas()) as u64);
+    let mut player = Player { rig, records: BTreeMap::new(), waiting: Vec::new(), lookup_dice };
     let mut crashes = 0;
     for (index, step) in script.iter().enumerate() {
         if let (Step::CreateView { is_with_next: true, .. }, Some(Step::CreateView { .. })) =
@@ -32,6 +37,9 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice
             continue;
         }
         player.take(step, index);
+        if let Step::LookUp(_) | Step::CreateIndex(_) = step {
+            continue;
+        }
         let rig = &mut player.rig;
         match faults.map(|dice| (dice.roll(20), dice)) {
             None | Some((0..5, _)) => drop(rig.settle()),
@@ -67,6 +75,7 @@ struct Player<'a> {
     records: BTreeMap<ViewId, Record<'a>>,
     /// The steps whose views are to be created together with the next one.
     waiting: Vec<&'a Step>,
+    lookup_dice: Dice,
 }
 
 impl<'a> Player<'a> {
@@ -97,6 +106,18 @@ impl<'a> Player<'a> {
                 if let Some((types, changes)) = answer {
                     self.records.insert(id, record(statement, types, [(self.rig.time(), changes)].into()));
                 }
+            }
+            Step::LookUp(statement) => {
+                let answer = self.rig.look_up(&statement.sql, &self.lookup_dice);
+                if let Some((types, changes)) = answer.unwrap_or_else(|error| panic!("refused {step}\n{error:?}")) {
+                    let id = ViewId(u64::MAX - index as u64);
+                    LOOKUPS_WITH_ROWS.fetch_add(usize::from(!changes.rows.is_empty()), Ordering::Relaxed);
+                    self.records.insert(id, record(statement, types, [(self.rig.time(), changes)].into()));
+                }
+            }
+            // The view to be indexed may have been left out of the script.
+            Step::CreateIndex(sql) => {
+                drop(self.rig.define(sql).inspect_err(|it| assert_eq!(it.code, Code::UndefinedTable)))
             }
             Step::Tick(time, batches) => self.rig.tick(*time, batches),
         }

@@ -10,7 +10,7 @@ use postgres::error::SqlState;
 use postgres::{Client, SimpleQueryMessage};
 
 use crate::generate::START;
-use crate::script::{Comparison, OracleQuery, Row, Step, TableDefinition, tuple};
+use crate::script::{Comparison, LOOKUP_PREFIX, OracleQuery, Row, Step, TableDefinition, tuple};
 
 /// Some rows, or `None` if the query fails.
 pub(crate) type Answer = Option<Vec<Row>>;
@@ -56,17 +56,20 @@ pub(crate) fn from_postgres(client: &mut Client, script: &[Step]) -> Option<Expe
 
 impl Expected {
     /// Leaves out most of the queries whose answer is always empty. Chance writes many, and they prove little.
+    /// Lookups all stay, since they cost little.
     pub(crate) fn without_dull_queries(mut self) -> Self {
         for (name, _) in self
             .answers
             .iter()
+            .filter(|(name, _)| !name.starts_with(LOOKUP_PREFIX))
             .filter(|(_, answers)| answers.values().all(|answer| *answer == Some(Vec::new())))
             .skip(1)
         {
-            let statements = || self.script.iter().filter_map(Step::oracle_query);
-            if !statements().any(|statement| statement.sql.contains(&format!("{name} "))) {
+            let standing = self.script.iter().filter(|step| !matches!(step, Step::LookUp(_)));
+            if !standing.filter_map(Step::oracle_query).any(|statement| statement.sql.contains(&format!("{name} "))) {
                 self.script.retain(|step| match step {
                     Step::DropView(dropped) => dropped != name,
+                    Step::LookUp(statement) => !statement.sql.contains(&format!("{name} ")),
                     _ => step.oracle_query().is_none_or(|statement| statement.name != *name),
                 });
             }
@@ -116,7 +119,8 @@ impl<'a> Session<'a> {
                 self.views.retain(|view| !dropped || view.name != *name);
                 dropped
             }
-            Step::Ask(statement) => {
+            Step::CreateIndex(_) => true,
+            Step::Ask(statement) | Step::LookUp(statement) => {
                 let is_valid = self.run(&format!("EXPLAIN {}", statement.in_postgres));
                 is_valid.then(|| self.ask(statement)).is_some()
             }

@@ -17,6 +17,7 @@ mod suites;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
+use std::sync::atomic::Ordering;
 use std::thread;
 
 use actual::Record;
@@ -52,6 +53,9 @@ fn views_equal_postgresql_at_every_complete_time() {
         }
     });
     assert_eq!(failed.into_inner().unwrap(), [0_u64; 0], "these seeds failed");
+    let lookups = actual::LOOKUPS_WITH_ROWS.load(Ordering::Relaxed);
+    eprintln!("{lookups} lookups found rows.");
+    assert!(is_replay || lookups > 0, "no lookup found a row");
 }
 
 #[test]
@@ -102,7 +106,10 @@ fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
                 .iter()
                 .for_each(|record| check::against_postgres(record, &expected.answers[&record.statement.name]));
             if let Some(replicas) = replicas {
-                records.iter().zip_eq(replicas).for_each(|(record, replica)| check::against_replica(record, replica));
+                // Whether a lookup is answered depends on whether its index is ready, so those are left out.
+                let is_standing = |record: &&Record<'_>| !record.statement.is_lookup();
+                let pairs = records.iter().filter(is_standing).zip_eq(replicas.iter().filter(is_standing));
+                pairs.for_each(|(record, replica)| check::against_replica(record, replica));
             }
             records
         })

@@ -8,6 +8,9 @@ use itertools::Itertools;
 
 use crate::generate::{Kind, START};
 
+/// The names of lookups, and no others, begin with this.
+pub(crate) const LOOKUP_PREFIX: &str = "lookup";
+
 /// Values as text.
 pub(crate) type Row = Vec<Option<String>>;
 
@@ -23,6 +26,10 @@ pub(crate) enum Step {
     DropView(String),
     /// A one-off query.
     Ask(OracleQuery),
+    /// A query that is answered only if it can be a lookup.
+    LookUp(OracleQuery),
+    /// A `CREATE INDEX`, of which PostgreSQL is not told.
+    CreateIndex(String),
     Tick(CommitTime, Vec<Batch>),
 }
 
@@ -58,9 +65,18 @@ pub(crate) enum Comparison {
     Ambiguous,
 }
 
+impl OracleQuery {
+    pub(crate) fn is_lookup(&self) -> bool {
+        self.name.starts_with(LOOKUP_PREFIX)
+    }
+}
+
 impl Step {
     pub(crate) fn oracle_query(&self) -> Option<&OracleQuery> {
-        if let Self::CreateView { statement, .. } | Self::Ask(statement) = self { Some(statement) } else { None }
+        match self {
+            Self::CreateView { statement, .. } | Self::Ask(statement) | Self::LookUp(statement) => Some(statement),
+            _ => None,
+        }
     }
 }
 
@@ -100,6 +116,8 @@ impl fmt::Display for Step {
             }
             Self::DropView(name) => write!(f, "-- drop {name}"),
             Self::Ask(statement) => write!(f, "{}; -- {}", statement.sql, statement.name),
+            Self::LookUp(statement) => write!(f, "{}; -- {} as a lookup", statement.sql, statement.name),
+            Self::CreateIndex(sql) => write!(f, "{sql};"),
             Self::Tick(time, batches) => {
                 write!(f, "-- tick at +{:?}", time.since(START))?;
                 batches.iter().try_for_each(|Batch { table, op, rows }| {

@@ -2,6 +2,7 @@
 
 mod aggregates;
 mod joins;
+mod lookups;
 mod ordered;
 mod queries;
 mod recursion;
@@ -20,7 +21,7 @@ use queries::{Query, Source, Writer};
 use tables::Table;
 pub(crate) use values::{Kind, START};
 
-use crate::script::{Comparison, Step};
+use crate::script::{Comparison, LOOKUP_PREFIX, Step};
 
 pub(crate) fn script(seed: u64) -> Vec<Step> {
     let dice = Dice::new(seed);
@@ -41,8 +42,11 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
     large_tables.into_iter().chain(small_tables).for_each(|size| author.create_table(size, false));
     (0..3).filter(|_| is_star).for_each(|_| author.create_table(6, true));
     (0..views).for_each(|_| author.create_view());
+    // Lookups have dice of their own, so that they do not change the rest of a seed's script.
+    let lookup_dice = Dice::new(seed ^ (1 << 40));
     for _ in 0..ticks {
         author.tick();
+        author.look_up(&lookup_dice);
         match dice.roll(20) {
             0..5 => (0..2).for_each(|_| author.create_view()),
             5..8 => author.create_siblings(),
@@ -154,16 +158,37 @@ impl Author<'_> {
         self.steps.push(Step::Ask(query.oracle_query(name, comparison)));
     }
 
+    /// Perhaps an index, and then some queries that may be lookups.
+    fn look_up(&mut self, dice: &Dice) {
+        let is_materialized = |name: &str| {
+            let creates = |step: &Step| matches!(step, Step::CreateView { statement, materialized: true, .. } if statement.name == name);
+            name.starts_with('t') || self.steps.iter().any(creates)
+        };
+        let writer = self.writer_with(dice);
+        let indexed = dice.among(writer.sources.iter().filter(|source| is_materialized(&source.name)));
+        let index = indexed.filter(|_| dice.percent(60)).map(|source| Step::CreateIndex(writer.index(source)));
+        let queries = dice.several(2..=4, || Writer { depth: dice.roll(2), ..self.writer_with(dice) }.keyed_read());
+        self.steps.extend(index);
+        for query in queries {
+            let name = format!("{LOOKUP_PREFIX}{}", self.steps.len());
+            self.steps.push(Step::LookUp(query.oracle_query(name, Comparison::Rows)));
+        }
+    }
+
     fn writer(&self) -> Writer<'_> {
+        self.writer_with(self.dice)
+    }
+
+    fn writer_with<'b>(&self, dice: &'b Dice) -> Writer<'b> {
         let tables = self.tables.iter().map(|Table { definition, kinds, size, .. }| Source {
             name: definition.name.clone(),
             kinds: kinds.clone(),
             size: *size,
             unique_first: definition.key_width == 1,
         });
-        let views = self.views.iter().filter(|view| view.comparison == Comparison::Rows && self.dice.percent(35));
+        let views = self.views.iter().filter(|view| view.comparison == Comparison::Rows && dice.percent(35));
         let sources = tables.chain(views.map(|view| view.query.as_source(view.name.clone())));
-        Writer { is_star: self.is_star, ..Writer::new(self.dice, sources.collect()) }
+        Writer { is_star: self.is_star, ..Writer::new(dice, sources.collect()) }
     }
 
     fn fresh_name(&mut self) -> String {

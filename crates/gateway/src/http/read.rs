@@ -1,0 +1,145 @@
+//! `GET /v1/views/NAME` and `GET /v1/tables/NAME/rows`: reads with filters, an order, a limit and paging.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::{Path, Query, State};
+use axum::response::Response;
+use deltaflow_catalog::{Item, Privilege};
+use deltaflow_codec::json::Bigints;
+use deltaflow_log::Position;
+use deltaflow_model::{Code, CommitTime, Error, Result};
+use deltaflow_sql::parse_staleness;
+
+use super::answer;
+use super::extract::{Name, Options};
+use super::failure::HttpFailure;
+use crate::Gateway;
+use crate::access::{Principal, Rights};
+use crate::page::{Page, PageCursor, PageQuery, PageRequest};
+use crate::read::{Freshness, declared};
+
+/// The prefix of the options that filter by a column, which keeps the columns' names apart from the other options.
+const FILTER_PREFIX: &str = "where.";
+/// The options of both kinds of read, as an error lists them.
+const COMMON_OPTIONS: &str = "`where`.COLUMN, `order`, `limit`, `cursor`, `max_staleness`, `not_before`, `bigint`";
+/// The most rows in one page. A page of this size still fits in a lookup.
+const MAX_LIMIT: u64 = 10_000;
+
+/// The options of a read.
+#[derive(Default)]
+struct ReadOptions {
+    request: PageRequest,
+    as_of: Option<CommitTime>,
+    max_staleness: Option<Duration>,
+    not_before: CommitTime,
+    bigints: Bigints,
+}
+
+pub(super) async fn view(
+    gateway: State<Gateway>,
+    caller: Extension<Principal>,
+    name: Name,
+    options: Options<Vec<(String, String)>>,
+) -> Result<Response, HttpFailure> {
+    let Path(name) = name?;
+    let options = ReadOptions::parse(options?, true)?;
+    loop {
+        let (head, freshness, rights) = options.position(&gateway, &caller).await?;
+        rights.check(Privilege::Select, &name)?;
+        let view = head.catalog.require_materialized_view(&name)?;
+        let page = if options.request.is_everything() {
+            gateway.read_view(&head, view, freshness, options.as_of).await.map(|answer| Page { answer, next: None })
+        } else {
+            let query = PageQuery::of_view(view, &options.request)?;
+            gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of).await
+        };
+        match page {
+            Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            page => return options.respond(&gateway, &caller, page.map_err(HttpFailure::of_view)?).await,
+        }
+    }
+}
+
+pub(super) async fn table(
+    gateway: State<Gateway>,
+    caller: Extension<Principal>,
+    name: Name,
+    options: Options<Vec<(String, String)>>,
+) -> Result<Response, HttpFailure> {
+    let Path(name) = name?;
+    let options = ReadOptions::parse(options?, false)?;
+    let (head, freshness, rights) = options.position(&gateway, &caller).await?;
+    rights.check(Privilege::Select, &name)?;
+    let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
+    let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
+    let query = PageQuery::of_table(table, &options.request)?;
+    let page = gateway.read_page_of_table(&caller, &head, query, freshness).await?;
+    options.respond(&gateway, &caller, page).await
+}
+
+impl ReadOptions {
+    /// Reads the options of a query string. `as_of` is among them only for what `reads_past` times, as a view does.
+    fn parse(Query(pairs): Query<Vec<(String, String)>>, reads_past: bool) -> Result<Self> {
+        let mut options = Self::default();
+        for (name, value) in pairs {
+            let invalid = |expected: &str| bad_request(format!("{name} must be {expected}, and not \"{value}\""));
+            let time = || value.parse().map(CommitTime).map_err(|_| invalid("a time in milliseconds"));
+            match name.as_str() {
+                "as_of" if reads_past => options.as_of = Some(time()?),
+                "not_before" => options.not_before = options.not_before.max(time()?),
+                "max_staleness" => options.max_staleness = parse_staleness(&value)?,
+                "bigint" => {
+                    options.bigints =
+                        serde_json::from_value(value.as_str().into()).map_err(|_| invalid("number or string"))?
+                }
+                "limit" => {
+                    let limit = value.parse().ok().filter(|limit| (1..=MAX_LIMIT).contains(limit));
+                    options.request.limit = Some(limit.ok_or_else(|| invalid(&format!("from 1 to {MAX_LIMIT}")))?);
+                }
+                "order" => options.request.order = Some(value),
+                "cursor" => {
+                    let cursor = PageCursor::decode(&value)?;
+                    options.not_before = options.not_before.max(cursor.time);
+                    options.request.cursor = Some(cursor);
+                }
+                _ => {
+                    let column = name.strip_prefix(FILTER_PREFIX).ok_or_else(|| {
+                        let past = if reads_past { ", `as_of`" } else { "" };
+                        bad_request(format!("unknown field `{name}`, expected one of {COMMON_OPTIONS}{past}"))
+                            .with_hint(format!("To filter by a column, write {FILTER_PREFIX}{name}=eq.VALUE."))
+                    })?;
+                    options.request.filters.push((column.into(), value));
+                }
+            }
+        }
+        Ok(options)
+    }
+
+    /// The position whose catalog the read uses, how recent its answer must be, and the caller's rights.
+    async fn position(&self, gateway: &Gateway, caller: &Principal) -> Result<(Position, Freshness, Rights)> {
+        // A time that this gateway has not heard of yet takes the head of the log, which also shows whether it is real.
+        let latest_named = self.not_before.max(self.as_of.unwrap_or_default());
+        if let Some(max_staleness) = self.max_staleness {
+            let (latest, earliest) = gateway.recent_head(max_staleness).await?;
+            if latest_named <= latest.time {
+                let freshness = Freshness { at_least: earliest.max(self.not_before), may_be_stale: true };
+                return Ok((latest, freshness, gateway.rights(caller)?));
+            }
+        }
+        let (head, rights) = gateway.head_for(caller).await?;
+        declared(self.not_before, &head)?;
+        let freshness = Freshness { at_least: head.time, may_be_stale: self.max_staleness.is_some() };
+        Ok((head, freshness, rights))
+    }
+
+    async fn respond(&self, gateway: &Gateway, caller: &Principal, page: Page) -> Result<Response, HttpFailure> {
+        let room = gateway.room_to_send(caller, &page.answer.rows)?;
+        let next = self.request.limit.map(|_| ("next", page.next.map(|cursor| cursor.encode()).into()));
+        Ok(answer::respond(page.answer, next, self.bigints, room).await?)
+    }
+}
+
+fn bad_request(message: impl Into<String>) -> Error {
+    Error::new(Code::BadRequest, message)
+}

@@ -1,0 +1,80 @@
+//! Plans queries as lookups, which read a few rows through indexes and install nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use deltaflow_catalog::Catalog;
+use deltaflow_cluster::Content;
+use deltaflow_ir::Relation;
+use deltaflow_model::containment::contain;
+use deltaflow_model::{Result, Value};
+use deltaflow_plan::{LookupInput, LookupPlan, LookupSource};
+use deltaflow_scalar::{meter, work};
+
+use crate::Gateway;
+use crate::access::Principal;
+use crate::read::Freshness;
+
+/// Planning a lookup may take this much [work], which is a few tens of milliseconds. A query that needs more is far
+/// too complex to gain from being one.
+const MAX_PLANNING_UNITS: usize = 20_000_000;
+/// The constants that are computed while a lookup is planned may take this much.
+const MAX_CONSTANT_BYTES: usize = 16 << 20;
+/// A new index of a view waits this long at most to be started, unless a lookup needs it sooner.
+const KEEP_INDEXES_EVERY: Duration = Duration::from_secs(1);
+
+impl Gateway {
+    /// Plans `relation` as a lookup in `catalog`, if it can be one. For `position`, see [`LookupPlan::resuming`].
+    pub(crate) async fn plan_lookup(
+        &self,
+        caller: &Principal,
+        catalog: &Arc<Catalog>,
+        relation: &Relation,
+        position: Vec<Value>,
+    ) -> Result<Option<Arc<LookupPlan>>> {
+        let catalog = catalog.clone();
+        let relation = relation.clone();
+        self.interpret(caller, move || Ok(plan_lookup(&catalog, &relation, &position))).await
+    }
+
+    /// Keeps this gateway's copy of each index that is declared on a view, until the future is dropped.
+    pub(crate) async fn keep_declared_indexes(&self) {
+        loop {
+            self.replicas.keep_declared_indexes(&self.writer.latest().catalog);
+            tokio::time::sleep(KEEP_INDEXES_EVERY).await;
+        }
+    }
+
+    /// Answers a lookup, or returns `None` if the query must run as a dataflow after all.
+    pub(crate) async fn lookup(
+        &self,
+        plan: &Arc<LookupPlan>,
+        parameters: &[Value],
+        freshness: Freshness,
+    ) -> Result<Option<Content>> {
+        let found = self.replicas.while_live(async {
+            // Building the index of a view may take long although the view is fresh, which is no reason to refuse.
+            if freshness.may_be_stale {
+                for probe in plan.inputs.iter().filter_map(LookupInput::as_probe) {
+                    let LookupSource::View(id) = probe.source else { continue };
+                    let view = freshness.bound(self.replicas.view(id, freshness.at_least)).await?;
+                    freshness.bound(view.reach(freshness.at_least)).await?;
+                    self.replicas.build_index(view, probe).await;
+                }
+            }
+            freshness.bound(self.replicas.lookup(plan, parameters, freshness.at_least)).await
+        });
+        let found = found.await?;
+        self.counters.lookups.fetch_add(u64::from(found.is_some()), Ordering::Relaxed);
+        Ok(found)
+    }
+}
+
+/// Plans `relation` as a lookup at a bounded cost. It may take too long for an async thread.
+pub(crate) fn plan_lookup(catalog: &Catalog, relation: &Relation, position: &[Value]) -> Option<Arc<LookupPlan>> {
+    let plan = || LookupPlan::resuming(catalog, relation, position);
+    let plan = contain(|| work::within(MAX_PLANNING_UNITS, || meter::within(MAX_CONSTANT_BYTES, plan)));
+    // A bug in the planning of a lookup leaves the query to the dataflow.
+    plan.inspect_err(|reason| tracing::error!("a lookup could not be planned: {reason}")).ok()???.map(Arc::new)
+}

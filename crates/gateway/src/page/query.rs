@@ -1,0 +1,236 @@
+//! Turns the filters, the order and the cursor of a request into a query, and the query's rows into a page.
+
+use std::sync::Arc;
+
+use deltaflow_catalog::View;
+use deltaflow_ir::{Operator, Ranking, Relation, Window};
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Field, Layout, Result, SortKey, Table, Type, Value};
+use deltaflow_scalar::postgres::unconstrained;
+use deltaflow_scalar::{Comparison, Expr, Function, Map};
+use itertools::Itertools;
+
+use super::cursor::{self, PageCursor};
+
+/// The most bytes of values in a cursor, which has to fit in a URL. Rows that differ only in later values are counted.
+const MAX_POSITION_BYTES: usize = 2 << 10;
+/// The most rows that a cursor may ask to be counted off, since a page has to hold them all for that.
+const MAX_TIES: u32 = 1_000_000;
+/// The most filters in one request.
+const MAX_FILTERS: usize = 64;
+
+/// What a client asks of a table or a view, as it was written.
+#[derive(Default)]
+pub(crate) struct PageRequest {
+    /// Each filter's column, and its operator and value, as in `eq.7`.
+    pub filters: Vec<(String, String)>,
+    /// Columns with commas between them, each of which may end in `.asc` or `.desc`.
+    pub order: Option<String>,
+    pub limit: Option<u64>,
+    pub cursor: Option<PageCursor>,
+}
+
+/// A request whose names and values have been resolved.
+pub(crate) struct PageQuery {
+    source: Relation,
+    pub(super) fields: Vec<Field>,
+    conditions: Vec<Expr>,
+    /// An order in which only equal rows tie.
+    pub(super) order: Vec<SortKey>,
+    limit: Option<u64>,
+    cursor: Option<PageCursor>,
+}
+
+impl PageRequest {
+    /// Whether the request is for all the rows in their usual order.
+    pub(crate) fn is_everything(&self) -> bool {
+        self.filters.is_empty() && self.order.is_none() && self.limit.is_none() && self.cursor.is_none()
+    }
+}
+
+impl PageQuery {
+    /// Resolves a request for `view`, whose rows are in its own order unless the request gives another.
+    pub(crate) fn of_view(view: &View, request: &PageRequest) -> Result<Self> {
+        let source = Operator::View { id: view.id, types: view.relation.types().to_vec() }.into();
+        Self::new(source, &view.fields, &view.order, request)
+    }
+
+    /// Resolves a request for `table`, whose rows are in the order of its key unless the request gives another.
+    pub(crate) fn of_table(table: &Arc<Table>, request: &PageRequest) -> Result<Self> {
+        let order = Vec::from_iter(table.key.iter().map(|&column| SortKey::ascending(column)));
+        Self::new(Operator::Table(table.clone()).into(), &table.fields, &order, request)
+    }
+
+    fn new(source: Relation, fields: &[Field], usual_order: &[SortKey], request: &PageRequest) -> Result<Self> {
+        if request.filters.len() > MAX_FILTERS {
+            return Err(Error::new(Code::BadRequest, format!("a read may have at most {MAX_FILTERS} filters")));
+        }
+        if request.cursor.is_some() && request.limit.is_none() {
+            return Err(Error::new(Code::BadRequest, "a read that has a cursor needs a limit"));
+        }
+        let order = match &request.order {
+            Some(order) => parse_order(order, fields, source.width())?,
+            None => SortKey::total(usual_order, source.width()),
+        };
+        let filter =
+            |(name, test): &(String, String)| condition(source.column(column_named(fields, name)?), name, test);
+        let mut conditions: Vec<Expr> = request.filters.iter().map(filter).try_collect()?;
+        if let Some(cursor) = &request.cursor {
+            let fits = |(value, key): (&Value, &SortKey)| {
+                let layout = source.types()[key.column].layout();
+                let has_layout = matches!(
+                    (value, layout),
+                    (Value::Null, _) | (Value::Word(_), Layout::Word) | (Value::Bytes(_), Layout::Bytes)
+                );
+                has_layout && key.column < fields.len()
+            };
+            let is_valid = cursor.position.len() <= order.len() && cursor.position.iter().zip(&order).all(fits);
+            if !is_valid || cursor.ties_listed > MAX_TIES {
+                return Err(cursor::invalid());
+            }
+            conditions.push(not_before(&cursor.position, &order, source.types()));
+        }
+        let fields = fields.to_vec();
+        Ok(Self { source, fields, conditions, order, limit: request.limit, cursor: request.cursor.clone() })
+    }
+
+    /// The query for the rows that the page [needs](Self::rows_needed).
+    pub(super) fn relation(&self) -> Relation {
+        let rows = self.source.clone().filter(Expr::and(self.conditions.clone()));
+        let Some(needed) = self.rows_needed() else { return rows };
+        let window = Window { group: Vec::new(), order: self.order.clone(), ranking: Ranking::RowNumber };
+        Operator::Top { input: rows, window, offset: 0, limit: Some(needed as u64) }.into()
+    }
+
+    /// The query's conditions, as a map of the source's rows.
+    pub(super) fn filter(&self) -> Map {
+        Map { filter: self.conditions.clone(), project: self.source.columns() }
+    }
+
+    /// Where the last page ended. It is empty for the first page.
+    pub(super) fn position(&self) -> &[Value] {
+        self.cursor.as_ref().map_or(&[], |cursor| &cursor.position)
+    }
+
+    /// How many rows it takes to make the page, if it has a limit: those at its position that were listed before, its
+    /// own, and one that shows whether another page follows.
+    pub(super) fn rows_needed(&self) -> Option<usize> {
+        Some(self.ties_listed() as usize + self.limit? as usize + 1)
+    }
+
+    /// Cuts the page out of the `rows` that it needs, which were read at `time`. Also returns the cursor of the next.
+    pub(super) fn cut(&self, rows: &Chunk, time: CommitTime) -> (Chunk, Option<PageCursor>) {
+        let rows = rows.sort(&self.order);
+        let is_at = |position: &[Value], row: usize| {
+            position.iter().zip(&self.order).all(|(value, key)| rows.column(key.column).get(row) == value.as_ref())
+        };
+        // Count off the copies that earlier pages have listed, and then those of this page.
+        let mut to_skip = Diff::from(self.ties_listed());
+        let mut room = self.limit.expect("only a page with a limit is cut") as Diff;
+        let mut listed = Vec::with_capacity(rows.len());
+        let mut passed = Vec::with_capacity(rows.len());
+        for (row, &copies) in rows.diffs().iter().enumerate() {
+            let skipped = if is_at(self.position(), row) { copies.min(to_skip) } else { 0 };
+            let taken = (copies - skipped).min(room);
+            to_skip -= skipped;
+            room -= taken;
+            listed.push(taken);
+            passed.push(skipped + taken);
+        }
+        let last = listed.iter().rposition(|&copies| copies > 0).filter(|_| passed != rows.diffs());
+        let next = last.map(|last| {
+            let mut position = self.position_of(&rows, last);
+            // The rows before the old position were not read, so a shorter position that they share cannot count them.
+            if position.len() < self.position().len() && self.position().starts_with(&position) {
+                position = self.order[..=position.len()]
+                    .iter()
+                    .map(|key| rows.column(key.column).get(last).to_value())
+                    .collect();
+            }
+            let ties: Diff = (0..=last).filter(|&row| is_at(&position, row)).map(|row| passed[row]).sum();
+            PageCursor { time, position, ties_listed: ties as u32 }
+        });
+        (rows.with_diffs(listed.clone()).filter(|row| listed[row] > 0), next)
+    }
+
+    /// The values of `row` in as many terms of the order as a cursor may hold. A column that only a view's order has
+    /// is not for clients to see.
+    fn position_of(&self, rows: &Chunk, row: usize) -> Vec<Value> {
+        let visible = self.order.iter().take_while(|key| key.column < self.fields.len());
+        let mut bytes = 0;
+        let values = visible.map(|key| rows.column(key.column).get(row).to_value()).take_while(|value| {
+            bytes += if let Value::Bytes(text) = value { text.len() } else { size_of::<i64>() };
+            bytes <= MAX_POSITION_BYTES
+        });
+        values.collect()
+    }
+
+    fn ties_listed(&self) -> u32 {
+        self.cursor.as_ref().map_or(0, |cursor| cursor.ties_listed)
+    }
+}
+
+fn column_named(fields: &[Field], name: &str) -> Result<usize> {
+    let missing = || Error::new(Code::BadRequest, format!("there is no column \"{name}\""));
+    fields.iter().position(|field| field.name == name).ok_or_else(missing)
+}
+
+/// Reads an order such as `at.desc,hub`. Ties are broken by the other columns in the direction of the first, so that an
+/// index on the columns can be read from either end.
+fn parse_order(text: &str, fields: &[Field], width: usize) -> Result<Vec<SortKey>> {
+    let key = |column, descending| SortKey { column, descending, nulls_first: descending };
+    let term = |term: &str| match term.strip_suffix(".desc") {
+        Some(name) => Ok(key(column_named(fields, name)?, true)),
+        None => Ok(key(column_named(fields, term.strip_suffix(".asc").unwrap_or(term))?, false)),
+    };
+    let given = text.split(',').map(term).collect::<Result<Vec<_>>>()?;
+    let others = (0..width).map(|column| key(column, given[0].descending));
+    Ok(SortKey::total(&Vec::from_iter(given.iter().copied().chain(others)), width))
+}
+
+/// Reads a `test` of `column`, such as `gte.7`, `in.1,2` or `is.null`.
+fn condition(column: Expr, name: &str, test: &str) -> Result<Expr> {
+    let invalid =
+        |reason: &str| Error::new(Code::BadRequest, format!("the filter on \"{name}\" is not valid: {reason}"));
+    let compare = |operator: &str, text: &str| {
+        let value = Expr::parse(text, unconstrained(column.ty()))?.with_known_scale();
+        Expr::call(operator, vec![column.clone(), value])
+    };
+    let condition = match test.split_once('.') {
+        Some(("eq", value)) => compare("=", value),
+        Some(("ne", value)) => compare("<>", value),
+        Some(("lt", value)) => compare("<", value),
+        Some(("lte", value)) => compare("<=", value),
+        Some(("gt", value)) => compare(">", value),
+        Some(("gte", value)) => compare(">=", value),
+        Some(("in", values)) => {
+            values.split(',').map(|value| compare("=", value)).collect::<Result<Vec<_>>>().map(Expr::or)
+        }
+        Some(("is", "null")) => Ok(column.clone().test_null()),
+        Some(("is", "not_null")) => Ok(!column.clone().test_null()),
+        _ => {
+            return Err(invalid("it has no operator")
+                .with_hint("Begin it with eq., ne., lt., lte., gt., gte. or in., or write is.null or is.not_null."));
+        }
+    };
+    condition.map_err(|error| invalid(&error.message))
+}
+
+/// The condition that a row with columns of these `types` does not sort before `position` in `order`.
+fn not_before(position: &[Value], order: &[SortKey], types: &[Type]) -> Expr {
+    let decide = |(value, key): (&Value, &SortKey)| {
+        // Rows are sorted by their stored values, which these two types compare as they are.
+        let ty = if types[key.column].layout() == Layout::Word { Type::Int8 } else { Type::Text };
+        let column = Expr::Column(key.column, ty);
+        let literal = Expr::Literal(value.clone(), ty);
+        let differs = !Expr::Call(Function::Same, vec![column.clone(), literal.clone()], Type::Bool);
+        let is_after = match value {
+            Value::Null => Expr::boolean(key.nulls_first),
+            _ => {
+                let beyond = column.compare(if key.descending { Comparison::Lt } else { Comparison::Gt }, literal);
+                Expr::Coalesce(vec![beyond, Expr::boolean(!key.nulls_first)])
+            }
+        };
+        (differs, is_after)
+    };
+    Expr::Case(position.iter().zip(order).map(decide).collect(), Box::new(Expr::boolean(true))).fold()
+}

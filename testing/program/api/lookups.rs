@@ -1,0 +1,205 @@
+//! Reads by key or range: which queries are lookups, prepared statements, stale reads, and pages over HTTP.
+
+use serde_json::{Value, json};
+use tokio_postgres::NoTls;
+
+use crate::client::{Client, Engine};
+
+const SCHEMA: &str = "
+    CREATE TABLE routes (route int PRIMARY KEY, region text) WITH (replicated = true);
+    CREATE TABLE parcels (parcel bigint PRIMARY KEY, route int, note text);
+    CREATE TABLE scans (parcel bigint NOT NULL, hub int, at timestamptz NOT NULL)
+      WITH (append_only = true, partition_by = 'parcel', event_time = 'at', retention = '1 day');
+    CREATE VIEW latest AS SELECT DISTINCT ON (parcel) * FROM scans ORDER BY parcel, at DESC;
+    CREATE MATERIALIZED VIEW status AS
+      SELECT count(*) AS scans, max(hub) AS hub, parcel FROM scans GROUP BY parcel ORDER BY hub DESC;
+    INSERT INTO routes SELECT g, 'r' || g FROM generate_series(0, 9) g;
+    INSERT INTO parcels SELECT g, g % 10, 'n' || g % 7 FROM generate_series(0, 999) g;
+    INSERT INTO scans SELECT g % 1000, nullif(g % 97, 0), now() - g * interval '1 s' FROM generate_series(0, 2999) g";
+
+/// How many reads have run as dataflows.
+async fn dataflows(client: &Client) -> u64 {
+    let metrics = client.get("/metrics").await.text;
+    metrics.lines().find_map(|line| line.strip_prefix("deltaflow_queries_total ")).unwrap().parse().unwrap()
+}
+
+async fn connect(engine: &Engine, user: &str, password: &str) -> tokio_postgres::Client {
+    let config = format!("host=127.0.0.1 port={} user={user} password='{password}'", engine.server.pg.port());
+    let (client, connection) = tokio_postgres::connect(&config, NoTls).await.unwrap();
+    tokio::spawn(connection);
+    client
+}
+
+/// All the rows of a read, a page of `limit` at a time. `between` runs before each page but the first.
+async fn pages(client: &Client, path: &str, limit: usize, between: impl AsyncFn(usize)) -> Vec<Value> {
+    let mut rows = Vec::new();
+    let mut cursor = String::new();
+    loop {
+        let mut page = client.get(&format!("{path}&limit={limit}{cursor}")).await.expect(200);
+        let listed = page["rows"].as_array_mut().unwrap();
+        let is_full = listed.len() == limit;
+        rows.append(listed);
+        let Some(next) = page["next"].as_str() else { return rows };
+        assert!(is_full, "only the last page of {path} is short");
+        cursor = format!("&cursor={next}");
+        between(rows.len()).await;
+    }
+}
+
+#[tokio::test]
+async fn reads_and_writes_by_key_start_no_dataflow() {
+    let engine = Engine::with(SCHEMA).await;
+    engine.sql("CREATE INDEX by_note ON parcels (note, route); CREATE INDEX ON status (scans)").await.expect(200);
+    let before = dataflows(&engine).await;
+    for (statement, rows) in [
+        ("SELECT route FROM parcels WHERE parcel = 17", json!([[7]])),
+        ("SELECT count(*) FROM parcels WHERE parcel BETWEEN 10 AND 19", json!([[10]])),
+        ("SELECT hub FROM scans WHERE parcel = 5 ORDER BY at", json!([[65], [35], [5]])),
+        ("SELECT * FROM status WHERE parcel IN (5, 1000)", json!([[3, 65, 5]])),
+        ("SELECT hub FROM status WHERE hub IS NOT NULL LIMIT 1", json!([[96]])),
+        ("SELECT count(*) FROM status WHERE scans = 3", json!([[1000]])),
+        (
+            "SELECT parcel FROM parcels WHERE note = 'n3' AND route = 3 ORDER BY parcel DESC LIMIT 2",
+            json!([[983], [913]]),
+        ),
+        (
+            "SELECT hub, region FROM latest JOIN parcels USING (parcel) JOIN routes USING (route) WHERE parcel = 12",
+            json!([[12, "r2"]]),
+        ),
+        ("UPDATE parcels SET route = route + 1 WHERE parcel = 1 RETURNING route", json!([[2]])),
+        ("DELETE FROM parcels WHERE parcel = 2 RETURNING note", json!([["n2"]])),
+        (
+            "INSERT INTO parcels VALUES (2, 0), (3, 5) ON CONFLICT (parcel)
+             DO UPDATE SET route = parcels.route + excluded.route RETURNING route",
+            json!([[0], [8]]),
+        ),
+        (
+            "BEGIN; DELETE FROM parcels WHERE parcel = 4; UPDATE parcels SET note = 'x' WHERE parcel IN (4, 5); COMMIT;
+             SELECT parcel, note FROM parcels WHERE parcel IN (4, 5)",
+            json!([[5, "x"]]),
+        ),
+    ] {
+        assert_eq!(engine.rows(statement).await, rows, "{statement}");
+        assert_eq!(dataflows(&engine).await, before, "{statement}");
+    }
+
+    // Without its index, a query has the same answer from a dataflow.
+    engine.sql("DROP INDEX by_note").await.expect(200);
+    assert_eq!(engine.rows("SELECT parcel FROM parcels WHERE note = 'x'").await, json!([[5]]));
+    assert_eq!(dataflows(&engine).await, before + 1);
+}
+
+#[tokio::test]
+async fn a_lookup_that_touches_too_many_rows_runs_as_a_dataflow() {
+    let engine =
+        Engine::with("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100000)").await;
+    let before = dataflows(&engine).await;
+    assert_eq!(engine.rows("SELECT count(*) FROM t WHERE k > 10").await, json!([[99_990]]));
+    let sparse = "SELECT k FROM t WHERE k % 90000 = 0 ORDER BY k LIMIT 1";
+    assert_eq!(engine.rows(sparse).await, json!([[90_000]]));
+    assert_eq!(dataflows(&engine).await, before + 2);
+}
+
+#[tokio::test]
+async fn a_prepared_lookup_follows_the_catalog_and_the_grants() {
+    let engine = Engine::with_token(Some("sesame")).await;
+    let admin = engine.bearing("sesame");
+    admin.sql(SCHEMA).await.expect(200);
+    let grant = "CREATE ROLE app LOGIN; GRANT SELECT ON status TO app; CREATE TOKEN app FOR ROLE app";
+    let token = admin.rows(grant).await[0][1].as_str().unwrap().to_owned();
+    let client = connect(&engine, "app", &token).await;
+    let statement = client.prepare("SELECT scans + $2 FROM status WHERE parcel = $1").await.unwrap();
+    let scans = async |parcel: i64| {
+        client.query_opt(&statement, &[&parcel, &10_i64]).await.map(|row| row.map(|row| row.get::<_, i64>(0)))
+    };
+    for parcel in [0, 1, 999, 1000] {
+        assert_eq!(scans(parcel).await.unwrap(), (parcel < 1000).then_some(13));
+    }
+    admin.sql("INSERT INTO scans VALUES (1, 1, now())").await.expect(200);
+    assert_eq!(scans(1).await.unwrap(), Some(14));
+    let replace =
+        "CREATE OR REPLACE MATERIALIZED VIEW status AS SELECT parcel, -count(*) AS scans FROM scans GROUP BY 1";
+    admin.sql(replace).await.expect(200);
+    assert_eq!(scans(1).await.unwrap(), Some(6));
+    admin.sql("REVOKE SELECT ON status FROM app").await.expect(200);
+    scans(1).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_stale_read_sees_its_own_sessions_writes_and_never_goes_back() {
+    let engine = Engine::with(SCHEMA).await;
+    let client = connect(&engine, "deltaflow", "").await;
+    client.batch_execute("SET max_staleness = '2 min'").await.unwrap_err();
+    client.batch_execute("SET max_staleness = '30 s'").await.unwrap();
+    let of_view = client.prepare("SELECT scans FROM status WHERE parcel = $1").await.unwrap();
+    let of_table = client.prepare("SELECT count(*) FROM scans WHERE parcel = $1").await.unwrap();
+    for written in 4..24_i64 {
+        client.batch_execute("INSERT INTO scans VALUES (1, 1, now())").await.unwrap();
+        let statement = if written % 2 == 0 { &of_view } else { &of_table };
+        assert_eq!(client.query_one(statement, &[&1_i64]).await.unwrap().get::<_, i64>(0), written);
+
+        // Over HTTP, the client itself says what it has seen.
+        let stamp = engine.sql("INSERT INTO scans VALUES (2, 1, now())").await.time();
+        let read =
+            engine.get(&format!("/v1/views/status?where.parcel=eq.2&max_staleness=30s&not_before={stamp}")).await;
+        assert_eq!(read.expect(200)["rows"][0][0], written);
+    }
+    engine.get("/v1/views/status?max_staleness=1s&not_before=9999999999999").await.fails(400, "bad_request");
+}
+
+#[tokio::test]
+async fn pages_add_up_to_the_whole_read() {
+    let engine = Engine::with(SCHEMA).await;
+    let more = "
+        CREATE MATERIALIZED VIEW hubs AS SELECT hub % 5 AS hub FROM scans WHERE parcel < 200;
+        CREATE MATERIALIZED VIEW secret_order AS SELECT note FROM parcels WHERE parcel < 300 ORDER BY -parcel;
+        CREATE MATERIALIZED VIEW wide AS
+          SELECT route, CASE WHEN parcel % 3 = 0 THEN repeat('x', 3000) ELSE '' END || note AS text
+          FROM parcels WHERE parcel < 150";
+    engine.sql(more).await.expect(200);
+    let before = dataflows(&engine).await;
+    for (path, query) in [
+        ("/v1/views/status?", "SELECT * FROM status"),
+        ("/v1/views/hubs?", "SELECT * FROM hubs"),
+        ("/v1/views/secret_order?", "SELECT * FROM secret_order"),
+        ("/v1/views/wide?", "SELECT * FROM wide"),
+        (
+            "/v1/views/status?where.hub=lt.50&where.parcel=gte.100",
+            "SELECT * FROM status WHERE hub < 50 AND parcel >= 100",
+        ),
+        ("/v1/views/status?order=parcel.desc", "SELECT * FROM status ORDER BY parcel DESC"),
+        ("/v1/views/hubs?where.hub=is.null", "SELECT * FROM hubs WHERE hub IS NULL"),
+        ("/v1/tables/parcels/rows?where.note=in.n1,n2", "SELECT * FROM parcels WHERE note IN ('n1', 'n2')"),
+        (
+            "/v1/tables/scans/rows?where.parcel=eq.7&order=at.desc",
+            "SELECT * FROM scans WHERE parcel = 7 ORDER BY at DESC",
+        ),
+    ] {
+        let started = dataflows(&engine).await;
+        let paged = json!(pages(&engine, path, 37, async |_| ()).await);
+        assert_eq!(dataflows(&engine).await, started, "{path}");
+        assert_eq!(paged, engine.rows(query).await, "{path}");
+    }
+    assert!(dataflows(&engine).await > before, "the counter works");
+    for wrong in
+        ["limit=0", "where.nothing=eq.1", "where.hub=7", "where.hub=eq.x", "hub=eq.1", "limit=1&cursor=AAAAAAAAx"]
+    {
+        engine.get(&format!("/v1/views/status?{wrong}")).await.fails(400, "bad_request");
+    }
+}
+
+#[tokio::test]
+async fn pages_list_an_unchanged_row_once_and_are_of_one_time_on_request() {
+    let engine = Engine::with(SCHEMA).await;
+    engine.sql("CREATE MATERIALIZED VIEW ids AS SELECT parcel FROM parcels").await.expect(200);
+    let whole = engine.get("/v1/views/ids").await.expect(200);
+    // Each page's last row and the one after it are deleted before the next page is read.
+    let delete = async |listed: usize| {
+        let last = listed + listed / 200 - 2;
+        engine.sql(&format!("DELETE FROM parcels WHERE parcel IN ({last}, {last} + 1)")).await.expect(200);
+    };
+    let remaining = (0..1000).filter(|parcel| ![200, 401, 602, 803].contains(parcel)).map(|parcel| json!([parcel]));
+    assert_eq!(pages(&engine, "/v1/views/ids?", 200, delete).await, Vec::from_iter(remaining));
+    let past = format!("/v1/views/ids?as_of={}", whole["time"]);
+    assert_eq!(json!(pages(&engine, &past, 200, async |_| ()).await), whole["rows"]);
+}
