@@ -45,6 +45,26 @@ Each mark has an additive checksum of the view's content, as text. That one numb
 reset is unavoidable), and whether a mark belongs to this view at all. So a replaced view, a sink made again and a restored backup need no code of
 their own. Look again if somebody needs every intermediate time through long outages: that takes the outbox.
 
+## The position of a sink of upserts or change events
+
+Other people's consumers read these topics, and they may be compacted, so they can hold no marks.
+
+| option | why not |
+| --- | --- |
+| Marks in a second topic | The user must create it, and it cannot tell when a broker has lost the commit marker of only some partitions. |
+| A group's offsets, sent with the transaction | They have the same fault, and they expire. |
+| No position: read the topic back at every start | Each failover would take a pass over the topic, and would merge the changes made meanwhile. |
+| **A running checksum of the partition in a header of every record** | It costs about 70 bytes a record before compression. |
+
+The last records' checksums add up to that of the view at some time only if every partition has exactly the changes up to that time. So a
+partial commit, another view and a recreated topic all show as a mismatch, and are all repaired by reading the topic back.
+
+## Avro
+
+A source turns Avro into JSON and decodes that, so there is still one path that matches columns, checks values and reads change events. The
+reader is our own, because a record from outside must not be able to exhaust the stack or the memory: an array of nulls takes ten bytes
+whatever its length, and a recursive schema nests without limit. It writes JSON as it reads, under one limit on the output and one on the depth. We did not measure a library against it.
+
 ## The client library
 
 `rdkafka`, over librdkafka: we need transactions, `read_committed`, SCRAM and all four codecs. It is C, and links the system's OpenSSL. Two things in it

@@ -95,6 +95,9 @@ need_kafka() {
     need_packages default-jre-headless openssl
     need_jars kafka
     need_jars debezium
+    # A schema registry, and Confluent's own client to check that we read and write Avro as it does.
+    need_tool registry unpack_from_maven io.apicurio:apicurio-registry-app:2.3.1.Final:tar.gz:all
+    need_tool avro install_from_pypi 'confluent-kafka[avro]==2.16.2'
 }
 
 need_jars() {
@@ -141,3 +144,4 @@ need_tool() {
 install_from_pypi() { /usr/bin/python3 -m venv . && bin/pip install --quiet "$@"; }
 install_from_npm() { npm install --silent --prefix . "$@"; }
 install_from_maven() { mvn --quiet --batch-mode dependency:copy -Dartifact="$1" -DoutputDirectory=.; }
+unpack_from_maven() { install_from_maven "$1" && tar xzf ./*.tar.gz && rm ./*.tar.gz; }

@@ -73,6 +73,7 @@ impl Catalog {
     /// Replaces the table that has the same name. Grants, comments and connectors refer to names, so they pass to the
     /// new table.
     pub(crate) fn recreate(&mut self, table: &Arc<Table>) -> Result<()> {
+        self.check_not_replicated(&table.name)?;
         let old = Arc::make_mut(&mut self.ids).remove(table.name.as_str()).expect("it was bound against this catalog");
         self.remove_item(old);
         self.create(&Item::Table(table.clone()))?;

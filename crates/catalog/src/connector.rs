@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::PostgresInflow;
+use crate::{PostgresInflow, split_name};
 
 /// A connector's permanent id. A connector that is dropped and created again gets a new id, and so new offsets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,7 +70,7 @@ pub struct Inflow {
 /// The format of a source record's value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Envelope {
-    /// A JSON object that holds one row.
+    /// An object that holds one row.
     Json,
     /// A Debezium event that describes a change to one row.
     Debezium,
@@ -83,12 +83,37 @@ pub struct Outflow {
     pub view: String,
     /// The columns that make up each record's key, and so choose its partition.
     pub key: Vec<String>,
+    /// What each record says.
+    pub format: SinkFormat,
+}
+
+/// The format of a Kafka sink's records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SinkFormat {
+    /// A row with its time and its diff, between marks of complete times.
+    #[default]
+    Changes,
+    /// The new row of a key, or a tombstone.
+    Upsert,
+    /// A Debezium event with the old and the new row of a key.
+    Debezium,
+}
+
+/// How to reach a schema registry. A Kafka connector that has one reads or writes Avro in place of JSON.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaRegistry {
+    /// The base of the registry's API.
+    pub url: Option<String>,
+    /// The user name for HTTP's basic authentication.
+    pub username: Option<String>,
+    /// That user's password.
+    pub password: Option<Secret>,
 }
 
 /// The settings of a PostgreSQL sink.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PostgresOutflow {
-    /// The names of the materialized views, which are also the names of the tables that are kept equal to them.
+    /// The names of the materialized views.
     pub views: Vec<String>,
     /// The PostgreSQL schema that holds the tables.
     pub schema: String,
@@ -113,6 +138,8 @@ pub struct ConnectorEndpoint {
     pub username: Option<String>,
     /// That user's password.
     pub password: Option<Secret>,
+    /// The registry that holds the schemas of a Kafka topic.
+    pub registry: SchemaRegistry,
 }
 
 /// The name of a secret. Only the gateways' environment holds its value.
@@ -160,6 +187,13 @@ impl Connector {
             ours.state = theirs.state.clone();
         }
         this == *other
+    }
+}
+
+impl PostgresOutflow {
+    /// The names of the tables that are kept equal to the views. They are the views' names without their schemas.
+    pub fn tables(&self) -> impl Iterator<Item = &str> {
+        self.views.iter().map(|view| split_name(view).1)
     }
 }
 

@@ -21,7 +21,8 @@ mod replication;
 pub use access::{ADMIN, Access, AccessEdit, AccessToken, Limits, MONITOR, Privilege, Role, Verifier};
 pub use catalog::{Build, Catalog};
 pub use connector::{
-    Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Envelope, Flow, Inflow, Outflow, PostgresOutflow, Secret,
+    Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Envelope, Flow, Inflow, Outflow, PostgresOutflow,
+    SchemaRegistry, Secret, SinkFormat,
 };
 pub use edit::{CatalogChange, Edit};
 pub use index::DeclaredIndex;

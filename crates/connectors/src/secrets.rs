@@ -8,10 +8,15 @@ use deltaflow_model::{Code, Error, Result};
 
 /// Reads a secret for a client of `endpoint`.
 pub(crate) fn reveal(secret: &Secret, endpoint: &ConnectorEndpoint) -> Result<String> {
+    reveal_for(secret, &endpoint.addresses)
+}
+
+/// Reads a secret for a client of `addresses`, which is a comma-separated list of `host:port`.
+pub(crate) fn reveal_for(secret: &Secret, addresses: &str) -> Result<String> {
     let value = required_variable(&secret.variable())?;
     let allowed = required_variable(&secret.hosts_variable())?;
     let is_allowed = |address: &str| allowed.split(',').any(|entry| entry.trim() == address.trim());
-    match endpoint.addresses.split(',').find(|address| !is_allowed(address)) {
+    match addresses.split(',').find(|address| !is_allowed(address)) {
         None => Ok(value),
         Some(address) => {
             Err(Error::new(Code::Forbidden, format!("{} does not list {address}", secret.hosts_variable())))

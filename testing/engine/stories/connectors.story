@@ -56,7 +56,7 @@ ERROR:  options "sasl_mechanism", "username" and "password" go together [invalid
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', "plugin.library.paths" = '/tmp/evil.so')
 ---
 ERROR:  unrecognized option "plugin.library.paths" [invalid_definition]
-HINT:   The options are topic, format, start, epoch_unit, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password.
+HINT:   The options are topic, format, start, epoch_unit, refused, brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', tls = true, tls_authority = '/etc/passwd')
 ---
@@ -66,7 +66,7 @@ ERROR:  option "tls_authority" must be the text of certificates in PEM, with no 
 ALTER SOURCE trucks SET (topic = 'other')
 ---
 ERROR:  option "topic" cannot be altered [invalid_definition]
-HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, epoch_unit.
+HINT:   Those that can are brokers, tls, tls_authority, tls_certificate, tls_key, sasl_mechanism, username, password, avro_registry, registry_username, registry_password, epoch_unit.
 
 CREATE SOURCE s INTO scans FROM KAFKA (brokers = 'b', topic = 't', format = 'debezium')
 ---
@@ -158,3 +158,30 @@ HINT:   Those that can are host, tls, tls_authority, tls_certificate, tls_key, u
 ALTER SINK live RESNAPSHOT
 ---
 ERROR:  "live" is not a PostgreSQL source [wrong_object_type]
+
+# Upserts and change events need a key, and Avro needs one of those formats.
+CREATE SINK k FROM b INTO KAFKA (brokers = 'b', topic = 't', format = 'upsert')
+---
+ERROR:  this format needs the option "key" [invalid_definition]
+
+CREATE SINK k FROM b INTO KAFKA (brokers = 'b', topic = 't', avro_registry = 'http://registry:8081')
+---
+ERROR:  a sink writes Avro only with format = 'upsert' or 'debezium' [invalid_definition]
+
+CREATE SOURCE s INTO trucks_refused FROM KAFKA (brokers = 'b', topic = 't', avro_registry = 'http://me:hunter2@registry')
+---
+ERROR:  option "avro_registry" must be a URL such as 'https://registry:8081' [invalid_definition]
+
+# The table of refused records is where the source looks for it, whatever the search path is.
+CREATE SCHEMA depot;
+SET search_path = depot, public;
+CREATE SOURCE s INTO trucks_refused FROM KAFKA (brokers = 'b', topic = 't', avro_registry = 'http://registry');
+ALTER SOURCE s PAUSE;
+SELECT count(*) FROM public.s_refused
+---
+count bigint
+(0)
+
+ALTER SOURCE s SET (avro_registry = DEFAULT)
+---
+ERROR:  a connector cannot change between JSON and Avro [invalid_definition]

@@ -12,7 +12,7 @@ pub(super) const RECORD: ConnectorRecordId = ConnectorRecordId(ConnectorId(1), 0
 impl Server {
     pub(super) async fn with_connector() -> Self {
         let server = Self::with(scans()).await;
-        let flow = Flow::KafkaSink(Outflow { view: "v".into(), key: Vec::new() });
+        let flow = Flow::KafkaSink(Outflow { view: "v".into(), key: Vec::new(), format: Default::default() });
         let name = "c".into();
         let resource = "t".into();
         let endpoint = ConnectorEndpoint::default();

@@ -183,7 +183,7 @@ impl Broker {
         self.ports.first + 10 * node as u16
     }
 
-    fn addresses(&self) -> String {
+    pub(super) fn addresses(&self) -> String {
         (0..self.nodes.len()).map(|node| format!("127.0.0.1:{}", self.port(node))).join(",")
     }
 

@@ -2,6 +2,7 @@
 
 mod broker;
 mod debezium;
+mod formats;
 mod sinks;
 mod sources;
 mod strikes;

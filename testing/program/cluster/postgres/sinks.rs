@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::Database;
+use super::{Database, listing};
 use crate::engine::{Engine, Sql};
 
 const VALUES: &str = "hub note price extra at";
@@ -65,6 +65,20 @@ async fn tables_stay_equal_to_views_whatever_happens_to_either() {
     database.run("DROP TABLE live.notes").await;
     sql.run("DELETE FROM scans WHERE id = 3").await;
     all_are_delivered(&database, sql).await;
+
+    println!("every type has a place");
+    let typed = r#"
+        CREATE TYPE mood AS ENUM ('calm', 'busy');
+        CREATE SCHEMA live; CREATE MATERIALIZED VIEW live.typed AS SELECT id, md5(id::text)::uuid AS token, '\x00ff'::bytea AS bytes, '{"a":  1}'::json AS plain,
+            ARRAY['[1]'::json] AS plains, ARRAY[note, 'a "b"'] AS notes, time '08:00' AS hour, 'ab'::char(4) AS code,
+            'busy'::mood AS mood, id * interval '61.5 s' AS took, id / 3.0::float8 AS share, id * price AS total FROM scans"#;
+    let sink = format!("CREATE SINK typed FROM live.typed INTO POSTGRES ({}, schema = 'live')", database.options());
+    sql.has_delivered("typed", sql.run(&format!("{typed}; {sink}")).await).await;
+    let untouched = database.rows("SELECT xmin FROM live.typed WHERE id = 4").await;
+    sql.run("DELETE FROM scans WHERE id IN (5, 6, 33)").await;
+    let query = listing("live.typed", "token bytes plain plains notes hour code mood took share total");
+    database.comes_to(&query, &sql.rows(&query).await).await;
+    assert_eq!(database.rows("SELECT xmin FROM live.typed WHERE id = 4").await, untouched);
 
     println!("a view is replaced by one with another column");
     sql.run(

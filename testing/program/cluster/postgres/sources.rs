@@ -25,12 +25,13 @@ const SCHEMA: &str = r#"
     CREATE TABLE manifests (id int PRIMARY KEY, version int, body text);
     ALTER TABLE manifests ALTER body SET STORAGE EXTERNAL;
     INSERT INTO manifests SELECT n, 0, repeat(md5(n::text), 1000 * n) FROM generate_series(1, 50, 7) AS n;
-    CREATE TABLE legs (id int PRIMARY KEY, km int) PARTITION BY HASH (id);
-    CREATE TABLE legs_0 PARTITION OF legs FOR VALUES WITH (MODULUS 2, REMAINDER 0);
-    CREATE TABLE legs_1 PARTITION OF legs FOR VALUES WITH (MODULUS 2, REMAINDER 1);
-    INSERT INTO legs SELECT n, n FROM generate_series(1, 10) AS n;
+    CREATE SCHEMA fleet;
+    CREATE TABLE fleet.legs (id int PRIMARY KEY, km int) PARTITION BY HASH (id);
+    CREATE TABLE legs_0 PARTITION OF fleet.legs FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE legs_1 PARTITION OF fleet.legs FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    INSERT INTO fleet.legs SELECT n, n FROM generate_series(1, 10) AS n;
     CREATE TABLE unpublished (n int);
-    CREATE PUBLICATION erp FOR TABLE routes, visits, manifests, legs WITH (publish_via_partition_root);
+    CREATE PUBLICATION erp FOR TABLE routes, visits, manifests, fleet.legs WITH (publish_via_partition_root);
     ALTER DATABASE erp SET DateStyle = 'SQL, DMY'; ALTER DATABASE erp SET IntervalStyle = sql_standard"#;
 
 /// The name of the source's slot, which changes with each snapshot.
@@ -48,12 +49,17 @@ async fn tables_follow_every_kind_of_change_without_another_snapshot() {
         database.is_replicated(sql, "routes", ROUTES).await;
         database.is_replicated(sql, "visits", "hub note").await;
         database.is_replicated(sql, "manifests", "id version md5(body)").await;
-        database.is_replicated(sql, "legs", "id km").await;
+        database.is_replicated(sql, "fleet.legs", "id km").await;
     };
     all_agree(&engine.sql).await;
     let first_slot = slot(&engine.sql).await;
-    let refusal = engine.sql.0.sql("INSERT INTO visits VALUES (1, 'mine')").await.err().unwrap().to_string();
-    assert!(refusal.contains("is replicated by source \"erp\""), "{refusal}");
+    let types = "SELECT data_type::text FROM information_schema.columns \
+        WHERE table_name = 'routes' AND column_name IN ('token', 'bytes', 'hours', 'tags', 'code') ORDER BY ordinal_position";
+    assert_eq!(engine.sql.rows(types).await, database.rows(types).await);
+    for write in ["INSERT INTO visits VALUES (1, 'mine')", "TRUNCATE visits"] {
+        let refusal = engine.sql.0.sql(write).await.err().unwrap().to_string();
+        assert!(refusal.contains("is replicated by source \"erp\""), "{refusal}");
+    }
 
     println!("updates, deletes, changes of key, and large values that an update leaves out");
     let changes = "
@@ -62,15 +68,15 @@ async fn tables_follow_every_kind_of_change_without_another_snapshot() {
         DELETE FROM visits WHERE ctid IN (SELECT ctid FROM visits LIMIT 7); UPDATE visits SET note = 'x' WHERE hub = 1;
         UPDATE manifests SET version = 1; UPDATE manifests SET id = -id WHERE id < 20; UPDATE manifests SET id = 1 WHERE id = -8;
         INSERT INTO manifests VALUES (99, 0, repeat('new', 5000)); UPDATE manifests SET version = 2 WHERE id > 40;
-        UPDATE legs SET id = id + 11";
+        UPDATE fleet.legs SET id = id + 11";
     database.run(changes).await;
     all_agree(&engine.sql).await;
 
     println!("TRUNCATE, within a transaction and across a crash");
     engine.crash_and_restart().await;
     let truncation = "
-        INSERT INTO visits VALUES (7, 'gone'); TRUNCATE visits, legs; INSERT INTO visits VALUES (1, 'x'), (1, 'x');
-        INSERT INTO legs VALUES (12, 0)";
+        INSERT INTO visits VALUES (7, 'gone'); TRUNCATE visits, fleet.legs; INSERT INTO visits VALUES (1, 'x'), (1, 'x');
+        INSERT INTO fleet.legs VALUES (12, 0)";
     database.run(truncation).await;
     all_agree(&engine.sql).await;
 

@@ -1,10 +1,11 @@
-//! Copies a view's changes to a topic.
+//! Copies a view's changes to a topic, in the format `changes`. The other formats are in [`keyed`].
 //!
 //! Invariant: up to each `complete` mark, the topic's committed changes sum to the view at that time. The topic is the
 //! only record of what was delivered: an instance first fences all others at the broker, then reads the last mark of
 //! each partition, and goes on from there. If the view no longer remembers that time, it reads the whole topic and
 //! sends the difference.
 
+mod keyed;
 mod progress;
 mod records;
 mod replay;
@@ -14,13 +15,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{Connector, Outflow};
+use deltaflow_catalog::{Connector, Outflow, SinkFormat};
 use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 
 use self::progress::SinkProgress;
 use self::records::{Encoder, KafkaMark, SinkTransaction};
-use self::replay::TopicReplay;
 use self::topic_producer::TopicProducer;
 use crate::context::ConnectorContext;
 use crate::report::StatusReporter;
@@ -45,6 +45,9 @@ pub(crate) async fn run(
     outflow: &Outflow,
     reporter: &StatusReporter,
 ) -> Result<Infallible> {
+    if outflow.format != SinkFormat::Changes {
+        return keyed::run(context, sink, outflow, reporter).await;
+    }
     // Fence earlier instances first, so that the topic cannot change while we find out what it holds.
     let connector = sink.clone();
     let topic_producer = DedicatedThread::start("kafka", move || TopicProducer::acquire(&connector)).await?;
@@ -111,7 +114,7 @@ impl KafkaSink<'_> {
                     self.connector.name,
                     last.complete
                 );
-                TopicReplay::whole_topic(self.connector).await?.with_checksum(last.checksum)
+                replay::sum(self.connector).await?.with_checksum(last.checksum)
             }
             None => None,
         };

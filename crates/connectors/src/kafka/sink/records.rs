@@ -75,11 +75,7 @@ pub(super) struct TopicSum {
 
 impl Encoder {
     pub(super) fn new(view: Arc<View>, key: &[String], lateness: Option<Duration>) -> Result<Self> {
-        let position = |name: &String| {
-            let missing = || Error::new(Code::UndefinedColumn, format!("the view no longer has a column \"{name}\""));
-            view.fields.iter().position(|field| field.name == *name).ok_or_else(missing)
-        };
-        Ok(Self { key: key.iter().map(position).collect::<Result<_>>()?, view, lateness })
+        Ok(Self { key: key_columns(&view, key)?, view, lateness })
     }
 
     /// Encodes changes with the retractions first, so that a consumer that keeps one row for each key is left with the
@@ -112,6 +108,15 @@ impl Encoder {
         let sealed = self.lateness.map(|lateness| deltaflow_log::sealed(complete, lateness).0.div_euclid(1000));
         KafkaMark { complete, sealed, partitions: 0, checksum }
     }
+}
+
+/// The positions in `view` of the columns with these `names`.
+pub(super) fn key_columns(view: &View, names: &[String]) -> Result<Vec<usize>> {
+    let position = |name: &String| {
+        let missing = || Error::new(Code::UndefinedColumn, format!("the view no longer has a column \"{name}\""));
+        view.fields.iter().position(|field| field.name == *name).ok_or_else(missing)
+    };
+    names.iter().map(position).collect()
 }
 
 /// The checksum of some changes. It is additive: the checksum of two sets of changes is the wrapping sum of theirs.

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::Connector;
 use deltaflow_model::Result;
 use rdkafka::Message;
+use rdkafka::message::BorrowedMessage;
 
 use super::progress::SinkProgress;
-use super::records::{KafkaMark, ParsedRecord, TopicSum};
+use super::records::{ParsedRecord, TopicSum};
 use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Polled};
 use crate::thread::DedicatedThread;
 
@@ -20,30 +21,73 @@ const FIRST_LOOK_BACK: i64 = 64;
 const READ_SLICE: Duration = Duration::from_millis(200);
 
 /// One pass over some partitions of a topic, up to their ends.
-pub(super) struct TopicReplay {
+struct TopicReplay {
     consumer: Consumer,
     unfinished: BTreeSet<usize>,
     received_at: Instant,
-    sum: TopicSum,
-    /// The last mark that was read on each partition.
-    last_marks: BTreeMap<usize, KafkaMark>,
 }
 
-/// Finds the last committed mark of every partition, reading further back only on those where it has found none.
+/// Finds the last committed mark of every partition.
 pub(super) fn progress(sink: &Connector) -> Result<SinkProgress> {
-    let mut marks = BTreeMap::new();
+    let mark = |record: &BorrowedMessage<'_>| match ParsedRecord::of(record.key(), record.payload())? {
+        ParsedRecord::Mark(mark) => Some(mark),
+        _ => None,
+    };
+    last_of_each_partition(sink, mark).map(SinkProgress::new)
+}
+
+/// Finds in each partition the last committed record that `read` makes something of. It reads further back only on the
+/// partitions where it has found none.
+pub(super) fn last_of_each_partition<T>(
+    sink: &Connector,
+    read: impl Fn(&BorrowedMessage<'_>) -> Option<T>,
+) -> Result<Vec<Option<T>>> {
+    let mut found = BTreeMap::new();
     let mut look_back = FIRST_LOOK_BACK;
     loop {
         let (mut replay, extents) = TopicReplay::open(sink)?;
-        let unmarked = extents.iter().enumerate().filter(|(partition, _)| !marks.contains_key(partition));
+        let unmarked = extents.iter().enumerate().filter(|(partition, _)| !found.contains_key(partition));
         replay.follow(unmarked.map(|(partition, &(first, end))| (partition, first.max(end - look_back))))?;
-        while !replay.read_on()? {}
-        marks.append(&mut replay.last_marks);
-        let is_settled = |(partition, &(first, end))| marks.contains_key(&partition) || end - look_back <= first;
+        let mut note = |record: &BorrowedMessage<'_>| {
+            found.extend(read(record).map(|it| (record.partition() as usize, it)));
+            Ok(())
+        };
+        while !replay.read_on(&mut note)? {}
+        let is_settled = |(partition, &(first, end))| found.contains_key(&partition) || end - look_back <= first;
         if extents.iter().enumerate().all(is_settled) {
-            return Ok(SinkProgress::new((0..extents.len()).map(|partition| marks.remove(&partition)).collect()));
+            return Ok((0..extents.len()).map(|partition| found.remove(&partition)).collect());
         }
         look_back *= 64;
+    }
+}
+
+/// Reads the whole topic, and returns the sum of its changes.
+pub(super) async fn sum(sink: &Connector) -> Result<TopicSum> {
+    let add = |sum: &mut TopicSum, record: &BorrowedMessage<'_>| {
+        ParsedRecord::of(record.key(), record.payload()).into_iter().for_each(|parsed| sum.add(parsed));
+        Ok(())
+    };
+    whole_topic(sink, TopicSum::default(), add).await
+}
+
+/// Reads the whole topic, and returns `state` after `add` has seen each record.
+pub(super) async fn whole_topic<T: Send + 'static>(
+    sink: &Connector,
+    mut state: T,
+    add: fn(&mut T, &BorrowedMessage<'_>) -> Result<()>,
+) -> Result<T> {
+    let sink = sink.clone();
+    let replay = DedicatedThread::start("kafka", move || {
+        let (mut replay, extents) = TopicReplay::open(&sink)?;
+        replay.follow(extents.into_iter().map(|(first, _)| first).enumerate()).map(|()| replay)
+    });
+    let replay = replay.await?;
+    loop {
+        let is_done;
+        (is_done, state) = replay.call(move |replay| Ok((replay.read_on(|it| add(&mut state, it))?, state))).await?;
+        if is_done {
+            return Ok(state);
+        }
     }
 }
 
@@ -56,18 +100,6 @@ pub(super) fn partitions_with_open_transactions(sink: &Connector) -> Result<Vec<
 }
 
 impl TopicReplay {
-    /// Reads the whole topic, and returns the sum of its changes.
-    pub(super) async fn whole_topic(sink: &Connector) -> Result<TopicSum> {
-        let sink = sink.clone();
-        let replay = DedicatedThread::start("kafka", move || {
-            let (mut replay, extents) = Self::open(&sink)?;
-            replay.follow(extents.into_iter().map(|(first, _)| first).enumerate()).map(|()| replay)
-        });
-        let replay = replay.await?;
-        while !replay.call(Self::read_on).await? {}
-        replay.call(|replay| Ok(std::mem::take(&mut replay.sum))).await
-    }
-
     /// Connects to the topic, and also returns the first offset and the end offset of each partition.
     fn open(sink: &Connector) -> Result<(Self, Vec<(i64, i64)>)> {
         let consumer = Consumer::new(sink, &[("enable.partition.eof", "true")])?;
@@ -76,13 +108,7 @@ impl TopicReplay {
             return Err(consumer.failure("another producer has a transaction open on it"));
         }
         let extents = consumer.extents()?;
-        let replay = Self {
-            consumer,
-            unfinished: BTreeSet::new(),
-            received_at: Instant::now(),
-            sum: TopicSum::default(),
-            last_marks: BTreeMap::new(),
-        };
+        let replay = Self { consumer, unfinished: BTreeSet::new(), received_at: Instant::now() };
         Ok((replay, extents))
     }
 
@@ -90,16 +116,13 @@ impl TopicReplay {
         self.consumer.follow(starts.into_iter().inspect(|&(partition, _)| _ = self.unfinished.insert(partition)))
     }
 
-    /// Reads for a short while, and returns whether every partition has been read to its end.
-    fn read_on(&mut self) -> Result<bool> {
+    /// Reads for a short while, giving each record to `visit`, and returns whether every partition has been read to its
+    /// end.
+    fn read_on(&mut self, mut visit: impl FnMut(&BorrowedMessage<'_>) -> Result<()>) -> Result<bool> {
         let began = Instant::now();
         while !self.unfinished.is_empty() && began.elapsed() < READ_SLICE {
             match self.consumer.poll(READ_SLICE)? {
-                Polled::Record(record) => match ParsedRecord::of(record.key(), record.payload()) {
-                    Some(ParsedRecord::Mark(mark)) => _ = self.last_marks.insert(record.partition() as usize, mark),
-                    Some(other) => self.sum.add(other),
-                    None => {}
-                },
+                Polled::Record(record) => visit(&record)?,
                 Polled::EndOf(partition) => _ = self.unfinished.remove(&partition),
                 Polled::Nothing if self.received_at.elapsed() < 6 * BROKER_TIMEOUT => continue,
                 Polled::Nothing => return Err(self.consumer.failure("the brokers have stopped sending")),

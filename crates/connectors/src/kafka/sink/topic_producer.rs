@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::Connector;
 use deltaflow_model::{CommitTime, Error, Result};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::message::OwnedHeaders;
 use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 
 use super::progress::SinkProgress;
@@ -71,7 +72,7 @@ impl TopicProducer {
     /// old one that the coordinator has forgotten.
     fn abort_on(&self, partitions: &[usize]) -> KafkaResult<()> {
         self.producer.begin_transaction()?;
-        partitions.iter().try_for_each(|&partition| self.send(partition, None, b"{}"))?;
+        partitions.iter().try_for_each(|&partition| self.send(partition, None, Some(b"{}"), None))?;
         self.drain()?;
         self.producer.abort_transaction(BROKER_TIMEOUT)
     }
@@ -85,25 +86,33 @@ impl TopicProducer {
     ) -> Result<KafkaMark> {
         let SinkTransaction { resets, changes, mut mark } = delivery;
         assert!(!progress.has_reached(mark.complete), "mark {} would go back on a partition", mark.complete);
-        let transact = || {
-            if self.counted_at.elapsed() > COUNT_PARTITIONS_EVERY {
-                self.count_partitions()?;
-            }
-            mark.partitions = self.partitions;
-            self.producer.begin_transaction()?;
+        if self.counted_at.elapsed() > COUNT_PARTITIONS_EVERY {
+            self.count_partitions().map_err(|error| self.failure(error))?;
+        }
+        mark.partitions = self.partitions;
+        self.transact(|producer| {
             if resets {
-                self.broadcast(&mark.reset_value())?;
+                producer.broadcast(&mark.reset_value())?;
             }
             for (time, (subject, diff)) in changes {
-                if let Some(partition) = progress.destination(&subject, time, self.partitions) {
-                    self.send(partition, subject.key.as_deref(), &subject.value(time, diff))?;
+                if let Some(partition) = progress.destination(&subject, time, producer.partitions) {
+                    producer.send(partition, subject.key.as_deref(), Some(&subject.value(time, diff)), None)?;
                 }
             }
-            self.broadcast(&mark.value())?;
+            producer.broadcast(&mark.value())
+        })?;
+        Ok(mark)
+    }
+
+    /// Commits the records that `send` sends as one transaction.
+    pub(super) fn transact(&self, send: impl FnOnce(&Self) -> KafkaResult<()>) -> Result<()> {
+        let transact = || {
+            self.producer.begin_transaction()?;
+            send(self)?;
             self.drain()?;
             self.producer.commit_transaction(BROKER_TIMEOUT)
         };
-        transact().map(|()| mark).map_err(|error| self.failure(error))
+        transact().map_err(|error| self.failure(error))
     }
 
     fn count_partitions(&mut self) -> KafkaResult<()> {
@@ -113,16 +122,26 @@ impl TopicProducer {
     }
 
     fn broadcast(&self, value: &str) -> KafkaResult<()> {
-        (0..self.partitions).try_for_each(|partition| self.send(partition, None, value.as_bytes()))
+        (0..self.partitions).try_for_each(|partition| self.send(partition, None, Some(value.as_bytes()), None))
     }
 
-    fn send(&self, partition: usize, key: Option<&[u8]>, value: &[u8]) -> KafkaResult<()> {
-        let record = || BaseRecord { key, ..BaseRecord::to(&self.topic).partition(partition as i32).payload(value) };
-        let attempt = || self.producer.send(record()).map_err(|(error, _)| error);
-        match attempt() {
-            Err(KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull)) => self.drain().and_then(|()| attempt()),
+    /// Sends one record of the open transaction.
+    pub(super) fn send(
+        &self,
+        partition: usize,
+        key: Option<&[u8]>,
+        payload: Option<&[u8]>,
+        headers: Option<OwnedHeaders>,
+    ) -> KafkaResult<()> {
+        let record = BaseRecord { key, payload, headers, ..BaseRecord::to(&self.topic).partition(partition as i32) };
+        let outcome = match self.producer.send(record) {
+            Err((KafkaError::MessageProduction(RDKafkaErrorCode::QueueFull), record)) => {
+                self.drain()?;
+                self.producer.send(record)
+            }
             outcome => outcome,
-        }
+        };
+        outcome.map_err(|(error, _)| error)
     }
 
     /// Waits until the broker has answered for every record, for as long as it keeps answering.

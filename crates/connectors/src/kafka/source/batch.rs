@@ -11,6 +11,7 @@ use deltaflow_model::{Chunk, Error, Op, Result, Table, Value};
 
 use super::debezium::DebeziumEvents;
 use super::offsets::Offsets;
+use crate::kafka::registry::AvroTranscoder;
 use crate::refused::{RefusedRecord, bad};
 
 /// A record is refused unread if it is this many times larger than a row may be. A change event holds the row twice,
@@ -53,6 +54,9 @@ pub(super) struct Records {
     bytes: Vec<u8>,
     /// Each record's partition and offset, and the ranges of `bytes` that hold its key and its value.
     index: Vec<(usize, i64, [Span; 2])>,
+    /// If the records are in Avro, the ranges of `bytes` that hold each one's key and value as JSON, or why it has
+    /// none.
+    transcoded: Vec<Result<[Span; 2]>>,
 }
 
 /// The index in the batch of each refused record, with what is wrong with it.
@@ -114,12 +118,39 @@ impl Records {
     }
 
     pub(super) fn push(&mut self, SourceRecord { partition, offset, key, value }: SourceRecord<'_>) {
-        let keep = |part: Option<&[u8]>| {
-            let start = self.bytes.len();
-            self.bytes.extend_from_slice(part?);
-            Some(start..self.bytes.len())
-        };
-        self.index.push((partition, offset, [key, value].map(keep)));
+        let spans = [key, value].map(|part| self.keep(part));
+        self.index.push((partition, offset, spans));
+    }
+
+    /// Adds an Avro record for `table`, with its JSON. Fails only if its schemas cannot be fetched.
+    pub(super) fn push_avro(
+        &mut self,
+        record: SourceRecord<'_>,
+        avro: &mut AvroTranscoder,
+        table: &Table,
+    ) -> Result<()> {
+        let mut transcode =
+            |part: Option<&[u8]>| part.map(|part| avro.transcode(part, max_record_bytes(table))).transpose();
+        let value = transcode(record.value)?.transpose();
+        // Only a delete needs its key. A key that is not Avro is read as it would be beside JSON.
+        let key = transcode(record.key)?.and_then(Result::ok);
+        let spans = value.map(|value| [key.as_deref().or(record.key), value.as_deref()].map(|part| self.keep(part)));
+        self.transcoded.push(spans);
+        self.push(record);
+        Ok(())
+    }
+
+    fn keep(&mut self, part: Option<&[u8]>) -> Span {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(part?);
+        Some(start..self.bytes.len())
+    }
+
+    /// Returns a record's key and value as JSON.
+    fn json(&self, at: u32) -> Result<[Option<&[u8]>; 2]> {
+        let spans =
+            self.transcoded.get(at as usize).cloned().unwrap_or_else(|| Ok(self.index[at as usize].2.clone()))?;
+        Ok(spans.map(|span| Some(&self.bytes[span?])))
     }
 
     fn get(&self, at: u32) -> SourceRecord<'_> {
@@ -131,16 +162,25 @@ impl Records {
     /// Decodes a range of the records, and fails only if their rows together are too large.
     fn decode(&self, some: Range<u32>, inflow: &Inflow, table: &Table) -> Result<(Vec<RowRun>, Malformed)> {
         let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, Objects::new(table, op), Vec::new()));
-        let plain = Notations::plain(inflow.epoch_unit);
+        // Avro has no type for JSON, so as in Debezium's events, a string holds it.
+        let plain = match self.transcoded.is_empty() {
+            true => Notations::plain(inflow.epoch_unit),
+            false => Notations::of_debezium(inflow.epoch_unit, Vec::new()),
+        };
         let mut malformed = Vec::new();
         let mut events = DebeziumEvents::new(inflow.epoch_unit);
-        let max_record_bytes = RECORD_BYTES_PER_ROW_BYTE * table.max_row_bytes.max(Table::DEFAULT_MAX_ROW_BYTES);
         // Sort each record into the upserts, the deletes or the refused.
         for at in some {
-            let SourceRecord { key, value, .. } = self.get(at);
+            let [key, value] = match self.json(at) {
+                Ok(parts) => parts,
+                Err(error) => {
+                    malformed.push((at, error));
+                    continue;
+                }
+            };
             let record_bytes = key.map_or(0, <[u8]>::len) + value.map_or(0, <[u8]>::len);
             let change = match (inflow.envelope, key, value) {
-                _ if record_bytes > max_record_bytes => Err(table.row_too_large()),
+                _ if record_bytes > max_record_bytes(table) => Err(table.row_too_large()),
                 (_, None, None) => Err(bad("the record has neither a key nor a value")),
                 (Envelope::Debezium, _, _) => events.read(key, value),
                 (Envelope::Json, _, Some(value)) => Ok((Op::Upsert, value, &plain)),
@@ -171,6 +211,10 @@ impl Records {
         });
         Ok((in_order(upserts, deletes, table), malformed))
     }
+}
+
+fn max_record_bytes(table: &Table) -> usize {
+    RECORD_BYTES_PER_ROW_BYTE * table.max_row_bytes.max(Table::DEFAULT_MAX_ROW_BYTES)
 }
 
 /// Arranges upserts and deletes into at most three runs that have the effect of their original interleaving: the

@@ -23,6 +23,7 @@ use self::batch::SourceBatch;
 use self::offsets::Offsets;
 use self::reader::TopicReader;
 use crate::context::{ConnectorContext, required_table};
+use crate::kafka::registry::{AvroTranscoder, RegistryClient};
 use crate::offsets::SourceCommitter;
 use crate::refused;
 use crate::report::{SourceLag, StatusReporter};
@@ -56,7 +57,8 @@ pub(crate) async fn run(
         let inflow = inflow.clone();
         let table = tables.rows.clone();
         let from = committed.clone();
-        move || TopicReader::open(&source, inflow, table, from)
+        let avro = RegistryClient::of(&source.endpoint)?.map(AvroTranscoder::new);
+        move || TopicReader::open(&source, inflow, table, from, avro)
     };
     let reader = DedicatedThread::start("kafka", open).await?;
 

@@ -13,6 +13,7 @@ use rdkafka::Message;
 use super::batch::{Records, SourceBatch, SourceRecord};
 use super::offsets::Offsets;
 use crate::kafka::client::{Consumer, Polled};
+use crate::kafka::registry::AvroTranscoder;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
 const MAX_BATCH_BYTES: usize = 2 << 20;
@@ -26,6 +27,8 @@ const SETTINGS: [(&str, &str); 2] = [("statistics.interval.ms", "500"), ("topic.
 /// Reads and decodes a source's topic. Its methods block.
 pub(super) struct TopicReader {
     consumer: Consumer,
+    /// The reader of the records' schemas, if they are in Avro.
+    avro: Option<AvroTranscoder>,
     inflow: Inflow,
     table: Arc<Table>,
     /// The offset of the next record to read, by partition.
@@ -39,7 +42,13 @@ pub(super) struct TopicReader {
 
 impl TopicReader {
     /// Starts reading at the offsets `from`, or where the source's options say if it has no offsets yet.
-    pub(super) fn open(source: &Connector, inflow: Inflow, table: Arc<Table>, from: Option<Offsets>) -> Result<Self> {
+    pub(super) fn open(
+        source: &Connector,
+        inflow: Inflow,
+        table: Arc<Table>,
+        from: Option<Offsets>,
+        avro: Option<AvroTranscoder>,
+    ) -> Result<Self> {
         let consumer = Consumer::new(source, &SETTINGS)?;
         let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
         let mut next = from.map_or_else(|| if inflow.starts_at_end { &ends } else { &firsts }.clone(), |from| from.0);
@@ -60,7 +69,7 @@ impl TopicReader {
             }
         }
         consumer.follow(next.iter().copied().enumerate())?;
-        Ok(Self { consumer, inflow, table, next, ends, refreshed_at: Instant::now(), lost })
+        Ok(Self { consumer, avro, inflow, table, next, ends, refreshed_at: Instant::now(), lost })
     }
 
     pub(super) fn next_batch(&mut self) -> Result<SourceBatch> {
@@ -92,7 +101,11 @@ impl TopicReader {
                 return Err(self.consumer.failure(format_args!("partition {partition} went back to offset {offset}")));
             }
             self.next[partition] = offset + 1;
-            records.push(SourceRecord { partition, offset, key: message.key(), value: message.payload() });
+            let record = SourceRecord { partition, offset, key: message.key(), value: message.payload() };
+            match &mut self.avro {
+                Some(avro) => records.push_avro(record, avro, &self.table)?,
+                None => records.push(record),
+            }
         }
         Ok(records)
     }

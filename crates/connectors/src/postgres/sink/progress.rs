@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::View;
+use deltaflow_catalog::{View, split_name};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use itertools::Itertools;
 
@@ -39,7 +39,7 @@ impl ProgressTable {
         views: &[Arc<View>],
     ) -> Result<(Self, Vec<SinkTable>, Option<DeliveredContent>)> {
         let relation = format!("{}.{NAME}", identifier(schema));
-        let tables = views.iter().map(|view| literal(&view.name)).collect();
+        let tables = views.iter().map(|view| literal(split_name(&view.name).1)).collect();
         let progress = Self { relation, instance: fastrand::i64(..), tables };
         let Self { relation, instance, .. } = &progress;
 

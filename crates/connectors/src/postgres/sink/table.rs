@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::View;
+use deltaflow_catalog::{View, split_name};
 use deltaflow_cluster::{RowSet, RowStream};
 use deltaflow_model::{Chunk, Code, Diff, Error, Field, Result, Type, ValueRef};
 use deltaflow_scalar::{MAX_PRECISION, text};
@@ -36,7 +36,7 @@ impl SinkTable {
         view: &Arc<View>,
         has_written: bool,
     ) -> Result<(Self, bool)> {
-        let relation = format!("{}.{}", identifier(schema), identifier(&view.name));
+        let relation = format!("{}.{}", identifier(schema), identifier(split_name(&view.name).1));
         let oid = format!("to_regclass({})", literal(&relation));
         let unfit = |why| Error::new(Code::InvalidDefinition, format!("cannot write to {relation}: {why}"));
         let kind = connection.query_value(&format!("SELECT relkind FROM pg_class WHERE oid = {oid}")).await?;
@@ -154,9 +154,13 @@ impl SinkTable {
         self.view.fields.iter().map(|field| identifier(&field.name))
     }
 
-    /// The expression that hashes a row of these `values`. The type `json` has no hash of its own.
+    /// The expression that hashes a row of these `values`. The type `json` and its arrays have no hash of their own.
     fn hash(&self, values: impl Iterator<Item = String>) -> String {
-        let hashable = |(value, ty): (String, &String)| if ty == "json" { format!("{value}::text") } else { value };
+        let hashable = |(value, ty): (String, &String)| match &**ty {
+            "json" => format!("{value}::text"),
+            "json[]" => format!("cardinality({value})"),
+            _ => value,
+        };
         format!("hash_record_extended(ROW({}), 0)", values.zip(&self.types).map(hashable).join(", "))
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{
     Catalog, CatalogChange, Connector, Edit, Flow, Item, PostgresInflow, ReplicatedTable, ReplicationState,
-    UpstreamColumn, UpstreamTable,
+    UpstreamColumn, UpstreamTable, full_name, split_name,
 };
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Position;
@@ -174,7 +174,7 @@ impl CatalogDraft {
     /// Creates a staging table for `upstream`, and the table itself if there is none. `known` is what the source has on
     /// record for it.
     fn stage(&mut self, known: Option<&ReplicatedTable>, upstream: &UpstreamTable) -> Result<ReplicatedTable> {
-        let name = known.map_or_else(|| local_name(upstream), |known| known.name.clone());
+        let name = known.map_or_else(|| full_name(&upstream.schema, &upstream.name), |known| known.name.clone());
         if self.catalog.get(&name).is_none() {
             self.create_table(&name, upstream)?;
         }
@@ -194,8 +194,8 @@ impl CatalogDraft {
         Ok(ReplicatedTable { name, staging: Some(staging), is_filled, upstream: upstream.clone(), targets })
     }
 
-    /// Creates a table with the columns and the key of `upstream`. Only the key is `NOT NULL`, since the stream does
-    /// not say when PostgreSQL drops such a constraint.
+    /// Creates a table with the columns and the key of `upstream`, and its schema. Only the key is `NOT NULL`, since
+    /// the stream does not say when PostgreSQL drops such a constraint.
     fn create_table(&mut self, name: &str, upstream: &UpstreamTable) -> Result<()> {
         let define = |column: &UpstreamColumn| format!("{} {}", identifier(&column.name), local_type(column));
         let mut parts = Vec::from_iter(upstream.columns.iter().map(define));
@@ -204,13 +204,17 @@ impl CatalogDraft {
             parts.push(format!("PRIMARY KEY ({})", key.join(", ")));
         }
         let max_row_mib = Table::HIGHEST_MAX_ROW_BYTES >> 20;
-        let script = format!(
-            "CREATE TABLE {} ({}) WITH (max_row_size = '{max_row_mib} MB')",
-            identifier(name),
-            parts.join(", ")
-        );
-        let edits = bind_definition(&self.catalog, &script).map_err(|error| unfit(upstream, name, &error.message))?;
-        edits.into_iter().try_for_each(|edit| self.apply(edit))
+        let [schema, table] = <[&str; 2]>::from(split_name(name)).map(identifier);
+        let statements = [
+            format!("CREATE SCHEMA IF NOT EXISTS {schema}"),
+            format!("CREATE TABLE {schema}.{table} ({}) WITH (max_row_size = '{max_row_mib} MB')", parts.join(", ")),
+        ];
+        for statement in statements {
+            let edits =
+                bind_definition(&self.catalog, &statement).map_err(|error| unfit(upstream, name, &error.message))?;
+            edits.into_iter().try_for_each(|edit| self.apply(edit))?;
+        }
+        Ok(())
     }
 }
 
@@ -222,12 +226,9 @@ fn known_table<'a>(
 ) -> Option<&'a ReplicatedTable> {
     let is_gone = |known: &ReplicatedTable| published.iter().all(|it| it.definition.oid != known.upstream.oid);
     let by_id = state.tables.iter().find(|known| known.upstream.oid == upstream.oid);
-    by_id.or_else(|| state.tables.iter().find(|known| is_gone(known) && known.name == local_name(upstream)))
-}
-
-/// The name that a new table gets here.
-fn local_name(upstream: &UpstreamTable) -> String {
-    if upstream.schema == "public" { upstream.name.clone() } else { format!("{}_{}", upstream.schema, upstream.name) }
+    by_id.or_else(|| {
+        state.tables.iter().find(|known| is_gone(known) && known.name == full_name(&upstream.schema, &upstream.name))
+    })
 }
 
 /// The type that a new column gets here. A type that tables cannot have is kept as its text.
@@ -243,7 +244,7 @@ fn local_type(column: &UpstreamColumn) -> Type {
 fn bind_definition(catalog: &Catalog, script: &str) -> Result<Vec<Edit>> {
     match deltaflow_sql::parse(script)?[0].bind(catalog, &[], Default::default())? {
         Statement::Define { edits, .. } => Ok(edits),
-        _ => unreachable!("CREATE TABLE is a definition"),
+        _ => unreachable!("CREATE is a definition"),
     }
 }
 

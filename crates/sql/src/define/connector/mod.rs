@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{
     Catalog, Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Edit, Envelope, Flow, Inflow, Item, Outflow,
-    PostgresInflow, PostgresOutflow,
+    PostgresInflow, PostgresOutflow, SinkFormat, split_name,
 };
 use deltaflow_model::{Code, Error, Result, Table};
 use itertools::Itertools;
@@ -103,7 +103,7 @@ fn default_flow(kind: ConnectorKind, system: ExternalSystem, name: &str, relatio
             epoch_unit: None,
         }),
         (ExternalSystem::Kafka, ConnectorKind::Sink, [view]) => {
-            Flow::KafkaSink(Outflow { view: view.clone(), key: Vec::new() })
+            Flow::KafkaSink(Outflow { view: view.clone(), key: Vec::new(), format: SinkFormat::Changes })
         }
         (ExternalSystem::Postgres, ConnectorKind::Source, []) => {
             Flow::PostgresSource(PostgresInflow { refused, ..PostgresInflow::default() })
@@ -139,7 +139,7 @@ fn connect(catalog: &Catalog, connector: Connector) -> Result<Edit> {
             }
             (Flow::PostgresSink(theirs), Flow::PostgresSink(ours))
                 if theirs.schema == ours.schema
-                    && let Some(table) = ours.views.iter().find(|view| theirs.views.contains(view)) =>
+                    && let Some(table) = ours.tables().find(|table| theirs.tables().contains(table)) =>
             {
                 return Err(invalid(format!("sink \"{}\" already writes to table \"{table}\"", other.name))
                     .with_hint("Give this sink another schema."));
@@ -165,16 +165,20 @@ fn check_inflow(catalog: &Catalog, inflow: &Inflow) -> Result<()> {
 
 /// Creates the table for refused records, unless an earlier source has left one.
 fn provide_for_refusals(catalog: &Catalog, refused: &str, origin_columns: &str) -> Result<Vec<Edit>> {
-    let script = format!("CREATE TABLE {} ({origin_columns}, {REFUSED_COLUMNS})", Ident::with_quote('"', refused));
-    let creation = |catalog| match crate::parse(&script)?[0].bind(catalog, &[], Default::default())? {
+    // The schema is named, so that the session's search path cannot put the table elsewhere.
+    let script = |name| {
+        let [schema, table] = <[&str; 2]>::from(split_name(name)).map(|part| Ident::with_quote('"', part));
+        format!("CREATE TABLE {schema}.{table} ({origin_columns}, {REFUSED_COLUMNS})")
+    };
+    let creation = |catalog, name| match crate::parse(&script(name))?[0].bind(catalog, &[], Default::default())? {
         Statement::Define { edits, .. } => Ok(edits),
         _ => unreachable!("CREATE TABLE is a definition"),
     };
-    let Some(item) = catalog.get(refused) else { return creation(catalog) };
+    let Some(item) = catalog.get(refused) else { return creation(catalog, refused) };
     let table = table(item)?;
     let empty = Catalog::default();
     let is_plain = table.key.is_empty() && table.event_time.is_none();
-    match &creation(&empty)?[..] {
+    match &creation(&empty, "refused")?[..] {
         [Edit::Create(wanted)] if is_plain && wanted.fields() == table.fields => Ok(Vec::new()),
         _ => Err(invalid(format!("table \"{refused}\" exists, and is not one for refused records"))
             .with_hint("Name another with refused = 'name', and it will be created.")),
@@ -182,8 +186,8 @@ fn provide_for_refusals(catalog: &Catalog, refused: &str, origin_columns: &str) 
 }
 
 fn check_postgres_outflow(catalog: &Catalog, outflow: &PostgresOutflow) -> Result<()> {
-    if let Some(view) = outflow.views.iter().duplicates().next() {
-        return Err(invalid(format!("view \"{view}\" is listed more than once")));
+    if let Some(table) = outflow.tables().duplicates().next() {
+        return Err(invalid(format!("two of the views would be written to table \"{table}\"")));
     }
     outflow.views.iter().try_for_each(|view| check_view(catalog, view, &[]))
 }

@@ -3,7 +3,9 @@
 //! Invariant: only these options reach the Kafka client, whose own options would let SQL read the server's files and
 //! load libraries. No error quotes a value, since it might be a password in the wrong place.
 
-use deltaflow_catalog::{Connector, ConnectorEndpoint, Envelope, Flow, Inflow, PostgresInflow, Secret};
+use deltaflow_catalog::{
+    Connector, ConnectorEndpoint, Envelope, Flow, Inflow, PostgresInflow, SchemaRegistry, Secret, SinkFormat,
+};
 use deltaflow_model::{Error, Result};
 use itertools::Itertools;
 
@@ -12,8 +14,19 @@ use super::super::options::listed_names;
 use crate::parse::ConnectorOptionValue;
 
 /// The options about brokers. They may be altered, since they do not change the meaning of offsets or records.
-const OF_BROKERS: [&str; 8] =
-    ["brokers", "tls", "tls_authority", "tls_certificate", "tls_key", "sasl_mechanism", "username", "password"];
+const OF_BROKERS: [&str; 11] = [
+    "brokers",
+    "tls",
+    "tls_authority",
+    "tls_certificate",
+    "tls_key",
+    "sasl_mechanism",
+    "username",
+    "password",
+    "avro_registry",
+    "registry_username",
+    "registry_password",
+];
 /// The options about a PostgreSQL server, which may be altered too.
 const OF_SERVER: [&str; 7] = ["host", "tls", "tls_authority", "tls_certificate", "tls_key", "username", "password"];
 const POSTGRES_PORT: u16 = 5432;
@@ -31,7 +44,14 @@ pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOpti
     match options.iter().find(|(name, _)| !alterable.contains(&&**name)) {
         Some((name, _)) => Err(invalid(format!("option \"{name}\" cannot be altered"))
             .with_hint(format!("Those that can are {}.", alterable.join(", ")))),
-        None => apply(connector, options),
+        None => {
+            let is_avro = connector.endpoint.registry.url.is_some();
+            apply(connector, options)?;
+            if is_avro != connector.endpoint.registry.url.is_some() {
+                return Err(invalid("a connector cannot change between JSON and Avro"));
+            }
+            Ok(())
+        }
     }
 }
 
@@ -66,6 +86,17 @@ impl Given<'_> {
             ("sasl_mechanism", _) => endpoint.sasl_mechanism = self.one_of(MECHANISMS.map(|it| (it, it.into())))?,
             ("username", _) => endpoint.username = self.text()?,
             ("password", _) => endpoint.password = self.secret()?,
+            ("avro_registry", _) => endpoint.registry.url = self.text()?,
+            ("registry_username", _) => endpoint.registry.username = self.text()?,
+            ("registry_password", _) => endpoint.registry.password = self.secret()?,
+            ("format", Flow::KafkaSink(outflow)) => {
+                let formats = [
+                    ("changes", SinkFormat::Changes),
+                    ("upsert", SinkFormat::Upsert),
+                    ("debezium", SinkFormat::Debezium),
+                ];
+                outflow.format = self.one_of(formats)?.unwrap_or_default();
+            }
             ("format", Flow::KafkaSource(inflow)) => {
                 let formats = [("json", Envelope::Json), ("debezium", Envelope::Debezium)];
                 inflow.envelope = self.one_of(formats)?.unwrap_or(Envelope::Json);
@@ -138,7 +169,7 @@ impl Given<'_> {
 fn own_options(flow: &Flow) -> &'static [&'static str] {
     match flow {
         Flow::KafkaSource(_) => &["topic", "format", "start", "epoch_unit", "refused"],
-        Flow::KafkaSink(_) => &["topic", "key"],
+        Flow::KafkaSink(_) => &["topic", "format", "key"],
         Flow::PostgresSource(_) => &["database", "publication", "refused"],
         Flow::PostgresSink(_) => &["database", "schema"],
     }
@@ -167,6 +198,7 @@ fn check(Connector { resource, endpoint, flow, .. }: &Connector) -> Result<()> {
         sasl_mechanism,
         username,
         password,
+        registry,
     } = endpoint;
     let is_made_of = |text: &str, signs: &str| {
         !text.is_empty() && text.chars().all(|letter| letter.is_ascii_alphanumeric() || signs.contains(letter))
@@ -192,7 +224,23 @@ fn check(Connector { resource, endpoint, flow, .. }: &Connector) -> Result<()> {
     if let Flow::PostgresSource(inflow) = flow {
         rules.push((!inflow.publication.is_empty(), "option \"publication\" is required"));
     }
+    if let Flow::KafkaSink(outflow) = flow {
+        let is_keyed = outflow.format != SinkFormat::Changes;
+        rules.push((!is_keyed || !outflow.key.is_empty(), "this format needs the option \"key\""));
+        rules
+            .push((is_keyed || registry.url.is_none(), "a sink writes Avro only with format = 'upsert' or 'debezium'"));
+    }
+    // A URL that holds a password has an `@`, and is refused.
+    let is_url =
+        |url: &String| (url.starts_with("http://") || url.starts_with("https://")) && is_made_of(url, "._-:[]/");
+    let SchemaRegistry { url, username: registry_username, password: registry_password } = registry;
     rules.extend([
+        (url.as_ref().is_none_or(is_url), "option \"avro_registry\" must be a URL such as 'https://registry:8081'"),
+        (
+            registry_username.is_some() == registry_password.is_some()
+                && (url.is_some() || registry_username.is_none()),
+            "options \"registry_username\" and \"registry_password\" go together, and with \"avro_registry\"",
+        ),
         (tls_certificate.is_some() == tls_key.is_some(), "options \"tls_certificate\" and \"tls_key\" go together"),
         (*tls || (tls_authority.is_none() && tls_key.is_none()), "certificates are of no use without tls = true"),
     ]);

@@ -1,0 +1,161 @@
+//! Parses an Avro schema into what reading its data needs.
+
+use std::collections::HashMap;
+
+use deltaflow_model::{Code, Error, Result};
+use serde_json::Value;
+
+/// A parsed schema.
+#[derive(Default)]
+pub struct AvroSchema {
+    /// Every type that the schema mentions. Types refer to each other by their positions here, so they may be
+    /// recursive.
+    pub(super) types: Vec<AvroType>,
+    pub(super) root: usize,
+    /// The position of each named type, by its full name.
+    names: HashMap<String, usize>,
+}
+
+/// How one value is encoded.
+pub(super) enum AvroType {
+    Null,
+    Boolean,
+    /// An `int` or a `long`, which are encoded alike.
+    Integer(IntegerMeaning),
+    Float,
+    Double,
+    String,
+    /// A `bytes`, or a `fixed` of this length.
+    Bytes(Option<usize>, BytesMeaning),
+    /// The JSON of each symbol.
+    Enum(Vec<String>),
+    Array(usize),
+    Map(usize),
+    Union(Vec<usize>),
+    /// The JSON of each field's name, and its type.
+    Record(Vec<(String, usize)>),
+    /// Debezium's record of a scale and an unscaled value, for a decimal without a declared scale.
+    VariableScaleDecimal,
+}
+
+/// What an integer stands for. The fields are the units in a second.
+#[derive(Clone, Copy)]
+pub(super) enum IntegerMeaning {
+    Number,
+    Date,
+    Time(i64),
+    Timestamp(i64),
+    Microseconds,
+}
+
+/// What a string of bytes stands for.
+#[derive(Clone, Copy)]
+pub(super) enum BytesMeaning {
+    Binary,
+    /// A big-endian integer, to be divided by ten to this power.
+    Decimal(i64),
+}
+
+impl AvroSchema {
+    /// Parses the last of `texts`. Those before it define named types that it may refer to.
+    pub fn parse(texts: &[String]) -> Result<Self> {
+        let mut schema = Self::default();
+        for text in texts {
+            // The JSON parser limits nesting, which bounds the recursion of `add`.
+            let json: Value = serde_json::from_str(text).map_err(invalid)?;
+            schema.root = schema.add(&json, "")?;
+        }
+        if schema.types.is_empty() { Err(invalid("it is empty")) } else { Ok(schema) }
+    }
+
+    /// Adds the type that `json` declares or names within `namespace`, and returns its position.
+    fn add(&mut self, json: &Value, namespace: &str) -> Result<usize> {
+        let list =
+            |member: &str| json[member].as_array().ok_or_else(|| invalid(format_args!("\"{member}\" is not a list")));
+        let kind = match json {
+            Value::Array(branches) => {
+                let branches = branches.iter().map(|branch| self.add(branch, namespace)).collect::<Result<_>>()?;
+                return Ok(self.push(AvroType::Union(branches)));
+            }
+            Value::String(kind) => kind,
+            _ => match &json["type"] {
+                Value::String(kind) => kind,
+                Value::Null => return Err(invalid("a type is missing")),
+                inner => return self.add(inner, namespace),
+            },
+        };
+        let ty = match &**kind {
+            "null" => AvroType::Null,
+            "boolean" => AvroType::Boolean,
+            "int" | "long" => AvroType::Integer(integer_meaning(json)),
+            "float" => AvroType::Float,
+            "double" => AvroType::Double,
+            "string" => AvroType::String,
+            "bytes" => AvroType::Bytes(None, bytes_meaning(json)),
+            "array" => AvroType::Array(self.add(&json["items"], namespace)?),
+            "map" => AvroType::Map(self.add(&json["values"], namespace)?),
+            "record" | "enum" | "fixed" => {
+                // The name is entered first, since a record's fields may refer to the record.
+                let name = json["name"].as_str().ok_or_else(|| invalid("a name is missing"))?;
+                let name = full_name(name, json["namespace"].as_str().unwrap_or(namespace));
+                let position = self.push(AvroType::Null);
+                self.names.insert(name.clone(), position);
+                self.types[position] = match &**kind {
+                    "enum" => AvroType::Enum(list("symbols")?.iter().map(Value::to_string).collect()),
+                    "fixed" => {
+                        let size = json["size"].as_u64().ok_or_else(|| invalid("a size is missing"))?;
+                        AvroType::Bytes(Some(size as usize), bytes_meaning(json))
+                    }
+                    _ if name == "io.debezium.data.VariableScaleDecimal" => AvroType::VariableScaleDecimal,
+                    _ => {
+                        let inner = name.rsplit_once('.').map_or("", |(namespace, _)| namespace);
+                        let field = |field: &Value| Ok((field["name"].to_string(), self.add(&field["type"], inner)?));
+                        AvroType::Record(list("fields")?.iter().map(field).collect::<Result<_>>()?)
+                    }
+                };
+                return Ok(position);
+            }
+            name => {
+                let known = self.names.get(&full_name(name, namespace)).or(self.names.get(name));
+                return known.copied().ok_or_else(|| invalid(format_args!("type \"{name}\" is not defined")));
+            }
+        };
+        Ok(self.push(ty))
+    }
+
+    fn push(&mut self, ty: AvroType) -> usize {
+        self.types.push(ty);
+        self.types.len() - 1
+    }
+}
+
+fn full_name(name: &str, namespace: &str) -> String {
+    if name.contains('.') || namespace.is_empty() { name.into() } else { format!("{namespace}.{name}") }
+}
+
+/// Reads Avro's logical type, or else the name that Kafka Connect's converters give to one of Debezium's types.
+fn integer_meaning(json: &Value) -> IntegerMeaning {
+    let logical = json["logicalType"].as_str().map(|name| name.trim_start_matches("local-"));
+    match logical.or_else(|| json["connect.name"].as_str()?.strip_prefix("io.debezium.time.")) {
+        Some("date" | "Date") => IntegerMeaning::Date,
+        Some("time-millis" | "Time") => IntegerMeaning::Time(1_000),
+        Some("time-micros" | "MicroTime") => IntegerMeaning::Time(1_000_000),
+        Some("NanoTime") => IntegerMeaning::Time(1_000_000_000),
+        Some("timestamp-millis" | "Timestamp") => IntegerMeaning::Timestamp(1_000),
+        Some("timestamp-micros" | "MicroTimestamp") => IntegerMeaning::Timestamp(1_000_000),
+        Some("timestamp-nanos" | "NanoTimestamp") => IntegerMeaning::Timestamp(1_000_000_000),
+        Some("MicroDuration") => IntegerMeaning::Microseconds,
+        _ => IntegerMeaning::Number,
+    }
+}
+
+fn bytes_meaning(json: &Value) -> BytesMeaning {
+    match json["logicalType"].as_str() {
+        Some("decimal") => BytesMeaning::Decimal(json["scale"].as_i64().unwrap_or(0)),
+        _ => BytesMeaning::Binary,
+    }
+}
+
+fn invalid(why: impl std::fmt::Display) -> Error {
+    Error::new(Code::BadRow, format!("the record's schema is not valid Avro: {why}"))
+}

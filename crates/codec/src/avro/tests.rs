@@ -1,0 +1,53 @@
+//! Checks the cases that ordinary producers do not send. The cluster tests compare the rest with Confluent's client.
+
+use super::*;
+
+fn read(schema: &str, data: &[u8]) -> String {
+    let json = AvroSchema::parse(&[schema.into()]).and_then(|schema| schema.to_json(data, 1000));
+    json.map_or_else(|error| error.message, |json| String::from_utf8(json).unwrap())
+}
+
+#[test]
+fn a_few_bytes_cannot_expand_or_nest_without_bound() {
+    let mut endless = Vec::new();
+    AvroRowWriter::long(i64::MAX, &mut endless);
+    assert!(read(r#"{"type": "array", "items": "null"}"#, &endless).contains("expands too far"));
+    assert!(read(r#""bytes""#, &endless).contains("do not fit"));
+    let itself = r#"{"type": "record", "name": "r", "namespace": "n", "fields": [{"name": "r", "type": "n.r"}]}"#;
+    assert!(read(itself, &[]).contains("nested too deeply"));
+}
+
+#[test]
+fn blocks_may_give_their_sizes() {
+    assert_eq!(read(r#"{"type": "array", "items": "int"}"#, &[3, 4, 2, 1, 2, 6, 0]), "[1,-1,3]");
+}
+
+#[test]
+fn debeziums_own_types_become_text() {
+    let timestamp = r#"{"type": "long", "connect.name": "io.debezium.time.Timestamp"}"#;
+    assert_eq!(read(timestamp, &[1]), r#""1969-12-31 23:59:59.999""#);
+    let decimal =
+        r#"{"type": "record", "name": "VariableScaleDecimal", "namespace": "io.debezium.data", "fields": []}"#;
+    assert_eq!(read(decimal, &[4, 4, 0xcf, 0xc7]), r#""-12345e-2""#);
+}
+
+#[test]
+fn random_bytes_give_json_or_an_error() {
+    let schema = r#"{"type": "map", "values": ["null", "boolean", "float", "double", "string", "bytes",
+        {"type": "int", "logicalType": "date"}, {"type": "long", "logicalType": "timestamp-millis"},
+        {"type": "long", "logicalType": "time-micros"}, {"type": "enum", "name": "e", "symbols": ["a"]},
+        {"type": "fixed", "name": "f", "size": 2, "logicalType": "decimal", "scale": 1}, {"type": "array", "items": "f"}]}"#;
+    let schema = AvroSchema::parse(&[schema.into()]).unwrap();
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut valid = 0;
+    for _ in 0..100_000 {
+        let mut data = vec![2, 0, 2 * random.u8(..12)];
+        data.extend((0..random.usize(..11)).map(|_| random.u8(..) >> random.u8(..2) >> random.u8(..2)));
+        data.push(0);
+        if let Ok(json) = schema.to_json(&data, 1000) {
+            serde_json::from_slice::<serde_json::Value>(&json).unwrap();
+            valid += 1;
+        }
+    }
+    assert!(valid > 1000, "only {valid} records were valid");
+}

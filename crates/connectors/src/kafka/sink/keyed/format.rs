@@ -1,0 +1,156 @@
+//! Encodes keys, rows and change events in JSON or in Avro.
+//!
+//! An encoded *row* is what an upsert's value would be. In Avro it begins with the frame of the value's schema, so the
+//! rows of two schemas never compare equal.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use deltaflow_catalog::{Outflow, SinkFormat, View};
+use deltaflow_cluster::RowSet;
+use deltaflow_codec::avro::{AvroRowWriter, AvroSchema};
+use deltaflow_codec::json::{self, Bigints, RowWriter};
+use deltaflow_model::{Chunk, Diff, Result};
+use serde_json::json;
+
+use super::difference::KeyedChange;
+use crate::kafka::registry::{RegistryClient, frame};
+use crate::kafka::sink::records::key_columns;
+
+/// The most that an error shows of a key.
+const MAX_DESCRIBED_KEY_BYTES: usize = 200;
+
+/// Encodes the rows of one view.
+pub(super) struct KeyedEncoder {
+    view: Arc<View>,
+    key: Vec<usize>,
+    format: SinkFormat,
+    avro: Option<AvroFrames>,
+}
+
+/// What the registry has said of a sink's schemas.
+struct AvroFrames {
+    key: Vec<u8>,
+    value: Vec<u8>,
+    key_schema: AvroSchema,
+}
+
+/// Where a record's value holds its row: the length of the frame at its start, and the range of the rest.
+pub(super) type RowPlace = (usize, Range<usize>);
+
+impl KeyedEncoder {
+    /// Makes an encoder, which writes Avro if there is a `registry`. The schemas are registered as those of `topic`.
+    pub(super) async fn new(
+        view: Arc<View>,
+        outflow: &Outflow,
+        topic: &str,
+        registry: Option<RegistryClient>,
+    ) -> Result<Self> {
+        let key = key_columns(&view, &outflow.key)?;
+        let mut avro = None;
+        if let Some(registry) = registry {
+            let writer = AvroRowWriter { fields: &view.fields };
+            let key_schema = writer.schema("deltaflow.Key", key.iter().copied());
+            let mut value_schema = writer.schema("deltaflow.Value", 0..view.fields.len());
+            if outflow.format == SinkFormat::Debezium {
+                let origin = json!([{"name": "table", "type": "string"}, {"name": "ts_ms", "type": "long"}]);
+                value_schema = json!({"type": "record", "name": "deltaflow.Envelope", "fields": [
+                    {"name": "before", "type": ["null", value_schema], "default": null},
+                    {"name": "after", "type": ["null", "deltaflow.Value"], "default": null},
+                    {"name": "source", "type": {"type": "record", "name": "deltaflow.Source", "fields": origin}},
+                    {"name": "op", "type": "string"},
+                    {"name": "ts_ms", "type": "long"},
+                ]});
+            }
+            avro = Some(AvroFrames {
+                key: frame(registry.register(&format!("{topic}-key"), &key_schema).await?),
+                value: frame(registry.register(&format!("{topic}-value"), &value_schema).await?),
+                key_schema: AvroSchema::parse(&[key_schema.to_string()])?,
+            });
+        }
+        Ok(Self { view, key, format: outflow.format, avro })
+    }
+
+    /// Encodes the rows of `set` whose diffs have this `sign`, each as its key, itself and its diff.
+    pub(super) fn rows(
+        &self,
+        set: &RowSet,
+        sign: Diff,
+    ) -> impl Iterator<Item = Result<(Vec<u8>, Vec<u8>, Diff)>> + use<'_> {
+        set.stream_leading(self.view.fields.len()).flat_map(move |rows| {
+            let rows = rows.filter(|row| rows.diffs()[row].signum() == sign);
+            (0..rows.len()).map(move |row| {
+                let key = self.record(&rows, row, self.key.iter().copied(), self.avro.as_ref().map(|it| &*it.key))?;
+                let value = self.record(&rows, row, 0..rows.width(), self.avro.as_ref().map(|it| &*it.value))?;
+                Ok((key, value, rows.diffs()[row]))
+            })
+        })
+    }
+
+    /// Returns the value of the record for `change`, and where that holds the new row. It is `None` for a tombstone.
+    pub(super) fn value(
+        &self,
+        KeyedChange { time, before, after, .. }: &KeyedChange,
+    ) -> Option<(Vec<u8>, Option<RowPlace>)> {
+        let frame = self.avro.as_ref().map_or(&[][..], |avro| &avro.value);
+        if self.format != SinkFormat::Debezium {
+            return after.as_ref().map(|row| (row.clone(), Some((frame.len(), frame.len()..row.len()))));
+        }
+        let op = match (before, after) {
+            (None, _) => "c",
+            (_, None) => "d",
+            _ => "u",
+        };
+        // A row that an earlier schema wrote cannot be given in this one.
+        let is_readable = |row: &&[u8]| self.avro.is_some() || row.starts_with(b"{");
+        let [before, after] = [before, after].map(|row| row.as_ref()?.strip_prefix(frame).filter(is_readable));
+        let mut value = frame.to_vec();
+        let mut place = 0..0;
+        for (member, row) in [("{\"before\":", before), (",\"after\":", after)] {
+            match self.avro {
+                Some(_) => AvroRowWriter::long(row.is_some().into(), &mut value),
+                None => value.extend(member.bytes().chain(if row.is_some() { "" } else { "null" }.bytes())),
+            }
+            let row = row.unwrap_or_default();
+            place = value.len()..value.len() + row.len();
+            value.extend_from_slice(row);
+        }
+        if self.avro.is_some() {
+            for text in [&*self.view.name, op] {
+                AvroRowWriter::bytes(text.as_bytes(), &mut value);
+                AvroRowWriter::long(time.0 as i64, &mut value);
+            }
+        } else {
+            value.extend_from_slice(b",\"source\":{\"table\":");
+            json::any(&self.view.name, &mut value);
+            value.extend(format!(r#","ts_ms":{time}}},"op":"{op}","ts_ms":{time}}}"#).bytes());
+        }
+        Some((value, after.map(|_| (frame.len(), place))))
+    }
+
+    /// The beginning of a key as JSON, for an error message.
+    pub(super) fn describe_key(&self, key: &[u8]) -> String {
+        let json = match &self.avro {
+            Some(avro) => avro.key_schema.to_json(&key[avro.key.len()..], usize::MAX).unwrap_or_default(),
+            None => key.to_vec(),
+        };
+        String::from_utf8_lossy(&json[..json.len().min(MAX_DESCRIBED_KEY_BYTES)]).into_owned()
+    }
+
+    /// Encodes some `columns` of a row: in Avro after `frame`, or in JSON if there is none.
+    fn record(
+        &self,
+        rows: &Chunk,
+        row: usize,
+        columns: impl Iterator<Item = usize>,
+        frame: Option<&[u8]>,
+    ) -> Result<Vec<u8>> {
+        let fields = &self.view.fields;
+        let mut out = frame.unwrap_or_default().to_vec();
+        match frame {
+            Some(_) => AvroRowWriter { fields }.record(rows, row, columns, &mut out)?,
+            None => RowWriter { fields, bigints: Bigints::Number }.object(rows, row, columns, &mut out),
+        }
+        Ok(out)
+    }
+}

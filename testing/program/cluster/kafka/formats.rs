@@ -1,0 +1,187 @@
+//! Avro in and out, and the sinks that write upserts and change events, against a real schema registry. Confluent's own
+//! client writes what a source reads, and reads what the sinks write.
+
+use std::collections::BTreeMap;
+use std::process::Stdio;
+
+use deltaflow_tests::tools;
+use serde_json::{Value, json};
+use tokio::process::{Child, Command};
+
+use super::broker::Broker;
+use super::until;
+use crate::engine::Sql;
+
+const COLUMNS: &str = "id bigint PRIMARY KEY, hub text, is_open boolean, share float8, price numeric(8, 2), day date, \
+    at timestamptz, mood text, extra jsonb, driver text";
+/// Each sink's name, which is also that of its topic, its format, and whether it writes Avro.
+const SINKS: [(&str, &str, bool); 4] = [
+    ("upsert_avro", "upsert", true),
+    ("upsert_json", "upsert", false),
+    ("events_avro", "debezium", true),
+    ("events_json", "debezium", false),
+];
+
+struct Registry {
+    process: Child,
+    url: String,
+}
+
+#[tokio::test]
+async fn avro_and_keyed_formats_agree_with_confluents_client() {
+    let mut broker = Broker::with(&[&["routes"], &SINKS.map(|(name, ..)| name)[..]].concat()).await;
+    let mut registry = Registry::start(broker.ports.first + 4).await;
+    let mut engine = broker.engine();
+    let avro = format!(", avro_registry = '{}'", registry.url);
+
+    println!("a source reads every schema of its topic, and refuses what has none");
+    registry.confluent(&broker, "produce", "routes").await;
+    let producer = broker.producer(&[]);
+    for value in [&b"{\"id\": 4}"[..], b"\0\0\0\x7f\0\x02", b"\0\0\0\0\x01\xff"] {
+        producer.send("routes", 0, "", value);
+    }
+    let source = format!("CREATE SOURCE s INTO routes FROM KAFKA ({}{avro})", broker.topic("routes"));
+    engine.sql.run(&format!("CREATE TABLE routes ({COLUMNS}); {source}")).await;
+    let refusals = json!([
+        ["the record does not begin with the id of an Avro schema"],
+        ["the registry has no schema 32512"],
+        ["the record's bytes do not fit its Avro schema"],
+    ]);
+    engine.sql.comes_to("SELECT message FROM s_refused ORDER BY kafka_offset", refusals).await;
+    let routes = json!([
+        [1, "é\"", true, 0.25, "-1.28", "1969-12-01", "2027-01-01T12:00:00.5Z", "busy", {"stops": [{"bay": 1}]}, null],
+        [3, null, false, "-Infinity", "-3.84", "1969-12-03", "2027-01-03T12:00:00.5Z", "busy", {"stops": [{"bay": 3}]}, "Ada"],
+    ]);
+    assert_eq!(engine.sql.rows("SELECT * FROM routes ORDER BY id").await, routes);
+
+    println!("each sink's topic is read back into a table");
+    engine.sql.run("CREATE MATERIALIZED VIEW listed AS SELECT * FROM routes").await;
+    for (name, format, is_avro) in SINKS {
+        let topic = broker.topic(name) + if is_avro { &avro } else { "" };
+        let envelope = if format == "upsert" { "json" } else { format };
+        let script = format!(
+            "CREATE SINK {name} FROM listed INTO KAFKA ({topic}, format = '{format}', key = 'id');
+             CREATE TABLE {name}_copy ({COLUMNS});
+             CREATE SOURCE {name}_back INTO {name}_copy FROM KAFKA ({topic}, format = '{envelope}')"
+        );
+        engine.sql.run(&script).await;
+    }
+    copies_agree(&engine.sql).await;
+    let first =
+        &registry.confluent(&broker, "consume", "upsert_avro").await.into_iter().find(|it| it[0]["id"] == 1).unwrap()
+            [1];
+    assert_eq!(
+        [&first["price"], &first["day"], &first["at"]],
+        ["-1.28", "1969-12-01", "2027-01-01 12:00:00.500000+00:00"]
+    );
+
+    println!("every change is delivered across a crash, even those that cancel");
+    engine.sql.run("INSERT INTO routes (id, price) SELECT n, n - 10 FROM generate_series(10, 39) AS n").await;
+    copies_agree(&engine.sql).await;
+    engine.sql.run(&SINKS.map(|(name, ..)| format!("ALTER SINK {name} PAUSE;")).concat()).await;
+    engine.crash_and_restart().await;
+    let sql = &engine.sql;
+    for statement in
+        ["INSERT INTO routes (id) VALUES (99)", "DELETE FROM routes WHERE id > 34", "UPDATE routes SET hub = 'x'"]
+    {
+        sql.run(statement).await;
+    }
+    sql.run(&SINKS.map(|(name, ..)| format!("ALTER SINK {name} RESUME;")).concat()).await;
+    copies_agree(sql).await;
+    let delivered = [2 + 30 + 1, 27, 6];
+    registry.check_events(&broker, delivered).await;
+
+    println!("a transaction that commits on only some partitions is completed");
+    sql.run("UPDATE routes SET hub = 'y'").await;
+    copies_agree(sql).await;
+    sql.run(&SINKS.map(|(name, ..)| format!("ALTER SINK {name} PAUSE;")).concat()).await;
+    engine.crash_and_restart().await;
+    let sql = &engine.sql;
+    broker.kill(0).await;
+    SINKS.iter().for_each(|(name, ..)| broker.lose_last_marker(name, 1));
+    broker.start().await;
+    let resumed = sql.run(&SINKS.map(|(name, ..)| format!("ALTER SINK {name} RESUME;")).concat()).await;
+    all_have_delivered(sql, resumed).await;
+    registry.check_events(&broker, [delivered[0], delivered[1] + 27, delivered[2]]).await;
+
+    println!("a view that has a key twice is held back, and one that replaces it sends only its difference");
+    sql.run("CREATE OR REPLACE MATERIALIZED VIEW listed AS SELECT * FROM routes UNION ALL SELECT * FROM routes WHERE id = 3").await;
+    for (name, ..) in SINKS {
+        sql.fails_with(name, r#"two rows with the key {"id":3}"#).await;
+    }
+    all_have_delivered(
+        sql,
+        sql.run("CREATE OR REPLACE MATERIALIZED VIEW listed AS SELECT * FROM routes WHERE id <> 3").await + 1,
+    )
+    .await;
+    registry.check_events(&broker, [delivered[0], delivered[1] + 27, delivered[2] + 1]).await;
+
+    println!("an outage of the registry refuses nothing");
+    registry.process.kill().await.unwrap();
+    producer.send("routes", 0, "", b"\0\0\0\x7e\0\x02");
+    sql.fails_with("s", "cannot use the schema registry").await;
+    assert_eq!(sql.rows("SELECT count(*) FROM s_refused").await, json!([[3]]));
+}
+
+async fn copies_agree(sql: &Sql) {
+    let expected = sql.rows("SELECT * FROM listed ORDER BY id").await;
+    for (name, ..) in SINKS {
+        sql.comes_to(&format!("SELECT * FROM {name}_copy ORDER BY id"), expected.clone()).await;
+    }
+}
+
+async fn all_have_delivered(sql: &Sql, time: u64) {
+    for (name, ..) in SINKS {
+        sql.has_delivered(name, time).await;
+    }
+}
+
+impl Registry {
+    async fn start(port: u16) -> Self {
+        let mut java = Command::new("java");
+        java.args(["-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Dquarkus.http.host=127.0.0.1"]);
+        java.arg(format!("-Dquarkus.http.port={port}")).arg("-jar");
+        java.arg(tools::folder().join("registry/apicurio-registry-app-2.3.1.Final-runner.jar"));
+        let process = java.stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+        let url = format!("http://127.0.0.1:{port}/apis/ccompat/v6");
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let answers = async || client.get(format!("{url}/subjects")).send().await.ok()?.error_for_status().ok();
+        until("the registry, which ./test installs, answers", answers).await;
+        Self { process, url }
+    }
+
+    /// Runs `confluent.py`, and returns the lines that it prints.
+    async fn confluent(&self, broker: &Broker, verb: &str, topic: &str) -> Vec<Value> {
+        let mut python = Command::new(tools::folder().join("avro/bin/python"));
+        python.args(["-c", include_str!("confluent.py"), &broker.addresses(), &self.url, verb, topic]);
+        let output = python.env("NO_PROXY", "127.0.0.1").kill_on_drop(true).output().await.expect("./test installs it");
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let text = String::from_utf8(output.stdout).unwrap().replace(": -Infinity", ": \"-Infinity\"");
+        text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    /// Checks that each sink's topic has just this many creates, updates and deletes, and that each change event begins
+    /// where the last one of its key ended.
+    async fn check_events(&self, broker: &Broker, expected: [usize; 3]) {
+        for (name, format, _) in SINKS {
+            let mut rows = BTreeMap::new();
+            let mut counts = [0; 3];
+            for record in self.confluent(broker, "consume", name).await {
+                let value = &record[1];
+                let after = if format == "upsert" { value } else { &value["after"] };
+                let before = rows.insert(record[0].to_string(), after.clone()).unwrap_or_default();
+                if format == "debezium" && value.is_null() {
+                    assert_eq!(before, Value::Null, "{name} has a tombstone without a delete event");
+                    continue;
+                }
+                assert_ne!(before, *after, "{name} repeats a record");
+                let kind = if before.is_null() { 0 } else { 1 + usize::from(after.is_null()) };
+                if format == "debezium" {
+                    assert_eq!((&value["before"], &value["op"]), (&before, &json!(["c", "u", "d"])[kind]), "{name}");
+                }
+                counts[kind] += 1;
+            }
+            assert_eq!(counts, expected, "{name}");
+        }
+    }
+}
