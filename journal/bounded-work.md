@@ -53,29 +53,10 @@ slowed down as runs piled up. A reader that has changes waiting now *detaches*: 
 
 ## Checkpoints during a backfill
 
-A checkpoint used to wait for every view, so a crash late in a long backfill made all the old views replay the log from before the new view's creation. Now, where there is only one
-replica, a checkpoint waits two intervals for a new view's first content and then leaves the view out. A restart restores the old views, and backfills the new one again as of the checkpoint.
-
-That view then has no history from before the checkpoint's time, so it must never have declared such a time. We first meant the collector to merge those times into the view's first
-report. The feed withholds them instead, which copies no rows, and lets the usual rule for runaways see a view that computes times but never catches up.
-A view that existed when the replica started is never left out, since an earlier run may have declared any of its times. So after a crash, checkpoints wait for the repeated backfill.
-
-**A cluster still waits, even with one shard.** Each replica takes its checkpoints by its own clock. Suppose that the faster one finishes the backfill, declares the times 10 to 20 and
-dies, and that the slower one leaves the view out at 25. A subscriber at 20 then has a gap, after a single failure. The replicas would have to agree on the view's first time, and the place
-for that is the log: a replica that has caught up appends an entry that says the view is ready, no earlier time is declared, and any earlier checkpoint may leave the view out.
-That adds a commit to the creation of every view, and has not been built.
-
-**Several shards have a second obstacle.** A shard sends an operator's whole input to the others once, when the operator starts. A shard that had left the view out would need all
-the others to send theirs again, as of its own checkpoint's time.
+A checkpoint used to wait for every view, so a crash late in a long backfill made all the old views replay the log from before the new view's creation. The first remedy, for `serve` alone, left the
+new view out of the checkpoint, and began its backfill again after a restart. [Backfilling in slices](backfilling-in-slices.md) has replaced that.
 
 ## The progress of a backfill
 
 The rows that a view's operators have taken in say nothing of how many are to come. But a scan knows the length of the runs that it reads, and backpressure lets it run only as fast as its
 readers. So the share that has been scanned is the progress, and the time left follows from the speed so far. A later stage of a plan is counted only once it begins, since its size is not known before.
-
-## Not built: a backfill that resumes
-
-A backfill reads its inputs as of one time, while later changes queue behind it. Resuming one after a crash needs
-its progress as a key range, with the changes to keys beyond that range dropped, as RisingWave does. That is sound for a chain of operators that are all
-partitioned by the same key, but a join's second side is read by another key, so it needs a range for each input and a fixed order among them. The
-design is left for when keys begin with a virtual partition. Until then a crash restarts the backfill.

@@ -59,6 +59,12 @@ fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
 }
 
 #[test]
+fn a_backfill_ends_right_although_its_workers_crash() {
+    let faults = vec!["crash-backfilling".to_owned()];
+    keeps_its_promises(Options { faults, seconds: 0, rate: 1_000, ..options(Shape::Cluster, 14) });
+}
+
+#[test]
 fn hostile_tokens_end_no_process_and_stop_no_other_client() {
     let faults = vec!["hostile-tokens".to_owned()];
     keeps_its_promises(Options { faults, secure: true, seconds: 0, ..options(Shape::Cluster, 13) });

@@ -48,6 +48,8 @@ pub struct Catalog {
     /// This is set only in the copies that statements are bound against.
     #[serde(skip)]
     pub(crate) resolution: Arc<NameResolution>,
+    /// The views that are being backfilled in slices, and have yet to declare their first time.
+    pub(crate) backfilling: Arc<BTreeSet<ViewId>>,
 }
 
 /// One start of all the shards of a pool of workers from the log's table files. The first build starts from the beginning of the log.
@@ -62,8 +64,8 @@ pub struct Build {
 }
 
 impl Catalog {
-    /// How many changes have been applied. The start and the end of an ad-hoc query do not count, since they cannot
-    /// change the meaning of a statement.
+    /// How many changes have been applied. The start and the end of an ad-hoc query and the progress of backfills do not
+    /// count, since they cannot change the meaning of a statement.
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -197,6 +199,11 @@ impl Catalog {
         self.suspensions.get(&view).map(String::as_str)
     }
 
+    /// Whether the view is being backfilled in slices. Its first time is that of the tick which ends this.
+    pub fn is_backfilling(&self, view: ViewId) -> bool {
+        self.backfilling.contains(&view)
+    }
+
     /// The views whose SQL mentions the table or view with this name.
     pub fn dependents(&self, name: &str) -> impl Iterator<Item = &Arc<View>> {
         self.items().filter_map(Item::as_view).filter(move |view| view.dependencies.contains(name))
@@ -255,6 +262,7 @@ impl Catalog {
         Arc::make_mut(&mut self.origins).remove(&ViewId(id));
         Arc::make_mut(&mut self.purges).retain(|_, purge| purge.table.id.0 != id);
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
+        Arc::make_mut(&mut self.backfilling).remove(&ViewId(id));
         Arc::make_mut(&mut self.ad_hoc_queries).retain(|_, query| query.tables().all(|table| table.0 != id));
     }
 }

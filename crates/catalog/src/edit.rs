@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_ir::Choice;
+use deltaflow_ir::{Choice, Slice};
 use deltaflow_model::{Code, Error, Result, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -90,9 +90,28 @@ pub enum Edit {
     CreateIndex(Arc<DeclaredIndex>),
     /// Drops the index with this name, if there is one.
     DropIndex(String),
+    /// Has these new views backfilled in slices, instead of at the tick that creates them.
+    BeginBackfills(Vec<ViewId>),
+    /// Feeds these slices to the nodes of the views that are backfilling. The catalog keeps no record of them.
+    Backfill {
+        /// The pool of workers whose shards the slices are for. Other pools have slices of their own.
+        pool: usize,
+        /// The slices, in the order in which they take effect.
+        slices: Vec<Slice>,
+    },
+    /// Ends the backfills of these views, which declare their first time at this tick.
+    FinishBackfills(Vec<ViewId>),
 }
 
 impl CatalogChange {
+    /// The slices for this `pool` of workers among the change's edits.
+    pub fn slices(&self, pool: usize) -> impl Iterator<Item = &Slice> {
+        self.edits.iter().flat_map(move |edit| match edit {
+            Edit::Backfill { pool: meant_for, slices } if *meant_for == pool => &slices[..],
+            _ => &[],
+        })
+    }
+
     /// The purges among the change's edits.
     pub fn purges(&self) -> impl Iterator<Item = &Arc<Purge>> {
         self.edits.iter().filter_map(|edit| if let Edit::Purge(purge) = edit { Some(purge) } else { None })
@@ -108,8 +127,11 @@ impl Catalog {
         }
         let mut next = self.clone();
         change.edits.iter().try_for_each(|edit| next.edit(edit))?;
-        let only_queries = matches!(change.edits[..], [Edit::StartQuery(..) | Edit::EndQuery(_)]);
-        *self = Self { version: self.version + u64::from(!only_queries), first_draft_id: next.next_id, ..next };
+        let keeps_version = matches!(
+            change.edits[..],
+            [Edit::StartQuery(..) | Edit::EndQuery(_) | Edit::Backfill { .. } | Edit::FinishBackfills(_)]
+        );
+        *self = Self { version: self.version + u64::from(!keeps_version), first_draft_id: next.next_id, ..next };
         Ok(())
     }
 
@@ -124,6 +146,9 @@ impl Catalog {
             Edit::BeginReplan(views) => self.begin_replan(views),
             Edit::FinishReplan => self.finish_replan(),
             Edit::CancelReplan => self.cancel_replan(),
+            Edit::BeginBackfills(views) => Arc::make_mut(&mut self.backfilling).extend(views),
+            Edit::Backfill { .. } => {}
+            Edit::FinishBackfills(views) => Arc::make_mut(&mut self.backfilling).retain(|view| !views.contains(view)),
             Edit::StartQuery(id, query) if query.tables().all(|table| self.table(table).is_some()) => {
                 Arc::make_mut(&mut self.ad_hoc_queries).insert(*id, query.clone());
             }

@@ -68,7 +68,10 @@ impl Host {
         let crash_record = CrashRecord::open(&self.crash_record, SystemClock.now().unwrap_or_default())
             .inspect_err(|error| tracing::warn!("cannot use {}: {error}", self.crash_record.display()))
             .ok();
-        Shape { place: self.place, memory: self.memory.clone(), crash_record, ..Shape::alone(threads) }
+        // A slice takes a second at the usual interval between checkpoints. The ticks between two slices then idle a
+        // backfill for about a fifth of the time, which is slack for a slower replica.
+        let slice_work = self.checkpoint_every / 5;
+        Shape { place: self.place, memory: self.memory.clone(), crash_record, slice_work, ..Shape::alone(threads) }
     }
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use deltaflow_ir::Place;
 use deltaflow_model::{CommitTime, ViewId, containment};
@@ -16,6 +17,8 @@ pub(crate) struct EngineContext {
     pub(crate) place: Place,
     /// The number of workers in this process.
     pub(crate) threads: usize,
+    /// See [`Shape::slice_work`](crate::Shape::slice_work).
+    pub(crate) slice_work: Duration,
     pub(crate) stopping: AtomicBool,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) working_memory: Arc<WorkingMemory>,

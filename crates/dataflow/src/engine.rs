@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread::{self, JoinHandle, Thread};
+use std::time::Duration;
 
 use deltaflow_ir::{Among, Node, NodeId, Place, Route, TableIndex};
 use deltaflow_model::{Chunk, CommitTime, Op, Table, TableId, ViewId};
@@ -19,11 +20,11 @@ use crate::collector::CollectorEvent;
 use crate::context::{EngineContext, lock};
 use crate::operators::WorkingMemory;
 use crate::peer::PeerStream;
-use crate::worker::{self, FirstWorkerLinks, WorkerCommand};
+use crate::worker::{self, FirstWorkerLinks, Installation, WorkerCommand};
 use crate::worker_commands::WorkerCommands;
 use crate::{
-    Command, CrashRecord, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, TableSketches,
-    TableSnapshots, WorkerState, WorkerStats, collector,
+    Command, CrashRecord, EngineReport, HeldNodes, Inbox, MemoryBudget, Opening, RescalingState, SavedBackfills,
+    TableSketches, TableSnapshots, WorkerState, WorkerStats, collector,
 };
 
 /// This process's part of a replica. Dropping it stops the workers, and the other processes see it fail.
@@ -40,6 +41,8 @@ pub struct Engine {
     tables: BTreeMap<TableId, Table>,
     /// The nodes that have state in a checkpoint from a different number of workers. The first install takes them.
     rescaled_nodes: Option<BTreeSet<NodeId>>,
+    /// The sliced backfills of the checkpoint that was restored. The first install takes them.
+    resumed: SavedBackfills,
     /// The arguments of the last [`Command::Hold`].
     held: (HeldNodes, Opening),
     /// The argument of a [`Command::Index`] that the next install takes.
@@ -64,6 +67,8 @@ pub struct Shape {
     pub peers: Vec<Option<Duplex>>,
     /// Where the process learns which operators it must start without, if it is to learn that.
     pub crash_record: Option<Arc<CrashRecord>>,
+    /// The time that a worker should spend on one slice of all the backfills together. A checkpoint waits that long.
+    pub slice_work: Duration,
 }
 
 impl Shape {
@@ -76,6 +81,7 @@ impl Shape {
             process: 0,
             peers: vec![None],
             crash_record: None,
+            slice_work: Duration::ZERO,
         }
     }
 }
@@ -97,6 +103,7 @@ impl Engine {
             sent_before: Default::default(),
             place: shape.place,
             threads: shape.threads,
+            slice_work: shape.slice_work,
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
             working_memory: WorkingMemory::new(&shape.memory),
@@ -113,6 +120,7 @@ impl Engine {
             events: None,
             tables: BTreeMap::new(),
             rescaled_nodes: restored.first().and_then(|state| state.rescaling.as_ref()).map(RescalingState::nodes),
+            resumed: restored.first().map(|state| state.backfills.clone()).unwrap_or_default(),
             held: (HeldNodes::default(), Opening::Content),
             indexes: None,
             threads: None,
@@ -159,20 +167,32 @@ impl Engine {
                     views.iter_mut().map(|(_, plan, _)| plan),
                 );
                 let (held, held_opening) = &self.held;
-                graph.import(&held.graph, held.nodes.iter().copied());
+                graph.import(&held.graph, held.nodes.iter().copied().chain(held.sliced_roots()));
                 let opening = views.first().map_or(*held_opening, |&(.., opening)| opening);
+                let backfilling = held.backfilling.clone();
+                let sliced = held.sliced.clone();
                 let held = held.nodes.clone();
+                let resumed = std::mem::take(&mut self.resumed);
                 let rescaling_routes = |saved: BTreeSet<_>| {
                     deltaflow_plan::rescaling_routes(&graph).into_iter().filter(move |(node, _)| saved.contains(node))
                 };
                 let rescaling_routes = self.rescaled_nodes.take().into_iter().flat_map(rescaling_routes).collect();
-                let indexes = self.indexes.take();
                 let graph = Arc::new(graph);
-                vec![
-                    WorkerCommand::Install { graph, tables, indexes, views, held, opening, rescaling_routes };
-                    self.workers
-                ]
+                let installation = Installation {
+                    graph,
+                    tables,
+                    indexes: self.indexes.take(),
+                    views,
+                    held,
+                    backfilling,
+                    sliced,
+                    resumed,
+                    opening,
+                    rescaling_routes,
+                };
+                vec![WorkerCommand::Install(Box::new(installation)); self.workers]
             }
+            Command::Backfill(slices) => vec![WorkerCommand::Backfill(slices); self.workers],
             Command::Hold { held, opening } => return self.held = (held, opening),
             Command::Index(indexes) => return self.indexes = Some(indexes),
             Command::Drop { tables, views } => {

@@ -35,9 +35,10 @@ pub use lookup::{
     IndexSnapshot, IndexWriter, LookupBudget, LookupRun, LookupStep, ProbeFailure, ReadTime, SnapshotMiss,
     TableSnapshots,
 };
+pub(crate) use protocol::BackfillPosition;
 pub use protocol::{
-    BackfillStats, ChangeSet, Changes, Command, EngineReport, HeldNodes, NodeStats, Opening, OutputSize,
-    RescalingState, STATE_VERSION, TraceId, WorkerState, WorkerStats,
+    BackfillStats, BackfillStatus, ChangeSet, Changes, Command, EngineReport, HeldNodes, NodeStats, Opening,
+    OutputSize, RescalingState, STATE_VERSION, SavedBackfills, TraceId, ViewBackfill, WorkerState, WorkerStats,
 };
 pub use row_set::{EncodedRows, RowSet, RowSorter, RowStore, RowStream, SortedRun, SortedRunBuilder};
 pub use shard_exchange::ExchangeMessage;

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_ir::{Graph, NodeId, TableIndex, ViewPlan};
+use deltaflow_ir::{Graph, NodeId, Sharding, Slice, SliceBound, TableIndex, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Diff, Error, Op, TableId, ViewId};
+use deltaflow_plan::{Migration, shard_graph, staging_node};
 use serde::{Deserialize, Serialize};
 
 use crate::{ExchangeMessage, RowSet, Run};
@@ -45,6 +46,10 @@ pub enum Command {
     /// From the next install on, maintains these indexes of tables in place of any earlier ones, and publishes their
     /// [snapshots](crate::TableSnapshots). The graph of that install must have their nodes.
     Index(BTreeMap<TableIndex, NodeId>),
+    /// Feeds these slices to the nodes of the views that are [backfilling](HeldNodes::backfilling).
+    ///
+    /// Neither this nor an install that needs such a node may follow a checkpoint before the next tick.
+    Backfill(Vec<Slice>),
     /// Removes tables and views, and frees whatever only they used.
     Drop {
         /// The tables to remove.
@@ -60,13 +65,71 @@ pub enum Command {
     },
 }
 
-/// Nodes that run although no view reads them yet, because other shards are running them.
+/// Nodes that run although no view reads them yet: because they are being backfilled in slices, or because other shards
+/// are running them.
 #[derive(Clone, Debug, Default)]
 pub struct HeldNodes {
     /// The nodes and all that they read, in the form that [`deltaflow_plan::shard_graph`] gives them.
     pub graph: Graph,
     /// The nodes to run.
     pub nodes: Vec<NodeId>,
+    /// The views that are to be installed later, each with the nodes that it will select from. Those nodes, and the
+    /// nodes that they read, are started and filled by [`Command::Backfill`].
+    pub backfilling: Vec<(ViewId, Vec<NodeId>)>,
+    /// Further nodes that slices start and fill, although no view here waits for them.
+    pub sliced: Vec<NodeId>,
+}
+
+impl HeldNodes {
+    /// Holds the nodes of the views that are [`backfilling`](deltaflow_plan::Planner::backfilling), and no others.
+    pub fn for_backfills(backfilling: Migration, sharding: Sharding) -> Self {
+        let Migration { graph, mut views, .. } = backfilling;
+        let mut graph = shard_graph(sharding, graph, views.iter_mut().map(|(_, plan)| plan));
+        let mut staged = |root| staging_node(&graph, root).map_or(root, |node| graph.add(node));
+        let backfilling =
+            views.into_iter().map(|(view, plan)| (view, plan.nodes().map(&mut staged).collect())).collect();
+        Self { graph, backfilling, ..Self::default() }
+    }
+
+    /// The roots of all the nodes that slices start and fill.
+    pub fn sliced_roots(&self) -> impl Iterator<Item = NodeId> {
+        self.backfilling.iter().flat_map(|(_, roots)| roots).chain(&self.sliced).copied()
+    }
+}
+
+/// How the sliced backfills stand in this replica, after all the commands of one tick.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BackfillStatus {
+    /// The time of that tick.
+    pub time: CommitTime,
+    /// The nodes that have yet to be filled, each with the slice that it is ready for, if it is ready for one.
+    pub unfilled: BTreeMap<NodeId, Option<Slice>>,
+    /// The views that are backfilling.
+    pub views: BTreeMap<ViewId, ViewBackfill>,
+}
+
+/// How one view's sliced backfill stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ViewBackfill {
+    /// Whether all the view's nodes have worked off their last slices, so that the view can begin.
+    pub is_filled: bool,
+    /// The time before which its nodes have worked off their slices and their input's changes.
+    pub frontier: CommitTime,
+}
+
+impl BackfillStatus {
+    /// Combines the status of two workers at one time. A slice must suit both of them.
+    pub(crate) fn merge(&mut self, mut other: Self) {
+        for (node, slice) in &mut self.unfilled {
+            let theirs = other.unfilled.remove(node).flatten();
+            *slice = slice.zip(theirs).map(|(ours, theirs)| std::cmp::min_by_key(ours, theirs, |slice| slice.end));
+        }
+        self.unfilled.extend(other.unfilled.into_keys().map(|node| (node, None)));
+        for (ours, theirs) in self.views.values_mut().zip(other.views.into_values()) {
+            ours.is_filled &= theirs.is_filled;
+            ours.frontier = ours.frontier.min(theirs.frontier);
+        }
+    }
 }
 
 /// What the first report of a view contains.
@@ -103,6 +166,8 @@ pub enum EngineReport {
     ViewsFailed(Vec<(ViewId, String)>),
     /// A view's changes at one time are large in this shard, and may grow further.
     Growing(ViewId, OutputSize),
+    /// How the sliced backfills stand. It is reported for every tick while there are any.
+    Backfills(BackfillStatus),
     /// Every table has applied the ticks through this time.
     Applied(CommitTime),
     /// Every replica of the shard `to` needs this message in its [`Inbox`](crate::Inbox), or the equivalent message
@@ -191,6 +256,27 @@ pub struct WorkerState {
     pub traces: Vec<(TraceId, Vec<Arc<Run>>)>,
     /// The former workers' state that this worker must redistribute, if the number of workers has changed.
     pub rescaling: Option<RescalingState>,
+    /// How far the sliced backfills have got, which is the same on every worker.
+    pub backfills: SavedBackfills,
+}
+
+/// What a checkpoint records of the sliced backfills, besides runs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SavedBackfills {
+    /// The nodes of the backfilling views that have been started.
+    pub(crate) started: Vec<NodeId>,
+    /// The positions of those of them that await more slices.
+    pub(crate) positions: Vec<BackfillPosition>,
+}
+
+/// How far the sliced backfill of one node has got.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BackfillPosition {
+    pub(crate) node: NodeId,
+    /// The time as of which the node's input is read.
+    pub(crate) pinned_at: CommitTime,
+    /// For each shard, the round and the end of its last slice.
+    pub(crate) shards: Vec<(u64, SliceBound)>,
 }
 
 /// The states of some workers of a replica of another size, which one new worker must redistribute.
@@ -211,9 +297,11 @@ impl WorkerState {
     /// `states` are some of those of the former replica, which had this many `workers`, each with its worker's index.
     /// Every former state must be given to exactly one process, and the first process must get at least one.
     pub fn rescale(states: Vec<(usize, Self)>, workers: usize, threads: usize) -> Vec<Self> {
+        let backfills = states.first().map(|(_, state)| state.backfills.clone()).unwrap_or_default();
         let mut parts = vec![RescalingState { workers, states: Vec::new() }; threads];
         states.into_iter().enumerate().for_each(|(index, state)| parts[index % threads].states.push(state));
-        parts.into_iter().map(|rescaling| Self { traces: Vec::new(), rescaling: Some(rescaling) }).collect()
+        let state = |rescaling| Self { traces: Vec::new(), rescaling: Some(rescaling), backfills: backfills.clone() };
+        parts.into_iter().map(state).collect()
     }
 }
 
@@ -255,7 +343,9 @@ pub struct BackfillStats {
     pub rows: u64,
     /// The rows that have been read, which are fewer.
     pub rows_read: u64,
-    /// The time since the reading began.
+    /// The rows that had already been read when this worker began to measure, as they have after a restart.
+    pub rows_resumed: u64,
+    /// The time since this worker began to measure.
     pub elapsed: Duration,
 }
 
@@ -267,7 +357,7 @@ impl BackfillStats {
 
     /// How long the other rows will take at the speed so far, or `None` if none has been read.
     pub fn time_left(&self) -> Option<Duration> {
-        let ratio = self.rows.saturating_sub(self.rows_read) as f64 / self.rows_read as f64;
+        let ratio = self.rows.saturating_sub(self.rows_read) as f64 / (self.rows_read - self.rows_resumed) as f64;
         Duration::try_from_secs_f64(self.elapsed.as_secs_f64() * ratio).ok()
     }
 }

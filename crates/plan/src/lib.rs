@@ -10,6 +10,7 @@
 //! [`choose_plans`], and recorded in the catalog. Nothing here does I/O or reads a clock, so the same catalog always
 //! gives the same nodes. The plans' data types are in `deltaflow_ir`.
 
+mod backfill;
 mod choice;
 mod clock;
 mod cost;
@@ -32,6 +33,7 @@ mod shortcuts;
 mod statistics;
 mod windows;
 
+pub use backfill::{MIN_SLICED_ROWS, choose_backfills, staging_node, tables_to_backfill_from};
 pub use choice::{choose_plans, choose_plans_with_threshold};
 pub use cost::{check_cost, check_heights, check_union_branches};
 pub use explain::{ExplainOptions, NodeLabels, OperatorUsage, explain};

@@ -24,6 +24,8 @@ pub struct Planner {
     tables: BTreeMap<TableId, NodeId>,
     indexes: BTreeMap<TableIndex, NodeId>,
     plans: BTreeMap<ViewId, ViewPlan>,
+    /// The views that have a plan, but are not installed until their nodes have been backfilled in slices.
+    backfilling: BTreeSet<ViewId>,
 }
 
 /// What the engine must do to follow a change of the catalog: install first, and then drop.
@@ -76,6 +78,11 @@ impl Planner {
             }
         }
 
+        // Hold back the views that are backfilling, and install those that no longer are.
+        let planned = views.into_iter().chain(std::mem::take(&mut self.backfilling)).filter(|&id| is_live(id));
+        let (backfilling, views): (Vec<_>, Vec<_>) = planned.partition(|&id| catalog.is_backfilling(id));
+        self.backfilling = backfilling.into_iter().collect();
+
         // Forget what is gone, and then the nodes that nothing needs any more.
         let dropped_tables: Vec<_> =
             self.tables.extract_if(.., |&id, _| catalog.table(id).is_none()).map(|(id, _)| id).collect();
@@ -88,9 +95,26 @@ impl Planner {
         if have_indexes_changed { self.with_indexes(migration) } else { migration }
     }
 
-    /// The migration that installs all of this planner's tables, indexes and views in an empty engine.
+    /// The migration that installs all of this planner's tables, indexes and views in an empty engine, other than the
+    /// views that are [backfilling](Self::backfilling).
     pub fn everything(&self) -> Migration {
-        self.with_indexes(self.installation(self.tables.values().copied().collect(), self.views().collect()))
+        let views = self.views().filter(|view| !self.backfilling.contains(view));
+        self.with_indexes(self.installation(self.tables.values().copied().collect(), views.collect()))
+    }
+
+    /// The views that are being backfilled in slices, as the migration that will install them.
+    pub fn backfilling(&self) -> Migration {
+        self.installation(Vec::new(), self.backfilling.iter().copied().collect())
+    }
+
+    /// Whether `view` is among those that are [backfilling](Self::backfilling).
+    pub fn is_backfilling(&self, view: ViewId) -> bool {
+        self.backfilling.contains(&view)
+    }
+
+    /// Whether any view is [backfilling](Self::backfilling).
+    pub fn has_backfills(&self) -> bool {
+        !self.backfilling.is_empty()
     }
 
     /// The migration that installs one view, with its usual plan, and the tables that it reads in an empty engine.

@@ -7,6 +7,7 @@ use deltaflow_catalog::{Catalog, Edit};
 use deltaflow_ir::{Choice, Relation, Statistics};
 use deltaflow_model::ViewId;
 
+use crate::backfill::choose_backfills;
 use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
 use crate::statistics::{FAR_CHEAPER, Margin, restricted, tables_to_measure};
@@ -50,7 +51,9 @@ fn try_replan(catalog: &Catalog, planner: &mut Planner, old: &Choice, measured: 
     let mut draft = catalog.clone();
     draft.edit(&begin).ok()?;
     let shadows: Vec<ViewId> = views.iter().map(|view| draft.replanning().get(view).copied()).collect::<Option<_>>()?;
-    let plans = choose_plans(&mut draft, measured);
+    let new_views = Vec::from_iter(draft.unplanned_views().map(|view| view.id));
+    let mut plans = choose_plans(&mut draft, measured);
+    plans.extend(choose_backfills(&draft, &new_views, measured));
 
     // The instances of a parameterized plan may have got separate plans, whose work adds up.
     let new = draft.choices().filter(|choice| choice.views().any(|view| shadows.contains(&view)));

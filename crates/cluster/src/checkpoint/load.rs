@@ -3,14 +3,16 @@
 //! Of a run, only the directories of its pages are read, which are a few hundredths of its size. A part that is on
 //! another node is first copied to this one's folder.
 
+use std::collections::HashMap;
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{
-    BufferPool, MemoryBudget, RowStore, Run, STATE_VERSION, SortedRun, SortedRunBuilder, WorkerState,
+    BufferPool, MemoryBudget, Page, RowStore, Run, STATE_VERSION, SortedRun, SortedRunBuilder, WorkerState,
 };
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
@@ -20,7 +22,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
 use super::folder::{CheckpointFolder, PieceStream};
-use super::manifest::{CheckpointManifest, CheckpointPiece, MANIFEST, PIECE, Stored, StoredHead, StoredView};
+use super::manifest::{CheckpointManifest, CheckpointPiece, Extent, MANIFEST, PIECE, Stored, StoredHead, StoredView};
 use super::transfer::Download;
 use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
 use crate::exchange::{ChunkMessages, OutboxChunk, OutboxSnapshot};
@@ -50,6 +52,8 @@ enum PieceSource {
 
 /// Builds a checkpoint part from its decoded pieces, which arrive in the order of [`CheckpointManifest::extents`].
 struct Assembly {
+    /// The pages of each piece so far, since an arrangement shares some with a backfill that has pinned its runs.
+    pages: HashMap<Extent, Vec<Arc<Page>>>,
     /// The decoder threads' outputs, rotated so that the first always has the next piece.
     lanes: VecDeque<DecoderLane>,
     memory: Arc<MemoryBudget>,
@@ -109,7 +113,7 @@ impl PartLoader {
                 }
             }
         };
-        let assembly = Assembly { lanes, memory, folder, ledger: CheckpointLedger::default() };
+        let assembly = Assembly { lanes, memory, folder, ledger: CheckpointLedger::default(), pages: HashMap::new() };
         tokio::join!(dealing, blocking(move || assembly.part(manifest))).1
     }
 }
@@ -121,7 +125,8 @@ impl Assembly {
         for stored_traces in manifest.workers {
             let mut runs = |runs: Vec<Stored>| runs.iter().map(|run| self.run(run)).collect::<io::Result<_>>();
             let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, runs(stored)?)));
-            workers.push(WorkerState { traces: traces.collect::<io::Result<_>>()?, rescaling: None });
+            let traces = traces.collect::<io::Result<_>>()?;
+            workers.push(WorkerState { traces, rescaling: None, backfills: manifest.backfills.clone() });
         }
         let head = manifest.head.map(|head| self.head(head)).transpose()?;
         Ok((CheckpointPart { workers, head }, self.ledger))
@@ -148,10 +153,12 @@ impl Assembly {
         let mut run = Run::new(&self.memory);
         for &extent in stored {
             let CheckpointPiece::Pages(directory) = self.piece()? else { return Err(cut_short()) };
-            let lease = self.folder.leases.renew(extent).ok_or_else(cut_short)?;
-            let pages = directory.open(&lease);
-            pages.iter().for_each(|page| run.push_page(Arc::clone(page)));
-            self.ledger.note_pages(&pages, extent, lease);
+            if let Entry::Vacant(unopened) = self.pages.entry(extent) {
+                let lease = self.folder.leases.renew(extent).ok_or_else(cut_short)?;
+                let pages = unopened.insert(directory.open(&lease));
+                self.ledger.note_pages(pages, extent, lease);
+            }
+            self.pages[&extent].iter().for_each(|page| run.push_page(Arc::clone(page)));
         }
         Ok(Arc::new(run))
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{EncodedRows, PageDirectory, TraceId};
+use deltaflow_dataflow::{EncodedRows, PageDirectory, SavedBackfills, TraceId};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
@@ -27,6 +27,8 @@ pub(crate) struct CheckpointManifest {
     pub(super) part: PartId,
     /// For each worker thread, where the runs of each of its traces are stored.
     pub(super) workers: Vec<Vec<(TraceId, Vec<Stored>)>>,
+    /// How far the sliced backfills have got, which is the same for every worker.
+    pub(super) backfills: SavedBackfills,
     pub(super) head: Option<StoredHead>,
 }
 

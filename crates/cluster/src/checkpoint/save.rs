@@ -124,6 +124,7 @@ impl Saving<'_> {
         let manifest = CheckpointManifest {
             state_version: STATE_VERSION,
             part: id,
+            backfills: part.workers.first().map(|state| state.backfills.clone()).unwrap_or_default(),
             workers: part.workers.into_iter().map(|state| self.worker(state)).collect::<io::Result<_>>()?,
             head: part.head.map(|head| self.head(head)).transpose()?,
         };
@@ -189,10 +190,12 @@ impl Saving<'_> {
 
     /// The saved range of pages that `pages` begins with, if there is one and its file is being kept.
     fn written_already(&self, pages: &[Arc<Page>]) -> Option<&Arc<SavedPages>> {
-        let stretch = self.old.stretches.get(&address(&pages[0]))?;
+        // A run that a backfill has pinned may be in two traces, and is then written for the first of them.
+        let written_now = self.new.stretches.get(&address(&pages[0]));
+        let stretch = written_now.or_else(|| self.old.stretches.get(&address(&pages[0])))?;
         let is_same =
             pages.iter().take(stretch.pages.len()).map(Arc::as_ptr).eq(stretch.pages.iter().map(Weak::as_ptr));
-        (is_same && self.reusable.contains(&stretch.extent.file)).then_some(stretch)
+        (is_same && (written_now.is_some() || self.reusable.contains(&stretch.extent.file))).then_some(stretch)
     }
 
     fn view(&mut self, id: ViewId, history: History) -> io::Result<StoredView> {

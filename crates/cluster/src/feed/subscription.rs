@@ -34,7 +34,7 @@ impl FeedSubscription {
         let mut after = common_time(&views, at_least).await?;
         // A view has no content from before it began, so start no earlier than the latest beginning.
         for view in &views {
-            after = after.max(view.with_history(CommitTime(u64::MAX), |history| view.earliest(history))?);
+            after = after.max(view.with_history(CommitTime(u64::MAX), |history| history.outline.since)?);
         }
         common_time(&views, after).await?;
         Ok(Self { views, after, pin: None })

@@ -233,20 +233,3 @@ async fn a_view_that_fails_a_check_is_stopped_in_that_feed_alone() {
     relay(&feed, &mut follower, &mirror);
     assert_eq!(mirror.positions(), [(ViewId(0), CommitTime(START)), (ViewId(1), CommitTime(START + 50))].into());
 }
-
-#[tokio::test]
-async fn a_view_declares_no_time_that_was_withheld_while_it_backfilled() {
-    let feed = Feed::new(&RowStore::unbounded());
-    feed.list(CommitTime(START), Some([(ViewId(0), None)].into()));
-    let view = feed.listing().views[&ViewId(0)].clone();
-    assert!(view.withhold_before(CommitTime(START + 2)));
-
-    view.begin(CommitTime(START), rows(&[(START, 1)]));
-    view.advance(CommitTime(START + 1), &rows(&[(START, -1), (START + 1, 1)]));
-    assert!(!view.withhold_before(CommitTime(START + 9)));
-    assert_eq!((view.complete(), view.computed()), (None, Some(CommitTime(START + 1))));
-
-    view.advance(CommitTime(START + 2), &rows(&[(START + 1, -1), (START + 2, 1)]));
-    assert_eq!(counter_at(&view, START + 2).await, Ok(START + 2));
-    assert_eq!(counter_at(&view, START + 1).await, Err(Code::HistoryGone));
-}

@@ -37,8 +37,6 @@ pub struct ViewFeed {
     state: Mutex<ViewFeedState>,
     /// A copy of the history's complete time that can be read without the lock. It is zero unless the view is live.
     complete: AtomicU64,
-    /// No earlier time is declared complete or can be read. It is zero unless a checkpoint has left the view out.
-    withheld_before: AtomicU64,
     moved: Notify,
     pub(super) store: RowStore,
     pub(super) pins: Mutex<HistoryPins>,
@@ -71,7 +69,6 @@ impl ViewFeed {
             id,
             state: Mutex::new(ViewFeedState::Backfilling),
             complete: AtomicU64::new(0),
-            withheld_before: AtomicU64::new(0),
             moved: Notify::new(),
             store,
             pins: Mutex::default(),
@@ -85,38 +82,12 @@ impl ViewFeed {
 
     /// The latest time at which the view is complete, or `None` if it is still backfilling or has ended.
     pub fn complete(&self) -> Option<CommitTime> {
-        self.computed().filter(|&time| time >= self.withheld_before())
-    }
-
-    /// The latest time that the view has computed, even if that time is withheld from its readers.
-    pub(crate) fn computed(&self) -> Option<CommitTime> {
         Some(self.complete.load(Ordering::Acquire)).filter(|&time| time != 0).map(CommitTime)
     }
 
     /// Whether the view has yet to deliver its first content.
     pub(crate) fn is_backfilling(&self) -> bool {
         matches!(*self.state.lock(), ViewFeedState::Backfilling)
-    }
-
-    /// Withholds the times before `time` from readers for good, if the view is still backfilling. Returns whether it was.
-    pub(crate) fn withhold_before(&self, time: CommitTime) -> bool {
-        // The lock is held throughout, so that the view cannot begin in between.
-        let state = self.state.lock();
-        let is_backfilling = matches!(*state, ViewFeedState::Backfilling);
-        if is_backfilling {
-            self.withheld_before.fetch_max(time.0, Ordering::Release);
-        }
-        is_backfilling
-    }
-
-    /// The time before which the view is withheld from its readers, or zero if it never was.
-    pub(crate) fn withheld_before(&self) -> CommitTime {
-        CommitTime(self.withheld_before.load(Ordering::Acquire))
-    }
-
-    /// The earliest time at which a view with this `history` may be read.
-    pub(super) fn earliest(&self, history: &History) -> CommitTime {
-        history.outline.since.max(self.withheld_before())
     }
 
     /// Waits until the view is complete at `time` or later, and says at which time. Fails if it is dropped or suspended.
@@ -141,7 +112,7 @@ impl ViewFeed {
     pub async fn read_as_of(&self, time: CommitTime) -> Result<Content> {
         let live = self.reach(time).await.and_then(|_| self.with_history(time, |history| history.deferred_read(time)));
         let deferred_read = live.or_else(|error| match &*self.state.lock() {
-            ViewFeedState::Ended(_, Some(past)) if (self.earliest(past)..=past.outline.complete).contains(&time) => {
+            ViewFeedState::Ended(_, Some(past)) if (past.outline.since..=past.outline.complete).contains(&time) => {
                 Ok(past.deferred_read(time))
             }
             _ => Err(error),
@@ -194,8 +165,7 @@ impl ViewFeed {
 
     /// Whether the view has been running for long enough to have the whole minute of history that subscribers may ask for.
     pub fn has_full_history(&self) -> bool {
-        let is_full = |history: &History| history.is_full() && self.withheld_before() <= history.outline.since;
-        self.with_history(CommitTime(u64::MAX), is_full).unwrap_or(false)
+        self.with_history(CommitTime(u64::MAX), History::is_full).unwrap_or(false)
     }
 
     /// Whether this view and `other` have the same content at every time at which both can be read.
@@ -211,8 +181,8 @@ impl ViewFeed {
     /// `from`.
     pub(super) fn with_history<T>(&self, from: CommitTime, look: impl FnOnce(&History) -> T) -> Result<T> {
         match &*self.state.lock() {
-            ViewFeedState::Live { history, .. } if self.earliest(history) <= from => Ok(look(history)),
-            ViewFeedState::Live { history, .. } => Err(history_gone(from, self.earliest(history))),
+            ViewFeedState::Live { history, .. } if history.outline.since <= from => Ok(look(history)),
+            ViewFeedState::Live { history, .. } => Err(history_gone(from, history.outline.since)),
             ViewFeedState::Backfilling => Err(Error::new(Code::Unavailable, "the view is still catching up")),
             ViewFeedState::Ended(reason, _) => Err(reason.clone()),
         }
@@ -232,7 +202,7 @@ impl ViewFeed {
 
     /// Appends the changes of the next tick from the view's dataflow. Ticks that a replay repeats are ignored.
     pub(crate) fn advance(&self, time: CommitTime, changes: &ChangeSet) {
-        let Some(after) = self.computed().filter(|&complete| complete < time) else { return };
+        let Some(after) = self.complete().filter(|&complete| complete < time) else { return };
         let Ok(mut checksum) = self.with_history(CommitTime(u64::MAX), |history| history.checksum_at(after)) else {
             return;
         };
@@ -316,7 +286,7 @@ impl ViewFeed {
     pub(super) fn rebase(&self, content: DeferredContent) {
         self.stop_if_it_fails(|| {
             // The new base is computed without the lock, since that takes time in proportion to the view's size.
-            let base = content.into_base(&self.store, || self.computed().is_some());
+            let base = content.into_base(&self.store, || self.complete().is_some());
             if let (Some(base), ViewFeedState::Live { history, .. }) = (base, &mut *self.state.lock()) {
                 history.rebase(base);
             }

@@ -9,7 +9,7 @@ use deltaflow_log::Writer;
 use deltaflow_model::{CommitTime, Error};
 use tokio::sync::{mpsc, watch};
 
-use super::{Replica, stopped};
+use super::{Replica, build, stopped};
 use crate::feed::Feed;
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
@@ -32,7 +32,7 @@ pub(super) async fn keep_checking(
 ) -> Error {
     let views_ready = async {
         if is_from_tables {
-            views_begun(&replica.feed).await;
+            views_reach(&replica.feed, writer, CommitTime::default()).await;
         }
     };
     let exchange_ready = async {
@@ -66,10 +66,13 @@ pub(super) async fn keep_checking(
     }
 }
 
-async fn views_begun(feed: &Feed) {
-    for view in feed.listing().views.values() {
+/// Waits until the views that `feed` lists are complete at `time`, other than those that are being backfilled in slices.
+pub(super) async fn views_reach(feed: &Feed, writer: &Writer, time: CommitTime) {
+    let listed = feed.listing().views;
+    let catalog = build::head(writer).await.catalog;
+    for view in listed.values().filter(|view| !catalog.is_backfilling(view.id())) {
         // A view that has ended returns an error at once, and is not waited for.
-        view.reach(CommitTime::default()).await.ok();
+        view.reach(time).await.ok();
     }
 }
 

@@ -3,68 +3,48 @@
 //! Invariant: no view loses a time that it has declared complete. So a checkpoint holds each view with a history that
 //! reaches the checkpoint's time, however long that takes.
 //!
-//! The one exception is a new view with a long backfill. A restart computes a view that was left out anew, as of the
-//! checkpoint's time, so such a view must never declare an earlier time, and its feed withholds those. This is safe only
-//! if no other replica, and no earlier run of this one, can have declared them. See `journal/bounded-work.md`.
+//! A view that is being backfilled in slices has declared no time, so a checkpoint holds only the state of its nodes.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::Catalog;
 use deltaflow_ir::Place;
-use deltaflow_log::{Position, Progress};
+use deltaflow_log::{Position, Progress, Writer};
 use deltaflow_model::{CommitTime, Error, ViewId};
-use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Semaphore, oneshot};
 
+use super::caught_up::views_reach;
 use super::driver::DriverRequest;
 use super::process::Saver;
 use super::{Replica, stopped};
 use crate::checkpoint::CheckpointHead;
-use crate::feed::{History, ViewFeed, ViewListing};
+use crate::feed::{History, ViewFeed};
 use crate::threads::blocking;
 
 /// While its checkpoints fail, a replica in a cluster of several shards retains the log for its last good checkpoint
 /// this long, since starting without a checkpoint may make every other replica start again too.
 const MAX_LOG_RETENTION: Duration = Duration::from_secs(600);
-/// How many checkpoint intervals a checkpoint waits for a new view before it leaves the view out. Most backfills end
-/// sooner, and those views can be read from the time of their creation.
-const INTERVALS_FOR_BACKFILL: u32 = 2;
 
 /// Takes checkpoints until the replica stops, and lets the log be trimmed up to the older of the last two.
-///
-/// If this is the only replica, `catalog_at_start` is the log's latest catalog when it started. The views that are not
-/// in it may be left out while they backfill.
 pub(super) async fn keep_saving(
     replica: &Replica,
     mut saver: Saver,
     parts_saved: &Semaphore,
     progress: &Progress,
     mut last_saved: Position,
-    catalog_at_start: Option<Arc<Catalog>>,
+    writer: &Writer,
 ) -> Error {
-    let is_optional = |view: &ViewFeed| {
-        catalog_at_start.as_ref().is_some_and(|catalog| catalog.view(view.id()).is_none()) && view.is_backfilling()
-    };
-    let optional_views =
-        || Vec::from_iter(replica.feed.listing().views.values().filter(|view| is_optional(view)).cloned());
     // The first checkpoint comes early. A process without one does not count as caught up, and a new replica may be
     // waiting for it.
     let mut rest = saver.every / 5;
     loop {
         tokio::time::sleep(rest).await;
-        // Wait a while for the new views that no checkpoint has left out yet.
-        let mut newest = optional_views();
-        newest.retain(|view| view.withheld_before() == CommitTime::default());
-        let backfills = join_all(newest.iter().map(|view| view.reach(CommitTime::default())));
-        tokio::time::timeout(INTERVALS_FOR_BACKFILL * saver.every, backfills).await.ok();
         // During a checkpoint the workers retain their runs until the slowest view reaches it, so let the views catch
         // up first.
-        let ViewListing { time, views, .. } = replica.feed.listing();
-        join_all(views.values().filter(|view| !is_optional(view)).map(|view| view.reach(time))).await;
+        views_reach(&replica.feed, writer, replica.feed.listing().time).await;
         let began = Instant::now();
-        let Some((position, saved)) = take_one(replica, &mut saver, parts_saved, optional_views()).await else {
+        let Some((position, saved)) = take_one(replica, &mut saver, parts_saved).await else {
             return stopped();
         };
         // If the save was slow, wait about as long again, so that the disk is not kept busy all the time.
@@ -93,20 +73,15 @@ pub(super) fn keep_log_for(checkpoint: &Position, progress: &Progress) {
     progress.keep_from(checkpoint.next.saturating_sub(1));
 }
 
-/// Takes one checkpoint, without those of the `optional` views that are still backfilling. Returns its position and
-/// whether this process saved its part, or `None` if the replica has stopped.
-async fn take_one(
-    replica: &Replica,
-    saver: &mut Saver,
-    parts_saved: &Semaphore,
-    optional: Vec<Arc<ViewFeed>>,
-) -> Option<(Position, bool)> {
+/// Takes one checkpoint. Returns its position and whether this process saved its part, or `None` if the replica has
+/// stopped.
+async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
     // The driver starts the checkpoint between two ticks, and answers with its position.
     let (answer, answered) = oneshot::channel();
-    replica.requests.send(DriverRequest::Checkpoint { optional, answer }).await.ok()?;
-    let (position, left_out) = answered.await.ok()?;
+    replica.requests.send(DriverRequest::Checkpoint(answer)).await.ok()?;
+    let position = answered.await.ok()?;
     let listed = replica.feed.listing().views;
-    let is_included = |id| position.catalog.view(id).is_some() && !left_out.contains(&id);
+    let is_included = |id| position.catalog.view(id).is_some() && !position.catalog.is_backfilling(id);
     let views = listed.values().filter(|view| is_included(view.id())).cloned().collect();
     let ((time, workers), views) = tokio::join!(saver.collect(), histories(views, position.time));
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");

@@ -18,11 +18,12 @@ impl Footprint {
         let graph = deltaflow_plan::shard_graph(place.sharding, graph.clone(), views.iter_mut().map(|(_, plan)| plan));
         let footprint = |(view, plan): (ViewId, ViewPlan)| {
             let reachable = graph.reachable(plan.nodes()).into_iter();
-            let (mut sources, nodes): (Vec<_>, Vec<_>) =
+            let (mut sources, mut nodes): (Vec<_>, Vec<_>) =
                 reachable.partition(|&node| matches!(graph.node(node), Node::Table(_)));
             sources.extend(
                 nodes.iter().filter(|&&node| !place.is_in(Tier::Leaves) && graph.shard_exchange(node).is_some()),
             );
+            nodes.extend(plan.nodes().filter_map(|root| Some(deltaflow_plan::staging_node(&graph, root)?.id())));
             (view, Self { nodes, sources })
         };
         views.into_iter().map(footprint).collect()

@@ -61,11 +61,12 @@ impl Lookahead {
         let migration = self.plan(planner, surviving.as_ref().unwrap_or(&position.catalog));
         self.is_leaving_out =
             surviving.is_some() || !self.unplannable.is_empty() || self.awaits_purge(&position.catalog);
+        let held = HeldNodes::for_backfills(planner.backfilling(), self.sharding);
         if surviving.is_none() || self.sharding == Sharding::WHOLE {
             self.all_plans = Planner::default();
-            return (migration, HeldNodes::default());
+            return (migration, held);
         }
-        (migration, self.held(planner, &position.catalog))
+        (migration, self.held(held, planner, &position.catalog))
     }
 
     /// Leaves the rows that are later purged out of `batches`, which were written under `catalog`.
@@ -84,6 +85,7 @@ impl Lookahead {
                 let mut next = planner.clone();
                 let migration = next.follow(catalog);
                 check_sharding(&migration, sharding);
+                check_sharding(&next.backfilling(), sharding);
                 (next, migration)
             })
         };
@@ -110,30 +112,39 @@ impl Lookahead {
         self.head.catalog.purges_since(catalog).next().is_some()
     }
 
-    /// The operators that must run although the only views that read them are left out.
+    /// Adds to `held` the operators that must run although the only views that read them are left out.
     ///
     /// For an operator that receives rows from other shards, each shard sends all its input when the operator starts,
     /// and then only changes. So all replicas must start it at the same tick. Suppose that view A starts it at tick 1,
     /// view B comes to share it at tick 2, and A is dropped at tick 3. A replica that leaves out A must still start the
     /// operator at tick 1, or it would take the others' changes at tick 2 for their whole input, and B would be wrong.
-    fn held(&mut self, surviving: &Planner, catalog: &Catalog) -> HeldNodes {
+    /// For the same reason it must give the operator the slices that were meant for A.
+    fn held(&mut self, mut held: HeldNodes, surviving: &Planner, catalog: &Catalog) -> HeldNodes {
         // Only an operator that is needed at the head, and that no surviving view has started yet, can be one of these.
         let at_head = self.shard_exchanges_at_head.get_or_insert_with(|| {
             let mut planner = surviving.clone();
             Self { sharding: self.sharding, ..Self::default() }.plan(&mut planner, &self.head.catalog);
-            shard_exchanges(&planner, self.sharding).1
+            let mut all = shard_exchanges(planner.everything(), self.sharding).1;
+            all.extend(shard_exchanges(planner.backfilling(), self.sharding).1);
+            all
         });
-        let yet_to_start = &*at_head - &shard_exchanges(surviving, self.sharding).1;
+        let yet_to_start = &*at_head - &shard_exchanges(surviving.everything(), self.sharding).1;
         if yet_to_start.is_empty() {
-            return HeldNodes::default();
+            return held;
         }
 
         // Of those, hold the ones that a replica that left out nothing would be running now.
         let mut all_plans = std::mem::take(&mut self.all_plans);
         Self { sharding: self.sharding, ..Self::default() }.plan(&mut all_plans, catalog);
         self.all_plans = all_plans;
-        let (graph, running) = shard_exchanges(&self.all_plans, self.sharding);
-        HeldNodes { graph, nodes: Vec::from_iter(&running & &yet_to_start) }
+        for (views, nodes) in
+            [(self.all_plans.everything(), &mut held.nodes), (self.all_plans.backfilling(), &mut held.sliced)]
+        {
+            let (graph, needed) = shard_exchanges(views, self.sharding);
+            nodes.extend(&needed & &yet_to_start);
+            held.graph.import(&graph, nodes.iter().copied());
+        }
+        held
     }
 }
 
@@ -143,9 +154,9 @@ fn check_sharding(migration: &Migration, sharding: Sharding) {
     deltaflow_plan::shard_graph(sharding, migration.graph.clone(), plans.iter_mut());
 }
 
-/// The sharded graph of the planner's views, and those of its operators that receive rows from other shards.
-fn shard_exchanges(planner: &Planner, sharding: Sharding) -> (Graph, BTreeSet<NodeId>) {
-    let Migration { graph, mut views, .. } = planner.everything();
+/// The sharded graph of a migration's views, and those of its operators that receive rows from other shards.
+fn shard_exchanges(migration: Migration, sharding: Sharding) -> (Graph, BTreeSet<NodeId>) {
+    let Migration { graph, mut views, .. } = migration;
     let graph = deltaflow_plan::shard_graph(sharding, graph, views.iter_mut().map(|(_, plan)| plan));
     let running = graph.reachable(views.iter().flat_map(|(_, plan)| ViewPlan::nodes(plan)));
     let shard_exchanges = running.into_iter().filter(|&node| graph.shard_exchange(node).is_some()).collect();

@@ -21,6 +21,7 @@ mod process;
 mod publisher;
 mod queries;
 mod resources;
+mod slice_proposer;
 mod stall;
 mod suspension;
 mod trouble;
@@ -155,12 +156,9 @@ impl ReplicaRunner {
             Err(error) => return error,
         };
 
-        let is_only_replica = others.is_none();
-        let catalog_at_start = if is_only_replica { Some(build::head(&writer).await.catalog) } else { None };
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
-        let saving =
-            checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone(), catalog_at_start);
+        let saving = checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
         let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), replica.health.clone());
         tokio::select! {

@@ -1,6 +1,5 @@
 //! Brings an empty engine to a position in the log: from a checkpoint if one is usable, or else from the log's tables.
 
-use std::collections::HashSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -134,7 +133,6 @@ pub(super) async fn open(
     // Give the feed the restored histories before the engine reports any changes to them.
     publisher.list(opened.position.time, &opened.position.catalog);
     let listed = publisher.feed.listing().views;
-    let saved = HashSet::<_>::from_iter(views.iter().map(|&(id, _)| id));
     for (id, history) in views {
         if let Some(view) = listed.get(&id).filter(|_| opened.planner.plan(id).is_some()) {
             view.apply(ViewDelta::Whole(history));
@@ -142,9 +140,7 @@ pub(super) async fn open(
     }
     process.send(Command::Tick { time: opened.position.time, batches: Vec::new() });
     process.send(Command::Hold { held, opening });
-    // A view that the checkpoint left out backfills again. With several shards, only a view's owner saves its history.
-    let opening_of = |id| if host.place.is_whole() && !saved.contains(&id) { Opening::Content } else { opening };
-    publisher.migrate(opened.planner.everything(), opening_of).into_iter().for_each(|command| process.send(command));
+    publisher.migrate(opened.planner.everything(), opening).into_iter().for_each(|command| process.send(command));
     publisher.feed.pulse();
     Ok(opened)
 }

@@ -57,6 +57,9 @@ impl Process {
         let folder = host.folder.clone();
         let process = shape.process;
         let every = host.checkpoint_every;
+        // A fifth of the interval is a second. The ticks between two slices then leave a backfill idle for about a fifth
+        // of the time, which is slack for a slower replica.
+        let shape = Shape { slice_work: every / 5, ..shape };
         let fail_saver = fail.downgrade();
         let engine = Engine::start(shape, restored, move |report| match report {
             EngineReport::Failed(reason) => drop(fail.try_send(reason)),

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_dataflow::{ChangeSet, Command, EngineReport, Opening, OutputSize};
+use deltaflow_dataflow::{BackfillStatus, ChangeSet, Command, EngineReport, Opening, OutputSize};
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_plan::Migration;
 use parking_lot::Mutex;
@@ -23,6 +23,8 @@ pub(super) struct Publisher {
     pub(super) exchange: ExchangeEndpoint,
     /// The time through which the tables have applied their input.
     pub(super) applied: watch::Receiver<CommitTime>,
+    /// The latest status of the sliced backfills. It goes stale once there are none.
+    pub(super) backfills: watch::Receiver<BackfillStatus>,
     sinks: Arc<Mutex<HashMap<ViewId, ReportSink>>>,
     failed: Arc<Mutex<Vec<(ViewId, String)>>>,
     /// The largest output that each view has been seen to produce for a time that may be incomplete.
@@ -43,10 +45,18 @@ impl Publisher {
     /// Returns the publisher, and the function to which the engine passes its reports.
     pub(super) fn new(feed: Feed, exchange: ExchangeEndpoint) -> (Self, impl Fn(EngineReport) + Send + Sync + 'static) {
         let (note_applied, applied) = watch::channel(CommitTime::default());
+        let (note_backfills, backfills) = watch::channel(BackfillStatus::default());
         let sinks = Arc::default();
         let failed = Arc::default();
-        let publisher =
-            Self { feed: feed.clone(), exchange: exchange.clone(), applied, sinks, failed, outputs: Arc::default() };
+        let publisher = Self {
+            feed: feed.clone(),
+            exchange: exchange.clone(),
+            applied,
+            backfills,
+            sinks,
+            failed,
+            outputs: Arc::default(),
+        };
         let sinks = publisher.sinks.clone();
         let failed = publisher.failed.clone();
         let outputs = publisher.outputs.clone();
@@ -62,6 +72,7 @@ impl Publisher {
                 views.into_iter().for_each(|(view, changes)| deliver(&sinks, view, time, changes));
                 feed.pulse();
             }
+            EngineReport::Backfills(status) => drop(note_backfills.send_replace(status)),
             EngineReport::ViewsFailed(views) => failed.lock().extend(views),
             EngineReport::Growing(view, size) => {
                 // Rows may yet cancel, but a query that has made twice the limit is stopped before it fills the disk.
@@ -91,13 +102,12 @@ impl Publisher {
 
     /// Prepares for the reports that a migration will cause, and returns the commands that carry it out. The
     /// migration's views must already have been listed.
-    pub(super) fn migrate(&self, migration: Migration, opening_of: impl Fn(ViewId) -> Opening) -> Vec<Command> {
+    pub(super) fn migrate(&self, migration: Migration, opening: Opening) -> Vec<Command> {
         let Migration { graph, tables, indexes, views, dropped_tables, dropped_views } = migration;
         let listed = self.feed.listing().views;
         let mut sinks = self.sinks.lock();
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
         let views = views.into_iter().map(|(id, plan)| {
-            let opening = opening_of(id);
             sinks.extend(listed.get(&id).cloned().map(|view| match opening {
                 Opening::Content => (id, ReportSink::Content(view)),
                 Opening::Changes => (id, ReportSink::Changes(view)),

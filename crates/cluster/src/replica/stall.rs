@@ -1,7 +1,7 @@
 //! Distinguishes a view that is slow because its tables are large from one that will never finish.
 //!
 //! A view does not advance while it backfills or works through one wide change, and nor does an ad-hoc query until it
-//! answers. Meanwhile no checkpoint is taken, so the log cannot be trimmed. On a machine that may be busy, no timeout can
+//! answers. Meanwhile no checkpoint is taken, unless it backfills in slices, so the log cannot be trimmed. On a machine that may be busy, no timeout can
 //! tell the two cases apart. So the measure is work: how many rows the view's operators have taken in since it last
 //! advanced, for each row that its tables hold.
 

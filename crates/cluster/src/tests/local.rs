@@ -267,39 +267,51 @@ async fn a_view_that_makes_the_planner_panic_is_suspended_and_the_replica_carrie
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn checkpoints_go_on_during_a_backfill_and_a_restart_halfway_begins_only_the_backfill_again() {
+async fn checkpoints_go_on_during_a_backfill_and_a_restart_halfway_resumes_it() {
     let mut world = TestWorld::new().await;
     let replicas = start(&world, "replica", 2);
-    let mut auditor = Auditor::open(&world, &replicas).await;
-    let stamp = auditor.audit(&mut world).await;
+    for _ in 0..8 {
+        world.churn().await;
+    }
 
-    // Double the work until a backfill outlasts two checkpoints, whatever the speed of the machine.
-    let mut copies = 100;
-    let (name, created) = loop {
+    // Double the work until the backfill outlasts a few checkpoints, whatever the speed of the machine.
+    let mut copies = 200;
+    let (name, rows_read) = loop {
         let name = format!("slow_{copies}");
-        let query = format!(
-            "SELECT hub, count(*) / {copies} FROM parcels, generate_series(1, {copies}) n
-             WHERE md5((id + n)::text) <> '' GROUP BY hub"
-        );
-        let created = world.define(&format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await;
-        let view = world.view(&replicas, &name).await.unwrap();
-        world.checkpointed("replica", created.next()).await;
-        copy_folder(&world.checkpoints("replica"), &world.checkpoints(&name));
-        if view.is_backfilling() && !world.host(&name).folder.parts().await.is_empty() {
-            break (name, created);
+        let id = world.define_in_slices(&slow_loads(&name, copies)).await;
+        let rows_read = async || {
+            let workers = replicas.stats().await.into_iter().flat_map(|stats| stats.workers);
+            workers.flat_map(|worker| worker.backfills).map(|(_, stats)| stats.rows_read).max().unwrap_or(0)
+        };
+        let is_backfilling = || world.writer.latest().catalog.is_backfilling(id);
+        until(async || rows_read().await > 0 || !is_backfilling()).await;
+        let rows_read = rows_read().await;
+        world.checkpointed("replica", world.writer.head().await.unwrap().time).await;
+        if rows_read > 0 && is_backfilling() {
+            break (name, rows_read);
         }
         world.define(&format!("DROP MATERIALIZED VIEW {name}")).await;
         copies *= 2;
         assert!(copies < 100_000, "checkpoints wait for the backfill");
     };
+    let mut auditor = Auditor::open(&world, &replicas).await;
+    let halfway = auditor.audit(&mut world).await;
     drop(replicas);
+    copy_folder(&world.checkpoints("replica"), &world.checkpoints("again"));
 
-    // The old view has kept its history, and the new one begins at the checkpoint.
-    let replicas = start(&world, &name, 2);
+    // The old view has kept its history, and the new one goes on from where it was.
+    let replicas = start(&world, "again", 2);
     auditor.resume(&world, &replicas).await;
     let slow = world.view(&replicas, &name).await.unwrap();
-    let content = with_timeout(slow.read(created)).await.unwrap();
-    assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(stamp));
+    until(async || {
+        let workers = replicas.stats().await.into_iter().flat_map(|stats| stats.workers);
+        let resumed = workers.flat_map(|worker| worker.backfills).map(|(_, stats)| stats.rows_resumed).max();
+        assert!(resumed.is_none_or(|resumed| resumed > 0), "{rows_read} rows had been read before the restart");
+        resumed.is_some() || slow.complete().is_some()
+    })
+    .await;
+    let content = with_timeout(slow.read(halfway)).await.unwrap();
+    assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(halfway));
     let stamp = auditor.audit(&mut world).await;
     let content = with_timeout(slow.read(stamp)).await.unwrap();
     assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(stamp));

@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::CatalogChange;
+use deltaflow_catalog::{CatalogChange, Edit};
 use deltaflow_ir::Relation;
-use deltaflow_log::{Batch, Clock, Log, Origin, Sequencer, SystemClock, Writer};
-use deltaflow_model::{Chunk, Code, CommitTime, Layout, Op, Result, Value};
+use deltaflow_log::{Batch, Clock, Log, Origin, Position, Sequencer, SystemClock, Writer};
+use deltaflow_model::{Chunk, Code, CommitTime, Layout, Op, Result, Value, ViewId};
 use deltaflow_sql::{SelectSource, Statement};
 use tempfile::TempDir;
 
@@ -94,6 +94,17 @@ impl TestWorld {
         time
     }
 
+    /// Creates a view that is backfilled in slices, however small its tables are.
+    async fn define_in_slices(&self, statement: &str) -> ViewId {
+        let Position { catalog, time, .. } = self.writer.head().await.unwrap();
+        let bound = deltaflow_sql::parse(statement).unwrap()[0].bind(&catalog, &[], time).unwrap();
+        let Statement::Define { mut edits, .. } = bound else { panic!("{statement} defines nothing") };
+        let id = ViewId(catalog.next_id());
+        edits.push(Edit::BeginBackfills(vec![id]));
+        self.writer.change_catalog(CatalogChange { version: catalog.version(), edits }).await.unwrap().unwrap();
+        id
+    }
+
     fn bind(&self, query: &str) -> Relation {
         let position = self.writer.latest();
         match deltaflow_sql::parse(query).unwrap()[0].bind(&position.catalog, &[], position.time).unwrap() {
@@ -165,6 +176,14 @@ impl Auditor {
         }
         stamp
     }
+}
+
+/// Creates a view with the rows of `loads`, which works through this many `copies` of each parcel.
+fn slow_loads(name: &str, copies: usize) -> String {
+    format!(
+        "CREATE MATERIALIZED VIEW {name} AS SELECT hub, count(*) / {copies} FROM parcels, generate_series(1, {copies}) n
+         WHERE md5((id + n)::text) <> '' GROUP BY hub"
+    )
 }
 
 fn add(mut rows: RowCounts, changes: &RowSet) -> RowCounts {

@@ -149,3 +149,50 @@ async fn a_replica_that_leaves_out_a_dropped_view_still_agrees_about_the_operato
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sliced_backfill_goes_on_through_restarts_at_any_size_and_a_query_waits_for_it() {
+    let mut world = TestWorld::new().await;
+    let (mut layers, mut auditor) = settled(&mut world).await;
+    for _ in 0..8 {
+        world.churn().await;
+    }
+    let id = world.define_in_slices(&slow_loads("slow", 400)).await;
+    for (replica, threads) in [(0, 3), (OWNER, 1), (1, 2)] {
+        let stamp = world.churn().await;
+        world.checkpointed(&replica.to_string(), stamp).await;
+        layers.restart(&world, replica, threads);
+        auditor.resume(&world, layers.owner()).await;
+    }
+    let stamp = auditor.audit(&mut world).await;
+    let answer = with_timeout(layers.owner().query(world.bind("SELECT * FROM slow WHERE hub >= 0"), stamp, None)).await;
+    assert_eq!(add(RowCounts::new(), &answer.unwrap().rows), world.loads_at(stamp));
+    assert!(!world.writer.head().await.unwrap().catalog.is_backfilling(id));
+}
+
+/// As with an operator that is filled at once, but here the first view is dropped between two of the operator's slices.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_leaves_out_a_dropped_view_still_takes_the_slices_of_the_operators_that_it_shared() {
+    let mut world = TestWorld::new().await;
+    let (mut layers, mut auditor) = settled(&mut world).await;
+    layers.replicas.remove(0);
+    let query = "SELECT hub, count(*) FROM parcels WHERE id >= 0 GROUP BY hub";
+    world.define_in_slices(&format!("CREATE MATERIALIZED VIEW first AS {query}")).await;
+    // The other leaf reads its first slice, and then waits for the one that is away.
+    until(async || {
+        let workers = layers.replicas[0].stats().await.into_iter().flat_map(|stats| stats.workers);
+        workers.flat_map(|worker| worker.backfills).any(|(_, stats)| stats.rows_read > 0)
+    })
+    .await;
+    world.churn().await;
+    world.define_in_slices(&format!("CREATE MATERIALIZED VIEW second AS {query}")).await;
+    world.define("DROP MATERIALIZED VIEW first").await;
+    layers.replicas.insert(0, start_replica(&world, 0, 2));
+    layers.connect();
+
+    auditor.resume(&world, layers.owner()).await;
+    let stamp = auditor.audit(&mut world).await;
+    let second = world.view(layers.owner(), "second").await.unwrap();
+    let content = with_timeout(second.read(stamp)).await.unwrap();
+    assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(content.time));
+}

@@ -25,6 +25,7 @@ mod ranges;
 mod rank;
 mod run;
 mod share;
+mod slicing;
 mod snapshot;
 mod sort;
 mod trace;

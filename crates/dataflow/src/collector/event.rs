@@ -4,7 +4,7 @@ use deltaflow_ir::{NodeId, Route};
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ExchangeMessage, Opening};
+use crate::{BackfillStatus, ExchangeMessage, Opening};
 
 /// A message to the collector. The first worker announces each command before any worker's results for it can arrive.
 #[derive(Serialize, Deserialize)]
@@ -26,6 +26,13 @@ pub(crate) enum CollectorEvent {
         first: CommitTime,
     },
     Installed(InstalledView),
+    /// A view that is not installed yet is being backfilled, and will depend on these exports, if this shard has them.
+    Backfilling {
+        view: ViewId,
+        exports: Vec<SinkId>,
+    },
+    /// How the sliced backfills stand on one worker.
+    Backfills(BackfillStatus),
     Dropped {
         views: Vec<ViewId>,
         sinks: Vec<SinkId>,

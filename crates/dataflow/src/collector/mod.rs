@@ -26,7 +26,7 @@ use crate::context::{EngineContext, lock};
 use crate::shard_exchange::ExchangeChannel;
 use crate::worker::WorkerCommand;
 use crate::worker_commands::WorkerCommands;
-use crate::{EngineReport, OutputSize, RowStore};
+use crate::{BackfillStatus, EngineReport, OutputSize, RowStore};
 
 /// Rows on their way to another shard take up to this many times their size on a disk: the sender keeps them in its
 /// outbox and in a checkpoint, and it receives as much from each of two replicas.
@@ -54,6 +54,8 @@ struct Collector {
     growing: BTreeMap<ViewId, OutputSize>,
     /// The views that have failed since the last report, and why.
     failed: Vec<(ViewId, String)>,
+    /// The status of the sliced backfills at each time that is unreported, and how many workers it covers.
+    backfills: BTreeMap<CommitTime, (BackfillStatus, usize)>,
 }
 
 #[derive(Default)]
@@ -112,6 +114,7 @@ pub(crate) fn run(
         store,
         growing: BTreeMap::new(),
         failed: Vec::new(),
+        backfills: BTreeMap::new(),
     };
     let report = &*shared.report;
     let mut timeout = None;
@@ -131,6 +134,8 @@ pub(crate) fn run(
             *lock(&shared.sent_before) = collector.sent_before();
         }
         collector.report_tables(report);
+        let backfills = collector.backfills.extract_if(.., |_, (_, covered)| *covered == workers);
+        backfills.for_each(|(_, (status, _))| report(EngineReport::Backfills(status)));
         collector.failed.append(&mut collector.router.outputs.failed);
         if !collector.failed.is_empty() {
             report(EngineReport::ViewsFailed(std::mem::take(&mut collector.failed)));
@@ -161,6 +166,14 @@ impl Collector {
                 self.router.add_import(node, route, senders, first)
             }
             CollectorEvent::Installed(view) => self.install(view),
+            CollectorEvent::Backfilling { view, exports } => drop(self.exports.insert(view, exports)),
+            CollectorEvent::Backfills(status) => match self.backfills.get_mut(&status.time) {
+                Some((merged, covered)) => {
+                    merged.merge(status);
+                    *covered += 1;
+                }
+                None => drop(self.backfills.insert(status.time, (status, 1))),
+            },
             CollectorEvent::Dropped { views, sinks, exchanges } => {
                 views.into_iter().for_each(|view| self.remove(view));
                 sinks.iter().for_each(|sink| drop(self.sinks.remove(sink)));

@@ -20,7 +20,7 @@ use itertools::Itertools;
 use super::join::by_key;
 use super::{Intake, PhysicalOperator, Pieces};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{ArrangementReader, Found, Groups, RowCut, RowMark, Snapshot};
+use crate::arrangement::{ArrangementReader, Found, Groups, RowCut, RowMark, RunFormat, Snapshot};
 
 /// A key with at most this many stored updates is read whole, in one lookup with others. Searching one key's rows costs
 /// as much as reading dozens of them.
@@ -101,9 +101,8 @@ impl PhysicalOperator for BandJoinOperator {
 }
 
 /// The whole result of joining two snapshots.
-pub(super) fn content(points: &Snapshot, intervals: Snapshot, band: Band) -> Pieces {
-    let format = Arc::clone(points.format());
-    Box::new(points.scan().flat_map(move |rows| points_changed(by_key(&format, &rows), intervals.clone(), band)))
+pub(super) fn content(format: Arc<RunFormat>, points: Pieces, intervals: Snapshot, band: Band) -> Pieces {
+    Box::new(points.flat_map(move |rows| points_changed(by_key(&format, &rows), intervals.clone(), band)))
 }
 
 /// The output changes that `changes` to the points cause.

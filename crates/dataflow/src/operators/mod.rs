@@ -19,6 +19,7 @@ mod percentiles;
 mod piece_sizer;
 mod ranking;
 mod recursion;
+mod retraction_gate;
 mod rowwise;
 mod scan_progress;
 mod schedule;
@@ -32,14 +33,16 @@ mod window;
 mod workspace;
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::{Graph, Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime};
-use itertools::Either;
+use itertools::{Either, Itertools};
 
 pub(crate) use self::once::evaluate_once;
+pub(crate) use self::retraction_gate::{GateOrders, RetractionGate};
 pub(crate) use self::scan_progress::ScanProgress;
 pub(crate) use self::table::{Narrow, content as table_content};
 pub(crate) use self::workspace::{WorkingMemory, Workspace};
@@ -190,25 +193,49 @@ pub(crate) fn content_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
     }
 }
 
-/// This worker's share of a node's rows at `now`, given the first arrangement of each of its [`content_sources`].
-/// Every diff is positive.
-pub(crate) fn content(
-    graph: &Graph,
-    id: NodeId,
-    now: CommitTime,
-    state: &dyn Fn(NodeId) -> Snapshot,
-    worker: usize,
-    workspace: &Workspace,
-    progress: &Rc<ScanProgress>,
-) -> Pieces {
-    let of = |input: NodeId| content(graph, input, now, state, worker, workspace, progress);
-    let scan = |source: NodeId| progress.track(&state(source), state(source).scan());
+/// Those of the [`content_sources`] of the node `id` that [`content`] scans, each once. It looks keys up in the others.
+pub(crate) fn scanned_sources(graph: &Graph, id: NodeId) -> Vec<NodeId> {
+    match graph.node(id) {
+        Node::Temporal { input } | Node::SharedTemporal { input, .. } => scanned_sources(graph, *input),
+        Node::Join { left, .. } | Node::BandJoin { points: left, .. } => vec![*left],
+        node if formats(graph, id).is_empty() => {
+            node.inputs().into_iter().flat_map(|input| scanned_sources(graph, input)).unique().collect()
+        }
+        _ => vec![id],
+    }
+}
+
+/// What [`content`] reads.
+pub(crate) struct ContentScan<'a> {
+    /// The time as of which the content is read.
+    pub(crate) now: CommitTime,
+    /// The first arrangement of each of the [`content_sources`] at that time.
+    pub(crate) state: &'a dyn Fn(NodeId) -> Snapshot,
+    /// The ranks to read of each of the [`scanned_sources`], if any.
+    pub(crate) ranks: &'a dyn Fn(NodeId) -> Option<RangeInclusive<i64>>,
+    /// Whether the rows of constants are read.
+    pub(crate) has_constants: bool,
+    pub(crate) workspace: &'a Workspace,
+    pub(crate) progress: &'a Rc<ScanProgress>,
+}
+
+/// The part of this worker's share of a node's rows that `read` selects. Every diff is positive.
+pub(crate) fn content(graph: &Graph, id: NodeId, read: &ContentScan<'_>) -> Pieces {
+    let &ContentScan { now, state, ranks, has_constants, workspace, progress } = read;
+    let of = |input: NodeId| content(graph, input, read);
+    let scan = |source: NodeId| {
+        let rows = ranks(source).map(|ranks| state(source).scan_ranks(ranks));
+        progress.track(&state(source), rows.into_iter().flatten())
+    };
     match graph.node(id) {
         Node::Constant { layouts, rows } => {
-            let share = if worker == 0 { &rows[..] } else { &[] };
+            let share = if has_constants { &rows[..] } else { &[] };
             one(Chunk::from_rows(layouts, share.iter().map(|row| (row, 1))))
         }
-        Node::Table(table) => progress.track(&state(id), table::content(table, &state(id), now)),
+        Node::Table(table) => {
+            let rows = ranks(id).map(|ranks| table::content_among(table, &state(id), now, ranks));
+            progress.track(&state(id), rows.into_iter().flatten())
+        }
         Node::Temporal { input } | Node::SharedTemporal { input, .. } => {
             Box::new(of(*input).map(move |rows| temporal::visible(&rows, now)))
         }
@@ -220,7 +247,9 @@ pub(crate) fn content(
             join::content(Arc::clone(state(*left).format()), scan(*left), state(*right), *kind)
         }
         Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => scan(id),
-        Node::BandJoin { points, intervals, band } => band_join::content(&state(*points), state(*intervals), *band),
+        Node::BandJoin { points, intervals, band } => {
+            band_join::content(Arc::clone(state(*points).format()), scan(*points), state(*intervals), *band)
+        }
         Node::Recursion { .. } | Node::List { .. } | Node::Percentiles { .. } => scan(id),
         Node::Window { framing, .. } => {
             let calls = framing.calls.len();

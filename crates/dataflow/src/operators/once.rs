@@ -7,7 +7,7 @@ use deltaflow_ir::{Graph, Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime, Result, Value};
 use deltaflow_scalar::{Expr, Map};
 
-use super::{Pieces, WorkingMemory, Workspace, build, content, formats};
+use super::{ContentScan, Pieces, WorkingMemory, Workspace, build, content, formats};
 use crate::MemoryBudget;
 use crate::arrangement::Arrangement;
 
@@ -73,7 +73,10 @@ fn run_operator(
     let node = graph.node(id);
     // A join has no state, and its rows follow from the finished arrangements of its inputs.
     if let Node::Join { .. } | Node::BandJoin { .. } | Node::Constant { .. } = node {
-        return content(graph, id, STEP, &|source| states[&source][0].latest(), 0, workspace, &Rc::default());
+        let state = &|source| states[&source][0].latest();
+        let ranks = &|_| Some(i64::MIN..=i64::MAX);
+        let scan = ContentScan { now: STEP, state, ranks, has_constants: true, workspace, progress: &Rc::default() };
+        return content(graph, id, &scan);
     }
     let start = CommitTime::default();
     let empty = |format| Arrangement::new(format, workspace.budget(), start, Vec::new());

@@ -21,7 +21,7 @@ pub(crate) struct ScanProgress {
 
 impl ScanProgress {
     /// Counts the pieces of `scan`, which reads all of `source`, as they are drawn.
-    pub(super) fn track(self: &Rc<Self>, source: &Snapshot, mut scan: impl Iterator<Item = Chunk> + 'static) -> Pieces {
+    pub(crate) fn track(self: &Rc<Self>, source: &Snapshot, mut scan: impl Iterator<Item = Chunk> + 'static) -> Pieces {
         let mut unread = source.stored_updates() as u64;
         self.rows.set(self.rows.get() + unread);
         self.began.set(self.began.get().or_else(|| Some(Instant::now())));
@@ -39,7 +39,7 @@ impl ScanProgress {
     /// The figures so far, or `None` if no scan that has begun has rows left.
     pub(crate) fn stats(&self) -> Option<BackfillStats> {
         let elapsed = self.began.get()?.elapsed();
-        let stats = BackfillStats { rows: self.rows.get(), rows_read: self.rows_read.get(), elapsed };
+        let stats = BackfillStats { rows: self.rows.get(), rows_read: self.rows_read.get(), rows_resumed: 0, elapsed };
         (stats.rows_read < stats.rows).then_some(stats)
     }
 }

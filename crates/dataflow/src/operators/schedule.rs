@@ -46,11 +46,6 @@ impl Schedule {
     }
 }
 
-/// All the changes of a schedule that are due after `now`.
-pub(super) fn outstanding(schedule: &Snapshot, now: CommitTime) -> Pieces {
-    due(schedule, now.next(), CommitTime::END)
-}
-
 /// The changes that are due from `first` through `last`, without their due times.
 pub(super) fn due(schedule: &Snapshot, first: CommitTime, last: CommitTime) -> Pieces {
     let changes = schedule.between(&RowMark::of_time(first), &RowMark::of_time(last));

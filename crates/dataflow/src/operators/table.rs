@@ -2,6 +2,7 @@
 //!
 //! The input is in the order in which it was sent: a positive diff is an upsert, and a negative one a delete.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use deltaflow_ir::Expiry;
@@ -37,10 +38,22 @@ pub(super) fn formats(table: &model::Table) -> Vec<RunFormat> {
 }
 
 pub(crate) fn content(table: &model::Table, state: &Snapshot, now: CommitTime) -> Pieces {
+    content_among(table, state, now, i64::MIN..=i64::MAX)
+}
+
+/// The table's rows that have one of these `ranks` in its first arrangement.
+pub(super) fn content_among(
+    table: &model::Table,
+    state: &Snapshot,
+    now: CommitTime,
+    ranks: RangeInclusive<i64>,
+) -> Pieces {
     if is_only_a_schedule(table) {
-        Box::new(schedule::outstanding(state, now).map(|expiries| expiries.negate()))
+        // A schedule's ranks are the times at which the rows expire.
+        let [first, last] = [ranks.start(), ranks.end()].map(|&rank| CommitTime(rank.max(0) as u64));
+        Box::new(schedule::due(state, first.max(now.next()), last).map(|expiries| expiries.negate()))
     } else {
-        Box::new(state.scan())
+        Box::new(state.scan_ranks(ranks))
     }
 }
 

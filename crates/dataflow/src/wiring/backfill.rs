@@ -3,7 +3,7 @@
 //! The rows are read by a background operator, so they are subject to the same backpressure, scheduling and containment
 //! of failures as any others.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
@@ -16,19 +16,22 @@ use crate::operators::{Intake, PhysicalOperator, Pieces};
 /// The right to supply the rows of a backfill. If it is dropped unused, the reader's first time never completes.
 pub(crate) struct Backfill {
     time: CommitTime,
-    rows: Weak<Cell<Option<Pieces>>>,
-    /// Triggers the background operator, which takes its only step when one empty chunk is sent here.
+    rows: Weak<SuppliedRows>,
+    /// Triggers the background operator, which takes a step at each time at which an empty chunk is sent here.
     trigger: Outlet,
     pool: Arc<BufferPool>,
 }
 
-struct Scan(Rc<Cell<Option<Pieces>>>);
+/// The rows that have been supplied and not yet sent, each with their time.
+type SuppliedRows = RefCell<Vec<(CommitTime, Pieces)>>;
+
+struct Scan(Rc<SuppliedRows>);
 
 impl Backfill {
-    /// Opens a backfill whose rows are all at `time`, and returns the subscription that gets them. Their cost, and
+    /// Opens a backfill whose rows are at `time` or later, and returns the subscription that gets them. Their cost, and
     /// their failure if they fail, are charged to the `meter` of the operator that they are for.
     pub(crate) fn open(scheduler: &mut Scheduler, time: CommitTime, meter: &Rc<Meter>) -> (Self, Rc<Subscription>) {
-        let rows = Rc::new(Cell::new(None));
+        let rows = Rc::default();
         let trigger = Outlet::default();
         let inlet = Inlet::new(0, trigger.subscribe(time), None);
         let backfill = Self { time, rows: Rc::downgrade(&rows), trigger, pool: Arc::clone(scheduler.pool()) };
@@ -44,15 +47,26 @@ impl Backfill {
 
     /// Starts sending `rows` to the reader, as the whole of the backfill.
     pub(crate) fn supply(self, rows: Pieces) {
-        self.rows.upgrade().inspect(|slot| slot.set(Some(rows)));
-        self.trigger.send(self.time, &self.pool.hold(Chunk::empty(&[])));
-        self.trigger.advance_to(CommitTime::END);
+        self.supply_at(self.time, rows);
+        self.advance_to(CommitTime::END);
+    }
+
+    /// Starts sending `rows` to the reader at `time`, as a part of the backfill.
+    pub(crate) fn supply_at(&self, time: CommitTime, rows: Pieces) {
+        self.rows.upgrade().inspect(|supplied| supplied.borrow_mut().push((time, rows)));
+        self.trigger.send(time, &self.pool.hold(Chunk::empty(&[])));
+    }
+
+    /// Promises that no more rows will be supplied before `frontier`.
+    pub(crate) fn advance_to(&self, frontier: CommitTime) {
+        self.trigger.advance_to(frontier);
     }
 }
 
 impl PhysicalOperator for Scan {
-    fn step(&mut self, _: CommitTime, _: Vec<Vec<Chunk>>) -> Pieces {
-        self.0.take().expect("a backfill is triggered once, after its rows are supplied")
+    fn step(&mut self, time: CommitTime, _: Vec<Vec<Chunk>>) -> Pieces {
+        let due = Vec::from_iter(self.0.borrow_mut().extract_if(.., |(due, _)| *due == time));
+        Box::new(due.into_iter().flat_map(|(_, rows)| rows))
     }
 
     fn intake(&self) -> Intake {

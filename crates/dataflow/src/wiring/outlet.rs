@@ -118,7 +118,7 @@ impl Subscription {
     }
 
     /// Keeps the `writer` that feeds this subscription alive for as long as the subscription is.
-    pub(super) fn owning(self: Rc<Self>, writer: impl Any) -> Rc<Self> {
+    pub(crate) fn owning(self: Rc<Self>, writer: impl Any) -> Rc<Self> {
         assert!(self.writer.set(Box::new(writer)).is_ok(), "a subscription has one writer");
         self
     }

@@ -49,6 +49,10 @@ impl Worker {
             let reason = of_node.or_else(|| watched.iter().find_map(|sink| sinks.get(sink)))?;
             Some((view, String::clone(reason)))
         });
-        self.events.borrow_mut().push(CollectorEvent::ViewsFailed(failures.collect()));
+        let failed_backfills = self.wanted.views.iter().filter_map(|(view, roots)| {
+            let needed = self.wanted.graph.reachable(roots.iter().copied());
+            Some((*view, String::clone(needed.iter().find_map(|node| nodes.get(node))?)))
+        });
+        self.events.borrow_mut().push(CollectorEvent::ViewsFailed(failures.chain(failed_backfills).collect()));
     }
 }

@@ -7,16 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use deltaflow_ir::{Graph, Node, NodeId, Route, Selection, TableIndex, Tier, ViewPlan};
+use deltaflow_ir::{Node, NodeId, Route, Selection, Tier, ViewPlan};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, CommitTime, ViewId};
+use deltaflow_plan::staging_node;
 
 use super::sink::WorkerSink;
+use super::slices::SlicedBackfill;
 use super::snapshots::ContentReader;
-use super::{InstalledNode, RescalingRoutes, Worker};
+use super::{Installation, InstalledNode, Worker};
 use crate::arrangement::Arrangement;
 use crate::collector::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
-use crate::operators::{self, PhysicalOperator, Pieces, Preparation, Workspace};
+use crate::operators::{self, ContentScan, PhysicalOperator, Pieces, Preparation, Workspace};
 use crate::wiring::{Backfill, Harness, Inlet, Meter, Outlet, Subscription};
 use crate::{Opening, TraceId};
 
@@ -31,19 +33,28 @@ impl PhysicalOperator for Unbuilt {
 
 impl Worker {
     /// Starts the nodes of `graph` that the `tables`, `indexes` and `views` need and that are not running yet.
-    pub(super) fn install(
-        &mut self,
-        graph: &Graph,
-        tables: &[NodeId],
-        indexes: Option<BTreeMap<TableIndex, NodeId>>,
-        views: Vec<(ViewId, ViewPlan, Opening)>,
-        opening: Opening,
-        rescaling_routes: &RescalingRoutes,
-    ) {
+    pub(super) fn install(&mut self, installation: Installation) {
+        let Installation {
+            graph,
+            tables,
+            indexes,
+            views,
+            held,
+            backfilling,
+            sliced,
+            resumed,
+            opening,
+            mut rescaling_routes,
+        } = installation;
+        self.held = held;
+        self.want(&graph, backfilling, sliced);
+        let resumed = self.resume_backfills(resumed, &mut rescaling_routes);
         let selected = views.iter().flat_map(|(_, plan, _)| plan.selections()).map(|selection| selection.node);
-        // Tables come first, since their older versions are fed from them.
         let indexed = indexes.iter().flat_map(BTreeMap::values);
-        let mut new = graph.reachable(selected.chain(self.held.iter().chain(indexed).chain(tables).copied()));
+        let needed = Vec::from_iter(selected.chain(self.held.iter().chain(indexed).copied()));
+        self.finish_backfills(&graph.reachable(needed.iter().copied()));
+        // Tables come first, since their older versions are fed from them.
+        let mut new = graph.reachable(resumed.into_iter().chain(needed).chain(tables));
         new.retain(|&id| !self.graph.contains(id));
         new.into_iter().for_each(|id| self.add_node(graph.node(id), opening, rescaling_routes.get(&id).cloned()));
         indexes.into_iter().for_each(|indexes| self.indexes.set(indexes, &self.graph, &self.nodes, self.now));
@@ -59,14 +70,16 @@ impl Worker {
 
     /// Starts one node. `opening` says what is first sent between shards. A node with a `rescaling_route` receives its
     /// state, from a replica of another size, by that route.
-    fn add_node(&mut self, node: &Node, opening: Opening, rescaling_route: Option<Route>) {
+    pub(super) fn add_node(&mut self, node: &Node, opening: Opening, rescaling_route: Option<Route>) {
         let id = self.graph.add(node.clone());
         let now = self.now;
         let runs_here = self.place.is_in(self.graph.tier(id));
         if !runs_here && self.graph.shard_exchange(id).is_none() {
             return;
         }
-        let formats = operators::formats(&self.graph, id);
+        let mut formats = operators::formats(&self.graph, id);
+        let own_formats = formats.len();
+        formats.extend(self.deferred_format(id));
         let is_empty = !formats.is_empty()
             && rescaling_route.is_none()
             && !self.restored.contains_key(&TraceId { node: id, index: 0 });
@@ -76,7 +89,8 @@ impl Worker {
         };
         let arrangements: Vec<_> = formats.into_iter().enumerate().map(restore).collect();
 
-        let arrangements_of = |of: NodeId| if of == id { &arrangements[..] } else { &self.nodes[&of].arrangements[..] };
+        let arrangements_of =
+            |of: NodeId| if of == id { &arrangements[..own_formats] } else { &self.nodes[&of].arrangements[..] };
         let meter = Rc::new(Meter { node: Some(id).filter(|_| !matches!(node, Node::Table(_))), ..Meter::default() });
         let workspace = Workspace::new(&self.working_memory, &meter);
         let build = || operators::build(&self.graph, id, now, workspace, arrangements_of);
@@ -95,12 +109,15 @@ impl Worker {
                 vec![self.import(id, self.graph.tier(input), route.clone(), opening)]
             }
             None => {
-                let inputs = self.subscribe(node, is_empty, &sent, &meter);
+                let inputs = self.subscribe(id, node, is_empty, &sent, &meter);
                 let route = if let Node::Broadcast { .. } = node { Some(&Route::All) } else { node.route() };
                 self.connect(inputs, route, &*operator, &meter)
             }
         };
         inlets.extend(rescaling_route.map(|route| self.rescale(id, route, &meter)));
+        if let Some(deferred) = arrangements.get(own_formats) {
+            inlets = vec![self.gate(id, inlets, deferred, &meter)];
+        }
         let sketch = operator.table_sketch();
         let running = self.scheduler.launch(Harness::new(operator, inlets, now, meter).writing(&arrangements));
         self.nodes.insert(id, InstalledNode { running, arrangements, opening: now });
@@ -116,6 +133,7 @@ impl Worker {
     /// their content. A table reads what is `sent`.
     fn subscribe(
         &mut self,
+        id: NodeId,
         node: &Node,
         is_empty: bool,
         sent: &Outlet,
@@ -128,7 +146,7 @@ impl Worker {
         let now = self.now;
         for (port, input) in node.inputs().into_iter().enumerate() {
             inputs.push((port, self.nodes[&input].outlet().subscribe(now.next())));
-            inputs.extend(is_empty.then(|| (port, self.content(input, meter))));
+            inputs.extend(self.first_rows(id, input, is_empty, meter).map(|rows| (port, rows)));
         }
         match node {
             Node::Temporal { .. } | Node::SharedTemporal { .. } | Node::Clock { .. } => {
@@ -219,7 +237,7 @@ impl Worker {
         if !self.sinks.contains_key(&id) {
             let meter = Rc::default();
             let rows = match id.purpose {
-                Purpose::Content { .. } => self.content(id.node, &meter),
+                Purpose::Content { .. } => self.content(self.staged(id.node), &meter),
                 _ => self.nodes[&id.node].outlet().subscribe(self.now.next()),
             };
             self.announce(CollectorEvent::SinkAdded(id));
@@ -230,6 +248,28 @@ impl Worker {
         &self.sinks[&id]
     }
 
+    /// The node that has gathered the rows of `root` during a sliced backfill, or else `root` itself.
+    fn staged(&self, root: NodeId) -> NodeId {
+        let is_filled =
+            |id: &NodeId| self.nodes.contains_key(id) && self.sliced.get(id).is_none_or(SlicedBackfill::has_all_slices);
+        staging_node(&self.graph, root).map(|node| node.id()).filter(is_filled).unwrap_or(root)
+    }
+
+    /// Subscribes to the rows that `input` had before `node` began, if the node still needs any. They come in slices if
+    /// it is being backfilled so, and otherwise all at once if it `is_empty`.
+    pub(super) fn first_rows(
+        &mut self,
+        node: NodeId,
+        input: NodeId,
+        is_empty: bool,
+        meter: &Rc<Meter>,
+    ) -> Option<Rc<Subscription>> {
+        match self.sliced.contains_key(&node) {
+            true => Some(self.slices(node, input, meter)),
+            false => is_empty.then(|| self.content(input, meter)),
+        }
+    }
+
     /// Subscribes to a node's content as of now. The work of reading it is charged to `meter`.
     pub(super) fn content(&mut self, id: NodeId, meter: &Rc<Meter>) -> Rc<Subscription> {
         let now = self.now;
@@ -238,8 +278,24 @@ impl Worker {
             operators::content_sources(&self.graph, id).into_iter().map(|source| (source, &self.nodes[&source]));
         let workspace = Workspace::new(&self.working_memory, meter);
         let progress = Rc::clone(&self.scan_progress);
+        // Keep the node running, since one that has staged a view's rows is dropped before it has completed this time.
+        let running = self.nodes[&id].running.clone();
+        let is_arranged = matches!(self.graph.node(id), Node::Arrange { .. });
         let read: ContentReader = Box::new(move |graph, state, worker| {
-            operators::content(graph, id, now, state, worker, &workspace, &progress)
+            drop(running);
+            if is_arranged {
+                return progress.track(&state(id), state(id).scan());
+            }
+            let ranks = &|_| Some(i64::MIN..=i64::MAX);
+            let scan = ContentScan {
+                now,
+                state,
+                ranks,
+                has_constants: worker == 0,
+                workspace: &workspace,
+                progress: &progress,
+            };
+            operators::content(graph, id, &scan)
         });
         self.snapshots.backfill(backfill, read, now, sources);
         rows

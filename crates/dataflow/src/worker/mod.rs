@@ -9,6 +9,9 @@ mod mailbox;
 mod rescaling;
 mod shard_exchange;
 mod sink;
+mod slice_proposals;
+mod sliced_scan;
+mod slices;
 mod snapshots;
 mod stats;
 mod table_versions;
@@ -20,7 +23,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use deltaflow_ir::{Graph, NodeId, Place, Route, TableIndex, ViewPlan};
+use deltaflow_ir::{Graph, NodeId, Place, Route, Slice, TableIndex, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 use timely::communication::Allocator;
@@ -28,6 +31,7 @@ use timely::communication::Allocator;
 use self::indexes::WorkerIndexes;
 use self::mailbox::Mailbox;
 use self::sink::{SinkOutbox, WorkerSink};
+use self::slices::{SlicedBackfill, WantedNodes};
 use self::snapshots::PendingSnapshots;
 use self::table_versions::Relay;
 use crate::arrangement::Arrangement;
@@ -38,7 +42,9 @@ use crate::crash_record::StepRecorder;
 use crate::operators::{ScanProgress, WorkingMemory};
 use crate::shard_exchange::Arrival;
 use crate::wiring::{Multiplexer, Network, Outlet, Running, Scheduler};
-use crate::{EngineReport, MemoryBudget, Opening, RescalingState, Run, TableSketches, TraceId, WorkerState};
+use crate::{
+    EngineReport, MemoryBudget, Opening, RescalingState, Run, SavedBackfills, TableSketches, TraceId, WorkerState,
+};
 
 /// How often a worker publishes its statistics, and looks for arrangements to tidy and operators that have failed.
 const MAINTENANCE_EVERY: Duration = Duration::from_millis(800);
@@ -50,18 +56,8 @@ pub(crate) enum WorkerCommand {
         time: CommitTime,
         rows: BTreeMap<TableId, Chunk>,
     },
-    Install {
-        graph: Arc<Graph>,
-        tables: Vec<NodeId>,
-        /// All the indexes of tables, if they change.
-        indexes: Option<BTreeMap<TableIndex, NodeId>>,
-        views: Vec<(ViewId, ViewPlan, Opening)>,
-        /// All the nodes that are to run although no view reads them.
-        held: Vec<NodeId>,
-        /// What the new nodes first send between shards.
-        opening: Opening,
-        rescaling_routes: RescalingRoutes,
-    },
+    Install(Box<Installation>),
+    Backfill(Vec<Slice>),
     Drop {
         tables: Vec<TableId>,
         views: Vec<ViewId>,
@@ -73,6 +69,25 @@ pub(crate) enum WorkerCommand {
     Arrived(Vec<Arrival>),
     /// The collector's echo of this worker's [`CollectorEvent::Marker`], if it has one.
     Echo(Option<u64>),
+}
+
+/// The arguments of [`Command::Install`](crate::Command::Install) and of the [`HeldNodes`](crate::HeldNodes) before it.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Installation {
+    pub(crate) graph: Arc<Graph>,
+    pub(crate) tables: Vec<NodeId>,
+    /// All the indexes of tables, if they change.
+    pub(crate) indexes: Option<BTreeMap<TableIndex, NodeId>>,
+    pub(crate) views: Vec<(ViewId, ViewPlan, Opening)>,
+    /// All the nodes that are to run although no view reads them.
+    pub(crate) held: Vec<NodeId>,
+    pub(crate) backfilling: Vec<(ViewId, Vec<NodeId>)>,
+    pub(crate) sliced: Vec<NodeId>,
+    /// The backfills to resume, if this is the first install after a checkpoint was restored.
+    pub(crate) resumed: SavedBackfills,
+    /// What the new nodes first send between shards.
+    pub(crate) opening: Opening,
+    pub(crate) rescaling_routes: RescalingRoutes,
 }
 
 /// The nodes that take over state from a replica of another size, each with the route to its workers.
@@ -112,6 +127,10 @@ struct Worker {
     views: BTreeMap<ViewId, (ViewPlan, Vec<SinkId>)>,
     /// The nodes that run although no view reads them. See [`HeldNodes`](crate::HeldNodes).
     held: Vec<NodeId>,
+    wanted: WantedNodes,
+    /// The backfills of the wanted nodes that were started by a slice.
+    sliced: BTreeMap<NodeId, SlicedBackfill>,
+    slice_work: Duration,
     sinks: BTreeMap<SinkId, WorkerSink>,
     scheduler: Scheduler,
     snapshots: PendingSnapshots,
@@ -187,6 +206,9 @@ impl Worker {
             unacknowledged_imports: Vec::new(),
             views: BTreeMap::new(),
             held: Vec::new(),
+            wanted: WantedNodes::default(),
+            sliced: BTreeMap::new(),
+            slice_work: context.slice_work,
             sinks: BTreeMap::new(),
             snapshots: PendingSnapshots::default(),
             restored: state.traces.into_iter().collect(),
@@ -214,15 +236,15 @@ impl Worker {
     fn execute(&mut self, command: WorkerCommand) {
         match command {
             WorkerCommand::Tick { time, rows } => self.tick(time, rows),
-            WorkerCommand::Install { graph, tables, indexes, views, held, opening, rescaling_routes } => {
-                self.held = held;
-                self.install(&graph, &tables, indexes, views, opening, &rescaling_routes);
-            }
+            WorkerCommand::Install(installation) => self.install(*installation),
+            WorkerCommand::Backfill(slices) => self.apply_slices(slices),
             WorkerCommand::Drop { tables, views } => self.remove(&tables, views),
             WorkerCommand::Checkpoint { views } => {
+                self.advance_backfills(self.now.next());
+                let (backfills, pinned) = self.backfills_to_save();
                 let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
                 let stateful = nodes.into_iter().filter_map(|id| Some((id, self.nodes.get(&id)?)));
-                self.snapshots.checkpoint(self.now, stateful);
+                self.snapshots.checkpoint(self.now, stateful, backfills, pinned);
             }
             WorkerCommand::Arrived(arrivals) => arrivals.into_iter().for_each(|arrival| self.arrive(arrival)),
             WorkerCommand::Echo(marker) => {
@@ -233,6 +255,8 @@ impl Worker {
 
     fn tick(&mut self, time: CommitTime, mut rows: BTreeMap<TableId, Chunk>) {
         assert!(time >= self.clock.frontier(), "a tick at {time} came after one at {}", self.now);
+        self.report_backfills();
+        self.advance_backfills(time);
         self.now = time;
         self.indexes.tick(time);
         self.announce(CollectorEvent::Tick(time));
@@ -259,6 +283,7 @@ impl Worker {
             }
         }
         self.graph.retain(self.with_followed(self.roots(self.views.values())));
+        self.sliced.retain(|&id, _| self.graph.contains(id));
         self.relays.retain(|&id, _| self.graph.contains(id));
         let unused = self.sinks.extract_if(.., |id, sink| match id.purpose {
             Purpose::Pacing | Purpose::Export => !self.graph.contains(id.node),
@@ -284,16 +309,11 @@ impl Worker {
         }
     }
 
-    /// The nodes of the tables, of their indexes and of `views`, and those that are held.
+    /// The nodes of the tables, their indexes and `views`, and those that are held or are being backfilled.
     fn roots<'a>(&self, views: impl Iterator<Item = &'a (ViewPlan, Vec<SinkId>)>) -> Vec<NodeId> {
         let selected = views.flat_map(|(plan, _)| plan.selections()).map(|selection| selection.node);
-        self.tables
-            .values()
-            .map(|(node, _)| *node)
-            .chain(self.indexes.nodes())
-            .chain(selected)
-            .chain(self.held.iter().copied())
-            .collect()
+        let held = self.held.iter().copied().chain(self.started_nodes());
+        self.tables.values().map(|(node, _)| *node).chain(self.indexes.nodes()).chain(selected).chain(held).collect()
     }
 
     /// Tells the collector of something that every worker does. Only the first worker's copy is sent.

@@ -21,11 +21,15 @@ impl Worker {
         let mut former: Vec<Pieces> = Vec::new();
         for (worker, state) in states {
             let formats = operators::formats(&self.graph, id).into_iter().enumerate();
+            let deferred = self.deferred_format(id).map(|format| (formats.len(), format));
             let snapshot = |(index, format)| {
                 let trace = state.traces.iter().find(|(trace, _)| *trace == TraceId { node: id, index });
                 Snapshot::new(format, trace.expect("every worker saved the same nodes").1.clone())
             };
             let rows = operators::input(&self.graph, id, self.now, formats.map(snapshot).collect());
+            // A sliced backfill's retractions go with the rows, unless they have been released already.
+            let deferred = deferred.map(snapshot).and_then(|deferred| Some(deferred.scan_ranks(self.unreleased(id)?)));
+            let rows = rows.chain(deferred.into_iter().flatten());
             let route = route.clone();
             let among = Among::Workers(*workers);
             let worker = *worker;

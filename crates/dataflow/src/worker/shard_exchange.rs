@@ -24,7 +24,7 @@ impl Worker {
         let round = self.graph.round(input);
         let meter = Rc::<Meter>::default();
         let mut inputs = vec![self.nodes[&input].outlet().subscribe(self.now.next())];
-        inputs.extend((opening == Opening::Content).then(|| self.content(input, &meter)));
+        inputs.extend(self.first_rows(node, input, opening == Opening::Content, &meter));
         let inlets = inputs.into_iter().map(|rows| Inlet::new(0, rows, Some(operator.preparation()))).collect();
         self.announce(CollectorEvent::SinkAdded(id));
         self.announce(CollectorEvent::Exporting { node, route, round, first: opening.first_time(self.now) });

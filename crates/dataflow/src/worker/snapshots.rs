@@ -11,16 +11,28 @@ use deltaflow_model::CommitTime;
 use deltaflow_model::containment::{self, contain};
 
 use super::InstalledNode;
+use super::sliced_scan::{PinnedSources, SlicedScan};
+use super::slices::pinned_traces;
 use crate::arrangement::{ArrangementReader, Snapshot};
 use crate::operators::Pieces;
 use crate::wiring::{Backfill, Outlet};
-use crate::{EngineReport, TraceId, WorkerState};
+use crate::{EngineReport, SavedBackfills, TraceId, WorkerState};
 
 /// The checkpoints and backfills that are waiting for their nodes.
 #[derive(Default)]
 pub(super) struct PendingSnapshots {
-    checkpoints: Vec<SnapshotSet>,
+    checkpoints: Vec<PendingCheckpoint>,
+    /// The sliced scans that have more to read, each with the sources that it has yet to pin.
+    scans: Vec<(Rc<SlicedScan>, Option<SnapshotSet>)>,
     backfills: Vec<(SnapshotSet, ContentReader, Backfill)>,
+}
+
+/// A checkpoint that is waiting for its nodes.
+struct PendingCheckpoint {
+    snapshots: SnapshotSet,
+    backfills: SavedBackfills,
+    /// The sources that the sliced backfill of each of these nodes has pinned.
+    pinned: Vec<(NodeId, Rc<PinnedSources>)>,
 }
 
 /// Makes a worker's share of some content, given the first arrangement of each of its sources.
@@ -46,8 +58,30 @@ impl PendingSnapshots {
         &mut self,
         time: CommitTime,
         nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
+        backfills: SavedBackfills,
+        pinned: Vec<(NodeId, Rc<PinnedSources>)>,
     ) {
-        self.checkpoints.push(SnapshotSet::new(time, nodes, usize::MAX));
+        self.checkpoints.push(PendingCheckpoint {
+            snapshots: SnapshotSet::new(time, nodes, usize::MAX),
+            backfills,
+            pinned,
+        });
+    }
+
+    /// Has `scan` read the `sources` as of `time`.
+    pub(super) fn pin<'a>(
+        &mut self,
+        scan: &Rc<SlicedScan>,
+        time: CommitTime,
+        sources: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
+    ) {
+        self.scans.push((Rc::clone(scan), Some(SnapshotSet::new(time, sources, 1))));
+    }
+
+    /// Has `scan` read the `shares` of its sources that a checkpoint had pinned.
+    pub(super) fn resume(&mut self, scan: &Rc<SlicedScan>, shares: Vec<BTreeMap<NodeId, Snapshot>>) {
+        scan.pin(shares);
+        self.scans.push((Rc::clone(scan), None));
     }
 
     /// Supplies `backfill` with what `read` makes of the `sources` as of `time`.
@@ -63,13 +97,26 @@ impl PendingSnapshots {
 
     /// Takes the snapshots of the nodes that have got far enough, and hands over the sets that are whole.
     pub(super) fn advance(&mut self, graph: &Graph, worker: usize, report: &dyn Fn(EngineReport)) {
-        self.checkpoints.retain_mut(|snapshots| {
+        self.scans.retain_mut(|(scan, sources)| {
+            if let Some(sources) = sources.take_if(|sources| matches!(sources.advance(), SnapshotProgress::Done)) {
+                scan.pin(vec![sources.taken.into_iter().map(|(trace, rows)| (trace.node, rows)).collect()]);
+            }
+            scan.supply(graph, worker)
+        });
+
+        self.checkpoints.retain_mut(|PendingCheckpoint { snapshots, backfills, pinned }| {
             let time = snapshots.time;
             match snapshots.advance() {
                 SnapshotProgress::Waiting => return true,
-                SnapshotProgress::Abandoned => report(EngineReport::CheckpointAbandoned { time }),
-                SnapshotProgress::Done => {
-                    report(EngineReport::Checkpoint { time, worker, state: snapshots.take_state() })
+                SnapshotProgress::Done if pinned.iter().all(|(_, sources)| sources.get().is_some()) => {
+                    let own = std::mem::take(&mut snapshots.taken).into_iter().map(|(trace, rows)| (trace, rows.runs));
+                    let traces = own.chain(pinned.iter().flat_map(|(node, it)| pinned_traces(*node, it))).collect();
+                    let state = WorkerState { traces, rescaling: None, backfills: std::mem::take(backfills) };
+                    report(EngineReport::Checkpoint { time, worker, state })
+                }
+                // Sources are pinned before they complete a later time, unless their backfill has been dropped.
+                SnapshotProgress::Done | SnapshotProgress::Abandoned => {
+                    report(EngineReport::CheckpointAbandoned { time })
                 }
             }
             false
@@ -79,10 +126,7 @@ impl PendingSnapshots {
         let ready = self.backfills.extract_if(.., |(sources, ..)| matches!(sources.advance(), SnapshotProgress::Done));
         for (sources, read, backfill) in ready {
             let state = |node| sources.taken[&TraceId { node, index: 0 }].clone();
-            // A failure is put off until the rows are read, where it stops just the operator that they are for.
-            let failing =
-                |reason: String| Box::new(std::iter::from_fn(move || containment::fail(reason.clone()))) as Pieces;
-            backfill.supply(contain(|| read(graph, &state, worker)).unwrap_or_else(failing));
+            backfill.supply(failing_late(|| read(graph, &state, worker)));
         }
     }
 }
@@ -110,9 +154,10 @@ impl SnapshotSet {
             _ => SnapshotProgress::Waiting,
         }
     }
+}
 
-    fn take_state(&mut self) -> WorkerState {
-        let snapshots = std::mem::take(&mut self.taken).into_iter();
-        WorkerState { traces: snapshots.map(|(trace, snapshot)| (trace, snapshot.runs)).collect(), rescaling: None }
-    }
+/// The rows that `read` makes. If it fails, that is put off until they are drawn, where it stops just the operator that
+/// they are for.
+pub(super) fn failing_late(read: impl FnOnce() -> Pieces) -> Pieces {
+    contain(read).unwrap_or_else(|reason| Box::new(std::iter::from_fn(move || containment::fail(reason.clone()))))
 }

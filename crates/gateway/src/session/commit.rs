@@ -62,7 +62,8 @@ impl SqlSession {
             let Some(views) = shadow_views_for(edits, &draft) else { break };
             let version = draft.version();
             let ids = views.iter().map(|view| view.id).collect();
-            let plans = self.transaction.choose_plans(draft).await?;
+            let sliceable = draft.unplanned_views().map(|view| view.id).collect();
+            let plans = self.transaction.choose_plans(draft, sliceable).await?;
             let edits = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view)))).chain(plans).collect();
             if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
                 let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };

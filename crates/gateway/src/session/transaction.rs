@@ -11,8 +11,8 @@ use deltaflow_catalog::{Catalog, CatalogChange, Edit, NameEdit, Privilege};
 use deltaflow_ir::Statistics;
 use deltaflow_log::{Position, Reading, TableLease, Write};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table};
-use deltaflow_plan::{choose_plans, tables_to_measure};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, ViewId};
+use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
 use deltaflow_sql::{Settings, Statement};
 
 use super::call::StatementCall;
@@ -292,21 +292,38 @@ impl Transaction {
         let mut draft = self.catalog.clone();
         let drop_edits = self.shadow_views.as_ref().map(|it| it.drop_edits(&draft)).unwrap_or_default();
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
-        let plans = self.choose_plans(draft).await?;
+        // A view that replaces a running one must begin at the very tick at which the other ends.
+        let head = &self.head.catalog;
+        let running = head
+            .materialized_views()
+            .filter(|view| head.suspension(view.id).is_none() && !head.is_backfilling(view.id));
+        let origins = BTreeSet::from_iter(running.map(|view| head.origin(view.id)));
+        let sliceable =
+            draft.unplanned_views().map(|view| view.id).filter(|&id| !origins.contains(&draft.origin(id))).collect();
+        let plans = self.choose_plans(draft, sliceable).await?;
         Ok(CatalogChange { version: self.catalog.version(), edits: [self.edits.clone(), drop_edits, plans].concat() })
     }
 
-    /// Returns the edits that record the plans of the new views in `draft`.
-    pub(super) async fn choose_plans(&mut self, mut draft: Catalog) -> Result<Vec<Edit>> {
+    /// Returns the edits that record the plans of the new views in `draft`. Those of them that are `sliceable` and read
+    /// large tables are backfilled in slices.
+    pub(super) async fn choose_plans(&mut self, mut draft: Catalog, sliceable: Vec<ViewId>) -> Result<Vec<Edit>> {
         if self.statistics.is_none() {
-            let tables: BTreeSet<_> =
-                draft.unplanned_views().flat_map(|view| tables_to_measure(&draft, &view.relation)).collect();
+            let views = || draft.unplanned_views();
+            let tables: BTreeSet<_> = views().flat_map(|view| tables_to_backfill_from(&draft, view)).collect();
             let committed = tables.into_iter().filter(|&table| self.head.catalog.table(table).is_some()).collect();
-            self.statistics = Some(self.gateway.replicas.statistics(committed, self.head.time).await);
+            // Only the plan of a join is worth waiting for the very latest figures.
+            let has_join = views().any(|view| !tables_to_measure(&draft, &view.relation).is_empty());
+            let at_least = if has_join { self.head.time } else { CommitTime::default() };
+            self.statistics = Some(self.gateway.replicas.statistics(committed, at_least).await);
         }
         let measured = self.statistics.clone().unwrap_or_default();
+        let choose = move || {
+            let mut edits = choose_plans(&mut draft, &measured);
+            edits.extend(choose_backfills(&draft, &sliceable, &measured));
+            edits
+        };
         // A bug in the planner fails only the statement.
-        let plans = offload(move || contain(|| choose_plans(&mut draft, &measured))).await;
+        let plans = offload(move || contain(choose)).await;
         plans.map_err(|reason| Error::new(Code::TooComplex, format!("the view could not be planned: {reason}")))
     }
 

@@ -13,9 +13,10 @@ impl Rig {
         self.replicas.len()
     }
 
-    /// Asks a replica for a checkpoint. A shard among others takes it just before the next tick, as a real one does.
+    /// Asks a replica for a checkpoint. It is taken just before the next tick in a shard among others and during a
+    /// sliced backfill, where a real replica does nothing between the two either.
     pub fn checkpoint(&mut self, replica: usize) {
-        match self.is_whole() {
+        match self.is_whole() && !self.position.planner.has_backfills() {
             true => self.begin_checkpoint(replica),
             false => self.due_checkpoints.push(replica),
         }

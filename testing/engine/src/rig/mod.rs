@@ -7,14 +7,15 @@ mod faults;
 mod lookup;
 mod network;
 mod replica;
+mod slices;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Item};
-use deltaflow_dataflow::{Changes, Engine, EngineReport, WorkerStats};
-use deltaflow_ir::{Node, Place, Sharding, Statistics, TableStatistics};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item};
+use deltaflow_dataflow::{Changes, Engine, EngineReport, HeldNodes, WorkerStats};
+use deltaflow_ir::{Node, Place, Sharding, Slice, Statistics, TableStatistics};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
 use deltaflow_plan::{Migration, Planner, choose_plans, choose_plans_with_threshold};
 use deltaflow_scalar::text;
@@ -24,6 +25,7 @@ use itertools::Itertools;
 use self::network::ShardNetwork;
 use self::replica::Replica;
 pub use self::replica::Size;
+pub use self::slices::RandomSlices;
 use crate::dice::Dice;
 
 /// Only a hung engine is silent for this long.
@@ -49,6 +51,8 @@ pub struct Rig {
     pub per_query_threshold: Option<usize>,
     /// If this is set, queries are planned from statistics that are made up from it.
     pub statistics_seed: Option<u64>,
+    /// If this is set, some views are backfilled in the slices that it draws, over the ticks after their creation.
+    pub slices: Option<RandomSlices>,
 }
 
 /// Every view's changes at each time that it has completed.
@@ -76,6 +80,8 @@ struct Position {
 enum Entry {
     Tick(CommitTime, Vec<(TableId, Op, Chunk)>),
     Migration(Migration),
+    Hold(HeldNodes),
+    Slices(Vec<Slice>),
 }
 
 impl Rig {
@@ -114,6 +120,7 @@ impl Rig {
             due_checkpoints,
             per_query_threshold,
             statistics_seed: None,
+            slices: None,
         };
         rig.tick(time, &[]);
         rig
@@ -140,15 +147,13 @@ impl Rig {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             change.edits.extend(edits);
         }
+        change.edits.extend(self.slices.as_ref().map(|slices| slices.begin(&draft)));
         let statistics = self.statistics();
         change.edits.extend(match self.per_query_threshold {
             Some(per_query_threshold) => choose_plans_with_threshold(per_query_threshold, &mut draft, &statistics),
             None => choose_plans(&mut draft, &statistics),
         });
-        self.position.catalog.apply(&change)?;
-        let migration = self.position.planner.follow(&self.position.catalog);
-        self.migrate(migration);
-        Ok(())
+        self.change_catalog(&change)
     }
 
     /// Waits for the answer to a one-off query, and gives its types too. Gives nothing if it needs no dataflow.
@@ -178,6 +183,7 @@ impl Rig {
         }
         self.append(Entry::Tick(time, batches));
         self.position.time = time;
+        self.backfill();
     }
 
     /// Waits for every view to complete the last tick.
@@ -220,6 +226,26 @@ impl Rig {
             TableStatistics { rows, changes_per_minute: dice.pick(&[0, 1000, 20_000_000]), distinct }
         };
         self.catalog().tables().map(|table| (table.id, figures(table))).collect()
+    }
+
+    fn change_catalog(&mut self, change: &CatalogChange) -> Result<()> {
+        self.position.catalog.apply(change)?;
+        let migration = self.position.planner.follow(&self.position.catalog);
+        self.append(Entry::Hold(self.position.held(self.replicas[0].place)));
+        self.migrate(migration);
+        Ok(())
+    }
+
+    /// Takes the sliced backfills a step further, at the time of the last tick.
+    fn backfill(&mut self) {
+        let Some(random) = self.slices.as_mut().filter(|_| self.position.planner.has_backfills()) else { return };
+        let place = self.replicas[0].place;
+        let (slices, ended) = random.draw(&self.position.held(place), place.sharding.shards(), self.position.time);
+        self.append(Entry::Slices(slices));
+        if !ended.is_empty() {
+            let change = CatalogChange { version: self.catalog().version(), edits: vec![Edit::FinishBackfills(ended)] };
+            self.change_catalog(&change).expect("the version is the latest");
+        }
     }
 
     fn is_whole(&self) -> bool {
@@ -293,7 +319,7 @@ impl Rig {
                 }
             }
             EngineReport::Applied(time) => replica.applied = time,
-            EngineReport::Growing(..) => {}
+            EngineReport::Growing(..) | EngineReport::Backfills(_) => {}
             EngineReport::Exchanged { sent_before, .. } => replica.sent_before = sent_before,
             EngineReport::Message { to, message } => {
                 self.network.send(
@@ -310,6 +336,12 @@ impl Rig {
             EngineReport::ViewsFailed(views) => panic!("views failed: {views:?}"),
             EngineReport::Failed(reason) => panic!("the engine failed: {reason}"),
         }
+    }
+}
+
+impl Position {
+    fn held(&self, place: Place) -> HeldNodes {
+        HeldNodes::for_backfills(self.planner.backfilling(), place.sharding)
     }
 }
 

@@ -86,7 +86,7 @@ impl Replica {
                     WorkerState::rescale(own.collect(), workers, threads)
                 }
             };
-            let shape = Shape { place, threads, memory: Arc::clone(&memory), process, peers, crash_record: None };
+            let shape = Shape { place, memory: Arc::clone(&memory), process, peers, ..Shape::alone(threads) };
             let reports = reports.clone();
             Engine::start(shape, states, move |report| drop(reports.send((name, report))))
         };
@@ -96,6 +96,7 @@ impl Replica {
         let mut replica = Self { place, size, engines, applied, sent_before, taking: None, taken: from.clone() };
         if let Some(Checkpoint { position, opened, .. }) = from {
             replica.send(Command::Tick { time: position.time, batches: Vec::new() });
+            replica.send(Command::Hold { held: position.held(place), opening: Opening::Changes });
             replica.migrate(position.planner.everything(), &opened);
         }
         replica
@@ -105,6 +106,8 @@ impl Replica {
         match entry.clone() {
             Entry::Tick(time, batches) => self.send(Command::Tick { time, batches }),
             Entry::Migration(migration) => self.migrate(migration, &[]),
+            Entry::Hold(held) => self.send(Command::Hold { held, opening: Opening::Content }),
+            Entry::Slices(slices) => self.send(Command::Backfill(slices)),
         }
     }
 

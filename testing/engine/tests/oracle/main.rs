@@ -3,7 +3,7 @@
 //! ```text
 //! seed ─▶ script ─┬─▶ PostgreSQL, after every tick ───────────────────────┐
 //!                 ├─▶ one worker, a step at a time ───────────────────────┼─▶ compare
-//!                 ├─▶ several, in a hurry, with checkpoints and crashes ──┤
+//!                 ├─▶ several, in a hurry, with slices and crashes ───────┤
 //!                 └─▶ the same, divided among several shards and their replicas ──┘
 //! ```
 //! `DELTAFLOW_SEEDS=100..5000` runs other seeds. Given just one, a failing script is shortened before it is printed.
@@ -23,7 +23,7 @@ use std::thread;
 use actual::Record;
 use deltaflow_tests::dice::{Dice, seeds};
 use deltaflow_tests::postgres::Postgres;
-use deltaflow_tests::rig::{Rig, Size};
+use deltaflow_tests::rig::{RandomSlices, Rig, Size};
 use expected::Expected;
 use itertools::Itertools;
 use postgres::Client;
@@ -101,6 +101,7 @@ fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
             let mut rig = Rig::layered(shards, root_shards, Dice::new(seed), generate::START);
             rig.per_query_threshold = [None, Some(0), None, Some(8)][seed as usize % 4];
             rig.statistics_seed = (!seed.is_multiple_of(3)).then_some(seed);
+            rig.slices = Option::is_some(&faults).then(|| RandomSlices::new(Dice::new(seed.rotate_left(32))));
             let records = actual::from_engine(&expected.script, rig, faults);
             records
                 .iter()

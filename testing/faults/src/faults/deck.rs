@@ -3,8 +3,8 @@
 use anyhow::Result;
 
 use super::{
-    Nemesis, backups, brokers, clients, definitions, degraded, disks, drives, expensive, intruders, laggard, networks,
-    operators, processes, reshaping,
+    Nemesis, backfills, backups, brokers, clients, definitions, degraded, disks, drives, expensive, intruders, laggard,
+    networks, operators, processes, reshaping,
 };
 
 pub(crate) struct Fault {
@@ -101,6 +101,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("exploding-view", Needs::Nothing, 1, clients::explode),
     fault("exploding-query", Needs::Nothing, 1, clients::explode_once),
     fault("hostile-tokens", Needs::Tokens, 1, intruders::attack),
+    // This takes half a minute of a core for each replica, so it is dealt only when asked for.
+    fault("crash-backfilling", Needs::Nothing, 0, backfills::crash_while_backfilling),
     // This takes five minutes, so it is dealt only when asked for.
     fault("lagging-view", Needs::Nothing, 0, laggard::crash_behind),
     // This takes three minutes, and the next needs a small `--memory`, so they too are dealt only when asked for.

@@ -3,6 +3,7 @@
 //! Invariant: they stay within what `docs/internals/faults.md` says is survived. Above all, a second disk is harmed only once
 //! the node that had the first says that it has caught up.
 
+mod backfills;
 mod backups;
 mod brokers;
 mod clients;

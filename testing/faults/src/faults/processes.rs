@@ -204,7 +204,7 @@ fn crash(nemesis: &mut Nemesis, nodes: &[usize]) -> Result<()> {
 }
 
 /// Returns the first of the nodes to write a file with `mark` in its path, the moment it does.
-fn await_new_file(nemesis: &Nemesis, nodes: &[usize], mark: &str) -> usize {
+pub(super) fn await_new_file(nemesis: &Nemesis, nodes: &[usize], mark: &str) -> usize {
     let marked = |node: usize| {
         disk::files(&nemesis.node(node).data).into_iter().filter(|file| file.to_string_lossy().contains(mark))
     };

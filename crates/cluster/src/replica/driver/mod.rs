@@ -2,12 +2,13 @@
 
 mod periodic_checks;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_catalog::{AdHocQuery, Build};
+use deltaflow_catalog::{AdHocQuery, Build, Edit};
 use deltaflow_dataflow::{Command, Opening, statistics_of};
+use deltaflow_ir::{Graph, ViewPlan};
 use deltaflow_log::flow_control::{BackpressureDecision, ViewBackpressure};
 use deltaflow_log::{LogReader, Position, Progress, Tick, Writer};
 use deltaflow_model::containment::contain;
@@ -24,10 +25,10 @@ use super::process::{Process, STATS_EVERY};
 use super::publisher::Publisher;
 use super::queries::{Queries, QueryRequest};
 use super::resources::LogVolume;
+use super::slice_proposer::SliceProposer;
 use super::stall::BackfillProgress;
 use super::superseded;
 use crate::Host;
-use crate::feed::ViewFeed;
 use crate::stats::SharedHealth;
 use crate::threads::blocking;
 
@@ -35,17 +36,14 @@ use crate::threads::blocking;
 const MAX_WAKE_GAP: Duration = Duration::from_secs(2);
 /// Limits the constants that are computed while a role's query is planned, since no tick is read meanwhile.
 const MAX_CONSTANT_BYTES: usize = 16 << 20;
+/// How often a query that waits for a sliced backfill is tried again. A backfill takes about this long at the least.
+const POSTPONE_FOR: Duration = Duration::from_millis(500);
 
 /// Work that the driver starts between two ticks.
 pub(super) enum DriverRequest {
     Query(QueryRequest),
-    /// Starts a checkpoint.
-    Checkpoint {
-        /// The views to leave out, if they are still backfilling.
-        optional: Vec<Arc<ViewFeed>>,
-        /// Gets the position in the log at which the checkpoint is taken, and the views that were left out.
-        answer: oneshot::Sender<(Position, Vec<ViewId>)>,
-    },
+    /// Starts a checkpoint, and answers with the position in the log at which it is taken.
+    Checkpoint(oneshot::Sender<Position>),
 }
 
 /// The event loop of a replica's first process.
@@ -65,6 +63,11 @@ pub(super) struct Driver {
     running: Duration,
     woke: Instant,
     queries: Queries,
+    /// The ad-hoc queries that wait for a sliced backfill, each with the value of `running` at which it is tried again.
+    postponed: VecDeque<(Duration, QueryRequest)>,
+    slice_proposer: SliceProposer,
+    /// The time of the last checkpoint that was begun or restored.
+    checkpointed_at: CommitTime,
     /// Each view's and query's complete time at the last periodic check, and the value of `running` when it last
     /// changed.
     positions: HashMap<ViewId, (Option<CommitTime>, Duration)>,
@@ -86,8 +89,11 @@ impl Driver {
         health: SharedHealth,
     ) -> Self {
         let Migration { graph, views, .. } = planner.everything();
-        Self {
+        let mut driver = Self {
             process,
+            postponed: VecDeque::new(),
+            slice_proposer: SliceProposer::new(writer.clone(), publisher.backfills.clone()),
+            checkpointed_at: position.time,
             publisher,
             backpressure: ViewBackpressure::new(position.time, position.next),
             log_volume: LogVolume::default(),
@@ -105,7 +111,9 @@ impl Driver {
             host,
             writer,
             health,
-        }
+        };
+        driver.note_backfilling_views();
+        driver
     }
 
     /// Runs until the replica fails or its build is superseded. It publishes the last completed tick in `done`.
@@ -129,7 +137,12 @@ impl Driver {
             } else {
                 progress.stand_by();
             }
-            let takes_requests = self.position.time >= requests_from && !self.lookahead.is_leaving_out();
+            // A checkpoint closes its time to the nodes that await slices, and a query might need one of those.
+            let is_closed = self.checkpointed_at == self.position.time && self.planner.has_backfills();
+            let takes_requests = self.position.time >= requests_from && !self.lookahead.is_leaving_out() && !is_closed;
+            if let Some((_, query)) = self.postponed.pop_front_if(|(due, _)| takes_requests && *due <= self.running) {
+                self.begin_query(query).await;
+            }
             tokio::select! {
                 error = self.process.failed() => return error,
                 tick = reader.next(), if decision.has_room => match tick {
@@ -140,11 +153,12 @@ impl Driver {
                 Some(request) = requests.recv(), if takes_requests => match request {
                     DriverRequest::Query(query) => self.begin_query(query).await,
                     // The request was left over from before the replica was superseded.
-                    DriverRequest::Checkpoint { answer, .. } if answer.is_closed() => {}
-                    DriverRequest::Checkpoint { optional, answer } => drop(answer.send(self.begin_checkpoint(&optional))),
+                    DriverRequest::Checkpoint(answer) if answer.is_closed() => {}
+                    DriverRequest::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
+                Ok(()) = self.slice_proposer.status.changed() => self.slice_proposer.propose(&self.position.catalog, &self.host),
                 Ok(()) = views_moved.changed() => {}
                 _ = periodic_checks.tick() => self.run_periodic_checks(decision.done),
             }
@@ -169,12 +183,24 @@ impl Driver {
         let weight = batches.iter().map(|(.., rows)| rows.weight()).sum();
         self.backpressure.note_sent(self.running, position.time, position.next, weight);
         self.log_volume.note_tick(position.time, batches.iter().map(|(.., rows)| rows.value_bytes()).sum());
+        let pool = self.host.pool();
+        // Slices that were proposed in an earlier build say nothing of how far this one has got.
+        let slices =
+            change.iter().flat_map(|change| change.slices(pool)).filter(|_| position.catalog.build(pool) == self.build);
+        let slices = Vec::from_iter(slices.copied());
+        let change = change.filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. }]));
+        if position.catalog.version() != self.position.catalog.version() {
+            self.slice_proposer.note_new_version(position.time);
+        }
         if change.is_some() {
             // The list must change before the tick is sent, or a dropped view might become complete at the very time at
             // which another of the same name begins.
             self.publisher.list(position.time, &position.catalog);
         }
         self.process.send(Command::Tick { time: position.time, batches });
+        if !slices.is_empty() {
+            self.process.send(Command::Backfill(slices));
+        }
         self.position = position;
         if change.is_none() {
             return self.publisher.feed.list(self.position.time, None);
@@ -188,6 +214,7 @@ impl Driver {
         self.lookahead = lookahead;
         self.process.send(Command::Hold { held, opening: Opening::Content });
         self.migrate(migration);
+        self.note_backfilling_views();
     }
 
     fn migrate(&mut self, migration: Migration) {
@@ -197,12 +224,20 @@ impl Driver {
             self.publisher.refuse(*view, Error::new(Code::Cancelled, reason));
         }
         self.footprints.extend(Footprint::of(&migration.views, &migration.graph, self.host.place));
-        let commands = self.publisher.migrate(migration, |_| Opening::Content);
+        let commands = self.publisher.migrate(migration, Opening::Content);
         commands.into_iter().for_each(|command| self.process.send(command));
     }
 
     /// Plans an ad-hoc query. With one shard it is installed at once, and with several it is proposed to the log.
-    async fn begin_query(&mut self, QueryRequest { relation, max_bytes, answer, abandoned }: QueryRequest) {
+    /// A query that needs what a sliced backfill has yet to compute is postponed.
+    async fn begin_query(&mut self, request: QueryRequest) {
+        if request.answer.is_closed() {
+            return;
+        } else if request.relation.views().any(|view| self.planner.is_backfilling(view)) {
+            return self.postponed.push_back((self.running + POSTPONE_FOR, request));
+        }
+        let relation = request.relation.clone();
+        let max_bytes = request.max_bytes;
         let planner = self.planner.clone();
         let now = self.host.place.is_whole().then_some(self.position.time);
         let room_bytes = max_bytes.map_or(usize::MAX, |_| MAX_CONSTANT_BYTES);
@@ -220,8 +255,12 @@ impl Driver {
         };
         let (graph, plan) = match blocking(plan).await {
             Ok(planned) => planned,
-            Err(error) => return drop(answer.send(Err(error))),
+            Err(error) => return drop(request.answer.send(Err(error))),
         };
+        if self.needs_unfilled_node(&graph, &plan) {
+            return self.postponed.push_back((self.running + POSTPONE_FOR, request));
+        }
+        let QueryRequest { answer, abandoned, .. } = request;
         let asked_at = self.position.time;
         let proposal =
             now.is_none().then(|| AdHocQuery { graph: graph.clone(), plan: plan.clone(), max_bytes, asked_at });
@@ -232,12 +271,30 @@ impl Driver {
         }
     }
 
-    fn begin_checkpoint(&mut self, optional: &[Arc<ViewFeed>]) -> (Position, Vec<ViewId>) {
-        let withheld = optional.iter().filter(|view| view.withhold_before(self.position.time));
-        let left_out = Vec::from_iter(withheld.map(|view| view.id()));
-        let views = self.planner.views().filter(|view| !left_out.contains(view)).collect();
-        self.process.send(Command::Checkpoint { views });
-        (self.position.clone(), left_out)
+    fn begin_checkpoint(&mut self) -> Position {
+        self.process.send(Command::Checkpoint { views: self.planner.views().collect() });
+        self.checkpointed_at = self.position.time;
+        self.position.clone()
+    }
+
+    /// Whether a query with this `plan` would have to wait for a node that is being backfilled in slices. To install it
+    /// would give that node all its remaining rows at once, and checkpoints would wait for them.
+    fn needs_unfilled_node(&self, graph: &Graph, plan: &ViewPlan) -> bool {
+        if !self.planner.has_backfills() {
+            return false;
+        }
+        let (_, footprint) = Footprint::of(&[(ViewId(0), plan.clone())], graph, self.host.place).remove(0);
+        let status = self.slice_proposer.status.borrow();
+        footprint.nodes.iter().any(|node| status.unfilled.contains_key(node))
+    }
+
+    /// Records the footprints of the views that have begun to backfill in slices.
+    fn note_backfilling_views(&mut self) {
+        let Migration { graph, mut views, .. } = self.planner.backfilling();
+        views.retain(|(view, _)| !self.footprints.contains_key(view));
+        if !views.is_empty() {
+            self.footprints.extend(Footprint::of(&views, &graph, self.host.place));
+        }
     }
 
     /// Stops an ad-hoc query, and gives its caller the `reason` if the caller is still waiting.

@@ -85,7 +85,8 @@ impl Driver {
             // For a view that another shard owns, the progress of this replica's messages for it stands in for its
             // complete time.
             let sent_before = sent_by_view.get(&id).copied().unwrap_or(all_sent_before);
-            let elsewhere = (!self.host.place.is_owner_of(id)).then_some(sent_before);
+            let elsewhere =
+                (!self.host.place.is_owner_of(id) && !self.planner.is_backfilling(id)).then_some(sent_before);
             let complete = views.get(&id).map_or(elsewhere, |view| view.complete());
             let before = self.positions.get(&id).copied();
             (id, before.filter(|&(then, _)| then == complete).unwrap_or((complete, self.running)))
@@ -122,9 +123,12 @@ impl Driver {
     /// The views that are so far behind their tables that there is no more room for their input. While the tables lag
     /// as well, the whole replica is stuck, and no view is blamed for that.
     fn lag_troubles(&mut self, usages: &[Usage]) -> Vec<(ViewId, Trouble)> {
-        // A view that is withheld from its readers counts too, or it could lag for ever.
         let listed = self.publisher.feed.listing().views;
-        let views = Vec::from_iter(listed.values().filter_map(|view| Some((view.id(), view.computed()?))));
+        let mut views = Vec::from_iter(listed.values().filter_map(|view| Some((view.id(), view.complete()?))));
+        // A view that is being backfilled counts too, since checkpoints wait for its nodes.
+        let status = self.slice_proposer.status.borrow();
+        let backfilling = status.views.iter().map(|(&view, backfill)| (view, backfill.frontier));
+        views.extend(backfilling.filter(|&(view, _)| self.planner.is_backfilling(view)));
         let applied = self.publisher.exchange.applied_elsewhere().min(*self.publisher.applied.borrow());
         self.log_volume.forget_before(views.iter().map(|&(_, computed)| computed).fold(applied, CommitTime::min));
         let trouble = |(view, computed): (ViewId, CommitTime)| {
