@@ -29,6 +29,10 @@ impl PhysicalOperator for DistinctOperator {
     fn preparation(&self) -> Preparation {
         self.0.preparation()
     }
+
+    fn combination(&self) -> Option<Preparation> {
+        self.0.combination()
+    }
 }
 
 /// The output rows that some rows of the state stand for.

@@ -79,6 +79,11 @@ pub(crate) trait PhysicalOperator {
         Box::new(|rows| rows)
     }
 
+    /// A transformation that makes fewer prepared rows of many, with the same effect on the operator, if there is one.
+    fn combination(&self) -> Option<Preparation> {
+        None
+    }
+
     /// For an operator that sends its rows to another thread, the earliest time for which there is no room there.
     fn full_from(&self) -> CommitTime {
         CommitTime::END

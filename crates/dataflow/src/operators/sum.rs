@@ -57,6 +57,17 @@ impl PhysicalOperator for SumOperator {
             partial_sums.filter(|row| partial_sums.diffs()[row] != 0)
         })
     }
+
+    fn combination(&self) -> Option<Preparation> {
+        let keys = self.0.format().key.len();
+        Some(Box::new(move |partial_sums| {
+            let (firsts, groups) = partial_sums.group(0..keys);
+            let sum = |column| add_up([(column, partial_sums.diffs(), &groups)], firsts.len());
+            let sums = partial_sums.columns()[keys..].iter().map(sum).collect();
+            let combined = totals(partial_sums.project(0..keys).gather_columns(&firsts), sums);
+            combined.filter(|row| combined.diffs()[row] != 0)
+        }))
+    }
 }
 
 impl SumOperator {

@@ -242,7 +242,7 @@ impl Worker {
             };
             self.announce(CollectorEvent::SinkAdded(id));
             let sink =
-                WorkerSink::launch(&mut self.scheduler, id, vec![Inlet::new(0, rows, None)], meter, &self.events);
+                WorkerSink::launch(&mut self.scheduler, id, vec![Inlet::new(0, rows, None)], None, meter, &self.events);
             self.sinks.insert(id, sink);
         }
         &self.sinks[&id]

@@ -2,6 +2,7 @@
 //!
 //! Invariant: every worker gets the same commands in the same order, and so builds the same dataflows.
 
+mod combiner;
 mod failures;
 mod indexes;
 mod install;

@@ -28,7 +28,7 @@ impl Worker {
         let inlets = inputs.into_iter().map(|rows| Inlet::new(0, rows, Some(operator.preparation()))).collect();
         self.announce(CollectorEvent::SinkAdded(id));
         self.announce(CollectorEvent::Exporting { node, route, round, first: opening.first_time(self.now) });
-        let sink = WorkerSink::launch(&mut self.scheduler, id, inlets, meter, &self.events);
+        let sink = WorkerSink::launch(&mut self.scheduler, id, inlets, operator.combination(), meter, &self.events);
         self.sinks.insert(id, sink);
     }
 

@@ -8,8 +8,9 @@ use std::rc::Rc;
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
 use foldhash::HashMap;
 
+use super::combiner::Combiner;
 use crate::collector::{CollectorEvent, Purpose, SinkId};
-use crate::operators::{Intake, PhysicalOperator, Pieces};
+use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 use crate::wiring::{Credit, Harness, Inlet, Meter, Running, Scheduler};
 
 /// A running sink, which serves all the views that select from one node.
@@ -30,6 +31,8 @@ struct SinkOperator {
     id: SinkId,
     instances: Rc<RefCell<WantedInstances>>,
     events: Rc<RefCell<SinkOutbox>>,
+    /// Adds up partial sums before they are exported.
+    combiner: Option<Combiner>,
 }
 
 /// What one worker has yet to send to the collector, and how much more it may.
@@ -69,11 +72,17 @@ impl WorkerSink {
         scheduler: &mut Scheduler,
         id: SinkId,
         inlets: Vec<Inlet>,
+        combination: Option<Preparation>,
         meter: Rc<Meter>,
         events: &Rc<RefCell<SinkOutbox>>,
     ) -> Self {
         let instances = Rc::default();
-        let forward = SinkOperator { id, instances: Rc::clone(&instances), events: Rc::clone(events) };
+        let forward = SinkOperator {
+            id,
+            instances: Rc::clone(&instances),
+            events: Rc::clone(events),
+            combiner: combination.map(Combiner::new),
+        };
         let harness = Harness::on_behalf(Box::new(forward), inlets, meter);
         Self { instances, running: scheduler.launch(harness) }
     }
@@ -101,12 +110,19 @@ impl WorkerSink {
 
 impl PhysicalOperator for SinkOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let wanted = changes.into_iter().flatten().filter_map(|rows| self.wanted(rows));
-        wanted.for_each(|rows| self.events.borrow_mut().push(CollectorEvent::Rows { sink: self.id, time, rows }));
+        for rows in changes.into_iter().flatten() {
+            let Some(rows) = self.wanted(rows) else { continue };
+            match &mut self.combiner {
+                Some(combiner) => combiner.add(time, rows).into_iter().for_each(|(time, rows)| self.send(time, rows)),
+                None => self.send(time, rows),
+            }
+        }
         Box::new(std::iter::empty())
     }
 
     fn advance_to(&mut self, frontier: CommitTime) {
+        let combined = self.combiner.as_mut().map(|combiner| combiner.take_before(frontier));
+        combined.into_iter().flatten().for_each(|(time, rows)| self.send(time, rows));
         let events = &mut *self.events.borrow_mut();
         events.push(CollectorEvent::Advanced { sink: self.id, worker: events.worker, frontier });
     }
@@ -123,6 +139,10 @@ impl PhysicalOperator for SinkOperator {
 }
 
 impl SinkOperator {
+    fn send(&self, time: CommitTime, rows: Chunk) {
+        self.events.borrow_mut().push(CollectorEvent::Rows { sink: self.id, time, rows });
+    }
+
     fn wanted(&self, rows: Chunk) -> Option<Chunk> {
         match &self.instances.borrow().views_by_hash {
             _ if self.id.purpose == Purpose::Export => Some(rows).filter(|rows| !rows.is_empty()),
