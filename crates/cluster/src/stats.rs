@@ -78,6 +78,10 @@ pub(crate) struct HealthReadings {
     pub(crate) current_as_of: Option<Instant>,
     /// The replica's condition at the driver's last periodic check. Read it through [`Self::condition`].
     pub(crate) condition: Condition,
+    /// Whether any view was being backfilled in slices at the driver's last periodic check.
+    pub(crate) has_backfills: bool,
+    /// Whether another replica of the shard [needs rest](Condition::needs_rest).
+    pub(crate) other_needs_rest: bool,
     /// Whether another replica serves a view that this one has trouble with.
     pub(crate) is_degraded: bool,
     /// Whether only stragglers were behind at the last review of troubles, so that `is_degraded` accounts for them all.

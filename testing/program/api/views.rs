@@ -162,3 +162,19 @@ async fn a_subscriber_that_does_not_read_holds_up_nobody() {
         assert_eq!(keen.changes_through(stamp).await.as_array().unwrap().len(), 1);
     }
 }
+
+#[tokio::test]
+async fn a_view_on_a_large_table_begins_when_its_backfill_ends_and_is_replaced_without_a_gap() {
+    let engine = Engine::with("CREATE TABLE t (id int PRIMARY KEY)").await;
+    let small = engine.sql("CREATE MATERIALIZED VIEW small AS SELECT count(*) FROM t").await.time();
+    engine.get(&format!("/v1/views/small?as_of={small}")).await.expect(200);
+    engine.sql("INSERT INTO t SELECT generate_series(1, 120000)").await.expect(200);
+    assert_eq!(engine.rows("TABLE small").await, json!([[120_000]]));
+
+    let created = engine.sql("CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE 7 / id > 2").await.time();
+    assert_eq!(engine.rows("SELECT sum(id) FROM v").await, json!([[3]]));
+    engine.get(&format!("/v1/views/v?as_of={created}")).await.fails(410, "history_gone");
+
+    let replaced = engine.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT max(id) AS id FROM t").await.time();
+    assert_eq!(engine.get(&format!("/v1/views/v?as_of={replaced}")).await.expect(200)["rows"], json!([[120_000]]));
+}

@@ -14,7 +14,8 @@ use super::trouble::{Condition, SuspensionPolicy};
 use crate::Host;
 use crate::stats::SharedHealth;
 
-/// Half the interval of the driver's periodic checks. The other replicas are asked only while this one has trouble.
+/// Half the interval of the driver's periodic checks. The other replicas are asked only while this one has trouble
+/// or a backfill.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 /// Asks the shard's other replicas for their conditions. Those that do not answer soon are left out.
@@ -33,11 +34,14 @@ pub(super) async fn keep_reviewing(
     loop {
         tokio::time::sleep(REVIEW_EVERY).await;
         let is_troubled = !health.lock().condition.troubles.is_empty();
+        let has_backfills = health.lock().has_backfills;
         let others = match others {
-            Some(ask) if is_troubled => Some(ask().await),
+            Some(ask) if is_troubled || has_backfills => Some(ask().await),
             Some(_) => Some(Vec::new()),
             None => None,
         };
+        health.lock().other_needs_rest = others.iter().flatten().any(|other| other.needs_rest);
+        let others = others.map(|others| if is_troubled { others } else { Vec::new() });
         let mut own = if is_troubled { health.lock().condition() } else { Condition::default() };
         // A replica that is replaying meets again the failures of views that the log has since suspended or dropped.
         let catalog = writer.latest().catalog;

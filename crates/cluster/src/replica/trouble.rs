@@ -26,6 +26,8 @@ pub(crate) struct Condition {
     pub(crate) troubles: BTreeMap<ViewId, Trouble>,
     /// Whether at least half of the views that have begun are fresh, and all the others are among the `troubles`.
     pub(crate) has_only_stragglers: bool,
+    /// Whether the replica is falling behind, with its views or with a backfill, so that slices should come less often.
+    pub(crate) needs_rest: bool,
 }
 
 /// What is wrong with one view on one replica.

@@ -6,6 +6,7 @@ const VIEW: ViewId = ViewId(1);
 fn healthy() -> Condition {
     Condition {
         has_only_stragglers: false,
+        needs_rest: false,
         is_current: true,
         fresh: [VIEW, ViewId(2)].into(),
         troubles: BTreeMap::new(),

@@ -199,6 +199,7 @@ impl Driver {
         }
         self.process.send(Command::Tick { time: position.time, batches });
         if !slices.is_empty() {
+            self.slice_proposer.note_slices(position.time, &slices, &self.host);
             self.process.send(Command::Backfill(slices));
         }
         self.position = position;

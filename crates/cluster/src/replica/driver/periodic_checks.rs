@@ -42,7 +42,13 @@ impl Driver {
         }
         let fresh = self.lags().filter(|&(_, lag)| lag < CAUGHT_UP_WITHIN).map(|(view, _)| view).collect();
         let has_only_stragglers = has_only_stragglers(&Vec::from_iter(self.lags().map(|(_, lag)| lag)));
-        let condition = &mut self.health.lock().condition;
+        let has_backfills = self.planner.has_backfills();
+        let needs_rest = has_backfills && self.slice_proposer.needs_rest(done, self.writer.latest().time);
+        let mut health = self.health.lock();
+        health.has_backfills = has_backfills;
+        self.slice_proposer.should_rest = needs_rest || health.other_needs_rest;
+        let condition = &mut health.condition;
+        condition.needs_rest = needs_rest;
         condition.has_only_stragglers = has_only_stragglers;
         condition.fresh = fresh;
         condition.troubles = troubles;
