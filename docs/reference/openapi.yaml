@@ -79,6 +79,14 @@ paths:
           in: query
           description: Whether a malformed row fails the batch, or is refused alone.
           schema: { enum: [fail, skip], default: fail }
+        - name: extra_columns
+          in: query
+          description: Whether a column that the table lacks is an error.
+          schema: { enum: [fail, ignore], default: fail }
+        - name: "null"
+          in: query
+          description: In CSV, the text that stands for a null when it is not quoted, as an empty field does.
+          schema: { type: string }
         - { name: Deltaflow-Producer, in: header, schema: { type: string, maxLength: 256 } }
         - { name: Deltaflow-Sequence, in: header, schema: { type: integer, format: int64 } }
       requestBody:

@@ -127,6 +127,7 @@ impl Catalog {
         self.remove_item(old.id.0);
         Arc::make_mut(&mut self.items).insert(new.id.0, Item::Table(new.clone()));
         Arc::make_mut(&mut self.ids).insert(name.into(), new.id.0);
+        self.move_indexes(old.id.0, new.id.0);
         self.redirect_readers(old.id, &new);
         Ok(())
     }

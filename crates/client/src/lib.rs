@@ -66,6 +66,7 @@ pub struct AnswerColumn {
 struct CatalogEntry {
     id: u64,
     name: String,
+    columns: Vec<AnswerColumn>,
 }
 
 /// The body of an error response.

@@ -22,7 +22,7 @@ enum CommandLine {
     Serve(serve::ServeOptions),
     /// Shows the engine at work on a parcel carrier's 600 views.
     Demo(demo::DemoOptions),
-    /// Sends a CSV, NDJSON or Parquet file to a table. If it is stopped, run it again: no row is loaded twice.
+    /// Sends CSV, NDJSON or Parquet files to a table. If it is stopped, run it again: no row is loaded twice.
     Load(load::LoadOptions),
     /// Shows a view as a live table.
     Watch(watch::WatchOptions),

@@ -1,14 +1,16 @@
 //! `deltaflow load`, `watch` and `verify`, run as a user runs them.
 
 use std::fs;
+use std::io::Write;
 use std::process::Stdio;
 use std::sync::Arc;
 
-use arrow_array::{Int64Array, RecordBatch};
+use arrow_array::{Int64Array, RecordBatch, StructArray};
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
+use serde_json::json;
 use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
 use crate::client::Engine;
@@ -87,6 +89,84 @@ async fn a_table_that_is_made_again_is_loaded_again() {
 }
 
 #[tokio::test]
+async fn a_folder_of_foreign_files_loads_once_and_then_only_its_new_files() {
+    let engine = Engine::with(SCHEMA).await;
+    let folder = TempDir::new().unwrap();
+    let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    gzip.write_all(b"truck,n,note\nx,1,N/A &\ny,N/A &,\"N/A &\"\n").unwrap();
+    let nested = StructArray::try_from(vec![("inner", Arc::new(Int64Array::from(vec![0])) as _)]).unwrap();
+    let columns = [("truck", Arc::new(nested) as _), ("n", Arc::new(Int64Array::from(vec![3])) as _)];
+    let files = [
+        ("a.csv.gz", gzip.finish().unwrap()),
+        ("day=2/b.zst", zstd::encode_all(&br#"{"n": 2, "truck": {}}"#[..], 1).unwrap()),
+        (
+            "day=2/c.parquet.zst",
+            zstd::encode_all(&parquet(&RecordBatch::try_from_iter(columns).unwrap())[..], 1).unwrap(),
+        ),
+        ("day=2/_SUCCESS", b"not data".into()),
+    ];
+    fs::create_dir(folder.path().join("day=2")).unwrap();
+    files.iter().for_each(|(name, content)| fs::write(folder.path().join(name), content).unwrap());
+    let load_folder = async |flags: &[&str]| {
+        let output = deltaflow(&engine, &["load", "t", "."]).args(flags).current_dir(&folder).output().await.unwrap();
+        String::from_utf8([output.stderr, output.stdout].concat()).unwrap()
+    };
+    let report = load_folder(&[]).await;
+    assert!(report.contains("in ./a.csv.gz") && report.contains("has no column \"truck\""), "{report}");
+
+    let flags = ["--ignore-extra-columns", "--null", "N/A &"];
+    let report = load_folder(&flags).await;
+    assert!(report.ends_with("\n4 rows loaded, 0 loaded before, 0 refused\n"), "{report}");
+    fs::write(folder.path().join("d.csv"), "n\n4\n").unwrap();
+    let report = load_folder(&flags).await;
+    assert!(report.ends_with("\n1 rows loaded, 4 loaded before, 0 refused\n"), "{report}");
+    let rows = engine.rows("SELECT * FROM t ORDER BY n").await;
+    assert_eq!(rows, json!([[1, null], [2, null], [3, null], [4, null], [null, "N/A &"]]));
+
+    let report = load(&engine, "t.csv", "other\n1\n", &flags).await;
+    assert!(report.contains("names no column of \"t\""), "{report}");
+    let truncated = &files[0].1[..files[0].1.len() - 12];
+    assert!(load(&engine, "t.csv.gz", truncated, &flags).await.contains("cannot be read"));
+}
+
+#[tokio::test]
+async fn a_suggested_table_takes_the_standard_input_that_it_was_made_from() {
+    let engine = Engine::with(SCHEMA).await;
+    let csv = "id,Code,share,huge,day,at,zoned,is_open,order,empty\n\
+        1,007,1,1,2027-01-01,2027-01-01,2027-01-01 12:00:00+02,true,2027-02-30,\n\
+        -2,8,NA,1e3,NA,2027-01-01T12:00:00.5,2027-01-01T12:00:00Z,FALSE,\"a,b\",NA\n3,9,2.50,NA,,,,,1,\n";
+    let ndjson = r#"{"z": 1, "a": "1", "mixed": 1, "at": "2027-01-01"}
+        {"z": 1.5, "a": "2027-01-01", "mixed": "x", "at": null, "more": [1]}"#;
+    let rows = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![7])) as _)]).unwrap();
+    let cases = [
+        ("csv", csv.into(), "bigint,text,numeric,double precision,date,timestamp,timestamptz,boolean,text,text"),
+        ("ndjson", ndjson.into(), "numeric,text,jsonb,date,jsonb"),
+        ("parquet", parquet(&rows), "bigint"),
+    ];
+    for (format, content, types) in cases {
+        let load_stdin = async |flags: &[&str]| {
+            let mut command = deltaflow(&engine, &["load", format, "-", "--format", format, "--null", "NA"]);
+            let mut child = command.args(flags).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            child.stdin.take().unwrap().write_all(&content).await.unwrap();
+            let output = child.wait_with_output().await.unwrap();
+            assert!(output.status.success(), "{format}: {output:?}");
+            String::from_utf8(output.stdout).unwrap()
+        };
+        let statement = load_stdin(&["--suggest-table"]).await;
+        let suggested = statement.lines().filter_map(|line| Some(line.strip_prefix("    ")?.split_once("\" ")?.1));
+        assert_eq!(suggested.collect::<String>(), types);
+        engine.sql(&statement).await.expect(200);
+        assert!(load_stdin(&[]).await.ends_with(" rows loaded, 0 loaded before, 0 refused\n"));
+    }
+}
+
+fn parquet(rows: &RecordBatch) -> Vec<u8> {
+    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
+    writer.write(rows).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test]
 async fn a_watched_view_is_drawn_again_when_a_parquet_file_is_loaded() {
     let engine = Engine::with(SCHEMA).await;
     let mut watch = deltaflow(&engine, &["watch", "totals"]).stdout(Stdio::piped()).spawn().unwrap();
@@ -97,9 +177,7 @@ async fn a_watched_view_is_drawn_again_when_a_parquet_file_is_loaded() {
     assert_eq!(table().await, ["rows  kinds", "   0      0", ""]);
 
     let rows = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![7, 7, 8])) as _)]).unwrap();
-    let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
-    writer.write(&rows).unwrap();
-    load(&engine, "t.parquet", writer.into_inner().unwrap(), &[]).await;
+    load(&engine, "t.parquet", parquet(&rows), &[]).await;
     assert_eq!(table().await, ["rows  kinds", "   3      2", ""]);
 }
 

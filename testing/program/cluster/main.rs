@@ -22,8 +22,9 @@ use std::fs;
 
 use rustix::process::Signal;
 
+use self::engine::Engine;
 use self::load::Load;
-use self::rig::{Cluster, deltaflow};
+use self::rig::{Cluster, Ports, deltaflow};
 use self::servers::Server;
 
 /// Kills, pauses, empties and rolls back each node in turn. Input must be accepted and counted while it is out.
@@ -163,6 +164,33 @@ async fn a_bucket_can_stand_in_for_the_stores() {
     cluster.run("up", &[]).await;
     load.carries_on().await;
     load.finish().await;
+}
+
+#[tokio::test]
+async fn files_are_loaded_from_a_bucket() {
+    let s3 = Server::s3("lake").await;
+    let ports = Ports::reserve();
+    let Engine { sql, .. } = &Engine::start(ports.first, String::new(), &[]);
+    sql.run("CREATE TABLE t (n int, note text)").await;
+    // The first file takes more than one request to fetch.
+    let long = String::from_iter((0..100_000).map(|n| format!("{n},{}\n", "x".repeat(100))));
+    let files =
+        [("scans/a.csv", &*long), ("scans/b.csv", "-1,\n"), ("scans/_SUCCESS", "-2,\n"), ("scans-old.csv", "-3,\n")];
+    fs::create_dir(s3.folder.path().join("lake/scans")).unwrap();
+    for (key, rows) in files {
+        fs::write(s3.folder.path().join("lake").join(key), format!("n,note\n{rows}")).unwrap();
+    }
+    for (url, count) in
+        [("s3://lake/scans", Some(100_001)), ("s3://lake/scans-old.csv", Some(100_002)), ("s3://lake/none", None)]
+    {
+        let mut command = deltaflow();
+        command.args(["load", "t", url, "--http", &sql.0.addresses()[0]]).envs(s3.aws_variables());
+        let output = command.output().await.unwrap();
+        assert_eq!(output.status.success(), count.is_some(), "{output:?}");
+        if let Some(count) = count {
+            assert_eq!(sql.rows("SELECT count(*) FROM t").await[0][0], count);
+        }
+    }
 }
 
 #[tokio::test]

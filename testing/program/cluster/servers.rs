@@ -14,7 +14,8 @@ const SECRET_KEY: &str = "not-a-secret";
 
 pub(crate) struct Server {
     _process: Child,
-    _folder: TempDir,
+    /// For S3, this has a folder for each bucket, and a file for each object.
+    pub(crate) folder: TempDir,
     ports: Ports,
 }
 
@@ -63,7 +64,7 @@ impl Server {
             assert_eq!(process.try_wait().unwrap(), None, "{command:?} exited");
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
-        Self { _process: process, _folder: folder, ports }
+        Self { _process: process, folder, ports }
     }
 }
 

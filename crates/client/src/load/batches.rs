@@ -4,17 +4,22 @@
 //! earlier batch.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::path::Path;
+use std::io::BufRead;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use clap::ValueEnum;
 use csv_core::ReadRecordResult;
+use itertools::Itertools;
+use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
+use super::inputs::{InputProgress, LoadInput, OpenInput};
 use crate::arrow_stream;
 use crate::producer::ARROW;
+
+pub(super) const CSV: &str = "text/csv";
+pub(super) const NDJSON: &str = "application/x-ndjson";
 
 /// The most rows in a batch. This is well within a gateway's limit, unless Parquet rows are over 3 kB each.
 const MAX_BATCH_ROWS: usize = 20_000;
@@ -37,28 +42,39 @@ pub(super) struct FileBatch {
     pub progress: f64,
 }
 
-type Batches = Box<dyn Iterator<Item = Result<FileBatch>>>;
+pub(super) type Batches = Box<dyn Iterator<Item = Result<FileBatch>> + Send>;
 
 /// A CSV or NDJSON file. Its text is sent unchanged, so that only the engine interprets the values.
 struct TextFile {
-    file: BufReader<File>,
+    file: Box<dyn BufRead + Send>,
     /// The CSV parser that the engine uses, so that both agree on where rows end. It is `None` for NDJSON.
     csv: Option<csv_core::Reader>,
     header: Vec<u8>,
-    bytes_read: usize,
-    length_bytes: u64,
+    progress: InputProgress,
 }
 
-pub(super) fn read(path: &Path, format: Option<FileFormat>) -> Result<Batches> {
-    let by_extension = || FileFormat::from_str(path.extension()?.to_str()?, true).ok();
-    let format = format.or_else(by_extension).context("its extension doesn't say what it is, so give --format")?;
-    let file = File::open(path)?;
+/// Opens `input` as a sequence of batches. Of a Parquet file only the `wanted` columns are read, if any are given.
+/// Opening and reading both block.
+pub(super) fn read(input: &LoadInput, format: Option<FileFormat>, wanted: &[String]) -> Result<Batches> {
+    let OpenInput { mut bytes, magic, file, progress } = input.open()?;
+    let by_extension = || FileFormat::from_str(&input.extension()?, true).ok();
+    let by_content = || match &magic[..] {
+        b"PAR1" => Some(FileFormat::Parquet),
+        [b'{', ..] => Some(FileFormat::Ndjson),
+        _ => None,
+    };
+    let format = format.or_else(by_extension).or_else(by_content);
+    let format = format.context("no extension says what it is, so give --format")?;
     if format == FileFormat::Parquet {
-        return parquet(file);
+        // Parquet's index is at its end, so a stream is first copied to a temporary file.
+        let mut seekable = file.as_ref().map_or_else(tempfile::tempfile, File::open)?;
+        if file.is_none() {
+            std::io::copy(&mut bytes, &mut seekable)?;
+        }
+        return parquet(seekable, wanted);
     }
-    let length_bytes = file.metadata()?.len();
     let csv = (format == FileFormat::Csv).then(csv_core::Reader::new);
-    let mut text = TextFile { file: BufReader::new(file), csv, header: Vec::new(), bytes_read: 0, length_bytes };
+    let mut text = TextFile { file: bytes, csv, header: Vec::new(), progress };
     if format == FileFormat::Csv {
         let mut header = Vec::new();
         text.read_row(&mut header)?;
@@ -67,8 +83,13 @@ pub(super) fn read(path: &Path, format: Option<FileFormat>) -> Result<Batches> {
     Ok(Box::new(std::iter::from_fn(move || text.read_batch().transpose())))
 }
 
-fn parquet(file: File) -> Result<Batches> {
+fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
     let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(MAX_BATCH_ROWS);
+    // The engine cannot read every type that Parquet has, even to ignore it. If no column is wanted, it says so.
+    let kept = Vec::from_iter(reader.schema().fields().iter().positions(|field| wanted.contains(field.name())));
+    let mask =
+        if kept.is_empty() { ProjectionMask::all() } else { ProjectionMask::roots(reader.parquet_schema(), kept) };
+    let reader = reader.with_projection(mask);
     let length_rows = reader.metadata().file_metadata().num_rows();
     let mut rows_read = 0;
     Ok(Box::new(reader.build()?.map(move |rows| {
@@ -86,20 +107,17 @@ impl TextFile {
         while rows < MAX_BATCH_ROWS && body.len() < ENOUGH_BYTES && self.read_row(&mut body)? {
             rows += 1;
         }
-        let content_type = if self.csv.is_some() { "text/csv" } else { "application/x-ndjson" };
-        let progress = self.bytes_read as f64 / self.length_bytes as f64;
+        let content_type = if self.csv.is_some() { CSV } else { NDJSON };
+        let progress = self.progress.fraction();
         Ok((rows > 0).then(|| FileBatch { body: body.into(), content_type, rows, progress }))
     }
 
     /// Appends the next row to `body`, with any blank lines before it. Returns `false` at the end of the file.
     fn read_row(&mut self, body: &mut Vec<u8>) -> Result<bool> {
-        let start = body.len();
-        let is_row = match &mut self.csv {
-            Some(parser) => read_record(parser, &mut self.file, body)?,
-            None => read_line(&mut self.file, body)?,
-        };
-        self.bytes_read += body.len() - start;
-        Ok(is_row)
+        match &mut self.csv {
+            Some(parser) => read_record(parser, &mut self.file, body),
+            None => read_line(&mut self.file, body),
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! `deltaflow load`: sends a file to a table, so that running it again carries on where it stopped.
+//! `deltaflow load`: sends files to a table, so that running it again carries on where it stopped.
 //!
 //! The command keeps no state. The producer's name is derived from the table and the file's first batch, and each
 //! batch's sequence number from its position in the file, so the engine recognises a batch that is sent again. A file
@@ -6,18 +6,23 @@
 //! file counts as a new one.
 
 mod batches;
+mod inputs;
+mod suggest;
 
+use std::fmt;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
 use anstream::println;
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use tokio::task::{block_in_place, spawn_blocking};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::batches::{FileBatch, FileFormat};
+use self::batches::{Batches, FileBatch, FileFormat};
+use self::inputs::LoadInput;
 use crate::producer::{Refused, UploadOutcome};
-use crate::{BatchProducer, BatchUpload, ConnectOptions};
+use crate::{ApiClient, BatchProducer, BatchUpload, ConnectOptions};
 
 const MAX_REFUSALS_SHOWN: u64 = 10;
 
@@ -29,12 +34,23 @@ const SECRET_DIGITS: usize = 48;
 pub struct LoadOptions {
     /// A table that exists.
     table: String,
-    /// The file to load. Its columns are matched with the table's by name.
+    /// A file, a folder of files, `s3://BUCKET/KEY` of either, or `-` for standard input. Files may be compressed with
+    /// gzip or zstd. Their columns are matched with the table's by name.
     file: PathBuf,
     /// The file's format. By default it is taken from the file's extension.
     #[arg(long)]
     format: Option<FileFormat>,
-    /// Leaves out malformed rows, in place of stopping at the first batch that has one. Refused rows are then no failure.
+    /// The text that stands for a null in CSV when it is not quoted, as an empty field does.
+    #[arg(long, value_name = "TEXT")]
+    null: Option<String>,
+    /// Ignores the file's columns that the table lacks.
+    #[arg(long)]
+    ignore_extra_columns: bool,
+    /// Loads nothing, and prints a CREATE TABLE that fits the first rows of the file.
+    #[arg(long)]
+    suggest_table: bool,
+    /// Leaves out malformed rows, in place of stopping at the first batch that has one. Refused rows are then no
+    /// failure.
     #[arg(long)]
     skip_bad_rows: bool,
     /// Loads the file even if it was loaded before. To carry on after an interruption, give the label that this prints.
@@ -44,7 +60,18 @@ pub struct LoadOptions {
     target: ConnectOptions,
 }
 
-/// Counts of the file's rows, by what happened to them.
+/// Sends the files of one command.
+struct Loader {
+    client: ApiClient,
+    table_id: u64,
+    /// The path and the query that batches are posted to.
+    path: String,
+    /// What comes before and after the hash in the name of a file's producer.
+    producer_affixes: [String; 2],
+    skip_bad_rows: bool,
+}
+
+/// Counts of rows, by what happened to them.
 #[derive(Default)]
 struct LoadTally {
     passed: u64,
@@ -54,73 +81,100 @@ struct LoadTally {
     unchecked: u64,
 }
 
-/// Loads the file. Fails if rows were refused without `--skip-bad-rows`, or if nothing was loaded.
-pub async fn run(LoadOptions { table, file, format, skip_bad_rows, again, target }: LoadOptions) -> Result<()> {
+/// Loads the files. Fails if rows were refused without `--skip-bad-rows`, or if nothing was loaded.
+pub async fn run(options: LoadOptions) -> Result<()> {
+    let LoadOptions { table, file, format, null, ignore_extra_columns, suggest_table, skip_bad_rows, again, target } =
+        options;
+    let inputs = inputs::list(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
+    if suggest_table {
+        let suggest = || suggest::create_table(&table, batches::read(&inputs[0], format, &[])?, null.as_deref());
+        println!("{}", block_in_place(suggest).with_context(|| format!("cannot read {}", inputs[0]))?);
+        return Ok(());
+    }
+
     let client = target.connect().await?;
-    let id = client.definition(&table).await?.id;
-    let mut batches =
-        batches::read(&file, format).with_context(|| format!("cannot read {}", file.display()))?.peekable();
-    let beginning = batches.peek().and_then(|first| first.as_ref().ok()).map_or(&[][..], |first| &first.body);
+    let definition = client.definition(&table).await?;
+    let wanted = Vec::from_iter(definition.columns.into_iter().map(|it| it.name).filter(|_| ignore_extra_columns));
+    let mut url = reqwest::Url::parse("http://gateway/v1/tables")?;
+    url.path_segments_mut().expect("an HTTP URL has a path").extend([&*table, "rows"]);
+    let query = [
+        skip_bad_rows.then_some(("on_error", "skip")),
+        ignore_extra_columns.then_some(("extra_columns", "ignore")),
+        null.as_deref().map(|null| ("null", null)),
+    ];
+    url.query_pairs_mut().extend_pairs(query.into_iter().flatten());
+    let path = format!("{}?{}", url.path(), url.query().unwrap_or_default());
     // A role's token may use only producers that begin with its own name.
     let owner = client.token().and_then(|token| token.split_once('~')).filter(|(_, it)| it.len() == SECRET_DIGITS);
     let owner = owner.map(|(name, _)| format!("{name}/")).unwrap_or_default();
     let label = again.map_or(String::new(), |label| format!("-{}", label.unwrap_or_else(new_label)));
-    let mut producer =
-        BatchProducer::new(client, format!("{owner}load-{:016x}{label}", xxh3_64_with_seed(beginning, id)));
+    let loader = Loader { client, table_id: definition.id, path, producer_affixes: [owner, label], skip_bad_rows };
 
-    let path = format!("/v1/tables/{table}/rows");
-    let mut tally = LoadTally::default();
-    let path = if skip_bad_rows { path + "?on_error=skip" } else { path };
-    let bar =
-        ProgressBar::new(1000).with_style(ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?);
-    for batch in batches {
-        let FileBatch { body, content_type, rows, progress } = batch?;
-        let outcome = producer.offer(&BatchUpload { path: path.clone(), content_type, body }).await;
-        let refused = match outcome.with_context(|| format!("sending the batch from row {}", tally.passed + 1))? {
-            UploadOutcome::Applied(receipt) => {
-                tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
-                receipt.refused
-            }
-            UploadOutcome::AppliedLongAgo => {
-                tally.unchecked += rows as u64;
-                Vec::new()
-            }
-            UploadOutcome::Refused(problem) if problem.code == "bad_row" && !skip_bad_rows => {
-                bar.suspend(|| tally.note(&problem.rows));
-                bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
-            }
-            UploadOutcome::Conflict => bail!(
-                "{}, but what follows is not as it was when it was loaded. Put new rows in a file of their own",
-                tally.so_far()
-            ),
-            UploadOutcome::Refused(problem) => problem.rows,
-        };
-        bar.suspend(|| tally.note(&refused));
-        tally.passed += rows as u64;
-        bar.set_message(format!("{} rows", HumanCount(tally.passed)));
-        bar.set_position((1000.0 * progress) as u64);
+    let mut total = LoadTally::default();
+    for input in &inputs {
+        let batches = block_in_place(|| batches::read(input, format, &wanted));
+        let tally = loader.send(input, batches.with_context(|| format!("cannot read {input}"))?).await;
+        if inputs.len() == 1 {
+            total = tally?;
+        } else {
+            let tally = tally.with_context(|| format!("in {input}"))?;
+            println!("{input}: {tally}");
+            total.passed += tally.passed;
+            total.loaded += tally.loaded;
+            total.refused += tally.refused;
+            total.unchecked += tally.unchecked;
+        }
     }
-    bar.finish_and_clear();
-    let [loaded, before, refused] =
-        [tally.loaded, tally.passed - tally.loaded - tally.refused, tally.refused].map(HumanCount);
-    println!("{loaded} rows loaded, {before} loaded before, {refused} refused");
-    if tally.unchecked > 0 {
-        println!(
-            "The first {} were passed over unchecked. Any edits to them are not loaded.",
-            HumanCount(tally.unchecked)
-        );
+    total.conclude(skip_bad_rows)
+}
+
+impl Loader {
+    /// Sends the batches of one file.
+    async fn send(&self, input: &LoadInput, batches: Batches) -> Result<LoadTally> {
+        let read_next = |mut batches: Batches| spawn_blocking(move || (batches.next(), batches));
+        let style = ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?;
+        let bar = ProgressBar::new(1000).with_style(style);
+        let mut tally = LoadTally::default();
+        let mut producer = None;
+        let mut reading = read_next(batches);
+        while let (Some(batch), rest) = reading.await? {
+            let FileBatch { body, content_type, rows, progress } =
+                batch.with_context(|| format!("{}, but the rest of {input} cannot be read", tally.so_far()))?;
+            // The next batch is read while this one is sent.
+            reading = read_next(rest);
+            let producer = producer.get_or_insert_with(|| {
+                let [owner, label] = &self.producer_affixes;
+                let hash = xxh3_64_with_seed(&body, self.table_id);
+                BatchProducer::new(self.client.clone(), format!("{owner}load-{hash:016x}{label}"))
+            });
+            let outcome = producer.offer(&BatchUpload { path: self.path.clone(), content_type, body }).await;
+            let refused = match outcome.with_context(|| format!("sending the batch from row {}", tally.passed + 1))? {
+                UploadOutcome::Applied(receipt) => {
+                    tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
+                    receipt.refused
+                }
+                UploadOutcome::AppliedLongAgo => {
+                    tally.unchecked += rows as u64;
+                    Vec::new()
+                }
+                UploadOutcome::Refused(problem) if problem.code == "bad_row" && !self.skip_bad_rows => {
+                    bar.suspend(|| tally.note(&problem.rows));
+                    bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
+                }
+                UploadOutcome::Conflict => bail!(
+                    "{}, but what follows is not as it was when it was loaded. Put new rows in a file of their own",
+                    tally.so_far()
+                ),
+                UploadOutcome::Refused(problem) => problem.rows,
+            };
+            bar.suspend(|| tally.note(&refused));
+            tally.passed += rows as u64;
+            bar.set_message(format!("{} rows", HumanCount(tally.passed)));
+            bar.set_position((1000.0 * progress) as u64);
+        }
+        bar.finish_and_clear();
+        Ok(tally)
     }
-    if tally.refused > 0 && tally.refused < tally.passed {
-        println!("To add those, put them in a file of their own: a mended copy of this one may repeat the rest.");
-    }
-    // A script must not take it for success when the table may not hold what the file says.
-    if tally.loaded == 0 && tally.passed > tally.refused {
-        bail!("nothing was loaded, because this file was loaded before. To load it once more, add --again");
-    }
-    if tally.refused > 0 && (tally.loaded == 0 || !skip_bad_rows) {
-        bail!("{refused} rows of the file are not in the table");
-    }
-    Ok(())
 }
 
 /// Picks a label for `--again` that no earlier load has used, and tells the user.
@@ -130,7 +184,36 @@ fn new_label() -> u64 {
     label
 }
 
+impl fmt::Display for LoadTally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [loaded, before, refused] =
+            [self.loaded, self.passed - self.loaded - self.refused, self.refused].map(HumanCount);
+        write!(f, "{loaded} rows loaded, {before} loaded before, {refused} refused")
+    }
+}
+
 impl LoadTally {
+    /// Prints the counts of a whole command, and fails if the table may not hold what the files say.
+    fn conclude(&self, skip_bad_rows: bool) -> Result<()> {
+        println!("{self}");
+        if self.unchecked > 0 {
+            println!(
+                "The first {} were passed over unchecked. Any edits to them are not loaded.",
+                HumanCount(self.unchecked)
+            );
+        }
+        if self.refused > 0 && self.refused < self.passed {
+            println!("To add those, put them in a file of their own: a mended copy of this one may repeat the rest.");
+        }
+        if self.loaded == 0 && self.passed > self.refused {
+            bail!("nothing was loaded, because this file was loaded before. To load it once more, add --again");
+        }
+        if self.refused > 0 && (self.loaded == 0 || !skip_bad_rows) {
+            bail!("{} rows of the file are not in the table", HumanCount(self.refused));
+        }
+        Ok(())
+    }
+
     fn so_far(&self) -> String {
         match self.passed {
             0 => "no rows are loaded".into(),

@@ -22,6 +22,10 @@ const FAULT_NANOS: usize = 1_000;
 /// The estimated time to compare a name with the name of one column.
 const COMPARISON_NANOS: usize = 4;
 
+/// The most extra columns that are ignored, which bounds the time to match a header. PostgreSQL's tables have at most
+/// 1,600.
+const MAX_EXTRA_NAMES: usize = 2_000;
+
 /// Builds the columns of one batch. Rows are opened first and then filled, by row or by column. A cell that is never
 /// filled gets its column's default, or is null.
 ///
@@ -35,6 +39,8 @@ pub(super) struct BatchBuilder<'a> {
     rows: usize,
     columns: Vec<ColumnBuilder>,
     pub(super) quota: Quota,
+    /// Whether a name that no column has is passed over.
+    pub(super) ignores_extra_columns: bool,
     /// The bytes that the cells of one row take, apart from their values of variable length.
     cell_bytes_per_row: usize,
     /// The bytes of variable-length values that each row has so far.
@@ -56,6 +62,7 @@ impl<'a> BatchBuilder<'a> {
             rows: 0,
             columns: empty_columns(table, 0),
             quota,
+            ignores_extra_columns: false,
             cell_bytes_per_row: table.layouts().into_iter().map(cell_bytes).sum(),
             row_bytes: Vec::new(),
             scratch: Vec::new(),
@@ -69,19 +76,28 @@ impl<'a> BatchBuilder<'a> {
         self.quota.spend_nanos(count * self.columns.len() * COMPARISON_NANOS)
     }
 
-    /// Returns the column that each of `names` fills, or `None` for a column that a delete does not need. Fails if a
-    /// name is unknown or repeated.
+    /// Returns the column that each of `names` fills, or `None` for a name that is ignored or that a delete does not
+    /// need. Fails if a name is repeated or unknown. Where extra columns are ignored, it is enough that one name is
+    /// known.
     pub(super) fn match_names(&self, names: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Vec<Option<usize>>> {
         let mut named = vec![false; self.columns.len()];
+        let mut extra_names = 0;
         let mut find = |name: &str| {
-            let column =
-                self.table.fields.iter().position(|field| field.name == name).ok_or_else(|| self.unknown(name))?;
+            let Some(column) = self.table.fields.iter().position(|field| field.name == name) else {
+                extra_names += 1;
+                let is_ignored = self.ignores_extra_columns && extra_names <= MAX_EXTRA_NAMES;
+                return if is_ignored { Ok(None) } else { Err(self.unknown(name)) };
+            };
             if std::mem::replace(&mut named[column], true) {
                 return Err(Error::new(Code::DuplicateColumn, format!("column \"{name}\" is given more than once")));
             }
             Ok(self.needs(column).then_some(column))
         };
-        names.into_iter().map(|name| find(name.as_ref())).collect()
+        let columns: Vec<Option<usize>> = names.into_iter().map(|name| find(name.as_ref())).collect::<Result<_>>()?;
+        if extra_names > 0 && extra_names == columns.len() {
+            return Err(Error::new(Code::UndefinedColumn, format!("it names no column of \"{}\"", self.table.name)));
+        }
+        Ok(columns)
     }
 
     pub(super) fn name(&self, column: usize) -> &'a str {

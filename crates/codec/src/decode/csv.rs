@@ -5,8 +5,8 @@ use deltaflow_model::{Code, Error, Result};
 
 use super::builder::BatchBuilder;
 
-/// Reads a CSV body into `builder`. The first record names the columns.
-pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
+/// Reads a CSV body into `builder`. The first record names the columns, and `null` is another way to write a null.
+pub(super) fn read(body: &[u8], null: Option<&str>, builder: &mut BatchBuilder<'_>) -> Result<()> {
     let mut fields = CsvFields { reader: csv_core::Reader::new(), input: body, output: vec![0; body.len() + 1] };
     let columns = read_header(&mut fields, builder)?;
     let mut position = 0;
@@ -15,7 +15,7 @@ pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
             builder.open_rows(1)?;
         }
         if let Some(&Some(column)) = columns.get(position) {
-            builder.push_text(column, field.text())?;
+            builder.push_text(column, field.text(null))?;
         }
         position += 1;
         if field.ends_record {
@@ -77,13 +77,13 @@ impl CsvFields<'_> {
 
 impl<'a> CsvField<'a> {
     /// Returns the field's text, or `None` for a null.
-    fn text(&self) -> Result<Option<&'a str>> {
+    fn text(&self, null: Option<&str>) -> Result<Option<&'a str>> {
         let invalid = |message| Error::new(Code::InvalidText, message);
         let quoted = self.raw.iter().find(|byte| !matches!(byte, b'\r' | b'\n')) == Some(&b'"');
         if quoted && self.raw.iter().filter(|&&byte| byte == b'"').count() % 2 == 1 {
             return Err(invalid("a quote is never closed"));
         }
-        if self.content.is_empty() && !quoted {
+        if !quoted && (self.content.is_empty() || null.map(str::as_bytes) == Some(self.content)) {
             return Ok(None);
         }
         str::from_utf8(self.content).map(Some).map_err(|_| invalid("not valid UTF-8"))

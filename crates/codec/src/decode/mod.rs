@@ -40,18 +40,35 @@ pub enum BatchFormat {
     Arrow,
 }
 
+/// How to read a batch that was not written for its table.
+#[derive(Clone, Debug, Default)]
+pub struct BatchDialect {
+    /// The text that stands for a null in CSV when it is not quoted, as an empty field does.
+    pub null: Option<String>,
+    /// Whether columns that the table lacks are ignored. Otherwise they are an error.
+    pub ignores_extra_columns: bool,
+}
+
 impl BatchFormat {
     /// Decodes a batch within the quota for its size.
     pub fn decode(self, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
-        self.decode_within(Quota::for_input(body.len()), body, table, op)
+        self.decode_within(Quota::for_input(body.len()), body, table, op, &BatchDialect::default())
     }
 
     /// Decodes a batch, and fails with `Code::TooLarge` if that would take more than `quota`.
-    pub fn decode_within(self, quota: Quota, body: Bytes, table: &Table, op: Op) -> Result<Decoded> {
+    pub fn decode_within(
+        self,
+        quota: Quota,
+        body: Bytes,
+        table: &Table,
+        op: Op,
+        dialect: &BatchDialect,
+    ) -> Result<Decoded> {
         let mut builder = BatchBuilder::new(table, op, quota);
+        builder.ignores_extra_columns = dialect.ignores_extra_columns;
         match self {
             Self::Ndjson => ndjson::read(&body, &mut builder)?,
-            Self::Csv => csv::read(&body, &mut builder)?,
+            Self::Csv => csv::read(&body, dialect.null.as_deref(), &mut builder)?,
             Self::Arrow => arrow::read(body, &mut builder)?,
         }
         builder.fill_defaults()?;

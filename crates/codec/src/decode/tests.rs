@@ -250,7 +250,9 @@ fn a_compressed_batch_may_expand_to_the_limit_of_a_batch() {
 fn an_ordinary_arrow_batch_fits_the_quick_quota_and_a_small_costly_one_does_not() {
     let is_quick = |body: Vec<u8>, ty| {
         assert!(body.len() <= BatchFormat::Arrow.quick_bytes());
-        BatchFormat::Arrow.decode_within(Quota::QUICK, body.into(), &table(&[("x", ty)]), Op::Upsert).is_ok()
+        BatchFormat::Arrow
+            .decode_within(Quota::QUICK, body.into(), &table(&[("x", ty)]), Op::Upsert, &BatchDialect::default())
+            .is_ok()
     };
     let kinds = Arc::new(StringArray::from(vec!["arrived"; 12_000]));
     assert!(is_quick(stream(vec![ids(12_000), ("x", kinds)], None), Type::Text));

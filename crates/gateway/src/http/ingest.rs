@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, Item, Privilege};
-use deltaflow_codec::decode::{BatchFormat, Decoded, MAX_BYTES};
+use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
 use deltaflow_log::{Batch, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,17 @@ pub(super) struct IngestOptions {
     op: Operation,
     #[serde(default)]
     on_error: OnError,
+    #[serde(default)]
+    extra_columns: ExtraColumns,
+    null: Option<String>,
+}
+
+#[derive(Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum ExtraColumns {
+    #[default]
+    Fail,
+    Ignore,
 }
 
 #[derive(Default, Deserialize)]
@@ -61,6 +72,7 @@ enum OnError {
 /// What the URL and the headers of a request say about its batch.
 struct BatchHeaders {
     format: BatchFormat,
+    dialect: BatchDialect,
     op: Op,
     on_error: OnError,
     /// The producer's name and the batch's sequence number, which make a resend idempotent.
@@ -124,12 +136,13 @@ impl BatchHeaders {
         options: Options<IngestOptions>,
         headers: &HeaderMap,
     ) -> Result<Self, HttpFailure> {
-        let Query(IngestOptions { op, on_error }) = options?;
+        let Query(IngestOptions { op, on_error, extra_columns, null }) = options?;
+        let dialect = BatchDialect { null, ignores_extra_columns: extra_columns == ExtraColumns::Ignore };
         let op = match op {
             Operation::Upsert => Op::Upsert,
             Operation::Delete => Op::Delete,
         };
-        let batch_headers = Self { format: format(headers)?, op, on_error, identity: identity(headers)? };
+        let batch_headers = Self { format: format(headers)?, dialect, op, on_error, identity: identity(headers)? };
         // The privilege may have been granted a moment ago at another gateway, so check again at the head of the log.
         if batch_headers.authorize(gateway, caller, table).is_err() {
             gateway.writer.head().await?;
@@ -224,10 +237,11 @@ impl Upload {
     async fn decode(&self, gateway: &Gateway, caller: &Principal, table: Arc<Table>) -> Result<Batch> {
         let BatchHeaders { format, op, .. } = self.batch_headers;
         let identity = self.batch_headers.identity.clone();
+        let dialect = self.batch_headers.dialect.clone();
         let body = self.body.clone();
         gateway
             .decode(caller, body.len(), format.quick_bytes(), move |quota| {
-                let Decoded { rows, malformed } = format.decode_within(quota, body.clone(), &table, op)?;
+                let Decoded { rows, malformed } = format.decode_within(quota, body.clone(), &table, op, &dialect)?;
                 let origin = identity.clone().map(|(producer, sequence)| Origin {
                     producer,
                     sequence,

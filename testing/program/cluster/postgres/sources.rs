@@ -111,6 +111,7 @@ async fn what_the_stream_cannot_give_comes_from_a_snapshot_at_one_time() {
     database.run(schema).await;
     let views = "
         CREATE TABLE debits (id int PRIMARY KEY, amount bigint, note text); CREATE TABLE credits (amount bigint, id int PRIMARY KEY);
+        CREATE INDEX by_amount ON debits (amount);
         CREATE VIEW debited AS SELECT coalesce(sum(amount), 0)::bigint AS total FROM debits;
         CREATE MATERIALIZED VIEW totals AS
             SELECT total, (SELECT coalesce(sum(amount), 0)::bigint FROM credits) AS credited FROM debited";
@@ -163,6 +164,7 @@ async fn what_the_stream_cannot_give_comes_from_a_snapshot_at_one_time() {
     slots.push(slot(&engine.sql).await);
     assert!(slots[0] != slots[1] && slots[1] != slots[2], "{slots:?}");
     database.comes_to("SELECT slot_name FROM pg_replication_slots", &json!([[slots[2]]])).await;
+    assert!(engine.sql.rows("SHOW INDEXES").await.to_string().contains("by_amount"), "a snapshot lost an index");
     assert_eq!(engine.sql.rows("SHOW TABLES").await, json!([["credits"], ["debits"], ["erp_refused"], ["hubs"]]));
 }
 
