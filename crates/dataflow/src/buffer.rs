@@ -30,6 +30,9 @@ const SHARD_EXCHANGE_FRACTION: usize = 32;
 const QUEUE_FRACTION: usize = 8;
 /// A queue of this size holds two of the parts that an operator takes at once, so a longer one would gain no speed.
 const MAX_QUEUE_BYTES: usize = 4 << 20;
+/// While the disk refuses writes, a pool may keep this much however small the budget is. It is a few of the widest
+/// rows, and less than the program itself takes.
+const MIN_OVERDRAFT_BYTES: usize = 16 << 20;
 
 /// Data that a [`Buffer`] can hold. Cloning it should be cheap.
 pub trait Spillable: Clone + Serialize + DeserializeOwned {
@@ -133,14 +136,19 @@ impl<T: Spillable> BufferPool<T> {
         self.limit_bytes
     }
 
+    /// The most that the pool may keep in memory, even while the disk refuses writes.
+    pub(crate) fn overdraft_bytes(&self) -> usize {
+        self.limit_bytes.max(MIN_OVERDRAFT_BYTES)
+    }
+
     /// The size at which a queue is full, and asks its writers to wait.
     pub(crate) fn queue_bytes(&self) -> usize {
         MAX_QUEUE_BYTES.min(self.limit_bytes / QUEUE_FRACTION)
     }
 
-    /// Whether the pool has passed its limit because writes to disk have failed.
+    /// Whether the pool has passed its overdraft because writes to disk have failed.
     pub fn is_overdrawn(&self) -> bool {
-        let is_over = || self.resident_bytes.load(Relaxed) > self.limit_bytes;
+        let is_over = || self.resident_bytes.load(Relaxed) > self.overdraft_bytes();
         is_over() && self.resident_buffers.load(Relaxed) > 1 && {
             self.spill_down_to(self.limit_bytes);
             is_over()
@@ -235,7 +243,9 @@ mod tests {
     #[test]
     fn a_pool_without_a_disk_says_when_it_is_overdrawn() {
         let pool = BufferPool::for_worker(&MemoryBudget::new(1 << 20, "/no/such/folder".into()), 1);
-        let buffers = Vec::from_iter((0..100).map(|first| pool.hold(numbers(first))));
+        let mut buffers = Vec::from_iter((0..100).map(|first| pool.hold(numbers(first))));
+        assert!(!pool.is_overdrawn(), "a small budget has room for a little more");
+        buffers.extend((0..MIN_OVERDRAFT_BYTES / buffers[0].bytes()).map(|_| pool.hold(numbers(0))));
         assert!(pool.is_overdrawn());
         drop(buffers);
         assert!(!pool.is_overdrawn());

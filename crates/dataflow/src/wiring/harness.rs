@@ -166,7 +166,7 @@ impl Harness {
         self.meter.busy.update(|busy| busy + worked);
         self.meter.queued_bytes.update(|bytes| bytes + self.queue.bytes() - queued_before);
 
-        if self.queue.bytes() > turn.pool.limit_bytes() && turn.pool.is_overdrawn() {
+        if self.queue.bytes() > turn.pool.overdraft_bytes() && turn.pool.is_overdrawn() {
             containment::fail("the changes that it has yet to work through fit neither in memory nor on disk");
         }
         self.publish_demand(turn);
