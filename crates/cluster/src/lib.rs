@@ -26,7 +26,7 @@ mod threads;
 mod topology;
 
 pub use deltaflow_dataflow::{
-    BackfillStats, ChangeSet, Changes, NodeStats, RowSet, RowSorter, RowStore, RowStream, WorkerStats,
+    BackfillStats, ChangeSet, Changes, CrashRecord, NodeStats, RowSet, RowSorter, RowStore, RowStream, WorkerStats,
 };
 pub use deltaflow_ir::Sharding;
 pub use feed::{Advance, Content, Feed, FeedSubscription, Update, ViewFeed};

@@ -11,7 +11,8 @@
 //! fifth             fails the operator instead of taking S, and so the views that need it
 //! ```
 //!
-//! The file has [`MAX_SUSPECTS`] entries for the steps that processes died in, and then one for each worker.
+//! The file has [`MAX_SUSPECTS`] entries for the steps that processes died in, one for an orderly exit, and then one for
+//! each worker.
 //!
 //! Invariant: the file is only a hint. If it is lost, old or damaged, no answer changes. See
 //! `journal/when-a-view-is-suspended.md`.
@@ -21,10 +22,11 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use deltaflow_ir::NodeId;
 use deltaflow_model::{CommitTime, containment};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// The room for one encoded [`CrashEntry`].
@@ -34,6 +36,9 @@ const MAX_SUSPECTS: usize = 128;
 /// A step is not taken again once this many processes are known to have died in it. One death may be a coincidence,
 /// since other workers are busy with other operators at that moment.
 const FATAL_DEATHS: u8 = 2;
+
+/// The records that this process has open.
+static OPEN_RECORDS: Mutex<Vec<Weak<CrashRecord>>> = Mutex::new(Vec::new());
 
 /// An operator, and the time that it works on.
 type Step = (NodeId, CommitTime);
@@ -58,6 +63,8 @@ enum CrashEntry {
     Taking(Step),
     /// This many processes have died in this step.
     Suspect(Step, u8),
+    /// The process has exited of its own accord, whatever its workers' entries say.
+    Exited,
 }
 
 /// One worker's entry in the record. It does nothing if the process keeps no record.
@@ -78,7 +85,10 @@ impl CrashRecord {
         let file = File::options().write(true).create(true).truncate(false).open(path)?;
         let decode = |bytes| postcard::from_bytes(bytes).unwrap_or(CrashEntry::Empty);
         let bytes = fs::read(path)?;
-        let entries = Vec::from_iter(bytes.chunks(ENTRY_BYTES).map(decode));
+        let mut entries = Vec::from_iter(bytes.chunks(ENTRY_BYTES).map(decode));
+        if entries.contains(&CrashEntry::Exited) {
+            entries.truncate(MAX_SUSPECTS);
+        }
 
         // The suspects come first in the file, oldest first. Several workers may have been in one step.
         let mut suspects = Vec::<(Step, u8)>::new();
@@ -100,7 +110,22 @@ impl CrashRecord {
         file.write_all_at(&rewritten, 0)?;
         let is_recording = entries.iter().any(|entry| matches!(entry, CrashEntry::Replaying | CrashEntry::Taking(_)));
         let fatal = suspects.into_iter().filter(|&(_, deaths)| deaths >= FATAL_DEATHS).map(|(step, _)| step).collect();
-        Ok(Arc::new(Self { file, replay_until, is_recording, fatal }))
+        let record = Arc::new(Self { file, replay_until, is_recording, fatal });
+        let mut open = OPEN_RECORDS.lock();
+        open.retain(|other| other.strong_count() > 0);
+        open.push(Arc::downgrade(&record));
+        Ok(record)
+    }
+
+    /// Notes in every open record that the process is about to exit of its own accord, without waiting for its workers.
+    pub fn note_exit() {
+        let open = OPEN_RECORDS.lock();
+        open.iter().filter_map(Weak::upgrade).for_each(|record| record.write(MAX_SUSPECTS, CrashEntry::Exited));
+    }
+
+    fn write(&self, index: usize, entry: CrashEntry) {
+        // A disk that refuses this costs only the hint.
+        let _ = self.file.write_all_at(&entry.encode(), (index * ENTRY_BYTES) as u64);
     }
 }
 
@@ -116,7 +141,7 @@ impl StepRecorder {
     /// Marks the replay of the process's worker number `worker` as begun.
     pub(crate) fn new(record: Option<Arc<CrashRecord>>, worker: usize) -> Self {
         let is_replaying = Cell::new(record.is_some());
-        let recorder = Self { record, index: MAX_SUSPECTS + worker, is_replaying };
+        let recorder = Self { record, index: MAX_SUSPECTS + 1 + worker, is_replaying };
         recorder.write(CrashEntry::Replaying);
         recorder
     }
@@ -148,8 +173,7 @@ impl StepRecorder {
 
     fn write(&self, entry: CrashEntry) {
         if let Some(record) = &self.record {
-            // A disk that refuses this costs only the hint.
-            let _ = record.file.write_all_at(&entry.encode(), (self.index * ENTRY_BYTES) as u64);
+            record.write(self.index, entry);
         }
     }
 }

@@ -63,6 +63,7 @@ pub fn run(logging: &str, size: ProcessSize, command: impl Future<Output = anyho
         .build()
         .expect("the system lets a new process start a few threads");
     let outcome = runtime.block_on(command);
+    deltaflow_cluster::CrashRecord::note_exit();
     // Whatever was acknowledged is on disk already, so no task is worth waiting for.
     runtime.shutdown_background();
     match outcome {
