@@ -157,13 +157,24 @@ paths:
     get:
       tags: [data]
       operationId: subscribe
-      summary: Subscribes to the changes of views
+      summary: Subscribes to the changes of views, or of a query
       description: It opens with each view's whole content. On a disconnect, drop what came after the last `complete`, and resume.
       parameters:
         - name: views
           in: query
-          required: true
-          description: Names, separated by commas, or `*`.
+          description: Names, separated by commas, or `*`. Give exactly one of `views`, `query` and `token`.
+          schema: { type: string }
+        - name: query
+          in: query
+          description: A query, which may have the parameters `$1`, `$2` and so on.
+          schema: { type: string }
+        - name: parameters
+          in: query
+          description: The values of the query's parameters, as a JSON array.
+          schema: { type: string }
+        - name: token
+          in: query
+          description: A signed token, which gives the query and its parameters, and takes the place of the bearer token.
           schema: { type: string }
         - name: after
           in: query
@@ -187,6 +198,38 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
         "410": { $ref: "#/components/responses/Gone" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/signed-tokens:
+    post:
+      tags: [data]
+      operationId: signToken
+      summary: Makes a token with which a web page can subscribe to one query, with fixed parameter values
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [query]
+              properties:
+                query: { type: string }
+                parameters: { type: array, items: {} }
+                expires_in_seconds: { type: integer, minimum: 1, maximum: 3600, default: 300 }
+      responses:
+        "200":
+          description: The token, and when it expires.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, expires_at]
+                properties:
+                  token: { type: string }
+                  expires_at: { $ref: "#/components/schemas/Time" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Trouble" }
 
   /v1/head:
@@ -506,9 +549,16 @@ components:
     Line:
       description: An error is always the last line.
       oneOf:
+        - $ref: "#/components/schemas/Columns"
         - $ref: "#/components/schemas/Changes"
         - $ref: "#/components/schemas/Complete"
         - $ref: "#/components/schemas/Failure"
+    Columns:
+      type: object
+      description: The first line of a subscription to a query.
+      required: [columns]
+      properties:
+        columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
     Changes:
       type: object
       required: [view, time, changes]

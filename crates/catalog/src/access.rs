@@ -41,8 +41,10 @@ pub struct Limits {
     pub login: bool,
     /// The maximum number of open connections at each gateway.
     pub connections: u32,
-    /// The maximum memory of one ad-hoc query on each node. It also bounds a token's SQL work at a gateway.
+    /// The maximum memory of one ad-hoc or live query on each node. It also bounds a token's SQL work at a gateway.
     pub query_bytes: u64,
+    /// The maximum number of different queries that the role's tokens together are subscribed to, in the whole cluster.
+    pub live_queries: u32,
 }
 
 /// A right on one table or materialized view.
@@ -78,6 +80,8 @@ pub struct Verifier {
     pub stored_key: [u8; 32],
     /// SCRAM's `ServerKey`, with which the server proves itself to the client.
     pub server_key: [u8; 32],
+    /// The Ed25519 public key that checks the signed tokens which the secret's holder has made.
+    pub public_key: [u8; 32],
 }
 
 /// A change to the roles or the tokens.
@@ -161,7 +165,7 @@ impl Role {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { login: false, connections: 100, query_bytes: 256 << 20 }
+        Self { login: false, connections: 100, query_bytes: 256 << 20, live_queries: 32 }
     }
 }
 

@@ -104,6 +104,8 @@ impl Catalog {
     ///
     /// The renewed views are no longer suspended, unless they read another view that still is.
     pub(crate) fn renew_views(&mut self, name: &str) -> BTreeMap<ViewId, ViewId> {
+        self.drop_live_queries_reading(name);
+
         // Find the affected views. Each view comes after those that it reads, so one pass finds indirect dependents
         // too.
         let mut names = BTreeSet::from([name.to_owned()]);

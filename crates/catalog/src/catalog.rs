@@ -11,7 +11,9 @@ use deltaflow_ir::Choice;
 use deltaflow_model::{Code, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, AdHocQuery, Connector, DeclaredIndex, Item, NameResolution, Namespace, Purge, Role, View};
+use crate::{
+    Access, AdHocQuery, Connector, DeclaredIndex, Item, LiveQuery, NameResolution, Namespace, Purge, Role, View,
+};
 
 /// A snapshot of all definitions. It is cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,8 @@ pub struct Catalog {
     /// The reason for each suspended view.
     pub(crate) suspensions: Arc<BTreeMap<ViewId, String>>,
     pub(crate) ad_hoc_queries: Arc<BTreeMap<ViewId, Arc<AdHocQuery>>>,
+    /// The live queries. Their tables and views are among `items`, but have no entry in `ids`.
+    pub(crate) live_queries: Arc<BTreeMap<ViewId, Arc<LiveQuery>>>,
     /// How many times every pool of workers has had to start again, for a purge or a restore.
     pub(crate) restarts: u64,
     /// For each pool of workers that has started again on its own account, how often it has and from which base.
@@ -90,9 +94,10 @@ impl Catalog {
         self.items.get(&id.0)?.as_view()
     }
 
-    /// All tables and views, oldest first, so each comes after those that it depends on.
+    /// All tables and views, oldest first, so each comes after those that it depends on. Those of live queries are left
+    /// out, here and in every list that is derived from this one.
     pub fn items(&self) -> impl DoubleEndedIterator<Item = &Item> {
-        self.items.values()
+        self.items.values().filter(|item| !self.is_of_live_query(item))
     }
 
     /// All tables, oldest first.
@@ -191,7 +196,7 @@ impl Catalog {
     /// The materialized views that were added to this draft, and that have no recorded [`Choice`] yet.
     pub fn unplanned_views(&self) -> impl Iterator<Item = &Arc<View>> {
         let planned: BTreeSet<ViewId> = self.choices().flat_map(|choice| choice.views()).collect();
-        self.materialized_views().filter(move |view| view.id.0 >= self.first_draft_id && !planned.contains(&view.id))
+        self.maintained_views().filter(move |view| view.id.0 >= self.first_draft_id && !planned.contains(&view.id))
     }
 
     /// The reason why the view is suspended, or `None` if it is being maintained.
@@ -256,6 +261,9 @@ impl Catalog {
     pub(crate) fn remove_item(&mut self, id: u64) {
         if self.replanning.contains_key(&ViewId(id)) {
             self.cancel_replan();
+        }
+        if let Some(item) = self.items.get(&id).filter(|item| !self.is_of_live_query(item)).cloned() {
+            self.drop_live_queries_reading(item.name());
         }
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));

@@ -8,7 +8,7 @@ use deltaflow_ir::{Choice, Slice};
 use deltaflow_model::{Code, Error, Result, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, DeclaredIndex, Item, NameEdit, Purge, View};
+use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, DeclaredIndex, Item, LiveQuery, NameEdit, Purge, View};
 
 /// Edits that take effect together, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +101,10 @@ pub enum Edit {
     },
     /// Ends the backfills of these views, which declare their first time at this tick.
     FinishBackfills(Vec<ViewId>),
+    /// Adds a live query, whose table's id must be [`Catalog::next_id`].
+    AddLiveQuery(Arc<LiveQuery>),
+    /// Drops the live query whose view has this id, if it still exists.
+    DropLiveQuery(ViewId),
 }
 
 impl CatalogChange {
@@ -149,6 +153,8 @@ impl Catalog {
             Edit::BeginBackfills(views) => Arc::make_mut(&mut self.backfilling).extend(views),
             Edit::Backfill { .. } => {}
             Edit::FinishBackfills(views) => Arc::make_mut(&mut self.backfilling).retain(|view| !views.contains(view)),
+            Edit::AddLiveQuery(query) => self.add_live_query(query)?,
+            Edit::DropLiveQuery(id) => self.drop_live_query(*id),
             Edit::StartQuery(id, query) if query.tables().all(|table| self.table(table).is_some()) => {
                 Arc::make_mut(&mut self.ad_hoc_queries).insert(*id, query.clone());
             }

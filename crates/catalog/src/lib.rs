@@ -13,6 +13,7 @@ mod edit;
 mod index;
 mod inline;
 mod item;
+mod live_query;
 mod names;
 mod purge;
 mod replan;
@@ -27,6 +28,7 @@ pub use connector::{
 pub use edit::{CatalogChange, Edit};
 pub use index::DeclaredIndex;
 pub use item::{AdHocQuery, Item, View};
+pub use live_query::LiveQuery;
 pub use names::{Commented, NameEdit, NameResolution, Namespace, PUBLIC, full_name, split_name};
 pub use purge::Purge;
 pub use replication::{PostgresInflow, ReplicatedTable, ReplicationState, UpstreamColumn, UpstreamTable};

@@ -146,6 +146,10 @@ impl Catalog {
     /// Gives the columns of this type its new version. The queries of views keep the old one, since their plans never
     /// change, and since they can compare and print the new values all the same.
     fn define_type(&mut self, definition: &'static EnumType) {
+        // A live query was bound with the old labels, and its subscribers print its rows by them.
+        if definition.id() < self.next_id {
+            self.live_queries.clone().keys().for_each(|&id| self.drop_live_query(id));
+        }
         self.next_id = self.next_id.max(definition.id() + 1);
         Arc::make_mut(&mut self.namespace).types.insert(definition.name().into(), definition);
         let is_old = |field: &Field| field.ty.enum_type().is_some_and(|old| old.id() == definition.id());
@@ -159,6 +163,7 @@ impl Catalog {
 
     fn rename(&mut self, from: &str, to: &str) -> Result<()> {
         self.refuse_if_connected(from)?;
+        self.drop_live_queries_reading(from);
         // The shadow views of a replanning do not list their dependencies, so they would keep the old name.
         self.cancel_replan();
         let id = Arc::make_mut(&mut self.ids).remove(from).expect("it was bound against this catalog");
@@ -179,6 +184,7 @@ impl Catalog {
 
     fn rename_column(&mut self, relation: &str, column: usize, to: &str) -> Result<()> {
         self.refuse_if_connected(relation)?;
+        self.drop_live_queries_reading(relation);
         let items = Arc::make_mut(&mut self.items);
         let fields = items.get_mut(&self.ids[relation]).expect("it was bound against this catalog").fields_mut();
         let from = std::mem::replace(&mut fields[column].name, to.into());

@@ -122,7 +122,7 @@ impl Server {
     /// be called within a tokio runtime.
     pub fn start(options: &ServeOptions, clock: Arc<dyn Clock>) -> anyhow::Result<Self> {
         let log = Log::open(&options.data).map_err(process::explain)?;
-        let http = options.listen(options.http)?;
+        let http = options.listen(options.http)?.allowing_origins(&options.security.allow_origins);
         let pg = options.listen(options.pg)?;
 
         let budget_bytes = memory_bytes(options.memory);

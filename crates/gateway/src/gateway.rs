@@ -13,6 +13,7 @@ use deltaflow_model::{Code, Error, ProcessResources, Result};
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
 use crate::intake::IntakeStats;
+use crate::live::LiveQueries;
 use crate::read::ANSWER_BUDGET_BYTES;
 use crate::recent_heads::RecentHeads;
 
@@ -37,6 +38,7 @@ pub struct Parts {
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) intake: IntakeStats,
+    pub(crate) live_queries: LiveQueries,
     /// Held by the one `VERIFY` that may run at a time.
     pub(crate) verifying: tokio::sync::Mutex<()>,
     pub(crate) neighbours: Option<Box<dyn Neighbours>>,
@@ -89,6 +91,7 @@ impl Gateway {
             counters: Counters::default(),
             recent_heads: RecentHeads::default(),
             intake: IntakeStats::default(),
+            live_queries: LiveQueries::default(),
             verifying: tokio::sync::Mutex::default(),
             neighbours,
         }))

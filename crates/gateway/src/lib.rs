@@ -21,6 +21,7 @@ mod http;
 mod intake;
 mod listener;
 mod listing;
+mod live;
 mod lookup;
 mod offload;
 mod page;

@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::Tls;
+use crate::http::AllowedOrigins;
 use crate::unauthenticated::{UnauthenticatedConnection, UnauthenticatedConnections};
 
 /// The length of the kernel's accept queue. After an outage every producer reconnects at once, and one that overflows
@@ -48,6 +49,7 @@ pub struct Listener {
     socket: TcpListener,
     /// The TLS configuration. If there is one, no client is served without TLS.
     pub(crate) tls: Option<Tls>,
+    pub(crate) origins: AllowedOrigins,
 }
 
 impl Listener {
@@ -56,7 +58,12 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Self { socket: socket.listen(BACKLOG)?, tls })
+        Ok(Self { socket: socket.listen(BACKLOG)?, tls, origins: AllowedOrigins::default() })
+    }
+
+    /// Lets the web pages of these origins, such as `https://example.com`, call the HTTP API on this listener.
+    pub fn allowing_origins(self, origins: &[String]) -> Self {
+        Self { origins: AllowedOrigins(origins.into()), ..self }
     }
 
     /// The address that is bound, which tells the port if port 0 was asked for.

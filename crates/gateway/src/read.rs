@@ -116,12 +116,17 @@ impl Gateway {
         if caller.limited().is_none() || bytes <= PIECE_BYTES {
             return Ok(None);
         }
+        self.room_for_answer(caller, bytes).map(Some)
+    }
+
+    /// Charges `bytes` to the budget for answers that are being sent.
+    pub(crate) fn room_for_answer(&self, caller: &Principal, bytes: usize) -> Result<Allowance> {
         let mut allowance = self.answer_allowance(caller);
         allowance.grow(bytes).map_err(|_| {
             Error::new(Code::Overloaded, "this node holds as many rows for slow readers as it may")
                 .with_hint("Try again shortly, or at another node.")
         })?;
-        Ok(Some(allowance))
+        Ok(allowance)
     }
 
     /// Runs an ad-hoc query as a dataflow, within the memory limit of the caller's role.

@@ -1,4 +1,4 @@
-//! Starts everything that a gateway node runs: both protocols, the connectors, and the watches for revocations and for
+//! Starts everything that a gateway node runs: both protocols, the connectors, the live queries, and the watches for revocations and for
 //! plans that have become too expensive.
 
 use std::convert::Infallible;
@@ -25,6 +25,7 @@ impl Gateway {
             deltaflow_connectors::serve(context, address),
             self.watch_access(),
             self.keep_declared_indexes(),
+            self.tend_live_queries(),
             self.keep_plans_current()
         )
         .0

@@ -21,6 +21,10 @@ pub struct Security {
     /// Allows addresses beyond loopback without --tls or without a token. Only for a network that you trust.
     #[arg(long, env = "DELTAFLOW_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     pub insecure: bool,
+    /// Lets web pages from these origins call the HTTP API, such as https://example.com. They still need a token.
+    #[arg(long, env = "DELTAFLOW_ALLOW_ORIGINS", value_delimiter = ',', value_name = "ORIGINS", value_parser = origin)]
+    #[serde(rename = "allow-origins", skip_serializing_if = "Vec::is_empty")]
+    pub allow_origins: Vec<String>,
 }
 
 impl Security {
@@ -36,6 +40,9 @@ impl Security {
 
     /// Fails unless it is safe, or explicitly allowed, to serve clients at this host.
     pub fn check_gateway(&self, host: &str, token: Option<&str>) -> Result<()> {
+        for text in &self.allow_origins {
+            origin(text)?;
+        }
         let is_safe = self.tls.is_some() && token.is_some_and(|token| token.len() >= MIN_TOKEN_LENGTH);
         self.check(host, is_safe, &format!("--tls DIR, and {MIN_TOKEN_LENGTH} or more characters in DELTAFLOW_TOKEN"))
     }
@@ -56,6 +63,16 @@ impl Security {
         }
         Ok(())
     }
+}
+
+/// Accepts an origin only in the form in which a browser sends it, since any other would silently match nothing.
+fn origin(text: &str) -> Result<String> {
+    let authority = text.strip_prefix("https://").or_else(|| text.strip_prefix("http://")).unwrap_or_default();
+    let is_allowed = |c: char| c.is_ascii_lowercase() || c.is_ascii_digit() || ".-_:[]".contains(c);
+    if authority.is_empty() || !authority.chars().all(is_allowed) {
+        bail!("\"{text}\" is not an origin: write it in lower case and with no path, as in https://example.com:8443");
+    }
+    Ok(text.into())
 }
 
 pub(crate) fn is_loopback(host: &str) -> bool {

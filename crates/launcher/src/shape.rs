@@ -163,7 +163,11 @@ impl ClusterShape {
             bucket: self.bucket.clone(),
             restore: self.restore()?,
             // Isolated nodes are on a bridge that leads nowhere but to this machine.
-            security: Security { tls: self.tls()?, insecure: self.security.insecure || self.isolate },
+            security: Security {
+                tls: self.tls()?,
+                insecure: self.security.insecure || self.isolate,
+                ..self.security.clone()
+            },
             shards: Some(shards),
             root_shards: self.root_shards.or_else(|| sizing::root_shards(shards)),
             draining: None,

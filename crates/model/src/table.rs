@@ -40,6 +40,8 @@ pub struct Table {
     pub partition_by: Vec<usize>,
     /// A hint: the table is small, so every worker may hold all of it.
     pub replicated: bool,
+    /// A hint: the table has few of the keys of whatever it is joined with, so that it should be joined first.
+    pub is_selective: bool,
     /// A row whose values of variable length come to more than this is refused.
     pub max_row_bytes: usize,
     /// The number of decimals of a second that each column such as a `timestamp(3)` keeps.
@@ -91,6 +93,7 @@ impl Table {
             retention: None,
             partition_by: Vec::new(),
             replicated: false,
+            is_selective: false,
             max_row_bytes: Self::DEFAULT_MAX_ROW_BYTES,
             precisions: BTreeMap::new(),
             defaults: BTreeMap::new(),

@@ -188,7 +188,10 @@ fn group_by_shape(catalog: &Catalog, views: &[NewView]) -> Vec<(ParameterizedPla
         let older = catalog.choices().flat_map(|choice| &choice.instances);
         let relatives = older.filter(|(id, other)| other.shape == shape && catalog.view(*id).is_some());
         let everyone = views.iter().map(|view| &view.template).chain(relatives.map(|(_, template)| template));
-        match choose_parameters(&everyone.collect::<Vec<_>>()).and_then(|parameters| parameterize(&views, parameters)) {
+        // A live query reads a table of its own, so no other view will ever have its shape.
+        let is_live_query = catalog.live_queries().contains_key(&views[0].id);
+        let parameters = choose_parameters(&everyone.collect::<Vec<_>>()).filter(|_| !is_live_query);
+        match parameters.and_then(|parameters| parameterize(&views, parameters)) {
             Some(plan) => plans.push(plan),
             None => plans.extend(views.iter().filter_map(|view| parameterize(&[view], Parameters::default()))),
         }

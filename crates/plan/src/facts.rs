@@ -36,6 +36,8 @@ pub(crate) struct Facts {
     pub(crate) small: bool,
     /// The estimated size and rate of change. Unlike the other facts, it may be wrong, and so may affect only speed.
     pub(crate) estimate: Estimate,
+    /// Whether the rows come from a [selective](Table::is_selective) table. This too may affect only speed.
+    pub(crate) is_selected: bool,
 }
 
 /// How a node's rows are partitioned among workers.
@@ -61,10 +63,14 @@ impl Facts {
         facts: impl Fn(NodeId) -> &'a Self,
     ) -> Self {
         let estimate = Estimate::of(id, graph, statistics, &facts);
-        Self { estimate, ..Self::derive(id, graph, statistics, facts) }
+        let is_selected = match graph.node(id) {
+            Node::Table(table) => table.is_selective,
+            node => node.inputs().into_iter().any(|input| facts(input).is_selected),
+        };
+        Self { estimate, is_selected, ..Self::derive(id, graph, statistics, facts) }
     }
 
-    /// Derives all the facts but the estimate.
+    /// Derives all the facts but those that affect only speed.
     fn derive<'a>(id: NodeId, graph: &Graph, statistics: &Statistics, facts: impl Fn(NodeId) -> &'a Self) -> Self {
         let width = graph.layouts(id).len();
         let routed = |input: &RoutedInput| facts(input.node).routed(&input.route);
@@ -142,6 +148,7 @@ impl Facts {
             only_expires: false,
             small: false,
             estimate: Estimate::nothing(),
+            is_selected: false,
         }
     }
 
@@ -155,6 +162,7 @@ impl Facts {
             only_expires: table.only_grows(),
             small: table.replicated || is_small_reference(table, statistics),
             estimate: Estimate::nothing(),
+            is_selected: false,
         }
     }
 
@@ -181,6 +189,7 @@ impl Facts {
             only_expires: inputs.iter().all(|input| input.only_expires && input.expiry.is_none()),
             small: inputs.iter().all(|input| input.small),
             estimate: Estimate::nothing(),
+            is_selected: false,
         }
     }
 
@@ -227,6 +236,7 @@ impl Facts {
             only_expires: self.only_expires && right.only_expires && right.expiry.is_none(),
             small: self.small && right.small,
             estimate: Estimate::nothing(),
+            is_selected: false,
         }
     }
 

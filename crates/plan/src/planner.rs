@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::failures;
 use crate::indexes::{add_index, table_indexes};
+use crate::live_query::with_errors_as_rows;
 use crate::lower::{Lowered, LoweringContext, Sharing, lower};
 use crate::parameterized::ParameterizedPlan;
 use crate::prepare::prepare;
@@ -56,7 +57,7 @@ impl Planner {
         // Add a node for each table that is new or has gained columns.
         let mut tables = Vec::new();
         let mut has_widened = false;
-        for table in catalog.tables() {
+        for table in catalog.stored_tables() {
             let known = self.tables.get(&table.id).map(|&node| self.graph.layouts(node).len());
             if known != Some(table.fields.len()) {
                 tables.push(self.graph.add(Node::Table((**table).clone())));
@@ -68,7 +69,7 @@ impl Planner {
         let have_indexes_changed = std::mem::replace(&mut self.indexes, indexes) != self.indexes;
 
         // Plan the new views, and adopt the ready-made plans of new ad-hoc queries.
-        let views = catalog.materialized_views().map(|view| view.id);
+        let views = catalog.maintained_views().map(|view| view.id);
         let mut views: Vec<ViewId> = views.filter(|&id| is_live(id) && !self.plans.contains_key(&id)).collect();
         self.add_views(catalog, views.iter().copied());
         for (&id, query) in catalog.ad_hoc_queries() {
@@ -122,7 +123,7 @@ impl Planner {
         let mut planner = Self::default();
         planner.add_views(catalog, [view].into_iter());
         let names = catalog.tables_under(&catalog.view(view).expect("the view exists").relation);
-        let tables = catalog.tables().filter(|table| names.contains(&table.name));
+        let tables = catalog.stored_tables().filter(|table| names.contains(&table.name));
         let tables = tables.map(|table| planner.graph.add(Node::Table((**table).clone()))).collect();
         planner.installation(tables, vec![view])
     }
@@ -178,7 +179,7 @@ impl Planner {
             let recorded = choices
                 .get(&id)
                 .and_then(|choice| Some((choice, ParameterizedPlan::from_choice(choice, id, &relation)?)));
-            let (instances, (graph, plans)) = match recorded {
+            let (instances, (mut graph, mut plans)) = match recorded {
                 Some((choice, parameterized)) => {
                     let sharing = Sharing::These(&choice.shared);
                     let context = self.context(sharing, choice.places_per_query, &choice.statistics);
@@ -186,6 +187,10 @@ impl Planner {
                 }
                 None => (vec![id], self.plan_unshared(relation)),
             };
+            if let Some(query) = catalog.live_queries().get(&id) {
+                let reads = Vec::from_iter(query.view.relation.views().map(|view| &self.plans[&view]));
+                plans[0] = with_errors_as_rows(&mut graph, &plans[0], query.parameters().len(), &reads);
+            }
             self.graph.import(&graph, plans[0].nodes());
             self.plans
                 .extend(instances.into_iter().zip(plans).filter(|(instance, _)| wanted.remove(instance).is_some()));

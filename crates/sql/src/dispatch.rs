@@ -14,8 +14,8 @@ use crate::bind::{Binder, Query, QueryParameters, Writing};
 use crate::errors::{refuse_any, unsupported};
 use crate::parse::{AccessSyntax, Subject, Syntax};
 use crate::{
-    Control, CopyIn, Description, Issue, Parsed, SelectSource, Settings, Spelling, Statement, WriteStatement, budget,
-    define, names, show,
+    Control, CopyIn, Description, Issue, Parsed, SelectSource, Settings, Spelling, Statement, Subscribed,
+    WriteStatement, budget, define, live_query, names, show,
 };
 
 impl Parsed {
@@ -97,6 +97,9 @@ impl Syntax {
                 (None, _) => None,
             },
             Syntax::ExplainQuery { query, .. } => binder.query(query).map(|_| one_line("QUERY PLAN"))?,
+            Syntax::SubscribeToQuery { query, .. } => {
+                return Ok(Description { fields: None, ..live_query::describe(query, catalog, declared)? });
+            }
             Syntax::Verify(_) => Some(Statement::verdict_fields()),
             Syntax::ExplainView { .. } => one_line("QUERY PLAN"),
             Syntax::Connector(_)
@@ -168,8 +171,16 @@ impl Syntax {
             Syntax::ResumeView(name) => define::resume_view(catalog, name),
             Syntax::ReplanView(name) => define::replan_view(catalog, name),
             Syntax::FinalView(view) => define::create_view(catalog, view, true),
-            Syntax::Subscribe { views, after, copy } => {
-                Ok(Statement::Subscribe { views: subscribed(catalog, views)?, after: *after, copy: *copy })
+            Syntax::Subscribe { views, after, copy } => Ok(Statement::Subscribe {
+                to: Subscribed::Views(subscribed(catalog, views)?),
+                after: *after,
+                copy: *copy,
+            }),
+            Syntax::SubscribeToQuery { query, after, copy } => {
+                let declared = Vec::from_iter(parameters.iter().map(|&(_, ty)| Some(ty)));
+                let fields = live_query::describe(query, catalog, &declared)?.fields.unwrap_or_default();
+                let to = Subscribed::Query { text: query.to_string(), search_path: settings.search_path(), fields };
+                Ok(Statement::Subscribe { to, after: *after, copy: *copy })
             }
             Syntax::ExplainQuery { query, verbose, analyze } => Ok(Statement::Explain {
                 relation: binder.query(query)?.relation,
@@ -218,7 +229,7 @@ fn subscribed(catalog: &Catalog, views: &[ast::ObjectName]) -> Result<Vec<ViewId
     let id = |name| match names::look_up(catalog, &names::relation(catalog, name)?)? {
         Item::View(view) if view.materialized => Ok(view.id),
         other => Err(names::wrong_kind(other, "materialized view")
-            .with_hint("Create a materialized view that selects from it, and subscribe to that.")),
+            .with_hint("Subscribe to a query instead, as in SUBSCRIBE (SELECT ... FROM ...).")),
     };
     Ok(views.iter().map(id).collect::<Result<Vec<_>>>()?.into_iter().unique().collect())
 }

@@ -12,6 +12,7 @@ mod copy;
 mod define;
 mod dispatch;
 mod errors;
+mod live_query;
 mod names;
 mod parse;
 mod settings;
@@ -23,7 +24,8 @@ mod types;
 mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
+pub use live_query::bind_live_query;
 pub use parse::{Parsed, parse};
 pub use settings::{MAX_STALENESS, Settings, parse_staleness};
-pub use statement::{Control, Description, Issue, SelectSource, Statement};
+pub use statement::{Control, Description, Issue, SelectSource, Statement, Subscribed};
 pub use write::{Verb, WriteEffect, WriteStatement};

@@ -47,10 +47,17 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
                 ("login", Type::Bool),
                 ("connection_limit", Type::Int8),
                 ("memory_limit_mb", Type::Int8),
+                ("live_query_limit", Type::Int8),
             ],
             roles.map(|(name, role)| {
-                let Limits { login, connections, query_bytes } = role.limits;
-                [text(name), flag(login), i64::from(connections).into(), (query_bytes >> 20).cast_signed().into()]
+                let Limits { login, connections, query_bytes, live_queries } = role.limits;
+                [
+                    text(name),
+                    flag(login),
+                    i64::from(connections).into(),
+                    (query_bytes >> 20).cast_signed().into(),
+                    i64::from(live_queries).into(),
+                ]
             }),
         ),
         Listing::Grants => answer(
@@ -73,6 +80,13 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
                 let tables = tables.sorted().dedup().join(", ");
                 let operators = query.graph.iter().count() as i64;
                 [text(&id.0.to_string()), query.asked_at.as_event_time().0.into(), text(&tables), operators.into()]
+            }),
+        ),
+        Listing::LiveQueries => answer(
+            [("id", Type::Text), ("role", Type::Text), ("query", Type::Text), ("stopped", Type::Text)],
+            catalog.live_queries().iter().map(|(&id, query)| {
+                let reason = catalog.suspension(id).unwrap_or_default();
+                [text(&id.0.to_string()), text(&query.role), text(&query.view.sql), text(reason)]
             }),
         ),
         Listing::Columns(name) => {

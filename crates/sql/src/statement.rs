@@ -38,10 +38,10 @@ pub enum Statement {
         /// The format of the lines.
         spelling: Spelling,
     },
-    /// `SUBSCRIBE`, which streams the changes of materialized views.
+    /// `SUBSCRIBE`, which streams the changes of materialized views or of a query.
     Subscribe {
-        /// The views, each listed once.
-        views: Vec<ViewId>,
+        /// What is subscribed to.
+        to: Subscribed,
         /// The time to resume after. Without one, the subscription starts with a snapshot.
         after: Option<CommitTime>,
         /// Whether the statement was wrapped in `COPY (...) TO STDOUT`.
@@ -73,6 +73,23 @@ pub enum Statement {
     ListBackfills(Vec<Field>),
     /// A statement about the session or its transaction.
     Session(Control),
+}
+
+/// What a `SUBSCRIBE` names.
+#[derive(Debug)]
+pub enum Subscribed {
+    /// Materialized views, each listed once.
+    Views(Vec<ViewId>),
+    /// A query. The gateway passes it to [`bind_live_query`](crate::bind_live_query), now and whenever what it reads
+    /// is replaced.
+    Query {
+        /// The query's text, in which the parameters have no values.
+        text: String,
+        /// The session's search path, if it has set one.
+        search_path: Option<Vec<String>>,
+        /// The query's columns.
+        fields: Vec<Field>,
+    },
 }
 
 /// A bound `CREATE TOKEN`. Binding must be deterministic, so the gateway generates the secrets.

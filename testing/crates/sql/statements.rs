@@ -2,7 +2,7 @@
 
 use deltaflow_catalog::Catalog;
 use deltaflow_model::{CommitTime, Result, Type, Value};
-use deltaflow_sql::{Control, SelectSource, Statement, WriteStatement, parse};
+use deltaflow_sql::{Control, SelectSource, Statement, Subscribed, WriteStatement, parse};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id int PRIMARY KEY, name varchar(9), price numeric(6, 2), seen timestamptz);
@@ -69,7 +69,8 @@ fn a_dataflow_is_the_last_resort() {
 
 #[test]
 fn subscriptions_are_read_in_both_forms() {
-    let Ok(Statement::Subscribe { views, after, copy }) = bind("COPY (SUBSCRIBE TO v, v AFTER 5) TO STDOUT", &[])
+    let Ok(Statement::Subscribe { to: Subscribed::Views(views), after, copy }) =
+        bind("COPY (SUBSCRIBE TO v, v AFTER 5) TO STDOUT", &[])
     else {
         panic!()
     };

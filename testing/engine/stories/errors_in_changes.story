@@ -142,7 +142,7 @@ ERROR:  date/time field value out of range: "2027-02-30" [datetime_overflow]
 SUBSCRIBE TO codes
 ---
 ERROR:  "codes" is a view, not a materialized view [wrong_object_type]
-HINT:   Create a materialized view that selects from it, and subscribe to that.
+HINT:   Subscribe to a query instead, as in SUBSCRIBE (SELECT ... FROM ...).
 
 # One malformed row stops its batch, unless the sender asks to skip such rows.
 send hubs

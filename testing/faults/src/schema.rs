@@ -124,6 +124,11 @@ impl View {
         EXPIRING.iter().any(|&table| self.reads(table))
     }
 
+    /// The values of the parameters, if the view with this name is a subscription to a query.
+    pub(crate) fn parameters_of(name: &str) -> Option<&'static str> {
+        LIVE.iter().find(|(live, _)| *live == name).map(|&(_, values)| values)
+    }
+
     /// Finds a view by its name, or by that of a copy such as `ranks__7a`.
     pub(crate) fn index_of(name: &str) -> usize {
         let original = name.split("__").next().unwrap_or(name);
@@ -137,6 +142,24 @@ const fn portable(name: &'static str, sql: &'static str) -> View {
 
 /// The views that exist throughout. The others exist only as short-lived copies, which need operators of their own.
 pub(crate) const STANDING: &[View] = VIEWS.split_at(20).0;
+
+/// The views of which the clients create copies, and whose SQL they run as queries.
+pub(crate) const CREATABLE: &[View] = VIEWS.split_at(VIEWS.len() - LIVE.len()).0;
+
+/// The views that exist only as subscriptions to a query: each one's name, and the values of its parameters as JSON.
+pub(crate) const LIVE: [(&str, &str); 7] = [
+    ("chess_players", r#"["chess"]"#),
+    ("skiers", r#"["ski"]"#),
+    ("choir_shares", r#"["choir"]"#),
+    ("ski_shares", r#"["ski"]"#),
+    ("choir_sales", r#"["choir", 20]"#),
+    ("chess_sales", r#"["chess", 50]"#),
+    ("first_till", "[1]"),
+];
+const PLAYERS: &str = "SELECT name, credit FROM members WHERE club = $1";
+const SHARES: &str = "SELECT name, 1000 / credit FROM members WHERE club = $1";
+const SALES: &str =
+    "SELECT count(*), max(amount) FROM members JOIN sales ON member = name WHERE club = $1 AND amount > $2";
 
 /// The view that a row can break.
 pub(crate) const FALLIBLE: &str = "shares";
@@ -252,4 +275,31 @@ pub(crate) const VIEWS: &[View] = &[
     ),
     portable("extremes", "SELECT till % 3 AS line, min(amount) AS low, max(amount) AS high FROM takings GROUP BY 1"),
     portable("dearest", "SELECT item, max(amount) AS price, count(*) AS sold FROM sales GROUP BY item"),
+    View { name: "chess_players", sql: PLAYERS, sqlite: "SELECT name, credit FROM members WHERE club = 'chess'" },
+    View { name: "skiers", sql: PLAYERS, sqlite: "SELECT name, credit FROM members WHERE club = 'ski'" },
+    View {
+        name: "choir_shares",
+        sql: SHARES,
+        sqlite: "SELECT iif(credit = 0, NULL, name), 1000 / credit FROM members WHERE club = 'choir'",
+    },
+    View {
+        name: "ski_shares",
+        sql: SHARES,
+        sqlite: "SELECT iif(credit = 0, NULL, name), 1000 / credit FROM members WHERE club = 'ski'",
+    },
+    View {
+        name: "choir_sales",
+        sql: SALES,
+        sqlite: "SELECT count(*), max(amount) FROM members JOIN sales ON member = name WHERE club = 'choir' AND amount > 20",
+    },
+    View {
+        name: "chess_sales",
+        sql: SALES,
+        sqlite: "SELECT count(*), max(amount) FROM members JOIN sales ON member = name WHERE club = 'chess' AND amount > 50",
+    },
+    View {
+        name: "first_till",
+        sql: "SELECT sold, total FROM tills WHERE till = $1",
+        sqlite: "SELECT count(*), sum(amount) FROM takings WHERE till = 1 GROUP BY till",
+    },
 ];

@@ -14,6 +14,8 @@ use tempfile::TempDir;
 
 /// 2030-01-01 12:00 UTC, where the clock stands until a test moves it.
 pub(crate) const NOON: CommitTime = CommitTime(1_893_499_200_000);
+/// The one other site whose pages may call the engine.
+pub(crate) const ALLOWED_ORIGIN: &str = "https://shop.example";
 
 pub(crate) struct Engine {
     pub server: Server,
@@ -25,7 +27,8 @@ pub(crate) struct Engine {
 impl Engine {
     pub(crate) async fn with_token(token: Option<&str>) -> Self {
         let data = TempDir::new().unwrap();
-        let options = ServeOptions { token: token.map(Into::into), ..ServeOptions::local(data.path().into(), 2) };
+        let mut options = ServeOptions { token: token.map(Into::into), ..ServeOptions::local(data.path().into(), 2) };
+        options.security.allow_origins = vec![ALLOWED_ORIGIN.into()];
         let clock = Arc::new(ScriptedClock::new(NOON));
         let server = Server::start(&options, clock.clone()).unwrap();
         server.ready().await.unwrap();

@@ -7,6 +7,7 @@ mod function_reference;
 mod ingest;
 mod intruders;
 mod limits;
+mod live;
 mod lookups;
 mod many_clients;
 mod openings;

@@ -11,7 +11,7 @@ use tokio::process::Command;
 #[tokio::test]
 async fn clients_are_served_over_tls_and_not_without() {
     let folder = TempDir::new().unwrap();
-    let security = Security { tls: Some(folder.path().join("tls")), insecure: false };
+    let security = Security { tls: Some(folder.path().join("tls")), ..Security::default() };
     let options =
         ServeOptions { token: Some("sesame".into()), security, ..ServeOptions::local(folder.path().join("data"), 1) };
     let server = Server::start(&options, Arc::new(SystemClock)).unwrap();
@@ -47,7 +47,7 @@ async fn going_beyond_loopback_takes_tls_and_a_token() {
         let options = ServeOptions {
             http: "0.0.0.0:0".parse().unwrap(),
             token: token.map(Into::into),
-            security: Security { tls: tls.then(|| folder.path().join("tls")), insecure: false },
+            security: Security { tls: tls.then(|| folder.path().join("tls")), ..Security::default() },
             ..ServeOptions::local(folder.path().join("data"), 1)
         };
         let refusal = Server::start(&options, Arc::new(SystemClock)).err().unwrap();

@@ -116,6 +116,12 @@ def answers():
         drop = lambda: sql("DROP MATERIALIZED VIEW brief")
         assert "error" in check(200, "GET", "/v1/subscribe?views=inverse,brief", meanwhile=drop, Accept=kind)
 
+    [[*_, signer]] = sql("CREATE TOKEN signer FOR ROLE admin")["rows"]
+    check(400, "POST", "/v1/signed-tokens", '{"query": "TABLE nothing"}', token=signer)
+    wanted = '{"query": "SELECT * FROM keyed WHERE n = $1", "parameters": [1]}'
+    signed = check(200, "POST", "/v1/signed-tokens", wanted, token=signer)["token"]
+    assert "error" in check(200, "GET", f"/v1/subscribe?token={signed}", meanwhile=lambda: sql("DROP TOKEN signer"), token=None)
+
     plain = [path for path, operations in PATHS.items() if "parameters" not in operations.get("get", {"parameters"})]
     snapshot = {path: check(200, "GET", path) for path in plain}["/v1/backup"]
     for status, name in (200, snapshot["manifest"]), (410, "tables/1.0123456789abcdef.parquet"), (400, "../lock"):

@@ -34,10 +34,19 @@ impl FeedSubscription {
         let mut after = common_time(&views, at_least).await?;
         // A view has no content from before it began, so start no earlier than the latest beginning.
         for view in &views {
-            after = after.max(view.with_history(CommitTime(u64::MAX), |history| history.outline.since)?);
+            after = after.max(view.readable_from()?);
         }
         common_time(&views, after).await?;
         Ok(Self { views, after, pin: None })
+    }
+
+    /// Waits until `view` has its first content, and starts from the earliest time at which it can be read. Its changes
+    /// are [kept](Self::keep_history) until the subscription has caught up.
+    pub async fn from_earliest(view: Arc<ViewFeed>) -> Result<Self> {
+        view.reach(CommitTime::default()).await?;
+        let mut subscription = Self { after: view.readable_from()?, views: vec![view], pin: None };
+        subscription.keep_history();
+        Ok(subscription)
     }
 
     /// Starts from a time that any node declared complete. Fails with `HistoryGone` unless every view reaches back to it.

@@ -90,6 +90,11 @@ impl ViewFeed {
         matches!(*self.state.lock(), ViewFeedState::Backfilling)
     }
 
+    /// The earliest time at which the view can be read now. Fails if it is backfilling or has ended.
+    pub fn readable_from(&self) -> Result<CommitTime> {
+        self.with_history(CommitTime(u64::MAX), |history| history.outline.since)
+    }
+
     /// Waits until the view is complete at `time` or later, and says at which time. Fails if it is dropped or suspended.
     pub async fn reach(&self, time: CommitTime) -> Result<CommitTime> {
         loop {

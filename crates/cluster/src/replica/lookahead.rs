@@ -93,7 +93,7 @@ impl Lookahead {
         let (next, migration) = attempt(catalog).unwrap_or_else(|_| {
             // Views come in the order of their ids, so one that fails is suspended before those that read it are tried.
             let mut rest = catalog.clone();
-            let new = catalog.materialized_views().map(|view| view.id).filter(|&id| planner.plan(id).is_none());
+            let new = catalog.maintained_views().map(|view| view.id).filter(|&id| planner.plan(id).is_none());
             for view in BTreeSet::from_iter(new) {
                 if rest.suspension(view).is_none()
                     && let Err(reason) = contain(|| check_sharding(&Planner::alone(&rest, view), sharding))

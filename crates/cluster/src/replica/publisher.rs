@@ -95,9 +95,9 @@ impl Publisher {
 
     /// Lists in the feed the views of `catalog` that this replica's shard owns, as of `time`.
     pub(super) fn list(&self, time: CommitTime, catalog: &Catalog) {
-        let entry = |id, name| (id, catalog.suspension(id).map(|reason| super::suspension::error(name, reason)));
-        let owned = catalog.materialized_views().filter(|view| self.exchange.place().is_owner_of(view.id));
-        self.feed.list(time, Some(owned.map(|view| entry(view.id, &view.name)).collect()));
+        let entry = |id| (id, catalog.suspension(id).map(|reason| super::suspension::error(catalog, id, reason)));
+        let owned = catalog.maintained_views().filter(|view| self.exchange.place().is_owner_of(view.id));
+        self.feed.list(time, Some(owned.map(|view| entry(view.id)).collect()));
     }
 
     /// Prepares for the reports that a migration will cause, and returns the commands that carry it out. The

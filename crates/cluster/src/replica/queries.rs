@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::amend::amend;
+use super::suspension::suspend;
 use crate::checkpoint::nonce;
 use crate::feed::Content;
 
@@ -84,7 +85,16 @@ impl Queries {
     /// The queries that have a limit on their memory, whichever replica they were sent to.
     pub(super) fn limits(&self, catalog: &Catalog) -> BTreeMap<ViewId, u64> {
         let in_log = catalog.ad_hoc_queries().iter().map(|(id, query)| (id, &query.max_bytes));
-        in_log.chain(&self.running).filter_map(|(&id, &max_bytes)| Some((id, max_bytes?))).collect()
+        let ad_hoc = in_log.chain(&self.running).filter_map(|(&id, &max_bytes)| Some((id, max_bytes?)));
+        let roles = catalog.access().roles();
+        let live = catalog.live_queries().iter();
+        ad_hoc.chain(live.filter_map(|(&id, query)| Some((id, roles.get(&query.role)?.limits.query_bytes)))).collect()
+    }
+
+    /// Stops a live query on every replica, by suspending its view in the log.
+    pub(super) fn stop_live(&mut self, id: ViewId, reason: String) {
+        let writer = self.writer.clone();
+        self.withdrawing.spawn(async move { suspend(&writer, &[(id, reason)]).await });
     }
 
     /// Waits until a caller goes away or the log refuses a query. It is safe to cancel, and returns `None` if no query

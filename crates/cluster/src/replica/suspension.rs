@@ -60,7 +60,7 @@ pub(super) async fn keep_reviewing(
 }
 
 /// Returns once the log shows the views as suspended or dropped, whichever replica or user did that.
-async fn suspend(writer: &Writer, views: &[(ViewId, String)]) {
+pub(super) async fn suspend(writer: &Writer, views: &[(ViewId, String)]) {
     for (view, reason) in views {
         tracing::warn!(view = view.0, "suspending a view: {reason}");
     }
@@ -76,7 +76,12 @@ fn is_running(catalog: &Catalog, view: ViewId) -> bool {
 }
 
 /// The error that the readers of a suspended view get.
-pub(super) fn error(name: &str, reason: &str) -> Error {
+pub(super) fn error(catalog: &Catalog, view: ViewId, reason: &str) -> Error {
+    if catalog.live_queries().contains_key(&view) {
+        return Error::new(Code::ViewSuspended, format!("the subscription's query was stopped: {reason}"))
+            .with_hint("Make it cheaper, or let it read a materialized view. It can be tried again in a minute.");
+    }
+    let name = &catalog.view(view).expect("a suspended view exists").name;
     let quoted = name.replace('"', "\"\"");
     Error::new(Code::ViewSuspended, format!("materialized view \"{name}\" is suspended: {reason}")).with_hint(format!(
         "Once the cause is gone, an administrator can run ALTER MATERIALIZED VIEW \"{quoted}\" RESUME. \

@@ -72,6 +72,7 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     let mut cluster_config = options.read_cluster_config()?;
     cluster_config.security.tls = options.security.tls.or(cluster_config.security.tls);
     cluster_config.security.insecure |= options.security.insecure;
+    cluster_config.security.allow_origins.extend(options.security.allow_origins);
     let NodeOptions { node: name, data, token, refound, config, .. } = options;
     cluster_config.check()?;
     let address = cluster_config.address(name)?.clone();

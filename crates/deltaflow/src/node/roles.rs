@@ -182,7 +182,9 @@ impl NodeProcess {
         self.cluster_config.security.check_gateway(&self.address.host, token.as_deref())?;
         let tls =
             self.cluster_config.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
-        let http = admit(self.address.first(), tls.clone()).await?;
+        let http = admit(self.address.first(), tls.clone())
+            .await?
+            .allowing_origins(&self.cluster_config.security.allow_origins);
         let postgres = admit(self.address.second(), tls).await?;
         let writer = Writer::with_sharding(self.live.serving_sharding(), self.log().await?, self.link());
         let neighbours = Box::new(ConfiguredNeighbours(self.live.clone()));

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
 use super::secret;
+use super::signed::SignedTokenUses;
 
 /// How many of one token's statements may be parsed or bound at once.
 const PERMITS: usize = 2;
@@ -66,6 +67,7 @@ pub(crate) struct Authenticator {
     /// The verifier of the server's own token, if the server has one.
     pub owner: Option<Verifier>,
     pub(super) accounts: Accounts,
+    pub(super) signed_token_uses: SignedTokenUses,
     /// Signalled when roles or tokens change, so that tasks waiting for a revocation need not wake at every tick.
     pub(super) changes: watch::Sender<()>,
 }
@@ -73,6 +75,11 @@ pub(crate) struct Authenticator {
 impl Authenticator {
     pub(crate) fn new(token: Option<&str>) -> Self {
         let owner = token.map(|token| secret::verifier(secret::OWNER, token));
-        Self { owner, accounts: Accounts::default(), changes: watch::Sender::new(()) }
+        Self {
+            owner,
+            accounts: Accounts::default(),
+            signed_token_uses: SignedTokenUses::default(),
+            changes: watch::Sender::new(()),
+        }
     }
 }

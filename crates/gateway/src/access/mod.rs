@@ -10,6 +10,7 @@ mod limits;
 mod principal;
 mod rights;
 pub(crate) mod secret;
+mod signed;
 mod statements;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use tokio::sync::watch;
 pub(crate) use self::limits::ConnectionPermit;
 pub(crate) use self::principal::Principal;
 pub(crate) use self::rights::Rights;
+pub(crate) use self::signed::{MAX_SIGNED_LIFETIME, SignedClaims, SignedToken, signed_token_expired};
 pub(crate) use self::statements::privileges;
 use crate::Gateway;
 

@@ -46,6 +46,23 @@ impl Rights {
         views.iter().try_for_each(|view| self.check(Privilege::Select, &view.name))
     }
 
+    /// Fails unless the caller may subscribe to some query. A role that can read nothing may not even have one parsed.
+    pub(crate) fn check_live_queries(&self) -> Result<()> {
+        let may_read = |role: &Role| role.grants.values().any(|held| held.contains(&Privilege::Select));
+        match self {
+            Self::All => Ok(()),
+            Self::Granted(role) if role.limits.live_queries > 0 && (role.limits.login || may_read(role)) => Ok(()),
+            _ => Err(Error::new(Code::Forbidden, "permission denied: this token's role may not subscribe to queries")
+                .with_hint("It needs GRANT SELECT on what the query reads, and a LIVE QUERY LIMIT above 0.")),
+        }
+    }
+
+    /// Fails unless the caller may subscribe to the live query that has this `view`.
+    pub(crate) fn check_live_query(&self, view: &View) -> Result<()> {
+        self.check_live_queries()?;
+        view.dependencies.iter().try_for_each(|name| self.check(Privilege::Select, name))
+    }
+
     pub(crate) fn check_login(&self) -> Result<()> {
         if self.limits().is_none_or(|limits| limits.login) {
             return Ok(());

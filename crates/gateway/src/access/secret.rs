@@ -4,6 +4,7 @@
 //! each request can afford to check it. SCRAM's 4,096 rounds are for the drivers that insist on them.
 
 use aws_lc_rs::digest::SHA256;
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use deltaflow_catalog::{AccessToken, Verifier};
 use itertools::Itertools;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
@@ -29,7 +30,14 @@ pub(super) fn verifier(name: &str, token: &str) -> Verifier {
         unreachable!("a verifier was asked for");
     };
     let key = |key: Vec<u8>| key.try_into().expect("SHA-256 gives 32 bytes");
-    Verifier { digest: digest(token.as_bytes()), stored_key: key(stored_key), server_key: key(server_key) }
+    let public_key = key(signing_key(token.as_bytes()).public_key().as_ref().to_vec());
+    Verifier { digest: digest(token.as_bytes()), stored_key: key(stored_key), server_key: key(server_key), public_key }
+}
+
+/// Derives the key with which a token signs. The prefix keeps its seed apart from the digest that the catalog stores.
+pub(super) fn signing_key(token: &[u8]) -> Ed25519KeyPair {
+    let seed = digest(&[b"deltaflow signing key ", token].concat());
+    Ed25519KeyPair::from_seed_unchecked(&seed).expect("any 32 bytes are a seed")
 }
 
 /// Returns the SCRAM secret for a user. With no `verifier`, no password matches, and the client cannot tell that from a

@@ -6,7 +6,7 @@
 use deltaflow_catalog::{Catalog, Privilege};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Result, ViewId};
-use deltaflow_sql::{SelectSource, Statement, Verb, WriteStatement};
+use deltaflow_sql::{SelectSource, Statement, Subscribed, Verb, WriteStatement};
 
 use super::Rights;
 
@@ -21,7 +21,11 @@ impl Rights {
         match statement {
             Statement::Session(_) => Ok(()),
             Statement::Select { source, .. } | Statement::CopyOut { source, .. } => self.check_source(source, catalog),
-            Statement::Subscribe { views, .. } => views.iter().try_for_each(|&view| self.check_view(view, catalog)),
+            Statement::Subscribe { to: Subscribed::Views(views), .. } => {
+                views.iter().try_for_each(|&view| self.check_view(view, catalog))
+            }
+            // What the query reads is checked when the subscription opens, and whenever rights change after that.
+            Statement::Subscribe { to: Subscribed::Query { .. }, .. } => self.check_live_queries(),
             Statement::CopyIn(copy) => self.check(Privilege::Insert, &copy.table.name),
             Statement::Write(WriteStatement { table, verb, source, .. }) => {
                 privileges(*verb).iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
@@ -54,7 +58,8 @@ impl Rights {
         }
     }
 
-    fn check_bulk(&self, relation: &Relation) -> Result<()> {
+    /// Fails if the constants of a limited role's query are too large.
+    pub(crate) fn check_bulk(&self, relation: &Relation) -> Result<()> {
         let bytes = || relation.parts().into_iter().map(|part| part.operator().literal_bytes()).sum::<usize>();
         if self.limits().is_none() || bytes() <= MAX_LITERAL_BYTES {
             return Ok(());

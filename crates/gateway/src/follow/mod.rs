@@ -27,9 +27,11 @@ use tokio::sync::watch;
 pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
-use self::succession::{feeds_of, start_again, successors};
+pub(crate) use self::succession::start_again;
+use self::succession::{feeds_of, successors};
 use crate::Gateway;
 use crate::access::Principal;
+use crate::live::{LiveCursor, LiveRequest, LiveStep};
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::read::declared;
 
@@ -57,6 +59,8 @@ pub(crate) struct ViewFollower {
     feeds: Vec<Arc<ViewFeed>>,
     /// The subscription to the feeds, or `None` if there are no views.
     subscription: Option<FeedSubscription>,
+    /// The position in a query's answer, if that is what is followed. It is then the only view, and there are no feeds.
+    live: Option<Box<LiveCursor>>,
     /// The largest lateness of any view, from which `sealed` is computed.
     lateness: Option<Duration>,
     /// The lines of the current step that have yet to be sent. They cover a few seconds at most, and their rows are
@@ -75,6 +79,12 @@ pub(crate) struct ViewFollower {
 enum Line {
     Content(usize),
     Update(usize, Arc<Update>),
+    /// A query's changes at one time, or its whole answer.
+    Live {
+        time: CommitTime,
+        changes: Box<ChangeSet>,
+        is_content: bool,
+    },
     Complete(CommitTime),
 }
 
@@ -127,8 +137,55 @@ impl ViewFollower {
             origins,
             feeds,
             subscription,
+            live: None,
             lag_tracker: LagTracker::default(),
         })
+    }
+
+    /// Begins with a query's answer at `head` or later, or else with its changes later than `after`.
+    pub(crate) async fn open_query(
+        gateway: &Gateway,
+        caller: &Principal,
+        head: &Position,
+        request: LiveRequest,
+        after: Option<CommitTime>,
+        encoding: Arc<dyn LineEncoding>,
+    ) -> Result<Self> {
+        let after = after.map(|time| declared(time, head)).transpose()?;
+        let mut access_changes = gateway.access_changes();
+        access_changes.mark_changed();
+        let (cursor, content) = Box::pin(LiveCursor::open(gateway, caller, head, request, after)).await?;
+        gateway.counters.subscribers.fetch_add(1, Relaxed);
+        let mut follower = Self {
+            gateway: gateway.clone(),
+            caller: caller.clone(),
+            access_changes,
+            encoding,
+            lateness: cursor.lateness(),
+            due: VecDeque::new(),
+            unfinished: None,
+            ending: None,
+            position: cursor.position(),
+            views: vec![cursor.view().clone()],
+            origins: Vec::new(),
+            feeds: Vec::new(),
+            subscription: None,
+            live: Some(Box::new(cursor)),
+            lag_tracker: LagTracker::default(),
+        };
+        content.into_iter().for_each(|content| follower.queue_live(content, true));
+        Ok(follower)
+    }
+
+    /// The views that are followed. For a query, this is one view with the query's columns.
+    pub(crate) fn views(&self) -> &[Arc<View>] {
+        &self.views
+    }
+
+    fn queue_live(&mut self, LiveStep { changes, complete }: LiveStep, is_content: bool) {
+        let line = |(time, changes)| Line::Live { time, changes: Box::new(changes), is_content };
+        self.due.extend(changes.into_iter().map(line).chain([Line::Complete(complete)]));
+        self.position = complete;
     }
 
     /// Waits for the next piece to send. An error ends the subscription, and the caller must also end it if it cancels
@@ -156,7 +213,11 @@ impl ViewFollower {
         }
         if self.access_changes.has_changed().unwrap_or(true) {
             self.access_changes.mark_unchanged();
-            self.gateway.rights(&self.caller)?.check_views(&self.views)?;
+            let rights = self.gateway.rights(&self.caller)?;
+            match &self.live {
+                Some(cursor) => rights.check_live_query(cursor.view())?,
+                None => rights.check_views(&self.views)?,
+            }
         }
         let piece = match self.unfinished.take() {
             // The rest of a line gets a piece to itself, so that an error in a later line cannot discard it.
@@ -181,6 +242,7 @@ impl ViewFollower {
                     self.large_update(view, update).await?
                 }
                 Line::Update(view, update) => self.update(view, update).await?,
+                Line::Live { time, changes, is_content } => self.begin_long_line(0, time, *changes, is_content).await?,
                 Line::Complete(time) => self.complete(time),
             };
             bytes += line.len();
@@ -211,6 +273,12 @@ impl ViewFollower {
     /// Waits until the views advance, and queues the lines of that step in `due`.
     async fn step(&mut self) -> Result<()> {
         debug_assert!(self.due.is_empty(), "the previous step must have been sent");
+        if let Some(cursor) = &mut self.live {
+            let step = cursor.next().await?;
+            self.lateness = cursor.lateness();
+            self.queue_live(step, false);
+            return Ok(());
+        }
         let available = self.feeds.iter().filter_map(|feed| feed.complete()).min().unwrap_or_default();
         if !self.lag_tracker.keeps_up(available.since(self.position), Instant::now()) {
             self.gateway.counters.subscribers_dropped.fetch_add(1, Relaxed);

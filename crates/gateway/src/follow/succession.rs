@@ -42,6 +42,7 @@ pub(super) async fn successors(
     if successors.iter().zip(views).all(|(new, old)| new.id == old.id) { Err(ending) } else { Ok((head, successors)) }
 }
 
-pub(super) fn start_again(message: String) -> Error {
+/// The error for a subscription that cannot go on without a gap.
+pub(crate) fn start_again(message: String) -> Error {
     Error::new(Code::HistoryGone, message).with_hint("Start again from the view's present content.")
 }

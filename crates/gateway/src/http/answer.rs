@@ -68,11 +68,14 @@ impl AnswerPieces {
     }
 }
 
+/// The name and the type of each column, as clients are told them.
+pub(super) fn columns(fields: &[Field]) -> Vec<serde_json::Value> {
+    fields.iter().map(|field| json!({"name": field.name, "type": outward(field.ty).to_string()})).collect()
+}
+
 fn opening(Answer { time, fields, .. }: &Answer, extra: Option<(&str, serde_json::Value)>) -> Vec<u8> {
-    let columns: Vec<_> =
-        fields.iter().map(|field| json!({"name": field.name, "type": outward(field.ty).to_string()})).collect();
     let mut out = format!(r#"{{"time":{time},"columns":"#).into_bytes();
-    json::any(&columns, &mut out);
+    json::any(&columns(fields), &mut out);
     if let Some((name, value)) = extra {
         out.extend_from_slice(format!(r#","{name}":"#).as_bytes());
         json::any(&value, &mut out);

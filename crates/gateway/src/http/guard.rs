@@ -4,16 +4,21 @@
 //! the [`Principal`] among the request's extensions, and checks the names that it is asked for.
 
 use std::net::{Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::{HeaderMap, Method, header};
+use axum::extract::Query;
+use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
+use deltaflow_catalog::AccessToken;
 use deltaflow_model::{Code, Error, Result};
 use parking_lot::Mutex;
+use serde::Deserialize;
 use tokio::time::sleep;
 
 use super::console;
+use super::origins::{self, AllowedOrigins};
 use crate::Gateway;
-use crate::access::{ConnectionPermit, Principal};
+use crate::access::{ConnectionPermit, Principal, SignedToken};
 use crate::unauthenticated::UnauthenticatedConnection;
 
 /// How long a connection is kept for a client that has shown no token.
@@ -24,10 +29,20 @@ const REVOCATION_GRACE: Duration = Duration::from_secs(1);
 /// The authentication state of one HTTP connection.
 pub(super) struct ConnectionGuard {
     gateway: Gateway,
+    origins: AllowedOrigins,
     /// The connection's slot among the unauthenticated connections, held until the client has shown a token.
     unauthenticated: Mutex<Option<UnauthenticatedConnection>>,
     /// The permit for the token that the client showed last. A proxy may show many tokens on one connection.
     connection_permit: Mutex<Option<ConnectionPermit>>,
+}
+
+/// What a request has proved about its client.
+pub(super) enum RequestCredentials {
+    /// The path is public.
+    Unneeded,
+    Proved(Principal),
+    /// The request is for a subscription, and has a signed token.
+    Signed(SignedToken),
 }
 
 /// Who may call a path.
@@ -40,28 +55,29 @@ enum Audience {
 }
 
 impl ConnectionGuard {
-    pub(super) fn new(gateway: Gateway, unauthenticated: UnauthenticatedConnection) -> Self {
+    pub(super) fn new(gateway: Gateway, origins: AllowedOrigins, unauthenticated: UnauthenticatedConnection) -> Self {
         let unauthenticated = Mutex::new((!gateway.is_open()).then_some(unauthenticated));
-        Self { gateway, unauthenticated, connection_permit: Mutex::default() }
+        Self { gateway, origins, unauthenticated, connection_permit: Mutex::default() }
     }
 
-    /// Authenticates a request, and checks that the caller may use its path. Returns `None` for a public path.
-    pub(super) async fn admit(&self, method: &Method, path: &str, headers: &HeaderMap) -> Result<Option<Principal>> {
+    /// Authenticates a request, and checks that the caller may use its path.
+    pub(super) async fn admit(&self, method: &Method, uri: &Uri, headers: &HeaderMap) -> Result<RequestCredentials> {
         let gateway = &self.gateway;
-        let audience = audience(method, path);
+        let audience = audience(method, uri.path());
         if let Audience::Public = audience {
-            return Ok(None);
+            return Ok(RequestCredentials::Unneeded);
+        }
+        if let Some(text) = signed_token(uri) {
+            let signed = gateway.check_signed(&text).await?;
+            self.count_against(&signed.signer).map_err(super::live::concealed)?;
+            *self.unauthenticated.lock() = None;
+            return Ok(RequestCredentials::Signed(signed));
         }
         let caller = gateway.identify(bearer(headers)).await?;
         match &caller {
-            Principal::Anyone => refuse_other_sites(gateway, headers)?,
+            Principal::Anyone => refuse_other_sites(gateway, &self.origins, headers)?,
             Principal::Owner => {}
-            Principal::Holder(token) => {
-                let mut connection_permit = self.connection_permit.lock();
-                if !connection_permit.as_ref().is_some_and(|connection_permit| connection_permit.is_for(token)) {
-                    *connection_permit = Some(gateway.connection_permit(token)?);
-                }
-            }
+            Principal::Holder(token) => self.count_against(token)?,
         }
         *self.unauthenticated.lock() = None;
         match audience {
@@ -69,7 +85,21 @@ impl ConnectionGuard {
             Audience::Monitors => gateway.rights(&caller)?.check_monitor()?,
             Audience::Admins => gateway.rights(&caller)?.check_admin()?,
         }
-        Ok(Some(caller))
+        Ok(RequestCredentials::Proved(caller))
+    }
+
+    /// Counts the connection against the limit of `token`, and no longer against that of any other.
+    fn count_against(&self, token: &Arc<AccessToken>) -> Result<()> {
+        let mut connection_permit = self.connection_permit.lock();
+        if !connection_permit.as_ref().is_some_and(|connection_permit| connection_permit.is_for(token)) {
+            *connection_permit = Some(self.gateway.connection_permit(token)?);
+        }
+        Ok(())
+    }
+
+    /// Whether pages from this origin may read the gateway's responses.
+    pub(super) fn allows(&self, origin: &HeaderValue) -> bool {
+        self.origins.allow(&self.gateway, origin)
     }
 
     /// Whether the client needs a token and has not shown one yet.
@@ -108,14 +138,26 @@ fn audience(method: &Method, path: &str) -> Audience {
         "/healthz" | "/readyz" => Audience::Public,
         // A browser sends no token when it asks whether it may call at all.
         _ if console::PATHS.contains(&path) || method == Method::OPTIONS => Audience::Public,
-        "/v1/sql" | "/v1/subscribe" | "/v1/head" | "/v1/catalog" | "/openapi.yaml" => Audience::Roles,
+        "/v1/sql" | "/v1/subscribe" | "/v1/signed-tokens" | "/v1/head" | "/v1/catalog" | "/openapi.yaml" => {
+            Audience::Roles
+        }
         _ if is_one_name(path.strip_prefix("/v1/views/")) => Audience::Roles,
         "/metrics" | "/v1/status" | "/v1/nodes" => Audience::Monitors,
         _ => Audience::Admins,
     }
 }
 
-fn bearer(headers: &HeaderMap) -> &[u8] {
+/// The signed token of a subscription. It is in the address, because an `EventSource` cannot send a header.
+fn signed_token(uri: &Uri) -> Option<String> {
+    #[derive(Deserialize)]
+    struct TokenOption {
+        token: Option<String>,
+    }
+    Query::<TokenOption>::try_from_uri(uri).ok().filter(|_| uri.path() == "/v1/subscribe")?.0.token
+}
+
+/// The token in the `Authorization` header, or nothing.
+pub(super) fn bearer(headers: &HeaderMap) -> &[u8] {
     let credentials = headers.get(header::AUTHORIZATION).map(|value| value.as_bytes());
     match credentials.and_then(|credentials| credentials.split_at_checked("Bearer ".len())) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"Bearer ") => token.trim_ascii(),
@@ -128,14 +170,14 @@ fn bearer(headers: &HeaderMap) -> &[u8] {
 ///
 /// A page cannot hide its origin. It can make its own domain resolve to our address and so seem to be from here, but
 /// then that domain is the request's host.
-fn refuse_other_sites(gateway: &Gateway, headers: &HeaderMap) -> Result<()> {
+fn refuse_other_sites(gateway: &Gateway, origins: &AllowedOrigins, headers: &HeaderMap) -> Result<()> {
     let host = headers.get(header::HOST).map_or("", |host| host.to_str().unwrap_or("?.?"));
-    if !is_beyond_dns(host) && !console::is_a_gateway(gateway, host) {
+    if !is_beyond_dns(host) && !origins::is_a_gateway(gateway, host) {
         return Err(Error::new(Code::Unauthorized, "a server with no token does not answer to a domain name")
             .with_hint("Use its IP address or localhost, or give it a token."));
     }
     let is_foreign = match headers.get(header::ORIGIN) {
-        Some(origin) => !console::authority(origin).is_some_and(|it| it == host || console::is_a_gateway(gateway, it)),
+        Some(origin) => origins::authority(origin) != Some(host) && !origins.allow(gateway, origin),
         None => headers.get("Sec-Fetch-Site").is_some_and(|site| site == "cross-site" || site == "same-site"),
     };
     if is_foreign { Err(Error::new(Code::Unauthorized, "another site's page may not call here")) } else { Ok(()) }

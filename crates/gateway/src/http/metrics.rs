@@ -143,6 +143,9 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     single("lookups_total", "Reads that were answered from indexes.", counters.lookups.load(Relaxed));
     single("queries_total", "Reads that ran as dataflows.", counters.queries.load(Relaxed));
     single("subscribers", "Open subscriptions.", counters.subscribers.load(Relaxed));
+    let (live_queries, live_query_bytes) = gateway.live_queries.usage();
+    single("live_queries", "Different queries that are maintained for subscribers.", live_queries as u64);
+    single("live_query_bytes", "The memory that this gateway holds for their answers.", live_query_bytes as u64);
     single("subscribers_dropped_total", "Subscribers that fell behind.", counters.subscribers_dropped.load(Relaxed));
     single("subscription_bytes_total", "Bytes sent to subscribers.", counters.subscription_bytes.load(Relaxed));
     single("commit_time_milliseconds", "The latest time read from the log.", gateway.writer.latest().time.0);

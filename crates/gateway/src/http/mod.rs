@@ -9,13 +9,16 @@ mod failure;
 mod guard;
 mod ingest;
 mod inspect;
+mod live;
 mod metrics;
+mod origins;
 mod read;
 mod sql;
 mod subscribe;
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -34,7 +37,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
 use self::failure::HttpFailure;
-use self::guard::ConnectionGuard;
+use self::guard::{ConnectionGuard, RequestCredentials};
+pub(crate) use self::origins::AllowedOrigins;
 use crate::listener::is_near_connection_limit;
 use crate::{Gateway, Listener};
 
@@ -51,10 +55,11 @@ const MAX_HEADER_BYTES: usize = 72 << 10;
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let router = TowerToHyperService::new(router(gateway.clone()));
     let acceptor = listener.tls.as_ref().map(|tls| tls.acceptor("http/1.1"));
+    let origins = listener.origins.clone();
     let welcome = |stream, unauthenticated| {
         let acceptor = acceptor.clone();
         let router = router.clone();
-        let guard = ConnectionGuard::new(gateway.clone(), unauthenticated);
+        let guard = ConnectionGuard::new(gateway.clone(), origins.clone(), unauthenticated);
         async move {
             let conversation = async {
                 let Some(acceptor) = acceptor else { return converse(stream, &guard, &router).await };
@@ -90,9 +95,19 @@ async fn respond(
     router: &TowerToHyperService<Router>,
     mut request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
-    let mut response = match guard.admit(request.method(), request.uri().path(), request.headers()).await {
-        Ok(caller) => {
-            caller.map(|caller| request.extensions_mut().insert(caller));
+    let origin = request.headers().get(header::ORIGIN).filter(|origin| guard.allows(origin)).cloned();
+    let is_preflight = request.method() == Method::OPTIONS;
+    let admitted = guard.admit(request.method(), request.uri(), request.headers()).await;
+    // A connection that stayed open would go on counting against the signer, long after the signed token has expired.
+    let is_signed = matches!(admitted, Ok(RequestCredentials::Signed(_)));
+    let mut response = match admitted {
+        Ok(_) if is_preflight => StatusCode::NO_CONTENT.into_response(),
+        Ok(credentials) => {
+            match credentials {
+                RequestCredentials::Unneeded => {}
+                RequestCredentials::Proved(caller) => drop(request.extensions_mut().insert(caller)),
+                RequestCredentials::Signed(signed) => drop(request.extensions_mut().insert(Arc::new(signed))),
+            }
             router.call(request).await?
         }
         Err(refusal) => {
@@ -100,9 +115,16 @@ async fn respond(
             HttpFailure::from(refusal).into_response()
         }
     };
+    if let Some(origin) = origin {
+        origins::share_with(origin, is_preflight, response.headers_mut());
+    }
     // Near the connection limit, close each connection after its response. That lets us serve more producers than we
     // may have connections, at the price of connecting for each batch.
-    if is_near_connection_limit() || guard.is_unauthenticated() || response.status() == StatusCode::UNAUTHORIZED {
+    if is_near_connection_limit()
+        || is_signed
+        || guard.is_unauthenticated()
+        || response.status() == StatusCode::UNAUTHORIZED
+    {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
@@ -114,6 +136,7 @@ fn router(gateway: Gateway) -> Router {
         .route("/v1/views/{name}", get(read::view))
         .route("/v1/tables/{name}/rows", get(read::table))
         .route("/v1/subscribe", get(subscribe::open))
+        .route("/v1/signed-tokens", post(live::sign))
         .route("/v1/backup", get(backup::inventory))
         .route("/v1/backup/blob", get(backup::blob))
         .route("/metrics", get(metrics::report))
@@ -122,7 +145,6 @@ fn router(gateway: Gateway) -> Router {
         .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], DESCRIPTION)))
         .merge(inspect::routes())
         .merge(console::files())
-        .layer(console::across_gateways(&gateway))
         .route("/v1/tables/{name}/rows", post(ingest::accept))
         .method_not_allowed_fallback(wrong_method)
         .fallback(unknown_path)

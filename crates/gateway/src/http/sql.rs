@@ -73,7 +73,7 @@ fn answerable(outcome: StatementOutcome) -> Result<Option<Answer>> {
         }
         StatementOutcome::Subscribe(_) => {
             let error = Error::new(Code::NotSupported, "SUBSCRIBE never ends, so it can't be answered here");
-            Err(error.with_hint("Use GET /v1/subscribe?views=..., or the PostgreSQL protocol."))
+            Err(error.with_hint("Use GET /v1/subscribe, or the PostgreSQL protocol."))
         }
     }
 }

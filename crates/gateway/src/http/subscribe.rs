@@ -14,20 +14,31 @@ use bytes::Bytes;
 use deltaflow_catalog::{Catalog, Privilege, View};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result};
+use futures::StreamExt;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 use super::extract::Options;
 use super::failure::{ErrorEnvelope, HttpFailure};
+use super::{answer, live};
 use crate::Gateway;
-use crate::access::{Principal, Rights};
+use crate::access::{Principal, Rights, SignedClaims, SignedToken};
 use crate::follow::{LineEncoding, SharedAs, ViewFollower};
+use crate::live::{LiveRequest, QueryText};
 
 const EVENT_STREAM: &str = "text/event-stream";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct SubscribeOptions {
-    views: String,
+    views: Option<String>,
+    query: Option<String>,
+    /// The values of the query's parameters, as a JSON array.
+    parameters: Option<String>,
+    /// A signed token. The guard has checked it, and only its result is used here.
+    #[serde(rename = "token")]
+    _token: Option<IgnoredAny>,
     after: Option<CommitTime>,
     #[serde(default)]
     bigint: Bigints,
@@ -35,7 +46,8 @@ pub(super) struct SubscribeOptions {
 
 pub(super) async fn open(
     gateway: State<Gateway>,
-    caller: Extension<Principal>,
+    caller: Option<Extension<Principal>>,
+    signed: Option<Extension<Arc<SignedToken>>>,
     options: Options<SubscribeOptions>,
     headers: HeaderMap,
 ) -> Result<Response, HttpFailure> {
@@ -46,16 +58,41 @@ pub(super) async fn open(
     let after = header("Last-Event-ID").and_then(|id| id.parse().ok()).map(CommitTime).or(options.after);
     let lines = JsonLines { events, bigints: options.bigint };
 
-    let (head, rights) = gateway.head_for(&caller).await?;
-    let views = select(&rights.visible(&head.catalog), &options.views, &rights)?;
-    let follower = ViewFollower::open(&gateway, &caller, &head, views, after, Arc::new(lines)).await?;
-    let pieces = futures::stream::unfold(Some(follower), move |follower| async move {
-        let mut follower = follower?;
+    let signed = signed.map(|Extension(signed)| signed);
+    let conceal = if signed.is_some() { live::concealed } else { std::convert::identity };
+    let follower = match (&signed, caller, options.views, options.query, options.parameters) {
+        (Some(signed), _, None, None, None) => {
+            let SignedClaims { query, parameters, .. } = &signed.claims;
+            let expires_at = Some(signed.claims.expires_at());
+            let follower =
+                follow_query(&gateway, &signed.principal(), query, parameters, expires_at, after, lines).await;
+            follower.map_err(|error| HttpFailure::of_statement(conceal(error)))?
+        }
+        (None, Some(caller), None, Some(query), parameters) => {
+            let parameters: Vec<_> = live::from_json(parameters.as_deref().unwrap_or("[]").as_bytes(), "parameters")?;
+            let follower = follow_query(&gateway, &caller, &query, &parameters, None, after, lines).await;
+            follower.map_err(HttpFailure::of_statement)?
+        }
+        (None, Some(caller), Some(views), None, None) => {
+            let (head, rights) = gateway.head_for(&caller).await?;
+            let views = select(&rights.visible(&head.catalog), &views, &rights)?;
+            (ViewFollower::open(&gateway, &caller, &head, views, after, Arc::new(lines)).await?, Bytes::new())
+        }
+        _ => {
+            let error = Error::new(Code::BadRequest, "a subscription needs exactly one of views, query and token");
+            return Err(error.with_hint("Use views=a,b or query=SELECT...&parameters=[...] or token=....").into());
+        }
+    };
+    let (follower, opening) = follower;
+    // The signed token is held to the end, since it counts its subscriptions.
+    let pieces = futures::stream::unfold(Some((follower, signed)), move |state| async move {
+        let (mut follower, signed) = state?;
         Some(match follower.next().await {
-            Ok(piece) => (Ok::<_, Infallible>(piece), Some(follower)),
-            Err(error) => (Ok(lines.error(&error)), None),
+            Ok(piece) => (piece, Some((follower, signed))),
+            Err(error) => (lines.error(&conceal(error)), None),
         })
     });
+    let pieces = futures::stream::iter([opening]).chain(pieces).map(Ok::<_, Infallible>);
     let headers = [
         (header::CONTENT_TYPE, if events { EVENT_STREAM } else { "application/x-ndjson" }),
         (header::CACHE_CONTROL, "no-store"),
@@ -63,6 +100,27 @@ pub(super) async fn open(
         (HeaderName::from_static("x-accel-buffering"), "no"),
     ];
     Ok((headers, Body::from_stream(pieces)).into_response())
+}
+
+/// Subscribes to a query, and also returns the line that describes its columns.
+async fn follow_query(
+    gateway: &Gateway,
+    caller: &Principal,
+    sql: &str,
+    parameters: &[Box<RawValue>],
+    expires_at: Option<CommitTime>,
+    after: Option<CommitTime>,
+    lines: JsonLines,
+) -> Result<(ViewFollower, Bytes)> {
+    let head = gateway.writer.head().await?;
+    let text = QueryText { sql: sql.into(), ..QueryText::default() };
+    let query = gateway.bind_live(caller, &head, &text).await?;
+    let request = LiveRequest { values: live::values(parameters, &query)?, text, query, expires_at };
+    let follower = ViewFollower::open_query(gateway, caller, &head, request, after, Arc::new(lines)).await?;
+    let mut opening = Vec::new();
+    let columns = serde_json::json!({ "columns": answer::columns(&follower.views()[0].fields) });
+    lines.line(&mut opening, |out| json::any(&columns, out));
+    Ok((follower, opening.into()))
 }
 
 /// Resolves the `views` option, which is a list of names or `*`.

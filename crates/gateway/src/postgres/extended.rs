@@ -32,7 +32,7 @@ impl Connection {
             [] => Prepared { call: None, parameters: Vec::new(), columns: None },
             [call @ StatementCall { parsed, .. }] => {
                 let description = self.session.describe(parsed.clone(), declared).await?;
-                let subscribe = self.session.subscription(call).await?;
+                let subscribe = self.session.subscription(call, &description.parameters).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
                 Prepared {
                     call: Some(call.clone().prepared()),

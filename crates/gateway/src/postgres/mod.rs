@@ -19,6 +19,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use self::startup::LoginService;
+pub(crate) use self::types::parse as parse_parameter;
 use crate::{Gateway, Listener};
 
 /// Serves the PostgreSQL protocol on `listener` until the future is dropped.

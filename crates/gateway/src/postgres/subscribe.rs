@@ -15,8 +15,9 @@ use super::copy::{copy_out_response, copy_row};
 use super::portal::Following;
 use super::rows::Formats;
 use super::socket::Stop;
-use crate::follow::{LineEncoding, SharedAs, ViewFollower};
-use crate::session::Subscribe;
+use crate::follow::{LineEncoding, SharedAs, ViewFollower, start_again};
+use crate::live::LiveRequest;
+use crate::session::{Subscribe, SubscribeTarget};
 
 /// The first columns of every subscription. The view's own columns follow them, or [`MIXED`] if there are several
 /// views.
@@ -32,27 +33,50 @@ const MIXED: [(&str, Type); 2] = [("view", Type::Text), ("row", Type::Text)];
 
 /// Returns the columns of a subscription, or `None` for a `COPY`, which has no row description.
 pub(super) fn columns(subscribe: &Subscribe) -> Option<Vec<Field>> {
-    (!subscribe.copy).then(|| fields(&subscribe.views))
+    (!subscribe.copy).then(|| fields(&subscribe.target))
 }
 
-fn fields(views: &[Arc<View>]) -> Vec<Field> {
+fn fields(target: &SubscribeTarget) -> Vec<Field> {
     let field = |(name, ty): (&str, Type)| Field { name: name.into(), ty, nullable: true };
-    let own = if let [view] = views { view.fields.clone() } else { MIXED.map(field).into() };
+    let own = match target {
+        SubscribeTarget::Query { fields, .. } => fields.clone(),
+        SubscribeTarget::Views(views) if let [view] = &views[..] => view.fields.clone(),
+        SubscribeTarget::Views(_) => MIXED.map(field).into(),
+    };
     LEADING.map(field).into_iter().chain(own).collect()
 }
 
 impl Connection {
     pub(super) async fn subscribe(&mut self, subscribe: Subscribe, formats: Formats) -> Result<Following, Stop> {
-        let Subscribe { head, views, after, copy } = subscribe;
-        let types: Vec<Type> = fields(&views).iter().map(|field| field.ty).collect();
+        let Subscribe { head, target, after, copy } = subscribe;
+        let types: Vec<Type> = fields(&target).iter().map(|field| field.ty).collect();
         let copy_header = copy_out_response(types.len());
         let rows = SubscriptionRows {
             types,
-            is_mixed: views.len() != 1,
+            is_mixed: matches!(&target, SubscribeTarget::Views(views) if views.len() != 1),
             formats: (!copy).then_some(formats),
             spelling: Spelling::default(),
         };
-        let opening = ViewFollower::open(&self.gateway, &self.session.caller, &head, views, after, Arc::new(rows));
+        let gateway = &self.gateway;
+        let caller = &self.session.caller;
+        let opening = async {
+            match target {
+                SubscribeTarget::Views(views) => {
+                    ViewFollower::open(gateway, caller, &head, views, after, Arc::new(rows)).await
+                }
+                SubscribeTarget::Query { text, values, fields } => {
+                    let query = gateway.bind_live(caller, &head, &text).await?;
+                    let request = LiveRequest { text, query, values, expires_at: None };
+                    let follower =
+                        ViewFollower::open_query(gateway, caller, &head, request, after, Arc::new(rows)).await?;
+                    // The query is bound again if what it reads is replaced while it opens.
+                    if !follower.views()[0].fields.iter().map(|it| it.ty).eq(fields.iter().map(|it| it.ty)) {
+                        return Err(start_again("the query's columns have changed".into()));
+                    }
+                    Ok(follower)
+                }
+            }
+        };
         let follower = self.session.interruptible(opening).await?;
         if copy {
             self.queue(copy_header).await?;

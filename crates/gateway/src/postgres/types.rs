@@ -28,7 +28,7 @@ pub(super) fn from_oid(oid: u32) -> Result<Option<Type>> {
 }
 
 /// Parses a parameter of a prepared statement, after charging the work to `quota`.
-pub(super) fn parse(bytes: Option<&[u8]>, ty: Type, is_binary: bool, quota: &mut Quota) -> Result<Value> {
+pub(crate) fn parse(bytes: Option<&[u8]>, ty: Type, is_binary: bool, quota: &mut Quota) -> Result<Value> {
     let Some(bytes) = bytes else { return Ok(Value::Null) };
     if is_binary {
         quota.spend_on_parsing(Cost::of_binary(bytes, ty))?;

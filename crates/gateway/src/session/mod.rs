@@ -25,16 +25,17 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Edit, Item, Privilege};
 use deltaflow_log::Position;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, ViewId};
-use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, WriteStatement};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, Value};
+use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, Subscribed, WriteStatement};
 
 use self::transaction::Step;
+use crate::live::QueryText;
 use crate::read::Answer;
 pub(crate) use deltaflow_sql::Settings;
 
 pub(crate) use self::call::{MAX_SCRIPT_BYTES, StatementCall};
 pub(crate) use self::changes::too_large;
-pub(crate) use self::state::{Block, SqlNotice, SqlSession, StatementOutcome, Subscribe, check_name};
+pub(crate) use self::state::{Block, SqlNotice, SqlSession, StatementOutcome, Subscribe, SubscribeTarget, check_name};
 
 impl SqlSession {
     /// Executes one statement. After an error from here, or from anywhere else in the client's request, call
@@ -124,8 +125,8 @@ impl SqlSession {
                 self.interruptible(self.gateway.verify(head, view)).await.map(StatementOutcome::Rows)
             }
             Statement::CopyIn(copy) => Ok(StatementOutcome::CopyIn(copy)),
-            Statement::Subscribe { views, after, copy } => {
-                self.subscribe(&views, after, copy).map(StatementOutcome::Subscribe)
+            Statement::Subscribe { to, after, copy } => {
+                self.subscribe(call, to, after, copy).map(StatementOutcome::Subscribe)
             }
             Statement::Issue(issue) => self.issue(call, issue).await.map(StatementOutcome::Rows),
             Statement::ListConnectors { kind, fields } => {
@@ -166,14 +167,15 @@ impl SqlSession {
         self.gateway.interpret(&self.caller, move || parsed.describe(&settings, &catalog, &declared)).await
     }
 
-    /// Returns the views that a statement would subscribe to, or `None` if it is not a subscription.
-    pub(crate) async fn subscription(&self, call: &StatementCall) -> Result<Option<Subscribe>> {
-        if call.parsed.is_subscription()
-            && let Statement::Subscribe { views, after, copy } = self.transaction.bind(call).await?
-        {
-            return self.subscribe(&views, after, copy).map(Some);
+    /// Returns what a statement with parameters of these `types` would subscribe to, or `None` if it is not a
+    /// subscription.
+    pub(crate) async fn subscription(&self, call: &StatementCall, types: &[Type]) -> Result<Option<Subscribe>> {
+        if !call.parsed.is_subscription() {
+            return Ok(None);
         }
-        Ok(None)
+        let call = &StatementCall { parameters: types.iter().map(|&ty| (Value::Null, ty)).collect(), ..call.clone() };
+        let Statement::Subscribe { to, after, copy } = self.transaction.bind(call).await? else { return Ok(None) };
+        self.subscribe(call, to, after, copy).map(Some)
     }
 
     /// Ends a client's request, and commits the transaction unless a transaction block is open.
@@ -235,10 +237,22 @@ impl SqlSession {
         self.transaction.bind(call).await
     }
 
-    fn subscribe(&self, views: &[ViewId], after: Option<CommitTime>, copy: bool) -> Result<Subscribe> {
+    fn subscribe(
+        &self,
+        call: &StatementCall,
+        to: Subscribed,
+        after: Option<CommitTime>,
+        copy: bool,
+    ) -> Result<Subscribe> {
         let head = self.committed_head("subscribe")?;
-        let views = views.iter().map(|&id| self.view(id)).collect();
-        Ok(Subscribe { head, views, after, copy })
+        let target = match to {
+            Subscribed::Views(views) => SubscribeTarget::Views(views.iter().map(|&id| self.view(id)).collect()),
+            Subscribed::Query { text, search_path, fields } => {
+                let (values, declared) = call.parameters.iter().map(|(value, ty)| (value.clone(), Some(*ty))).unzip();
+                SubscribeTarget::Query { text: QueryText { sql: text, declared, search_path }, values, fields }
+            }
+        };
+        Ok(Subscribe { head, target, after, copy })
     }
 
     /// Returns the head of the log for a statement that sees only committed data, and fails if the transaction has

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::View;
 use deltaflow_log::Position;
-use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Field, Result, Value, ViewId};
 use deltaflow_sql::{CopyIn, Settings, Spelling};
 use serde::Serialize;
 use tokio::sync::watch;
@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use super::transaction::Transaction;
 use crate::Gateway;
 use crate::access::Principal;
+use crate::live::QueryText;
 use crate::read::{Answer, Freshness};
 
 /// One client's SQL session: its open transaction, its settings and its savepoints.
@@ -63,9 +64,15 @@ pub(crate) enum StatementOutcome {
 /// A `SUBSCRIBE` that has been bound and authorized, for the protocol to start.
 pub(crate) struct Subscribe {
     pub head: Position,
-    pub views: Vec<Arc<View>>,
+    pub target: SubscribeTarget,
     pub after: Option<CommitTime>,
     pub copy: bool,
+}
+
+/// The views or the query of a `SUBSCRIBE`.
+pub(crate) enum SubscribeTarget {
+    Views(Vec<Arc<View>>),
+    Query { text: QueryText, values: Vec<Value>, fields: Vec<Field> },
 }
 
 /// Whether a session is inside a transaction block, which `BEGIN` opens.

@@ -45,7 +45,7 @@ impl Log {
         let manifest = self.manifest(snapshot_ref.manifest, snapshot_ref.next).await?;
 
         let mut blobs: Vec<(Arc<Table>, BlobName)> = Vec::new();
-        for table in manifest.position.catalog.tables().filter(|table| is_wanted(table.id)) {
+        for table in manifest.position.catalog.stored_tables().filter(|table| is_wanted(table.id)) {
             let files = manifest.tables.get(&table.id).into_iter().flat_map(|files| files.blobs());
             blobs.extend(files.map(|blob| (table.clone(), blob.clone())));
         }

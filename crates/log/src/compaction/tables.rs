@@ -98,7 +98,7 @@ impl Tables {
 
     /// The files that hold the tables at `position`.
     pub(super) async fn finish(&mut self, position: &Position) -> Result<BTreeMap<TableId, TableFiles>> {
-        for table in position.catalog.tables() {
+        for table in position.catalog.stored_tables() {
             self.write_out(table, position).await?;
         }
         self.settle_all().await?;

@@ -10,12 +10,14 @@
 mod cardinality;
 pub(crate) mod decorrelate;
 pub(crate) mod equality;
+mod meaning;
 mod rows;
 mod size;
 pub(crate) mod time_windows;
 pub(crate) mod window;
 
 pub(crate) use cardinality::{at_most_one_row, exactly_one_row};
+pub(crate) use meaning::digest_of_meaning;
 pub(crate) use rows::{
     LogicalRows, Variable, can_fail, free_variables, parts_reading_clock, position_or_push, project,
 };

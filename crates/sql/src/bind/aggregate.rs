@@ -94,7 +94,8 @@ impl Binder<'_> {
     pub(super) fn owner(&self, aggregate: &Aggregate) -> Result<usize> {
         let read: Vec<Variable> =
             aggregate.filter.iter().chain([&aggregate.argument]).flat_map(|expr| self.variables_behind(expr)).collect();
-        let innermost = read.iter().map(|variable| self.variables[variable.index()].level).max();
+        let columns = read.iter().filter(|variable| variable.index() >= self.parameter_variables);
+        let innermost = columns.map(|variable| self.variables[variable.index()].level).max();
         let owner = innermost.unwrap_or(self.levels.len() - 1);
         let level = &self.levels[owner];
         let complaint = if level.aggregates.iter().any(|(variable, _)| read.contains(variable)) {

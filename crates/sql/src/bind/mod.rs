@@ -76,6 +76,8 @@ pub(crate) struct Binder<'a> {
     /// The `WITH` queries in scope, outermost first. Under `RECURSIVE`, a query is `None` until it has been bound.
     named_queries: Vec<(String, Option<Query>)>,
     variables: Vec<VariableFacts>,
+    /// How many of the first `variables` stand for the parameters of a live query. No query defines those.
+    parameter_variables: usize,
     subqueries: BTreeMap<Variable, Subquery>,
     /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
     emits_final: bool,
@@ -153,6 +155,7 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             named_queries: Vec::new(),
             variables: Vec::new(),
+            parameter_variables: 0,
             subqueries: BTreeMap::new(),
             emits_final: false,
             depth: 0,

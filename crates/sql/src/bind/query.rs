@@ -2,13 +2,13 @@
 
 use deltaflow_catalog::Item;
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, Error, Field, Result, SortKey};
+use deltaflow_model::{Code, Error, Field, Result, SortKey, Type};
 use itertools::{Itertools, izip};
 use sqlparser::ast::{self, SetExpr};
 
-use super::Binder;
 use super::from::renamed;
-use crate::algebra::{check_size, project};
+use super::{Binder, Clause, QueryParameters};
+use crate::algebra::{Variable, check_size, project};
 use crate::errors::{refuse_any, unsupported};
 use crate::{budget, names, system};
 
@@ -62,6 +62,22 @@ impl Binder<'_> {
             binder.named_queries.truncate(enclosing);
             check_size(&limited.relation)?;
             Ok(limited)
+        })
+    }
+
+    /// Binds a query whose parameters have these `types`, and stand for the free variables that are returned.
+    pub(crate) fn query_over_parameters(
+        &mut self,
+        query: &ast::Query,
+        types: &[Type],
+    ) -> Result<(Query, Vec<Variable>)> {
+        self.in_new_level(Clause::From, |binder| {
+            let variables =
+                Vec::from_iter((1..=types.len()).map(|number| binder.new_variable(format!("${number}"), true)));
+            let reads = variables.iter().zip(types).map(|(variable, &ty)| variable.read(ty));
+            binder.parameter_variables = types.len();
+            binder.parameters = QueryParameters::Arguments(reads.collect());
+            Ok((binder.query(query)?, variables))
         })
     }
 

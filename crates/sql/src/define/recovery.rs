@@ -12,8 +12,12 @@ pub(crate) fn purge(purge: Purge) -> Statement {
     Statement::Define { tag: "PURGE", edits: vec![Edit::Purge(Arc::new(purge))] }
 }
 
-/// Withdraws an ad-hoc query from the log.
+/// Withdraws an ad-hoc query from the log, or stops a live query.
 pub(crate) fn cancel_query(catalog: &Catalog, id: ViewId) -> Result<Statement> {
+    if catalog.live_queries().contains_key(&id) {
+        let stop = Edit::Suspend { view: id, reason: "an administrator has cancelled it".into() };
+        return Ok(Statement::Define { tag: "CANCEL QUERY", edits: vec![stop] });
+    }
     if !catalog.ad_hoc_queries().contains_key(&id) {
         return Err(Error::new(Code::UndefinedObject, format!("query {} is not in the log", id.0))
             .with_hint("It may have ended. SHOW QUERIES lists those that have not."));

@@ -40,6 +40,7 @@ pub(crate) enum Limit {
     Login(bool),
     Connections(u64),
     QueryBytes(u64),
+    LiveQueries(u64),
 }
 
 /// Parses a statement about access. Returns `None`, and consumes nothing, if the statement is of another kind.
@@ -73,6 +74,7 @@ impl Limit {
         match *limit {
             Self::Login(login) => Limits { login, ..limits },
             Self::Connections(most) => Limits { connections: most.try_into().unwrap_or(u32::MAX), ..limits },
+            Self::LiveQueries(most) => Limits { live_queries: most.try_into().unwrap_or(u32::MAX), ..limits },
             Self::QueryBytes(query_bytes) => Limits { query_bytes, ..limits },
         }
     }
@@ -88,6 +90,8 @@ fn limits(parser: &mut Parser<'_>) -> Result<Vec<Limit>, ParserError> {
             Limit::Login(false)
         } else if take_words(parser, &["connection", "limit"]) {
             Limit::Connections(parser.parse_literal_uint()?)
+        } else if take_words(parser, &["live", "query", "limit"]) {
+            Limit::LiveQueries(parser.parse_literal_uint()?)
         } else if take_words(parser, &["memory", "limit"]) {
             let count = parser.parse_literal_uint()?;
             let shift = one_of(parser, [("mb", 20), ("gb", 30)], "MB or GB")?;

@@ -46,6 +46,12 @@ pub(crate) enum Syntax {
     Standard(Box<ast::Statement>),
     /// A `CREATE VIEW` that ends in `EMIT FINAL`.
     FinalView(Box<ast::CreateView>),
+    /// `SUBSCRIBE (query)`.
+    SubscribeToQuery {
+        query: Box<ast::Query>,
+        after: Option<CommitTime>,
+        copy: bool,
+    },
     /// `SUBSCRIBE`. An empty list of views means `*`.
     Subscribe {
         views: Vec<ast::ObjectName>,
@@ -99,6 +105,7 @@ pub(crate) enum Listing {
     Tokens,
     Queries,
     Indexes,
+    LiveQueries,
 }
 
 /// The statements of `script`, leaving out empty ones. A syntax error anywhere fails them all.
@@ -158,7 +165,7 @@ impl Parsed {
 
     /// Whether the statement binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
     pub fn is_subscription(&self) -> bool {
-        matches!(self.syntax, Syntax::Subscribe { .. })
+        matches!(self.syntax, Syntax::Subscribe { .. } | Syntax::SubscribeToQuery { .. })
     }
 
     /// Whether the statement is a query that changes no rows, though it may lock some.
@@ -280,13 +287,21 @@ fn alter_view(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
 
 fn subscribe(parser: &mut Parser<'_>, copy: bool) -> Result<Syntax, ParserError> {
     take_words(parser, &["to"]);
+    if parser.consume_token(&Token::LParen) {
+        let query = parser.parse_query()?;
+        parser.expect_token(&Token::RParen)?;
+        return Ok(Syntax::SubscribeToQuery { query, after: after(parser)?, copy });
+    }
     let views = if parser.consume_token(&Token::Mul) {
         Vec::new()
     } else {
         parser.parse_comma_separated(|parser| parser.parse_object_name(false))?
     };
-    let after = take_words(parser, &["after"]).then(|| parser.parse_literal_uint()).transpose()?;
-    Ok(Syntax::Subscribe { views, after: after.map(CommitTime), copy })
+    Ok(Syntax::Subscribe { views, after: after(parser)?, copy })
+}
+
+fn after(parser: &mut Parser<'_>) -> Result<Option<CommitTime>, ParserError> {
+    take_words(parser, &["after"]).then(|| parser.parse_literal_uint().map(CommitTime)).transpose()
 }
 
 fn explain(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
@@ -305,6 +320,8 @@ fn explain(parser: &mut Parser<'_>) -> Result<Syntax, ParserError> {
 fn listing(parser: &mut Parser<'_>) -> Result<Option<Listing>, ParserError> {
     Ok(if take_words(parser, &["show", "tables"]) {
         Some(Listing::Tables)
+    } else if take_words(parser, &["show", "live", "queries"]) {
+        Some(Listing::LiveQueries)
     } else if take_words(parser, &["show", "views"]) {
         Some(Listing::Views)
     } else if take_words(parser, &["show", "materialized", "views"]) {

@@ -1,10 +1,12 @@
 //! A catalog and a planner that follows it, driven by SQL.
 
-use deltaflow_catalog::{Catalog, CatalogChange};
+use std::sync::Arc;
+
+use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit};
 use deltaflow_ir::{Sharding, Statistics};
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_plan::{ExplainOptions, Migration, Planner, choose_plans, choose_plans_with_threshold, explain};
-use deltaflow_sql::{Statement, parse};
+use deltaflow_sql::{Statement, bind_live_query, parse};
 
 /// The planning half of a database, without any engine.
 #[derive(Default)]
@@ -45,6 +47,14 @@ impl Database {
     }
 
     pub(crate) fn explain(&self, statement: &str) -> Result<String> {
+        if let Some(query) = statement.split_once("EXPLAIN SUBSCRIBE ").map(|(_, query)| query) {
+            let query = Arc::new(bind_live_query(query, &[], ADMIN, &self.catalog)?);
+            let mut draft = self.catalog.clone();
+            draft.edit(&Edit::AddLiveQuery(query.clone()))?;
+            choose_plans(&mut draft, &self.measured);
+            let options = ExplainOptions { sharding: self.sharding, ..ExplainOptions::default() };
+            return explain(&draft, &query.view.relation, &options);
+        }
         match parse(statement)?[0].bind(&self.catalog, &[], CommitTime(0))? {
             Statement::Explain { relation, verbose, .. } => {
                 let options =

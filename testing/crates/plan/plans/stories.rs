@@ -46,6 +46,11 @@ fn parameterized_plans() {
 }
 
 #[test]
+fn live_queries() {
+    tell("live");
+}
+
+#[test]
 fn sharing() {
     tell("sharing");
 }

@@ -10,10 +10,10 @@ mod replica;
 mod slices;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item};
+use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit, Item, View};
 use deltaflow_dataflow::{Changes, Engine, EngineReport, HeldNodes, WorkerStats};
 use deltaflow_ir::{Node, Place, Sharding, Slice, Statistics, TableStatistics};
 use deltaflow_model::{Chunk, CommitTime, Op, Result, Table, TableId, Type, Value, ViewId};
@@ -47,6 +47,8 @@ pub struct Rig {
     /// A log changes the catalog once a tick at most. Shards rely on that, so these wait for the next tick.
     due_drops: Vec<Migration>,
     due_checkpoints: Vec<usize>,
+    /// The leases to write at the next tick, each as its table and its parameter values.
+    due_leases: Vec<(Arc<Table>, Vec<Value>)>,
     /// How many queries it takes for per-query placement to be used, in place of the usual hundreds.
     pub per_query_threshold: Option<usize>,
     /// If this is set, queries are planned from statistics that are made up from it.
@@ -118,6 +120,7 @@ impl Rig {
             history,
             due_drops,
             due_checkpoints,
+            due_leases: Vec::new(),
             per_query_threshold,
             statistics_seed: None,
             slices: None,
@@ -147,6 +150,41 @@ impl Rig {
             edits.iter().try_for_each(|edit| draft.edit(edit))?;
             change.edits.extend(edits);
         }
+        self.commit(change, draft)
+    }
+
+    /// Gives a live query a lease at the next tick, for the `values` of these SQL expressions. The query is created if
+    /// it does not exist. Returns its view, and the values.
+    pub fn subscribe(&mut self, sql: &str, values: &[String]) -> Result<(Arc<View>, Vec<Value>)> {
+        let select =
+            deltaflow_sql::parse(&format!("SELECT {}", values.iter().map(String::as_str).chain(["0"]).join(", ")))?;
+        let Statement::Select { source: SelectSource::Rows(row), fields, .. } =
+            select[0].bind(self.catalog(), &[], self.time())?
+        else {
+            panic!("not constants: {values:?}");
+        };
+        let types = fields[..values.len()].iter().map(|field| Some(field.ty)).collect_vec();
+        let bound = deltaflow_sql::bind_live_query(sql, &types, ADMIN, self.catalog())?;
+        if self.catalog().live_query_like(&bound).is_none() {
+            let mut draft = self.catalog().clone();
+            let addition = Edit::AddLiveQuery(Arc::new(bound.clone()));
+            draft.edit(&addition)?;
+            self.commit(CatalogChange { version: draft.version(), edits: vec![addition] }, draft)?;
+        }
+        let query = self.catalog().live_query_like(&bound).expect("it has been created").clone();
+        let values = row.row(0).take(values.len()).map(|value| value.to_value()).collect_vec();
+        self.due_leases.push((query.leases.clone(), values.clone()));
+        Ok((query.view.clone(), values))
+    }
+
+    /// Drops the live query whose view has this id, if it still exists.
+    pub fn drop_live_query(&mut self, id: ViewId) {
+        let change = CatalogChange { version: self.catalog().version(), edits: vec![Edit::DropLiveQuery(id)] };
+        self.commit(change, self.catalog().clone()).expect("a live query can always be dropped");
+    }
+
+    /// Plans the views that `change` adds, given the `draft` that it leads to, and applies it.
+    fn commit(&mut self, mut change: CatalogChange, mut draft: Catalog) -> Result<()> {
         change.edits.extend(self.slices.as_ref().map(|slices| slices.begin(&draft)));
         let statistics = self.statistics();
         change.edits.extend(match self.per_query_threshold {
@@ -176,7 +214,12 @@ impl Rig {
             let table = self.table(&batch.table);
             (table.id, batch.op, batch.to_chunk(table))
         };
-        let batches = batches.iter().map(encode).collect();
+        let mut batches = batches.iter().map(encode).collect_vec();
+        for (table, mut lease) in std::mem::take(&mut self.due_leases) {
+            lease.push(time.as_event_time().0.into());
+            let rows = Chunk::from_rows(&table.layouts(), [(lease, 1)]);
+            batches.extend(self.catalog().table(table.id).map(|table| (table.id, Op::Upsert, rows)));
+        }
         std::mem::take(&mut self.due_drops).into_iter().for_each(|drops| self.append(Entry::Migration(drops)));
         for replica in std::mem::take(&mut self.due_checkpoints).into_iter().unique() {
             self.begin_checkpoint(replica);

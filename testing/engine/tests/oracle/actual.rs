@@ -4,12 +4,13 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use deltaflow_catalog::Item;
+use deltaflow_catalog::{Item, LiveQuery};
 use deltaflow_dataflow::Changes;
-use deltaflow_model::{Code, CommitTime, Type, ViewId};
+use deltaflow_model::{Code, CommitTime, Type, Value, ViewId};
 use deltaflow_tests::dice::Dice;
 use deltaflow_tests::rig::{Rig, Size};
 
+use crate::live;
 use crate::script::{OracleQuery, Step};
 
 /// Counts the lookups that have found rows, which shows that the generator reaches them.
@@ -22,12 +23,15 @@ pub(crate) struct Record<'a> {
     pub(crate) changes: BTreeMap<CommitTime, Changes>,
     /// Whether it lasted to the end, and so must have been reported at every time since it opened.
     pub(crate) lasted: bool,
+    /// Whether it is a subscription that was told of an error which may belong to another one.
+    pub(crate) has_shared_errors: bool,
 }
 
 /// Without `faults`, it waits after each step, and never crashes.
 pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice>) -> Vec<Record<'a>> {
     let lookup_dice = Dice::new((script.len() + rig.replicas()) as u64);
-    let mut player = Player { rig, records: BTreeMap::new(), waiting: Vec::new(), lookup_dice };
+    let mut player =
+        Player { rig, records: BTreeMap::new(), waiting: Vec::new(), lookup_dice, subscriptions: Vec::new() };
     let mut crashes = 0;
     for (index, step) in script.iter().enumerate() {
         if let (Step::CreateView { is_with_next: true, .. }, Some(Step::CreateView { .. })) =
@@ -61,7 +65,16 @@ pub(crate) fn from_engine<'a>(script: &'a [Step], rig: Rig, faults: Option<&Dice
         }
         record
     };
-    player.records.into_iter().map(finish).collect()
+    let subscribed = |(id, values, after, record): (ViewId, Vec<Value>, CommitTime, Record<'a>)| {
+        let (changes, has_shared_errors) =
+            live::answer_for(&values, after, history.get(&id).unwrap_or(&BTreeMap::new()));
+        // A backfill in slices may outlast the lease.
+        let leased = after.next()..after.saturating_add(LiveQuery::LEASE);
+        let is_running = history.get(&id).is_some_and(|times| times.range(leased).next().is_some());
+        assert!(!is_running || !changes.is_empty(), "{} was never maintained", record.statement.name);
+        Record { changes, has_shared_errors, ..record }
+    };
+    player.records.into_iter().map(finish).chain(player.subscriptions.into_iter().map(subscribed)).collect()
 }
 
 pub(crate) fn any_size(dice: &Dice) -> Size {
@@ -76,11 +89,14 @@ struct Player<'a> {
     /// The steps whose views are to be created together with the next one.
     waiting: Vec<&'a Step>,
     lookup_dice: Dice,
+    /// Each subscription's live query, parameter values, time of opening and record.
+    subscriptions: Vec<(ViewId, Vec<Value>, CommitTime, Record<'a>)>,
 }
 
 impl<'a> Player<'a> {
     fn take(&mut self, step: &'a Step, index: usize) {
-        let record = |statement, types, changes| Record { statement, types, changes, lasted: false };
+        let record =
+            |statement, types, changes| Record { statement, types, changes, lasted: false, has_shared_errors: false };
         match step {
             Step::CreateTable(_) => self.define(&step.to_string()),
             Step::CreateView { .. } => {
@@ -94,6 +110,17 @@ impl<'a> Player<'a> {
                     let types = view.fields.iter().map(|field| field.ty).collect();
                     self.records.insert(view.id, record(statement, types, BTreeMap::new()));
                 }
+            }
+            Step::Subscribe { statement, with_parameters, values } => {
+                let subscribed = self.rig.subscribe(with_parameters, values);
+                let (view, values) = subscribed.unwrap_or_else(|error| panic!("refused {step}\n{error:?}"));
+                let types = view.fields.iter().map(|field| field.ty).collect();
+                self.subscriptions.push((view.id, values, self.rig.time(), record(statement, types, BTreeMap::new())));
+            }
+            Step::DropView(name)
+                if let Some((id, ..)) = self.subscriptions.iter().find(|it| it.3.statement.name == *name) =>
+            {
+                self.rig.drop_live_query(*id);
             }
             Step::DropView(name) => {
                 let materialized = self.rig.catalog().materialized_views().any(|view| view.name == *name);

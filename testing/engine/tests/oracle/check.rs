@@ -31,9 +31,9 @@ pub(crate) fn against_postgres(record: &Record<'_>, answers: &BTreeMap<CommitTim
         errors += changes.errors.iter().map(|(diff, _)| diff).sum::<Diff>();
         assert!(errors >= 0, "{moment} has retracted an error that it never had");
 
-        assert_eq!(
-            errors > 0,
-            answers[time].is_none(),
+        let may_be_anothers = record.has_shared_errors && record.statement.comparison == Comparison::MayFail;
+        assert!(
+            (errors > 0) == answers[time].is_none() || errors > 0 && may_be_anothers,
             "whether {moment} fails; its errors changed by {:?}",
             changes.errors
         );

@@ -104,11 +104,11 @@ impl<'a> Session<'a> {
                 let indexes = indexed.iter().map(|column| format!("CREATE INDEX ON {name} ({column});")).join("");
                 self.run(&format!("CREATE UNLOGGED TABLE {name} ({columns}); {indexes}"))
             }
-            Step::CreateView { statement, materialized, .. } => {
+            Step::CreateView { statement, .. } | Step::Subscribe { statement, .. } => {
                 // Some queries are refused only when they are planned.
                 let created =
                     self.run(&format!("EXPLAIN {1}; CREATE VIEW {} AS {1}", statement.name, statement.in_postgres));
-                if created && *materialized {
+                if created && !matches!(step, Step::CreateView { materialized: false, .. }) {
                     self.views.push(statement);
                     self.ask(statement);
                 }

@@ -12,6 +12,7 @@ mod actual;
 mod check;
 mod expected;
 mod generate;
+mod live;
 mod script;
 mod suites;
 

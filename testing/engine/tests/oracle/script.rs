@@ -23,6 +23,14 @@ pub(crate) enum Step {
         /// Whether the view is created in one change of the catalog with the next step, if that creates a view too.
         is_with_next: bool,
     },
+    /// A subscription to a query with parameters. PostgreSQL is given a view that has their values as literals.
+    Subscribe {
+        statement: OracleQuery,
+        with_parameters: String,
+        /// The value of each parameter, as a SQL expression.
+        values: Vec<String>,
+    },
+    /// Drops a view, or the live query of a subscription.
     DropView(String),
     /// A one-off query.
     Ask(OracleQuery),
@@ -74,7 +82,10 @@ impl OracleQuery {
 impl Step {
     pub(crate) fn oracle_query(&self) -> Option<&OracleQuery> {
         match self {
-            Self::CreateView { statement, .. } | Self::Ask(statement) | Self::LookUp(statement) => Some(statement),
+            Self::CreateView { statement, .. }
+            | Self::Subscribe { statement, .. }
+            | Self::Ask(statement)
+            | Self::LookUp(statement) => Some(statement),
             _ => None,
         }
     }
@@ -113,6 +124,9 @@ impl fmt::Display for Step {
                     statement.name,
                     statement.sql
                 )
+            }
+            Self::Subscribe { statement, with_parameters, values } => {
+                write!(f, "SUBSCRIBE ({with_parameters}); -- {} with {}", statement.name, values.join(", "))
             }
             Self::DropView(name) => write!(f, "-- drop {name}"),
             Self::Ask(statement) => write!(f, "{}; -- {}", statement.sql, statement.name),

@@ -36,7 +36,8 @@ impl Subscriptions {
         match event {
             Event::Subscribed { subscription, protocol, views, after, exchange } if exchange.succeeded() => {
                 let kind = if after.is_some() { "resumptions" } else { "subscriptions" };
-                here.count(&format!("{kind} by {protocol:?}"));
+                let is_live = views.iter().any(|view| View::parameters_of(view).is_some());
+                here.count(&format!("{kind} {}by {protocol:?}", if is_live { "to queries " } else { "" }));
                 let views = views.iter().map(|view| (view.clone(), Content::default())).collect();
                 let began_after = exchange.began_after;
                 let after = *after;
@@ -93,18 +94,23 @@ impl Subscription {
                     self.after.map_or(Belief::Holds(content), |since| Belief::HasChanged { since, by: content });
                 answers.claims.push(Claim { line: here.line, view: View::index_of(name), times, belief });
             };
+            // A query's changes are merged while its lease has lapsed, so it is claimed only at the times that it names.
+            let is_live = View::parameters_of(name).is_some();
             let mut from = start;
             for line in lines.iter().filter(|line| line["view"] == **name).sorted_by_key(|line| line["time"].as_i64()) {
                 let time = line["time"].as_i64().unwrap_or(from);
-                if from < time {
+                if from < time && !is_live {
                     claim(from..=time - 1, *content);
                 }
                 diffs(line, "changes").for_each(|(diff, row)| content.add_row(row, diff));
                 content.errors += diffs(line, "errors").map(|(diff, _)| diff).sum::<i64>();
                 from = time;
+                if is_live {
+                    claim(time..=time, *content);
+                }
             }
             if from <= complete {
-                claim(from..=complete, *content);
+                claim(if is_live { complete } else { from }..=complete, *content);
             }
         }
         self.complete = Some(complete);

@@ -10,7 +10,7 @@ use super::reader::read_once;
 use super::subscriber::listen;
 use super::{Client, nap};
 use crate::record::{Event, Protocol, Reading};
-use crate::schema::{DROP_TABLES, STANDING, TABLES, VIEWS, View};
+use crate::schema::{CREATABLE, DROP_TABLES, STANDING, TABLES, VIEWS, View};
 
 pub(super) async fn set_up(mut client: Client) -> Result<()> {
     for script in [DROP_TABLES, TABLES] {
@@ -28,7 +28,8 @@ pub(super) async fn churn(mut client: Client) {
     let mut pairs = VecDeque::new();
     loop {
         let number = client.shared.fresh_number();
-        let pair = ['a', 'b'].map(|half| format!("{}__{number}{half}", VIEWS[client.rng.usize(..VIEWS.len())].name));
+        let pair =
+            ['a', 'b'].map(|half| format!("{}__{number}{half}", CREATABLE[client.rng.usize(..CREATABLE.len())].name));
         create(&mut client, pair.to_vec()).await;
         pairs.push_back(pair.clone());
         read_once(&mut client, &pair[0], Reading::Latest).await;

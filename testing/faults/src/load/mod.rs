@@ -117,6 +117,11 @@ impl Load {
         if load.shared.credentials.token.is_some() {
             load.runtime.spawn(warden::issue_and_revoke(load.client()));
         }
+        // These clients' seeds come from a copy, so that the clients which are made later get the same seeds without them.
+        let mut seeds = load.rng.lock().clone().fork();
+        for _ in 0..4 {
+            load.runtime.spawn(subscriber::subscribe_to_queries(Client::new(load.shared.clone(), seeds.fork())));
+        }
         Ok(load)
     }
 

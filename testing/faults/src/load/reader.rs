@@ -3,13 +3,13 @@
 use super::postgres::Session;
 use super::{Client, nap};
 use crate::record::{Event, Exchange, Line, Millis, Reading};
-use crate::schema::{STANDING, VIEWS, View};
+use crate::schema::{CREATABLE, STANDING, VIEWS, View};
 
 pub(super) async fn read(mut client: Client) {
     loop {
         let past = client.shared.some_complete_time(&mut client.rng);
         let (how, views) = match (client.rng.u8(..10), past) {
-            (0, _) => (Reading::Query, VIEWS),
+            (0, _) => (Reading::Query, CREATABLE),
             (1, _) => (Reading::Select, STANDING),
             (2..5, Some(time)) => (Reading::AsOf(time), STANDING),
             _ => (Reading::Latest, STANDING),

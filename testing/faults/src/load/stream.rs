@@ -4,7 +4,7 @@ use std::pin::Pin;
 
 use futures::StreamExt;
 use futures::stream::Peekable;
-use reqwest::{Method, Response};
+use reqwest::{Method, Response, Url};
 use serde_json::{Value, json};
 use tokio_postgres::CopyOutStream;
 
@@ -12,6 +12,7 @@ use super::Client;
 use super::client::{answer, json_or_text};
 use super::postgres::{self, Session};
 use crate::record::{Exchange, Millis, Protocol};
+use crate::schema::{VIEWS, View};
 
 pub(crate) struct Stream {
     source: Source,
@@ -77,7 +78,12 @@ async fn open_by_http(
     views: &str,
     after: Option<Millis>,
 ) -> Result<Source, Refusal> {
-    let get = |option: &str| client.request(Method::GET, &format!("/v1/subscribe?views={views}{option}"));
+    let target = View::parameters_of(views).map_or(format!("views={views}"), |values| {
+        let options = [("query", VIEWS[View::index_of(views)].sql), ("parameters", values)];
+        let encoded = Url::parse_with_params("http://any", options).expect("the address is well formed");
+        encoded.query().unwrap_or_default().to_owned()
+    });
+    let get = |option: &str| client.request(Method::GET, &format!("/v1/subscribe?{target}{option}"));
     let is_events = protocol == Protocol::Events;
     let request = match after {
         Some(time) if is_events => get("").header("Last-Event-ID", time),

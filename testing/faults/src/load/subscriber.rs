@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::{Client, Stream, nap};
 use crate::record::{Event, Millis, Protocol};
-use crate::schema::STANDING;
+use crate::schema::{LIVE, STANDING};
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Habit {
@@ -39,6 +39,21 @@ pub(super) async fn subscribe(mut client: Client, habit: Habit, protocols: &[Pro
     }
 }
 
+/// Subscribes to one query after another. It follows each through a few gateways in turn, resuming where it left off.
+pub(super) async fn subscribe_to_queries(mut client: Client) {
+    loop {
+        let view = [LIVE[client.rng.usize(..LIVE.len())].0.to_owned()];
+        let mut position = None;
+        for _ in 0..client.rng.usize(1..6) {
+            let protocol = if client.rng.bool() { Protocol::Ndjson } else { Protocol::Events };
+            let duration = Duration::from_millis(client.rng.u64(..4_000));
+            position = listen(&mut client, protocol, &view, position, duration, false).await;
+            client.move_on();
+            nap(client.rng.u64(30..1_000)).await;
+        }
+    }
+}
+
 /// Follows one subscription for a while, and returns the time to resume after, if it can be resumed.
 pub(super) async fn listen(
     client: &mut Client,
@@ -58,7 +73,10 @@ pub(super) async fn listen(
     let mut position = after;
     let mut lines = Vec::new();
     while let Some(more) = stream.next_lines(client).await {
-        for line in more {
+        for mut line in more.into_iter().filter(|line| line.get("columns").is_none()) {
+            if line["view"] == "query" {
+                line["view"] = views[0].as_str().into();
+            }
             let complete = line["complete"].as_i64();
             let is_change = line["view"].is_string();
             lines.push(line);

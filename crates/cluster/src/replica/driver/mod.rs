@@ -170,7 +170,9 @@ impl Driver {
         self.running += std::mem::replace(&mut self.woke, Instant::now()).elapsed().min(MAX_WAKE_GAP);
         let applied = *self.publisher.applied.borrow();
         let views = self.publisher.feed.listing().views;
-        let views = views.iter().filter_map(|(&id, view)| Some((id, view.complete()?)));
+        // Any role may start live queries, so input never waits for them, however many of them are slow.
+        let views = views.iter().filter(|(id, _)| !self.position.catalog.live_queries().contains_key(id));
+        let views = views.filter_map(|(&id, view)| Some((id, view.complete()?)));
         // Whether a slow view is an exception or in the majority depends on the views of all owner shards.
         let others = self.publisher.exchange.other_shards(applied);
         self.backpressure.review(self.running, applied, views, others)

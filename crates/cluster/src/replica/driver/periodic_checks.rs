@@ -26,14 +26,16 @@ impl Driver {
         self.note_progress(done, &stalls);
         let mut troubles = self.troubles(&usages, &stalls);
 
-        // An ad-hoc query can be run again, so it is stopped at once. What happens to a view depends on the other
-        // replicas, and is decided in `suspension`.
-        let queries = troubles.extract_if(.., |&id, _| self.position.catalog.view(id).is_none());
+        // An ad-hoc or live query can be run again, so it is stopped at once, and never makes a replica resign. What
+        // happens to a view depends on the other replicas, and is decided in `suspension`.
+        let queries = troubles.extract_if(.., |&id, _| !self.is_named_view(id));
         let queries =
             queries.filter(|(_, trouble)| trouble.cause > Cause::Lagging).map(|(id, trouble)| (id, trouble.reason));
         for (query, reason) in BTreeMap::from_iter(queries.chain(self.queries_over_limit(&usages))) {
             // A standby pool leaves the serving pool's queries alone.
-            if self.host.is_serving() || self.queries.is_awaited(query) {
+            if self.host.is_serving() && self.position.catalog.live_queries().contains_key(&query) {
+                self.queries.stop_live(query, reason);
+            } else if self.host.is_serving() || self.queries.is_awaited(query) {
                 self.end_query(query, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
             }
         }
@@ -79,7 +81,14 @@ impl Driver {
 
     /// How far each view that has finished backfilling is behind the last tick sent.
     fn lags(&self) -> impl Iterator<Item = (ViewId, Duration)> {
-        self.positions.iter().filter_map(|(&view, &(complete, _))| Some((view, self.position.time.since(complete?))))
+        let views = self.positions.iter().filter(|(view, _)| !self.position.catalog.live_queries().contains_key(view));
+        views.filter_map(|(&view, &(complete, _))| Some((view, self.position.time.since(complete?))))
+    }
+
+    /// Whether `id` is that of a view which an administrator has created, and not that of an ad-hoc or live query.
+    fn is_named_view(&self, id: ViewId) -> bool {
+        let catalog = &self.position.catalog;
+        catalog.view(id).is_some() && !catalog.live_queries().contains_key(&id)
     }
 
     /// Returns the views and queries that have not advanced since the last check, with the work that each has done.
@@ -149,12 +158,11 @@ impl Driver {
     /// The queries that hold more memory than their role allows. A query is charged for all the nodes that it keeps
     /// alive, except those that a materialized view needs anyway.
     fn queries_over_limit(&self, usages: &[Usage]) -> Vec<(ViewId, String)> {
-        let catalog = &self.position.catalog;
         let limits = self.queries.limits(&self.position.catalog);
         if limits.is_empty() {
             return Vec::new();
         }
-        let positions = self.footprints.iter().filter(|&(&id, _)| catalog.view(id).is_some());
+        let positions = self.footprints.iter().filter(|&(&id, _)| self.is_named_view(id));
         let shared: HashSet<_> = positions.flat_map(|(_, footprint)| &footprint.nodes).collect();
         let bytes = Vec::from_iter(
             usages.iter().map(|usage| by_node(&usage.nodes, |it| it.bytes + it.spilled_bytes + it.waiting_bytes)),

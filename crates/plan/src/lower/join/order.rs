@@ -7,6 +7,8 @@
 //!
 //! A lookup never adds rows, so lookups come first. Any other join may multiply them, and among those the one with the
 //! smallest estimated output comes first. Where the estimates are equal, the order is the one that was written.
+//!
+//! In a live query, the joins begin at its leases instead, so that each sees only the rows that subscribers want.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -35,6 +37,8 @@ enum StepKind {
 /// The preference for a step, compared field by field. The step with the lowest rank is taken.
 #[derive(PartialEq, PartialOrd)]
 struct Rank {
+    /// False for a step that joins by a key to rows which the leases of a live query have selected.
+    is_unselective: bool,
     kind: StepKind,
     /// For a step that is not a lookup, its estimated rows and then the positions of its parts, the later one first.
     output: Option<(f64, [usize; 2])>,
@@ -101,7 +105,16 @@ impl Lowering<'_> {
         let rate = self.facts(&left.rows).estimate.rate + self.facts(&right.rows).estimate.rate;
         let nodes = [left.rows.node, right.rows.node];
         let left_key = left.rows.node_columns(&step.left_key());
-        Rank { kind, output, must_move: self.must_move(block, step), rate, nodes, left_key }
+        let is_selected = self.facts(&left.rows).is_selected || self.facts(&right.rows).is_selected;
+        Rank {
+            is_unselective: !is_selected || step.keys.is_empty(),
+            kind,
+            output,
+            must_move: self.must_move(block, step),
+            rate,
+            nodes,
+            left_key,
+        }
     }
 
     /// The estimated output of an inner join of the step's parts, with their filters applied.

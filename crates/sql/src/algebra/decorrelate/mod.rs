@@ -14,6 +14,7 @@
 mod as_of;
 mod domain;
 mod lift;
+mod push_down;
 mod recursion;
 
 use std::collections::{BTreeSet, HashSet};
@@ -106,6 +107,12 @@ pub(crate) fn join_on_demand(
         lifted = LiftedRows::after_keys(lifted.relation.aggregate((0..keys).collect(), calls), keys, lifted.condition);
     }
     lifted.join_to(outer, &inner.variables.iter().copied().chain(count).collect::<Vec<_>>(), JoinType::Left)
+}
+
+/// Each of the distinct rows of `values`, followed by each row that `inner` has for it. Nothing that depends on those
+/// values is computed for any others.
+pub(crate) fn for_each_value(values: LogicalRows, inner: &Relation) -> Relation {
+    Correlation::new(&values, &push_down::push_down(inner)).over(values)
 }
 
 impl<'a> Correlation<'a> {

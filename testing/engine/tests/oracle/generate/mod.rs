@@ -36,8 +36,16 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
         _ if is_star => (vec![40, 16], 16, 10),
         _ => (Vec::new(), dice.within(4..=9), dice.within(10..=16)),
     };
-    let mut author =
-        Author { dice: &dice, now: START, tables: Vec::new(), views: Vec::new(), names: 0, is_star, steps: Vec::new() };
+    let mut author = Author {
+        dice: &dice,
+        live_dice: Dice::new(seed.rotate_left(32) + 1),
+        now: START,
+        tables: Vec::new(),
+        views: Vec::new(),
+        names: 0,
+        is_star,
+        steps: Vec::new(),
+    };
     let small_tables = dice.several(2..=4, || dice.pick(&[6, 10, 16])).into_iter().skip(large_tables.len());
     large_tables.into_iter().chain(small_tables).for_each(|size| author.create_table(size, false));
     (0..3).filter(|_| is_star).for_each(|_| author.create_table(6, true));
@@ -64,6 +72,8 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
 
 struct Author<'a> {
     dice: &'a Dice,
+    /// The dice for subscriptions, so that those do not change the rest of a seed's script.
+    live_dice: Dice,
     now: CommitTime,
     tables: Vec<Table>,
     views: Vec<View>,
@@ -78,6 +88,9 @@ struct View {
     name: String,
     query: Query,
     comparison: Comparison,
+    /// Subscriptions to the same query. Each tick opens the next of them, and they all end when the view is dropped.
+    subscriptions: Vec<Step>,
+    opened: usize,
 }
 
 impl Author<'_> {
@@ -93,6 +106,10 @@ impl Author<'_> {
             self.dice.pick(&[1, 500, to_next_second, to_next_second, to_next_second + 1000, to_next_second + 4000]);
         let tables = self.dice.several(0..=2 * self.tables.len() as i64 + 1, || self.dice.roll(self.tables.len()));
         let batches = tables.into_iter().map(|table| self.tables[table].batch(self.dice, self.now)).collect();
+        for view in self.views.iter_mut().filter(|view| view.opened < view.subscriptions.len()) {
+            self.steps.push(view.subscriptions[view.opened].clone());
+            view.opened += 1;
+        }
         self.steps.push(Step::Tick(self.now, batches));
     }
 
@@ -137,13 +154,19 @@ impl Author<'_> {
             materialized,
             is_with_next: false,
         });
-        self.views.push(View { name, query, comparison });
+        let is_subscribed = self.live_dice.percent(20);
+        let subscriptions =
+            if is_subscribed { query.subscriptions(&self.live_dice, &name, comparison) } else { Vec::new() };
+        self.views.push(View { name, query, comparison, subscriptions, opened: 0 });
     }
 
     fn drop_view(&mut self) {
         let is_read = |name: &str| self.views.iter().any(|view| view.query.sql.contains(&format!("{name} ")));
         if let Some(index) = self.dice.among(self.views.iter().positions(|view| !is_read(&view.name))) {
-            self.steps.push(Step::DropView(self.views.remove(index).name));
+            let view = self.views.remove(index);
+            let subscriptions = view.subscriptions[..view.opened].iter().filter_map(Step::oracle_query);
+            self.steps.extend(subscriptions.map(|statement| Step::DropView(statement.name.clone())));
+            self.steps.push(Step::DropView(view.name));
         }
     }
 

@@ -10,7 +10,7 @@ use deltaflow_tests::dice::Dice;
 use itertools::Itertools;
 
 use super::values::Kind;
-use crate::script::{Comparison, OracleQuery};
+use crate::script::{Comparison, OracleQuery, Step};
 
 /// About the most rows, or pairs of rows, that any step of a query may handle.
 const BUDGET: usize = 40_000;
@@ -291,6 +291,33 @@ impl Query {
                 .collect()
         };
         OracleQuery { name, sql: spelled(2), in_postgres: spelled(1), kinds: self.kinds.clone(), comparison }
+    }
+
+    /// A few subscriptions to this query, in which up to three of its literals have become parameters.
+    pub(super) fn subscriptions(&self, dice: &Dice, name: &str, comparison: Comparison) -> Vec<Step> {
+        let pieces = self.sql.split(['«', '»']).collect_vec();
+        let mut varying = dice.shuffled((1..pieces.len()).step_by(2));
+        varying.truncate(dice.pick(&[1, 1, 2, 3]));
+        let with = |values: &[String]| {
+            let piece = |(index, &piece): (usize, &&str)| match varying.iter().position(|&at| at == index) {
+                Some(parameter) => values[parameter].clone(),
+                None if index % 2 == 1 => format!("«{piece}»"),
+                None => piece.to_owned(),
+            };
+            Self { sql: pieces.iter().enumerate().map(piece).collect(), ..self.clone() }
+        };
+        let placeholders = (1..=varying.len()).map(|number| format!("${number}")).collect_vec();
+        let with_parameters = with(&placeholders).oracle_query(String::new(), comparison).sql;
+        let subscription = |number| {
+            let value = |&index: &usize| match Kind::named(pieces[index]).expect("a literal begins with its kind") {
+                kind if dice.percent(8) => format!("NULL::{}", kind.type_name()),
+                kind => kind.literal(dice),
+            };
+            let values = varying.iter().map(value).collect_vec();
+            let statement = with(&values).oracle_query(format!("{name}_s{number}"), comparison);
+            Step::Subscribe { statement, with_parameters: with_parameters.clone(), values }
+        };
+        (0..if varying.is_empty() { 1 } else { 3 }).map(subscription).collect()
     }
 
     pub(super) fn siblings(&self, dice: &Dice) -> Vec<Self> {

@@ -1,0 +1,199 @@
+//! Serves subscriptions to queries.
+//!
+//! ```text
+//!  subscriber ── values ──▶ table of leases ──▶ the live query's view ──▶ router ──▶ answer ──▶ cursor ──▶ subscriber
+//! ```
+//!
+//! All the subscriptions of one role to one query share a [`LiveQuery`], which the first of them creates. Every gateway
+//! runs a router for every live query, so a subscriber can resume at any of them. See `journal/live-queries.md`.
+//!
+//! Invariant: whatever a gateway writes for a subscriber expires, or is dropped by any other gateway once it is unused.
+
+mod answer_log;
+mod cursor;
+mod router;
+
+use std::collections::{BTreeSet, HashMap};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit, LiveQuery};
+use deltaflow_log::Position;
+use deltaflow_model::containment::contain;
+use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value, ViewId};
+use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from};
+use deltaflow_sql::bind_live_query;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+pub(crate) use self::cursor::{LiveCursor, LiveRequest, LiveStep};
+use self::router::LiveRouter;
+use crate::Gateway;
+use crate::access::{Principal, Rights};
+use crate::offload::offload_untrusted;
+
+/// How often a gateway looks for live queries to route and to drop.
+const UPKEEP_EVERY: Duration = Duration::from_millis(500);
+/// How long a live query that was stopped for its cost stays stopped, so that its subscribers cannot keep restarting it.
+const STOPPED_FOR: Duration = Duration::from_secs(60);
+/// The most bound queries that are remembered. Each has at most 32 kB of text.
+const MAX_BOUND_QUERIES: usize = 256;
+
+/// The text of a query, with what else decides its meaning: the declared types of its parameters, and the search path.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub(crate) struct QueryText {
+    pub(crate) sql: String,
+    pub(crate) declared: Vec<Option<Type>>,
+    pub(crate) search_path: Option<Vec<String>>,
+}
+
+/// A gateway's state for subscriptions to queries.
+#[derive(Default)]
+pub(crate) struct LiveQueries {
+    routers: Mutex<HashMap<ViewId, Arc<LiveRouter>>>,
+    router_tasks: Mutex<JoinSet<()>>,
+    bound: Mutex<BoundQueries>,
+    /// Held while a live query is created, so that subscribers who arrive together plan it once.
+    creating: tokio::sync::Mutex<()>,
+}
+
+/// The queries that roles have bound against one version of the catalog.
+#[derive(Default)]
+struct BoundQueries {
+    version: u64,
+    by_role_and_text: HashMap<(String, QueryText), Arc<LiveQuery>>,
+}
+
+/// Stops the routers when it is dropped. They hold the gateway, which would otherwise never be freed.
+struct RouterShutdown<'a>(&'a LiveQueries);
+
+impl LiveQueries {
+    /// The number of routers, and the memory that they hold.
+    pub(crate) fn usage(&self) -> (usize, usize) {
+        let routers = self.routers.lock();
+        (routers.len(), routers.values().map(|router| router.bytes.load(Relaxed)).sum())
+    }
+}
+
+impl Drop for RouterShutdown<'_> {
+    fn drop(&mut self) {
+        self.0.router_tasks.lock().abort_all();
+    }
+}
+
+impl Gateway {
+    /// Binds a query for the caller, and checks that the caller may read what it names. The result has the next ids of
+    /// the catalog at `head`, whether or not an equal live query exists.
+    pub(crate) async fn bind_live(
+        &self,
+        caller: &Principal,
+        head: &Position,
+        text: &QueryText,
+    ) -> Result<Arc<LiveQuery>> {
+        let rights = self.rights(caller)?;
+        rights.check_live_queries()?;
+        let role = caller.limited().map_or(ADMIN, |token| &token.role);
+        let version = head.catalog.version();
+        let key = (role.to_owned(), text.clone());
+        let known = {
+            let bound = self.live_queries.bound.lock();
+            bound.by_role_and_text.get(&key).filter(|_| bound.version == version).cloned()
+        };
+        if let Some(query) = known {
+            return rights.check_live_query(&query.view).map(|()| query);
+        }
+
+        let catalog = rights.visible(&head.catalog).searching(text.search_path.clone());
+        let (role, text) = key.clone();
+        let bind = move || {
+            let query = bind_live_query(&text.sql, &text.declared, &role, &catalog)?;
+            rights.check_live_query(&query.view)?;
+            rights.check_bulk(&query.view.relation).map(|()| Arc::new(query))
+        };
+        let query = self.interpret(caller, bind).await?;
+        // Only queries that are running are remembered, so that one which is refused costs no memory.
+        let mut bound = self.live_queries.bound.lock();
+        if bound.version < version || bound.by_role_and_text.len() >= MAX_BOUND_QUERIES {
+            *bound = BoundQueries { version, ..BoundQueries::default() };
+        }
+        if bound.version == version && head.catalog.live_query_like(&query).is_some() {
+            bound.by_role_and_text.entry(key).or_insert_with(|| query.clone());
+        }
+        Ok(query)
+    }
+
+    /// Adds `query`, which was bound at `head`, to the catalog. It does nothing if the catalog has changed since.
+    async fn create_live(&self, query: Arc<LiveQuery>, head: &Position, rights: &Rights) -> Result<()> {
+        let others = head.catalog.live_queries().values().filter(|other| other.role == query.role).count();
+        if let Some(limits) = rights.limits().filter(|limits| others >= limits.live_queries as usize) {
+            let message = format!("the role has as many different live queries as it may: {}", limits.live_queries);
+            return Err(Error::new(Code::Overloaded, message).with_hint(
+                "Use parameters such as $1 for the values that vary, or have the role's LIVE QUERY LIMIT raised. \
+                 A query counts for about two minutes after its last subscriber has left.",
+            ));
+        }
+        let _creating = self.live_queries.creating.lock().await;
+        let version = head.catalog.version();
+        if self.writer.latest().catalog.version() != version {
+            return Ok(());
+        }
+        let mut draft = Catalog::clone(&head.catalog);
+        let addition = Edit::AddLiveQuery(query.clone());
+        draft.edit(&addition)?;
+
+        let tables = tables_to_backfill_from(&draft, &query.view);
+        let measured = self.replicas.statistics(Vec::from_iter(tables), head.time).await;
+        let backfill = choose_backfills(&draft, &[query.view.id], &measured);
+        let plans = offload_untrusted(move || contain(|| choose_plans(&mut draft, &measured))).await;
+        let plans =
+            plans.map_err(|why| Error::new(Code::TooComplex, format!("the query could not be planned: {why}")))?;
+        let edits = [addition].into_iter().chain(plans).chain(backfill).collect();
+        self.writer.change_catalog(CatalogChange { version, edits }).await.map(drop)
+    }
+
+    /// Returns the router of `query`, which the catalog had at `listed_at`, and starts it if need be.
+    fn live_router(&self, query: &Arc<LiveQuery>, listed_at: CommitTime) -> Arc<LiveRouter> {
+        let start = || {
+            let router = Arc::new(LiveRouter::new(query.clone()));
+            self.live_queries.router_tasks.lock().spawn(router.clone().run(self.clone(), listed_at));
+            router
+        };
+        self.live_queries.routers.lock().entry(query.view.id).or_insert_with(start).clone()
+    }
+
+    /// Keeps a router for each live query, and drops those that are unused or were stopped, until the future is dropped.
+    pub(crate) async fn tend_live_queries(&self) -> Infallible {
+        let _shutdown = RouterShutdown(&self.live_queries);
+        loop {
+            tokio::time::sleep(UPKEEP_EVERY).await;
+            let Position { catalog, time, .. } = self.writer.latest();
+            let has_rested =
+                |router: &LiveRouter| router.stopped_at.lock().is_some_and(|at| at.elapsed() > STOPPED_FOR);
+            let mut finished = BTreeSet::new();
+            for (&id, query) in catalog.live_queries() {
+                let router = self.live_router(query, time);
+                if router.is_unused.load(Relaxed) || has_rested(&router) && catalog.suspension(id).is_some() {
+                    finished.insert(id);
+                }
+            }
+
+            // A router that stopped for a reason of this node's is forgotten, and so is started again at the next look.
+            let is_dropped = |id: ViewId| id.0 < catalog.next_id() && !catalog.live_queries().contains_key(&id);
+            let is_kept = |id, router: &LiveRouter| finished.contains(&id) || !is_dropped(id) && !has_rested(router);
+            self.live_queries.routers.lock().retain(|&id, router| is_kept(id, router));
+            while self.live_queries.router_tasks.lock().try_join_next().is_some() {}
+
+            // If a subscriber has arrived meanwhile at another gateway, that gateway creates the query again.
+            if !finished.is_empty() {
+                let edits = finished.into_iter().map(Edit::DropLiveQuery).collect();
+                self.writer.change_catalog(CatalogChange { version: catalog.version(), edits }).await.ok();
+            }
+        }
+    }
+}
+
+fn value_bytes(value: &Value) -> usize {
+    size_of::<Value>() + if let Value::Bytes(bytes) = value { bytes.len() } else { 0 }
+}

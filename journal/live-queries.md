@@ -1,0 +1,32 @@
+# Subscribing to one parcel
+
+**Problem.** A subscriber could follow only whole views. A view for each parcel worked, but took an administrator, a change of the catalog
+for each page, and a name that someone had to drop. We want 20,000 subscriptions to different values, with 500 opening each second.
+
+**Options.**
+
+| option | why not |
+| --- | --- |
+| a view for each subscription, as an instance of a parameterized plan | Each opening changes the catalog's version, and the log takes one such change at a time. |
+| compute the answer for every value, and filter at the gateway | Every gateway would hold and receive a copy of the table. It works only for equalities. |
+| join the query with a table of the values that are in use | Chosen. An opening is one row of input, which is batched like any other. |
+
+**The table of leases** is append-only, with a retention of a minute, under a `DISTINCT`. Gateways write their subscribers' values again every 20 s.
+Nothing is ever deleted, so there is nothing to count, and nothing to clean up after a gateway that dies. Replay, checkpoints and sharding
+needed no change, because the table and the view are ordinary ones that no listing shows.
+
+**A marker row** for each leased value tells a gateway, from the feed alone, at which times an answer is real. That one mechanism serves
+opening, the check of `after`, and a lease that lapses in an outage: the retractions that a lapse causes are never sent, but are added to the insertions
+that follow the renewal. A live query is simply dropped with anything that it reads, and subscribers bridge that gap in the same way.
+
+**Every gateway indexes every answer.** Keeping only its own subscribers' answers would save memory, but a resumption or a second subscriber
+would then scan the view, and a gateway's death causes thousands of those at once.
+
+**Errors are rows.** A view's errors belong to the whole view, so one customer's zero would have broken every customer's page. The planner
+already traces an error to parameter values for parameterized plans, so a live query's plan turns that into columns.
+
+**Wrong guess.** We expected decorrelation over a domain to give good plans by itself. The recorded plans showed `events JOIN orders` being
+computed and indexed in full before it met the leases, and the same for a subquery's `GROUP BY`. Equalities with a parameter are now pushed
+down, and joins begin at the leases (`testing/crates/plan/plans/stories/live.txt`). A correlated subquery that reads no parameter is still computed for all keys.
+
+**Literals are not turned into parameters.** `count(*) WHERE kind = 'lost'` needs no state, whereas with a parameter it needs an index of the table.
