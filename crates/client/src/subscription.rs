@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Bytes, BytesMut};
-use reqwest::{Method, Response};
+use reqwest::{Method, Response, Url};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
@@ -17,10 +17,11 @@ use super::{ApiClient, RETRY_PAUSE, is_transient, refusal};
 /// The longest wait for a line. It is long because a view's initial snapshot can take a while to arrive.
 const MAX_SILENCE: Duration = Duration::from_secs(60);
 
-/// A subscription to some views, which delivers each change exactly once.
+/// A subscription to some views or to a query, which delivers each change exactly once.
 pub struct ViewSubscription {
     client: ApiClient,
-    views: String,
+    /// The options of the request that say what is subscribed to.
+    target: String,
     connection: Option<SubscriptionConnection>,
     complete: Option<u64>,
     /// How long a gateway may send no progress. The timeout doubles while resuming fails, since resuming takes time
@@ -67,7 +68,14 @@ impl ViewSubscription {
     /// Creates a subscription to `views`, which is a comma-separated list or `*`. Nothing is sent until the first call
     /// of [`Self::next`].
     pub fn new(client: ApiClient, views: &str) -> Self {
-        Self { client, views: views.into(), connection: None, complete: None, timeout: MAX_SILENCE }
+        Self { client, target: format!("views={views}"), connection: None, complete: None, timeout: MAX_SILENCE }
+    }
+
+    /// Creates a subscription to a `query`, with values for its `parameters`. Its changes are those of the view `query`.
+    pub fn to_query(client: ApiClient, query: &str, parameters: &[serde_json::Value]) -> Self {
+        let options = [("query", query.to_owned()), ("parameters", serde_json::Value::from(parameters).to_string())];
+        let encoded = Url::parse_with_params("http://any", options).expect("the address is well formed");
+        Self { target: encoded.query().unwrap_or_default().into(), ..Self::new(client, "") }
     }
 
     /// Waits, through any outage, until a later time is complete. Cancelling the call loses no changes.
@@ -90,7 +98,7 @@ impl ViewSubscription {
     async fn connect(&self) -> Result<Option<SubscriptionConnection>> {
         let address = self.client.gateways.pick();
         let after = self.complete.map(|time| format!("&after={time}")).unwrap_or_default();
-        let request = self.client.request(Method::GET, address, &format!("/v1/subscribe?views={}{after}", self.views));
+        let request = self.client.request(Method::GET, address, &format!("/v1/subscribe?{}{after}", self.target));
         match tokio::time::timeout(self.timeout, request.send()).await {
             Ok(Ok(response)) if response.status().is_success() => {
                 Ok(Some(SubscriptionConnection::new(address, response)))
@@ -165,6 +173,7 @@ impl SubscriptionConnection {
                 SubscriptionLine { complete: Some(complete), .. } => {
                     ensure!(Some(complete) == known, "{} went back to declaring {complete} complete", self.address);
                 }
+                _ if text.starts_with(br#"{"columns""#) => {}
                 _ if is_worth_resuming(&text) => break,
                 _ => bail!("the engine ended the subscription: {}", String::from_utf8_lossy(&text).trim_end()),
             }

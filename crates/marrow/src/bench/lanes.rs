@@ -24,8 +24,8 @@ use crate::traffic::TrafficLane;
 
 /// Lanes wait for each other twice in each round of the load, so this pause is short beside a round.
 const POLL_EVERY: Duration = Duration::from_millis(200);
-/// A message is written in pages of this size, since it may not fit in one statement. A shorter page is the last.
-const PAGE_BYTES: usize = 4 << 20;
+/// A message is written in pages of this size, since it may not fit in one row. A shorter page is the last.
+const PAGE_BYTES: usize = 512 << 10;
 /// Writing receipts is work for the engine, so it is delayed until the last measured rows have been processed.
 const PAUSE_BEFORE_HANDING_IN: Duration = Duration::from_secs(1);
 

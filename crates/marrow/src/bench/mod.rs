@@ -13,6 +13,7 @@ mod options;
 mod report;
 mod search;
 mod share;
+mod trackers;
 mod trial;
 mod usage;
 mod watcher;

@@ -16,6 +16,7 @@ Examples:
   deltaflow bench --rate 50000 --hold 50000000 --kill-after 30     recovery from kill -9
   deltaflow bench --hold 50000000 --steady --barcodes --seconds 600 --csv run.csv -- --memory 1GiB     a long run
   deltaflow bench --producers 39000 --dashboards 2000 --processes 3 --nodes 14 -- --gateways 4     many clients
+  deltaflow bench --subscriptions 20000 --processes 2 --nodes 12     pages that track parcels
   deltaflow bench --http HOST:7070 --lane 1/4      one of four machines' share")]
 /// The arguments of `deltaflow bench`.
 pub struct BenchOptions {
@@ -85,6 +86,12 @@ pub(super) struct TrafficOptions {
     /// How many dashboards, over all lanes, watch ten views each.
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub dashboards: u64,
+    /// How many pages, over all lanes, each subscribe to a different parcel or customer.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub subscriptions: u64,
+    /// How many of those pages close each second, each making way for a new one.
+    #[arg(long, value_name = "N", default_value_t = 500)]
+    pub churn: u64,
     /// First loads this many scans, as fast as they are accepted.
     #[arg(long, value_name = "SCANS", default_value_t = 0)]
     pub hold: u64,
@@ -181,6 +188,8 @@ impl TrafficOptions {
             ("views", self.views.into()),
             ("trucks", self.trucks),
             ("dashboards", self.dashboards),
+            ("subscriptions", self.subscriptions),
+            ("churn", self.churn),
             ("hold", self.hold),
         ];
         let limits = [("lateness", self.lateness), ("retention", self.retention)];

@@ -28,6 +28,7 @@ pub(super) struct TrialRecord {
     pub sightings: Sightings,
     /// How stale a dashboard's data was just before each update.
     pub dashboards: Option<Delays>,
+    pub pages: PageFigures,
     pub killed_at_ms: Option<u64>,
     pub minutes: Vec<MinuteFigures>,
     pub answers: CheckVerdict,
@@ -52,6 +53,7 @@ pub(super) struct TrialReport {
     pub backlog: Option<Delays>,
     /// How old what a dashboard showed had become, each time that it was updated.
     pub dashboards: Option<Delays>,
+    pub pages: PageFigures,
     pub recovery: Option<Recovery>,
     /// How late batches were sent because of the benchmark itself.
     pub own_delay: Option<Delays>,
@@ -59,6 +61,17 @@ pub(super) struct TrialReport {
     pub disk: Option<DiskUsage>,
     pub minutes: Vec<MinuteFigures>,
     pub answers: CheckVerdict,
+}
+
+/// What the pages that subscribe to a parcel or a customer have seen.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct PageFigures {
+    /// How many subscriptions had their summed changes checked.
+    pub checked: usize,
+    /// From when a page was due to open until it had its first answer.
+    pub first_answers: Option<Delays>,
+    /// From when a change was due to be sent until its page saw it complete.
+    pub changes: Option<Delays>,
 }
 
 #[derive(Debug, Serialize)]
@@ -93,6 +106,7 @@ impl TrialReport {
             ),
             backlog: freshness(|content| matches!(content, BatchContent::Backlog(_))),
             dashboards: record.dashboards,
+            pages: record.pages,
             recovery: record.killed_at_ms.map(|at_ms| Recovery { fresh_after_ms: record.fresh_after_ms(at_ms) }),
             own_delay: Delays::of(record.measured(|_| true).map(|sent| (sent.own_delay_ms, 1))),
             usage,
@@ -150,10 +164,15 @@ impl fmt::Display for TrialReport {
         writeln!(f, "{}\n{}\n", minutes::TABLE_HEADER, self.minutes.iter().map(MinuteFigures::line).join("\n"))?;
         writeln!(f, "  scans a second   {} of {}", grouped(self.accepted_rate), grouped(self.offered_rate))?;
         writeln!(f, "  batches a second {}", grouped(self.batch_rate))?;
-        let labels = ["live rows", "  of it, receipt", "backlogs", "dashboards", "own delay"];
-        for (label, delays) in
-            labels.into_iter().zip([self.live, self.receipts, self.backlog, self.dashboards, self.own_delay])
-        {
+        for (label, delays) in [
+            ("live rows", self.live),
+            ("  of it, receipt", self.receipts),
+            ("backlogs", self.backlog),
+            ("dashboards", self.dashboards),
+            ("pages' openings", self.pages.first_answers),
+            ("pages' changes", self.pages.changes),
+            ("own delay", self.own_delay),
+        ] {
             if let Some(Delays { p50_ms, p99_ms, max_ms }) = delays {
                 writeln!(f, "  {label:16} p50 {p50_ms} ms, p99 {p99_ms} ms, max {max_ms} ms")?;
             }
@@ -170,6 +189,9 @@ impl fmt::Display for TrialReport {
             write_disk(f, disk)?;
         }
         writeln!(f, "  scans held       {}", grouped(self.answers.held_scans))?;
+        if self.pages.checked > 0 {
+            writeln!(f, "  pages checked    {}", grouped(self.pages.checked as u64))?;
+        }
         if self.fell_behind_itself() {
             writeln!(f, "  WARNING          the benchmark sent late, so the engine may be better than this")?;
         }

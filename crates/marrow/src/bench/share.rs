@@ -1,4 +1,4 @@
-//! One lane's share of the load: the batches that it sends, and the dashboards that it keeps open.
+//! One lane's share of the load: the batches that it sends, and the dashboards and pages that it keeps open.
 
 use std::ops::Range;
 
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dashboards::{self, Watched};
 use super::options::TrafficOptions;
+use super::trackers::{self, TrackerRecord};
 use crate::sender::{self, LOADING, STREAMING, SentBatch};
 use crate::traffic::{BatchContent, Dispatch};
 
@@ -24,17 +25,19 @@ pub(super) enum RunStep {
     Stream { begin_ms: u64, history_ms: u64 },
 }
 
-/// What one lane sent, and what its dashboards saw.
+/// What one lane sent, and what its dashboards and pages saw.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct ProcessShare {
     pub sent: Vec<SentBatch>,
     pub watched: Watched,
+    pub tracked: TrackerRecord,
 }
 
 impl ProcessShare {
     pub(super) fn add(&mut self, other: Self) {
         self.sent.extend(other.sent);
         self.watched.add(other.watched);
+        self.tracked.add(other.tracked);
     }
 }
 
@@ -60,14 +63,16 @@ pub(super) async fn perform(
         }
         RunStep::Stream { begin_ms, history_ms } => {
             let streaming = stream(client, load, begin_ms, history_ms, observe);
-            let (sent, watched) = tokio::try_join!(streaming, dashboards::watch(client, load, begin_ms))?;
-            return Ok(ProcessShare { sent, watched });
+            let tracking = trackers::track(client, load, begin_ms, history_ms);
+            let (sent, watched, tracked) =
+                tokio::try_join!(streaming, dashboards::watch(client, load, begin_ms), tracking)?;
+            return Ok(ProcessShare { sent, watched, tracked });
         }
     };
     // A producer with a connection of its own waits longer before it resends, which suits an engine that is kept full.
     let producers = (0..LOADING).map(|_| Ok(sender::producer(&client.apart()?))).collect::<Result<_>>()?;
     let sent = send(producers, load, dispatches.into_iter(), observe).await?;
-    Ok(ProcessShare { sent, watched: Watched::default() })
+    Ok(ProcessShare { sent, ..ProcessShare::default() })
 }
 
 async fn stream(

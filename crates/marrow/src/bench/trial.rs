@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use deltaflow_client::ApiClient;
 use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use super::disk::DiskUsage;
@@ -15,8 +16,9 @@ use super::history;
 use super::lanes::{self, LeadingLane};
 use super::minutes::{self, EngineReading, TimedBatch};
 use super::options::{EngineOptions, TrafficOptions};
-use super::report::{TrialRecord, TrialReport};
+use super::report::{PageFigures, TrialRecord, TrialReport};
 use super::share::{self, ProcessShare, RunStep};
+use super::trackers;
 use super::usage::UsageMeter;
 use super::watcher::Watcher;
 use crate::check;
@@ -81,6 +83,7 @@ impl Trial<'_> {
         let began_ms = now_ms();
         self.client.sql(&traffic.schema.sql()).await?;
         eprintln!("created {} views in {} ms", traffic.schema.views, now_ms().saturating_sub(began_ms));
+        let _running_queries = trackers::prepare(&self.client, load).await?;
         let mut leader = LeadingLane::new(&self.client, load.lane).await?;
         let (history, mut watcher) = history::load(&self.client, load, &mut leader).await?;
 
@@ -94,7 +97,8 @@ impl Trial<'_> {
         let Ok(outcome) = timeout(limit, self.measure(&mut leader, step, &measured_ms, &mut watcher)).await else {
             return Ok(None);
         };
-        let StreamOutcome { share: ProcessShare { sent: streamed, watched }, readings, killed_at_ms } = outcome?;
+        let StreamOutcome { share: ProcessShare { sent: streamed, watched, tracked }, readings, killed_at_ms } =
+            outcome?;
         let sightings = watcher.sightings.clone();
         let sums = watcher.finish().await?;
         let minutes = minutes::summarise(&measured_ms, &streamed, &sightings, &readings);
@@ -104,11 +108,19 @@ impl Trial<'_> {
         let began_ms = now_ms();
         let mut ledger = history.ledger;
         ledger.extend(streamed.iter().map(|sent| sent.applied.clone()));
+        let pages = PageFigures {
+            checked: tracked.sums.len(),
+            first_answers: Delays::of(tracked.first_answers_ms.clone()),
+            changes: Delays::of(tracked.change_delays_ms(&streamed)),
+        };
+        let tracked_ledger = if tracked.sums.is_empty() { Vec::new() } else { ledger.clone() };
+        let check_pages = spawn_blocking(move || check::wrong_tracked_sums(&traffic, &tracked_ledger, &tracked.sums));
         let mut answers = check::judge(&self.client, traffic, ledger, sums, load.late_views).await?;
+        answers.wrong.extend(check_pages.await?);
         answers.wrong.extend(watched.wrong);
         eprintln!("checked them in {} ms", grouped(now_ms().saturating_sub(began_ms)));
         let dashboards = Delays::of(watched.ages_ms);
-        Ok(Some(TrialRecord { measured_ms, streamed, sightings, dashboards, killed_at_ms, minutes, answers }))
+        Ok(Some(TrialRecord { measured_ms, streamed, sightings, dashboards, pages, killed_at_ms, minutes, answers }))
     }
 
     /// Runs the stream, and returns once the watcher has seen every lane's last stamp complete.

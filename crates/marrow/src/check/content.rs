@@ -20,7 +20,7 @@ const MAX_LISTED_ROWS: usize = 10_000;
 const EXAMPLES: usize = 4;
 
 /// A summary of a multiset of rows. Two different multisets have the same one with a probability of about 2⁻⁶⁴.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(super) struct RowsFingerprint {
     pub rows: i64,
     hash_sum: u64,

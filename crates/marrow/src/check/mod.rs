@@ -8,6 +8,7 @@ mod answers;
 mod content;
 mod partition;
 mod recompute;
+mod tracked;
 
 use anyhow::{Context, Result};
 use deltaflow_client::{ApiClient, BatchReceipt, CompletedTime};
@@ -18,6 +19,7 @@ use serde_json::value::RawValue;
 
 use self::content::{RowsFingerprint, ViewContent};
 use self::partition::SortedLedger;
+pub(crate) use self::tracked::{TRACKED_VIEW, TrackedSum, TrackedThing, wrong_tracked_sums};
 use crate::MarrowSchema;
 use crate::traffic::{Dispatch, ParcelTraffic};
 

@@ -186,7 +186,7 @@ impl ParcelPartition<'_> {
     }
 }
 
-fn accepted<R>(rows: Vec<R>, batch: &AppliedBatch) -> impl Iterator<Item = R> + use<R> {
+pub(super) fn accepted<R>(rows: Vec<R>, batch: &AppliedBatch) -> impl Iterator<Item = R> + use<R> {
     let refused: HashSet<usize> = batch.receipt.refused.iter().map(|refused| refused.row).collect();
     rows.into_iter().enumerate().filter(move |(index, _)| !refused.contains(index)).map(|(_, row)| row)
 }

@@ -24,7 +24,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::lane::TrafficLane;
-use self::world::{SCANS_PER_PARCEL, World};
+use self::world::{SCANS_PER_PARCEL, World, booked_by};
 use crate::MarrowSchema;
 use crate::network::ROUTES;
 use crate::rows::{GeneratedRows, ScanRow};
@@ -163,6 +163,11 @@ impl ParcelTraffic {
 
     pub(crate) fn rows(&self, dispatch: &Dispatch) -> GeneratedRows {
         World::new(self, dispatch).rows()
+    }
+
+    /// Returns the numbers of the parcels that are being scanned this long after the traffic began.
+    pub(crate) fn live_at(&self, ms: u64) -> Range<u64> {
+        booked_by(self, ms) - self.live_parcels..booked_by(self, ms)
     }
 
     /// Returns a range that includes the number of every parcel in a batch.

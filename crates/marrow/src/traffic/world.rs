@@ -329,7 +329,7 @@ impl Odds {
 }
 
 /// Returns how many parcels have been booked after `ms` of traffic.
-fn booked_by(traffic: &ParcelTraffic, ms: u64) -> u64 {
+pub(super) fn booked_by(traffic: &ParcelTraffic, ms: u64) -> u64 {
     traffic.live_parcels + ms * traffic.rate / (1000 * SCANS_PER_PARCEL)
 }
 
