@@ -82,7 +82,9 @@ impl Rig {
     fn probe_view(&mut self, view: ViewId, probed: &ProbePlan, probe: &Probe) -> Result<Option<Chunk>> {
         let writer = IndexWriter::new(&probed.shape, &probed.layouts, &RowStore::unbounded());
         let mut errors = Vec::<(Diff, Error)>::new();
-        for (&time, changes) in &self.settle()[&view] {
+        // A view that is still backfilling has nothing to probe yet.
+        let Some(history) = self.settle().get(&view) else { return Ok(None) };
+        for (&time, changes) in history {
             writer.apply(time, &changes.rows);
             errors.extend(changes.errors.iter().cloned());
         }
