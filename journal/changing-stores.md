@@ -51,5 +51,11 @@ their endpoints from the layout.
 The simulation's `--reshape` has an operator add, retire, replace and give up stores while all its other faults go on. Each process starts from any
 layout that the log has ever stated, and a store's disk is emptied the moment that it is let go.
 
+It found one bug, in schedule 422. A witness copies ticks by a read that waits until its peer has the next one. A replaced witness that keeps running
+never gets another, so a witness that started from an old layout waited on both of its peers for ever. The read now starts again when the layout changes.
+
+With the rules for confirming, restoring, letting go and replacing a witness all taken out, 400 schedules noticed none of it, since each takes a rare order of
+events. So each rule has a test of its own that forces that order, and a planted bug to show that the test can fail. [Resharding](resharding.md#measured) has a replacement under load.
+
 **Look again** if adding a store must free space at once. The old homes keep their surplus copies until the log deletes the blobs, which for a table
 with no retention may be never.

@@ -38,5 +38,35 @@ tables restarts no other pool. Nothing about answers depends on when a node lear
 A standby replica counts as caught up only when all its views are within half a second of the log. The usual test lets a replica through after two
 minutes with views still backfilling, which is right for a restart and wrong here.
 
+## Measured
+
+One run on virtual machines, with `deltaflow bench --rate 400000 --hold 100000000 --steady --seconds 480`, so 103 million scans were held and expired as fast as
+they came. Two shards of 4 threads had two machines of 8 cores, and used 13 cores with the other roles. The standby pool of five shards had two more such machines, and 4 GiB for each worker.
+
+| seconds after the command | the standby pool's first replicas |
+| --- | --- |
+| 15 | had loaded the tables |
+| 90 | had computed every view, and were 94 s behind the log |
+| 165 | were 24 s behind, except for one shard whose slowest view was 111 s behind |
+| 225 to 330 | stayed 4 to 19 s behind, once the second replicas were running too and one of the machines was measured at 6% idle |
+
+**So that pool never took over.** It was too small, and we abandoned the change by destroying its machines. A store was then replaced, which took 48 s for 27,729 files, and an
+etcd node was moved, which took 1 s.
+
+| minute | what happened | p50, p99 and worst of live rows, ms |
+| --- | --- | --- |
+| 1 | the standby pool loads and computes | 384, 647, 763 |
+| 2 to 6 | it catches up, and then cannot | at most 402, 789, 959 |
+| 7 | it is destroyed, and the new store begins to copy | 341, 564, 662 |
+| 8 | the store and the etcd node are replaced | 321, 623, 712 |
+
+No row took a second, and all 600 views were right. We have not measured a takeover at this size.
+
+**Wrong guesses.**
+
+- We sized the new pool like the old one. But the old one was near its limit, and a pool that serves has a relief that a standby lacks: when it lags, ticks come less often.
+- A second replica started from the first's earliest checkpoint, 106 s behind, and replayed all that again on the same machines. It now waits until the first has caught up.
+  That change came after the run, and is not measured.
+
 **Look again** when computing every view takes too long to wait for. Loading the new pool's tables and partitioned indexes from the old checkpoints would
 shorten it, and would change nothing about taking over.

@@ -50,7 +50,7 @@ enum HealthRequest {
 enum HealthResponse {
     CaughtUp(CaughtUp),
     /// The cluster's layout, which only a witness that holds a tick knows.
-    Layout(Option<ClusterLayout>),
+    Layout(Option<Box<ClusterLayout>>),
     /// How far the node has got. Any number of these may come before the answer.
     Progress(String),
     Resources(Option<ProcessResources>),
@@ -73,7 +73,7 @@ pub async fn serve<F>(
     let answer = move |request, replies: Replies<HealthProtocol>| {
         let response = match request {
             HealthRequest::CaughtUp => check().map(HealthResponse::CaughtUp).left_future(),
-            HealthRequest::Layout => std::future::ready(HealthResponse::Layout(layout())).right_future(),
+            HealthRequest::Layout => std::future::ready(HealthResponse::Layout(layout().map(Box::new))).right_future(),
             HealthRequest::Resources => {
                 std::future::ready(HealthResponse::Resources(ProcessResources::measure())).right_future()
             }
@@ -107,7 +107,7 @@ pub async fn ask_for_layout(config: &ClusterConfig) -> Option<ClusterLayout> {
         if let Ok(HealthResponse::Layout(Some(layout))) = answer
             && latest.as_ref().is_none_or(|latest| layout.is_later_than(latest))
         {
-            latest = Some(layout);
+            latest = Some(*layout);
         }
     }
     latest

@@ -209,7 +209,10 @@ impl<'a> Wiring<'a> {
 
     /// Stands for the configuration file, through which a node that is far out of date finds the witnesses in the end.
     async fn keep_learning_layout(&self) {
-        while self.cluster.is_reshaped {
+        if !self.cluster.is_reshaped {
+            return;
+        }
+        loop {
             sleep(millis(..10_000)).await;
             self.layout.adopt(self.cluster.stated.lock().last().unwrap());
         }

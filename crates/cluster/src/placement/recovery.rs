@@ -52,6 +52,11 @@ pub(super) async fn choose_start(
     members: &[usize],
     skipped: &mut SkippedCheckpoints,
 ) -> Option<CheckpointChoice> {
+    // A standby pool starts minutes behind the log. Its second replica starts from a checkpoint of the first once that
+    // has caught up, so that those minutes are not replayed twice.
+    while !node.host.is_serving() && node.slot_assignment.is_senior_behind(node).await {
+        sleep(LOOK_AGAIN_AFTER).await;
+    }
     // A replica whose disk takes no checkpoint can still compute its views, if that disturbs no other shard.
     let only_own_parts = std::mem::take(&mut skipped.lacks_disk) && node.host.place.is_whole();
     let mut has_waited = false;

@@ -73,6 +73,12 @@ impl SlotAssignment {
         poll_membership(leader).await.has_senior(self.rank)
     }
 
+    /// Whether the replica that takes precedence over this worker's has yet to catch up.
+    pub(super) async fn is_senior_behind(&self, leader: &impl LeaderActions) -> bool {
+        let membership = poll_membership(leader).await;
+        membership.has_senior(self.rank) && !membership.any_caught_up()
+    }
+
     /// Forms a replica whenever it is this worker's turn. Returns when one ends for a reason that a retry cannot fix.
     pub async fn take_part(&self, leader: &impl LeaderActions) -> Error {
         let started = Instant::now();

@@ -248,7 +248,13 @@ impl LocalCluster {
     async fn wait_for_one(&self, name: NodeName) -> Result<()> {
         let mut restarts = if name.role == NodeRole::Etcd { ETCD_RESTARTS } else { 0 };
         let mut report_at = Instant::now() + REPORT_EVERY;
-        let report = |why_not: &str| eprintln!("waiting for {name}: {why_not}");
+        // A worker answers for its whole shard, and a standby pool takes minutes, so one worker of each shard reports.
+        let is_repeat = self.config.standby.as_ref().is_some_and(|pool| pool.index_of(name) >= Some(pool.shards()));
+        let report = |why_not: &str| {
+            if !is_repeat {
+                eprintln!("waiting for {name}: {why_not}");
+            }
+        };
         while let Err(why_not) = health::ask_reporting(&self.config, name, REPORT_EVERY, report).await {
             let process = self.listing()?.node(name).map(|node| node.process);
             if process.is_some_and(|process| !process.is_alive()) {

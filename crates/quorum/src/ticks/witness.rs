@@ -187,9 +187,10 @@ impl Witness {
     async fn keep_copying(&self, peer: usize) {
         loop {
             let from = self.head();
-            if let Some(WitnessStatus { first, head, ticks, .. }) =
-                self.witnesses.ask(peer, &WitnessRequest::Read(from)).await
-            {
+            // A witness that has been replaced gets no more ticks, so a read from it would wait for ever.
+            let request = WitnessRequest::Read(from);
+            let reading = self.witnesses.layout().retry_on_change(|_| self.witnesses.ask(peer, &request));
+            if let Some(WitnessStatus { first, head, ticks, .. }) = reading.await {
                 self.amend(|ledger| ledger.trim(first)).await;
                 self.amend(|ledger| ledger.adopt(from, ticks)).await;
                 if self.head() < head {

@@ -236,3 +236,27 @@ async fn witnesses_that_are_out_of_touch_do_not_count_as_having_caught_up() {
     rig.running[1] = None;
     assert_eq!(rig.witnesses.catch_up().await.unwrap_err().code, Code::Unavailable);
 }
+
+#[tokio::test]
+async fn a_witness_that_starts_from_an_old_layout_stops_waiting_for_the_witnesses_that_have_left() {
+    let rig = Rig::new().await;
+    let old_addresses: [String; 3] = reserve_addresses();
+    let old = ClusterLayout { witnesses: old_addresses.clone(), ..ClusterLayout::default() };
+    let layouts = [(); 3].map(|()| CurrentLayout::new(old.clone(), ClusterId::named("test")));
+    let start = |number: usize| {
+        let address = &old_addresses[number];
+        let peers = Witnesses::connect(&layouts[number]);
+        let clock = Arc::new(deltaflow_log::SystemClock);
+        let witness = Witness::open(&rig.path("old", number), address.clone(), peers, rig.etcd.clone(), clock).unwrap();
+        (Running::on(address, |listener, cluster| witness.clone().run(listener, cluster)), witness)
+    };
+    let [_first, _second, (_running, stays)] = [0, 1, 2].map(start);
+    eventually(|| stays.catch_up()).await;
+    // This leaves it time to ask the other two for the next tick.
+    tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+
+    let [first, second, _] = rig.witness_addresses.clone();
+    layouts[2].adopt(&ClusterLayout { version: 1, witnesses: [first, second, old_addresses[2].clone()], ..old });
+    rig.append_all(0..1).await;
+    eventually(|| stays.catch_up()).await;
+}
