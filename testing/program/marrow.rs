@@ -31,13 +31,13 @@ fn bench(first_port: u16, arguments: &str) -> String {
 
 #[test]
 fn marrows_answers_are_right_with_backlogs_expiry_and_late_views() {
-    let report = bench(10_000, "--seconds 12 --lateness 24 --retention 24 --late-views");
-    assert!(report.contains("right, in 603 views"), "{report}");
+    let report = bench(10_000, "--seconds 12 --lateness 24 --retention 24 --late-views --lookups 50");
+    assert!(report.contains("600 lookups found") && report.contains("right, in 603 views"), "{report}");
 }
 
 #[test]
 fn marrows_answers_are_right_after_kill_9() {
-    let report = bench(11_000, "--seconds 6 --hold 20000 --kill-after 2");
+    let report = bench(11_000, "--seconds 6 --hold 20000 --kill-after 2 --lookups 20 --lookup-staleness 1000");
     assert!(report.contains("after kill -9") && report.contains("right, in 600 views"), "{report}");
 }
 
@@ -51,7 +51,7 @@ fn marrows_answers_are_right_with_many_producers_and_dashboards() {
 fn marrows_answers_are_right_after_a_steady_history_with_barcodes_and_new_plans() {
     let folder = tempfile::tempdir().unwrap();
     let csv = folder.path().join("minutes.csv");
-    let load = "--barcodes --replan all --live-parcels 60000 --hold 30000 --steady --processes 2";
+    let load = "--barcodes --replan all --live-parcels 60000 --hold 30000 --steady --processes 2 --lookups 20";
     let report = bench(13_000, &format!("--seconds 12 {load} --csv {}", csv.display()));
     assert!(report.contains("backlogs") && report.contains("right, in 600 views"), "{report}");
 

@@ -56,7 +56,8 @@ pub struct Catalog {
     pub(crate) backfilling: Arc<BTreeSet<ViewId>>,
 }
 
-/// One start of all the shards of a pool of workers from the log's table files. The first build starts from the beginning of the log.
+/// One start of all the shards of a pool of workers from the log's table files. The first build starts from the
+/// beginning of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Build {
     /// How many earlier builds were ended for all pools, by a purge or a restore.

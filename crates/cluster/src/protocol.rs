@@ -83,7 +83,8 @@ pub(crate) enum WorkerResponse {
     /// One piece of a checkpoint part, or a leading fragment of an encoded feed message.
     Piece(Bytes),
     MemberReport(MemberReport),
-    /// The end of an encoded feed message. A history may be larger than any response, so [`Self::Piece`]s may precede it.
+    /// The end of an encoded feed message. A history may be larger than any response, so [`Self::Piece`]s may precede
+    /// it.
     FeedMessage {
         end: Bytes,
         caught_up: bool,
@@ -146,8 +147,8 @@ pub(crate) enum MemberReport {
 }
 
 impl WorkerAddress {
-    /// A client for this worker. The handshake includes the worker's name, so a node whose list of workers is in another
-    /// order cannot mistake it for a worker of another shard.
+    /// A client for this worker. The handshake includes the worker's name, so a node whose list of workers is in
+    /// another order cannot mistake it for a worker of another shard.
     pub(crate) fn client(&self, cluster: ClusterId) -> Client<WorkerProtocol> {
         Client::on_demand(&self.control, cluster.qualified(self.name.as_bytes()))
     }

@@ -146,8 +146,8 @@ impl Replicas {
         }
     }
 
-    /// Measures `tables`, if possible as of the tick `at_least` or later. It takes half a second at most, and leaves out
-    /// the tables about which no worker has answered by then.
+    /// Measures `tables`, if possible as of the tick `at_least` or later. It takes half a second at most, and leaves
+    /// out the tables about which no worker has answered by then.
     pub async fn statistics(&self, tables: Vec<TableId>, at_least: CommitTime) -> Statistics {
         statistics_of(match &*self.location {
             _ if tables.is_empty() => Vec::new(),

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::replica::Condition;
 
-/// A replica is caught up while it has completed all that the log held this long ago. That is more than the lag at which
-/// input is held back, so that overload alone doesn't make a replica unready.
+/// A replica is caught up while it has completed all that the log held this long ago. That is more than the lag at
+/// which input is held back, so that overload alone doesn't make a replica unready.
 pub(crate) const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
 
 /// The statistics of one worker process, for `/metrics`.
@@ -130,8 +130,8 @@ impl HealthReadings {
     }
 }
 
-/// This process's sketches of `tables`. It waits briefly for them to include the tick `at_least`, so that a view that is
-/// created just after its tables were loaded is planned for their rows. After that, older sketches will do.
+/// This process's sketches of `tables`. It waits briefly for them to include the tick `at_least`, so that a view that
+/// is created just after its tables were loaded is planned for their rows. After that, older sketches will do.
 pub(crate) async fn sketch_tables(health: &SharedHealth, tables: &[TableId], at_least: CommitTime) -> Vec<TableSketch> {
     /// A replica that keeps up has applied a tick, even one with a large batch, well within this time.
     const MAX_WAIT: Duration = Duration::from_millis(300);

@@ -32,7 +32,8 @@ pub enum Function {
     Canonical,
     /// A cast to the result type of the call.
     Cast,
-    /// A cast to `varchar(n)` or `char(n)`, or an array of those, that fails where an explicit cast would truncate the text.
+    /// A cast to `varchar(n)` or `char(n)`, or an array of those, that fails where an explicit cast would truncate the
+    /// text.
     FitLength,
     /// `+`. When a date, a timestamp or an interval is combined with another type, it is the first argument.
     Add,

@@ -16,8 +16,8 @@ const MAX_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const SEARCH_PATH: &str = "search_path";
 const STALENESS: &str = "max_staleness";
-/// The most staleness that a client may accept. It is also how long a revoked token may go on reading at a gateway that is
-/// cut off from the log.
+/// The most staleness that a client may accept. It is also how long a revoked token may go on reading at a gateway that
+/// is cut off from the log.
 pub const MAX_STALENESS: Duration = Duration::from_mins(1);
 const ISOLATION: &str = "transaction_isolation";
 const DEFAULT_ISOLATION: &str = "default_transaction_isolation";

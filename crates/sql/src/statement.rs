@@ -9,7 +9,8 @@ use crate::{CopyIn, Spelling, WriteStatement};
 /// A bound statement, which the gateway carries out.
 #[derive(Debug)]
 pub enum Statement {
-    /// `CREATE`, `ALTER`, `DROP`, `PURGE` or `CANCEL QUERY`. There are no edits if `IF [NOT] EXISTS` found nothing to do.
+    /// `CREATE`, `ALTER`, `DROP`, `PURGE` or `CANCEL QUERY`. There are no edits if `IF [NOT] EXISTS` found nothing to
+    /// do.
     Define {
         /// The command tag that the client receives, such as `CREATE TABLE`.
         tag: &'static str,

@@ -104,6 +104,10 @@ pub(crate) enum Reading {
     Select,
     /// The view's own SQL, as a one-off query.
     Query,
+    /// A query by key, which is answered from indexes.
+    Lookup,
+    /// A lookup that may be stale. Its bounds on age and on going back imply that it is answered at this time or later.
+    StaleLookup(Millis),
     /// `SELECT * FROM` the view by the PostgreSQL protocol, which doesn't say at what time it answers.
     Postgres,
     /// The sum of what a sink has delivered, which may trail what others have been told.

@@ -144,7 +144,7 @@ const fn portable(name: &'static str, sql: &'static str) -> View {
 pub(crate) const STANDING: &[View] = VIEWS.split_at(20).0;
 
 /// The views of which the clients create copies, and whose SQL they run as queries.
-pub(crate) const CREATABLE: &[View] = VIEWS.split_at(VIEWS.len() - LIVE.len()).0;
+pub(crate) const CREATABLE: &[View] = VIEWS.split_at(VIEWS.len() - LIVE.len() - KEYED.len()).0;
 
 /// The views that exist only as subscriptions to a query: each one's name, and the values of its parameters as JSON.
 pub(crate) const LIVE: [(&str, &str); 7] = [
@@ -160,6 +160,9 @@ const PLAYERS: &str = "SELECT name, credit FROM members WHERE club = $1";
 const SHARES: &str = "SELECT name, 1000 / credit FROM members WHERE club = $1";
 const SALES: &str =
     "SELECT count(*), max(amount) FROM members JOIN sales ON member = name WHERE club = $1 AND amount > $2";
+
+/// The queries that are answered from indexes. They never become views.
+pub(crate) const KEYED: &[View] = VIEWS.split_at(VIEWS.len() - 5).1;
 
 /// The view that a row can break.
 pub(crate) const FALLIBLE: &str = "shares";
@@ -301,5 +304,23 @@ pub(crate) const VIEWS: &[View] = &[
         name: "first_till",
         sql: "SELECT sold, total FROM tills WHERE till = $1",
         sqlite: "SELECT count(*), sum(amount) FROM takings WHERE till = 1 GROUP BY till",
+    },
+    portable("few_members", "SELECT name, club, credit FROM members WHERE name IN ('Ann 3', 'zoë-7', '李1')"),
+    portable("one_item", "SELECT member, amount FROM sales WHERE item = 'item/3'"),
+    View {
+        name: "few_photos",
+        sql: "SELECT id, length(photo), md5(photo) FROM photos WHERE id BETWEEN 2 AND 12",
+        sqlite: "SELECT id, width, digest FROM photos WHERE id BETWEEN 2 AND 12",
+    },
+    View {
+        name: "few_tills",
+        sql: "SELECT till, sold, total FROM tills WHERE till BETWEEN 1 AND 3",
+        sqlite: "SELECT till, count(*), sum(amount) FROM takings WHERE till BETWEEN 1 AND 3 GROUP BY till",
+    },
+    // A table and a view, which are held in different processes, must be read at the same time.
+    View {
+        name: "one_member",
+        sql: "SELECT members.club, roll.credit FROM members JOIN roll USING (name) WHERE name = 'Ann 3'",
+        sqlite: "SELECT club, credit FROM members WHERE name = 'Ann 3'",
     },
 ];

@@ -10,6 +10,7 @@ mod engine;
 mod kafka;
 mod layout;
 mod load;
+mod lookups;
 mod poison;
 mod postgres;
 mod reshaping;

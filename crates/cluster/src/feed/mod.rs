@@ -140,8 +140,8 @@ impl ViewListing {
     }
 }
 
-/// Compacts the directory's views periodically. Each pass runs on a new thread, so that summing a large view delays no tick,
-/// and no thread is kept between passes.
+/// Compacts the directory's views periodically. Each pass runs on a new thread, so that summing a large view delays no
+/// tick, and no thread is kept between passes.
 async fn keep_compacting(directory: Weak<ViewDirectory>, pin_allowance_bytes: usize) {
     let mut heavy_pass = JoinSet::new();
     while let Some(views) = directory.upgrade().map(|directory| directory.views()) {

@@ -13,7 +13,10 @@ use super::run::Run;
 use super::snapshot::Snapshot;
 
 /// The rows between two marks. Each mark comes with the test of the rows that lie before that end.
-struct MarkedRange([(RowMark, fn(Ordering) -> bool); 2]);
+struct MarkedRange([MarkedBound; 2]);
+
+/// One end of a range, and the test of how a row compares with it.
+type MarkedBound = (RowMark, fn(Ordering) -> bool);
 
 impl Snapshot {
     /// The rows that `probe` asks for, consolidated. Returns `None` if it would read updates of more than `max_weight`.

@@ -73,7 +73,9 @@ impl IndexWriter {
     /// Adds `changes`, which take effect at `time`. It [fails](containment::fail) if a merge has.
     pub fn apply(&self, time: CommitTime, changes: &Chunk) {
         self.0.apply(time, changes);
-        self.0.merge_failure().into_iter().for_each(|reason| containment::fail(reason));
+        if let Some(reason) = self.0.merge_failure() {
+            containment::fail(reason);
+        }
     }
 
     /// Does one piece of the merging that has fallen behind, and says whether there was any. Call it until there is

@@ -94,7 +94,8 @@ impl Worker {
         let meter = Rc::new(Meter { node: Some(id).filter(|_| !matches!(node, Node::Table(_))), ..Meter::default() });
         let workspace = Workspace::new(&self.working_memory, &meter);
         let build = || operators::build(&self.graph, id, now, workspace, arrangements_of);
-        // A node that cannot be built is still wired up, since every worker must open the same exchanges. It never runs.
+        // A node that cannot be built is still wired up, since every worker must open the same exchanges. It never
+        // runs.
         let operator = contain(build).unwrap_or_else(|reason| {
             meter.failure.get_or_init(|| reason);
             Box::new(Unbuilt)

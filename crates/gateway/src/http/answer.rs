@@ -23,7 +23,8 @@ struct AnswerPieces {
     _room: Option<Allowance>,
 }
 
-/// Makes the response for an answer, with perhaps one `extra` member. The allowance `room` is held until the answer's rows have been sent.
+/// Makes the response for an answer, with perhaps one `extra` member. The allowance `room` is held until the answer's
+/// rows have been sent.
 ///
 /// If the rows cannot be read after the first piece, the connection is broken off, so the client cannot mistake what it
 /// has for the whole answer.

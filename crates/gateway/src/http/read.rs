@@ -16,7 +16,7 @@ use super::extract::{Name, Options};
 use super::failure::HttpFailure;
 use crate::Gateway;
 use crate::access::{Principal, Rights};
-use crate::page::{Page, PageCursor, PageQuery, PageRequest};
+use crate::page::{PageCursor, PageQuery, PageRequest, RowsPage};
 use crate::read::{Freshness, declared};
 
 /// The prefix of the options that filter by a column, which keeps the columns' names apart from the other options.
@@ -49,7 +49,7 @@ pub(super) async fn view(
         rights.check(Privilege::Select, &name)?;
         let view = head.catalog.require_materialized_view(&name)?;
         let page = if options.request.is_everything() {
-            gateway.read_view(&head, view, freshness, options.as_of).await.map(|answer| Page { answer, next: None })
+            gateway.read_view(&head, view, freshness, options.as_of).await.map(|answer| RowsPage { answer, next: None })
         } else {
             let query = PageQuery::of_view(view, &options.request)?;
             gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of).await
@@ -133,7 +133,7 @@ impl ReadOptions {
         Ok((head, freshness, rights))
     }
 
-    async fn respond(&self, gateway: &Gateway, caller: &Principal, page: Page) -> Result<Response, HttpFailure> {
+    async fn respond(&self, gateway: &Gateway, caller: &Principal, page: RowsPage) -> Result<Response, HttpFailure> {
         let room = gateway.room_to_send(caller, &page.answer.rows)?;
         let next = self.request.limit.map(|_| ("next", page.next.map(|cursor| cursor.encode()).into()));
         Ok(answer::respond(page.answer, next, self.bigints, room).await?)

@@ -23,7 +23,7 @@ use crate::offload::{QUICK_ROWS, offload, offload_if};
 use crate::read::{Answer, Freshness, explain_broken};
 
 /// Some rows, and where the next ones begin if there are any.
-pub(crate) struct Page {
+pub(crate) struct RowsPage {
     pub answer: Answer,
     pub next: Option<PageCursor>,
 }
@@ -38,7 +38,7 @@ impl Gateway {
         query: PageQuery,
         freshness: Freshness,
         as_of: Option<CommitTime>,
-    ) -> Result<Page> {
+    ) -> Result<RowsPage> {
         if as_of.is_none() {
             let found = self.look_up_page(caller, head, &query, freshness).await;
             if let Some(content) = found.map_err(|error| explain_broken(error, &head.catalog, view))? {
@@ -58,7 +58,7 @@ impl Gateway {
         head: &Position,
         query: PageQuery,
         freshness: Freshness,
-    ) -> Result<Page> {
+    ) -> Result<RowsPage> {
         if let Some(content) = self.look_up_page(caller, head, &query, freshness).await? {
             return self.finish_page(content, query).await;
         }
@@ -85,16 +85,16 @@ impl Gateway {
     }
 
     /// Makes a page of `content`, which has at least the first rows that `query` selects.
-    async fn finish_page(&self, content: Content, query: PageQuery) -> Result<Page> {
+    async fn finish_page(&self, content: Content, query: PageQuery) -> Result<RowsPage> {
         let fields = query.fields.clone();
         if query.rows_needed().is_none() {
-            return Ok(Page { answer: self.sorted(content, fields, query.order).await?, next: None });
+            return Ok(RowsPage { answer: self.sorted(content, fields, query.order).await?, next: None });
         }
         let Content { time, rows, .. } = content;
         let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
         let cut = move || contain(|| query.cut(&rows.to_chunk(), time));
         let (rows, next) = offload_if(is_long, cut).await.map_err(unreadable)?;
-        Ok(Page { answer: Answer { time, rows: rows.project(0..fields.len()).into(), fields }, next })
+        Ok(RowsPage { answer: Answer { time, rows: rows.project(0..fields.len()).into(), fields }, next })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The extended protocol: statements that are prepared once, and portals that give them parameters.
 //!
-//! A prepared statement keeps its text's syntax tree and is bound anew for each run, so it follows the catalog. Only a lookup keeps its plan, for as long as the catalog stays the same.
+//! A prepared statement keeps its text's syntax tree and is bound anew for each run, so it follows the catalog. Only a
+//! lookup keeps its plan, for as long as the catalog stays the same.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -76,6 +76,12 @@ impl LoginService {
             // A name that is too long is ignored, since it is no reason to refuse the client.
             settings.set("application_name", Some(name)).ok();
         }
+        // A connection string gives settings as `options=-c name=value`, which is how a pool sets them for all its
+        // connections. Drivers put settings there that we lack, so those are ignored too.
+        let options = socket.metadata().get("options").into_iter().flat_map(|options| options.split_whitespace());
+        for (name, value) in options.filter_map(|option| option.trim_start_matches("-c").split_once('=')) {
+            settings.set(&name.trim_start_matches('-').to_lowercase(), Some(value)).ok();
+        }
         let session = SqlSession::new(self.gateway.clone(), caller, settings);
         let (pid, secret) = socket.pid_and_secret_key();
         let key = (pid, secret.to_bytes());

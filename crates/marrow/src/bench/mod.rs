@@ -8,6 +8,7 @@ mod disk;
 mod engine;
 mod history;
 mod lanes;
+mod lookups;
 mod minutes;
 mod options;
 mod report;

@@ -92,6 +92,12 @@ pub(super) struct TrafficOptions {
     /// How many of those pages close each second, each making way for a new one.
     #[arg(long, value_name = "N", default_value_t = 500)]
     pub churn: u64,
+    /// How many parcels a second to look up, evenly among all that are held. Each lookup is timed and checked.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub lookups: u64,
+    /// Lets those lookups be answered at a time that is this old. Without this, they see every acknowledged scan.
+    #[arg(long, value_name = "MS", requires = "lookups")]
+    pub lookup_staleness: Option<u64>,
     /// First loads this many scans, as fast as they are accepted.
     #[arg(long, value_name = "SCANS", default_value_t = 0)]
     pub hold: u64,

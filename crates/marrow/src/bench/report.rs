@@ -7,6 +7,7 @@ use itertools::Itertools;
 use serde::Serialize;
 
 use super::disk::DiskUsage;
+use super::lookups::TimedLookup;
 use super::minutes::{self, MinuteFigures};
 use super::options::TrafficOptions;
 use super::usage::ResourceUsage;
@@ -29,6 +30,7 @@ pub(super) struct TrialRecord {
     /// How stale a dashboard's data was just before each update.
     pub dashboards: Option<Delays>,
     pub pages: PageFigures,
+    pub lookups: Option<LookupFigures>,
     pub killed_at_ms: Option<u64>,
     pub minutes: Vec<MinuteFigures>,
     pub answers: CheckVerdict,
@@ -54,6 +56,7 @@ pub(super) struct TrialReport {
     /// How old what a dashboard showed had become, each time that it was updated.
     pub dashboards: Option<Delays>,
     pub pages: PageFigures,
+    pub lookups: Option<LookupFigures>,
     pub recovery: Option<Recovery>,
     /// How late batches were sent because of the benchmark itself.
     pub own_delay: Option<Delays>,
@@ -78,6 +81,24 @@ pub(super) struct PageFigures {
 pub(super) struct Recovery {
     /// From the kill until the subscriber first saw a fresh answer, if it ever did.
     pub fresh_after_ms: Option<u64>,
+}
+
+/// How the lookups of single parcels went.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(super) struct LookupFigures {
+    pub count: u64,
+    /// How many scans they returned between them.
+    pub scans: u64,
+    pub delays: Delays,
+}
+
+impl LookupFigures {
+    /// Returns `None` if there were no lookups.
+    pub(super) fn of(lookups: &[TimedLookup]) -> Option<Self> {
+        let delays = Delays::of(lookups.iter().map(|lookup| (lookup.took_ms, 1)))?;
+        let scans = lookups.iter().map(|lookup| lookup.answer.scans()).sum();
+        Some(Self { count: lookups.len() as u64, scans, delays })
+    }
 }
 
 impl TrialReport {
@@ -107,6 +128,7 @@ impl TrialReport {
             backlog: freshness(|content| matches!(content, BatchContent::Backlog(_))),
             dashboards: record.dashboards,
             pages: record.pages,
+            lookups: record.lookups,
             recovery: record.killed_at_ms.map(|at_ms| Recovery { fresh_after_ms: record.fresh_after_ms(at_ms) }),
             own_delay: Delays::of(record.measured(|_| true).map(|sent| (sent.own_delay_ms, 1))),
             usage,
@@ -176,6 +198,10 @@ impl fmt::Display for TrialReport {
             if let Some(Delays { p50_ms, p99_ms, max_ms }) = delays {
                 writeln!(f, "  {label:16} p50 {p50_ms} ms, p99 {p99_ms} ms, max {max_ms} ms")?;
             }
+        }
+        if let Some(LookupFigures { count, scans, delays: Delays { p50_ms, p99_ms, max_ms } }) = self.lookups {
+            let sizes = format!("{} lookups found {} scans", grouped(count), grouped(scans));
+            writeln!(f, "  lookups          p50 {p50_ms} ms, p99 {p99_ms} ms, max {max_ms} ms; {sizes}")?;
         }
         match self.recovery.as_ref().map(|recovery| recovery.fresh_after_ms) {
             Some(Some(ms)) => writeln!(f, "  after kill -9    fresh in {:.1} s", ms as f64 / 1000.0)?,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use deltaflow_client::ApiClient;
+use futures::future::try_join;
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -14,9 +15,10 @@ use super::disk::DiskUsage;
 use super::engine::BenchEngine;
 use super::history;
 use super::lanes::{self, LeadingLane};
+use super::lookups::track_parcels;
 use super::minutes::{self, EngineReading, TimedBatch};
 use super::options::{EngineOptions, TrafficOptions};
-use super::report::{PageFigures, TrialRecord, TrialReport};
+use super::report::{LookupFigures, PageFigures, TrialRecord, TrialReport};
 use super::share::{self, ProcessShare, RunStep};
 use super::trackers;
 use super::usage::UsageMeter;
@@ -94,11 +96,13 @@ impl Trial<'_> {
         eprintln!("sending {} scans a second for {} + {} s", grouped(load.rate), load.warmup, load.seconds);
 
         let limit = Duration::from_millis(measured_ms.end.saturating_sub(now_ms())) + self.grace;
-        let Ok(outcome) = timeout(limit, self.measure(&mut leader, step, &measured_ms, &mut watcher)).await else {
-            return Ok(None);
-        };
+        let origin_ms = begin_ms - history.length_ms;
+        let lookups = track_parcels(self.client.clone(), load.clone(), origin_ms, measured_ms.clone());
+        let stream = self.measure(&mut leader, step, &measured_ms, &mut watcher);
+        let Ok(outcome) = timeout(limit, try_join(stream, lookups)).await else { return Ok(None) };
+        let (outcome, timed_lookups) = outcome?;
         let StreamOutcome { share: ProcessShare { sent: streamed, watched, tracked }, readings, killed_at_ms } =
-            outcome?;
+            outcome;
         let sightings = watcher.sightings.clone();
         let sums = watcher.finish().await?;
         let minutes = minutes::summarise(&measured_ms, &streamed, &sightings, &readings);
@@ -115,12 +119,24 @@ impl Trial<'_> {
         };
         let tracked_ledger = if tracked.sums.is_empty() { Vec::new() } else { ledger.clone() };
         let check_pages = spawn_blocking(move || check::wrong_tracked_sums(&traffic, &tracked_ledger, &tracked.sums));
-        let mut answers = check::judge(&self.client, traffic, ledger, sums, load.late_views).await?;
+        let lookups = LookupFigures::of(&timed_lookups);
+        let parcels = timed_lookups.into_iter().map(|lookup| lookup.answer).collect();
+        let mut answers = check::judge(&self.client, traffic, ledger, sums, load.late_views, parcels).await?;
         answers.wrong.extend(check_pages.await?);
         answers.wrong.extend(watched.wrong);
         eprintln!("checked them in {} ms", grouped(now_ms().saturating_sub(began_ms)));
         let dashboards = Delays::of(watched.ages_ms);
-        Ok(Some(TrialRecord { measured_ms, streamed, sightings, dashboards, pages, killed_at_ms, minutes, answers }))
+        Ok(Some(TrialRecord {
+            measured_ms,
+            streamed,
+            sightings,
+            dashboards,
+            pages,
+            lookups,
+            killed_at_ms,
+            minutes,
+            answers,
+        }))
     }
 
     /// Runs the stream, and returns once the watcher has seen every lane's last stamp complete.

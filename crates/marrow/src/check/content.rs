@@ -91,17 +91,23 @@ impl ViewContent {
 impl RecomputedViews {
     /// Adds one row to a view.
     pub(super) fn add(&mut self, view: &str, cells: &[&dyn JsonCell]) {
-        let mut row = String::with_capacity(128);
-        for (index, cell) in cells.iter().enumerate() {
-            row.push(if index == 0 { '[' } else { ',' });
-            cell.write(&mut row);
-        }
-        row.push(']');
+        let row = json_row(cells);
         match self.0.get_mut(view) {
             Some(content) => content.add(&row),
             None => self.0.entry(view.into()).or_default().add(&row),
         }
     }
+}
+
+/// Writes a row as the API writes it.
+pub(super) fn json_row(cells: &[&dyn JsonCell]) -> String {
+    let mut row = String::with_capacity(128);
+    for (index, cell) in cells.iter().enumerate() {
+        row.push(if index == 0 { '[' } else { ',' });
+        cell.write(&mut row);
+    }
+    row.push(']');
+    row
 }
 
 macro_rules! numbers_are_cells {

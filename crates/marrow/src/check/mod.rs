@@ -6,6 +6,7 @@
 
 mod answers;
 mod content;
+mod lookups;
 mod partition;
 mod recompute;
 mod tracked;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use self::content::{RowsFingerprint, ViewContent};
+pub(crate) use self::lookups::ParcelAnswer;
 use self::partition::SortedLedger;
 pub(crate) use self::tracked::{TRACKED_VIEW, TrackedSum, TrackedThing, wrong_tracked_sums};
 use crate::MarrowSchema;
@@ -72,13 +74,15 @@ impl Sums {
     }
 }
 
-/// Judges the views as of the last time in `sums`, which must be recent enough for the engine to read at.
+/// Judges the views as of the last time in `sums`, which must be recent enough for the engine to read at. Each of
+/// `parcels` is judged at its own time.
 pub(crate) async fn judge(
     client: &ApiClient,
     traffic: ParcelTraffic,
     ledger: Vec<AppliedBatch>,
     sums: Sums,
     late_views: bool,
+    parcels: Vec<ParcelAnswer>,
 ) -> Result<CheckVerdict> {
     // The late views are read first, since no subscription covers them.
     let late = if late_views { traffic.schema.late_view_names() } else { Vec::new() };
@@ -86,7 +90,11 @@ pub(crate) async fn judge(
     let views = stream::iter(late.into_iter().chain(traffic.schema.view_names()));
     let reads = views.map(async |view| read(client, &view, time).await.map(|content| (view, content)));
     let reads: Vec<ViewRead> = reads.buffer_unordered(CONCURRENT_READS).try_collect().await?;
-    let check = move || compare(&traffic, &ledger, &reads, &sums, recompute::PARTITION_PARCELS);
+    let check = move || {
+        let mut verdict = compare(&traffic, &ledger, &reads, &sums, recompute::PARTITION_PARCELS);
+        verdict.wrong.extend(lookups::differences(&traffic, &ledger, &parcels));
+        verdict
+    };
     Ok(tokio::task::spawn_blocking(check).await?)
 }
 

@@ -186,6 +186,7 @@ impl ParcelPartition<'_> {
     }
 }
 
+/// Leaves out the rows of a batch that the engine refused.
 pub(super) fn accepted<R>(rows: Vec<R>, batch: &AppliedBatch) -> impl Iterator<Item = R> + use<R> {
     let refused: HashSet<usize> = batch.receipt.refused.iter().map(|refused| refused.row).collect();
     rows.into_iter().enumerate().filter(move |(index, _)| !refused.contains(index)).map(|(_, row)| row)

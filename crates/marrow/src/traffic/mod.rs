@@ -23,8 +23,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use self::chance::Dice;
 pub(crate) use self::lane::TrafficLane;
-use self::world::{SCANS_PER_PARCEL, World, booked_by};
+use self::world::{SCANS_PER_PARCEL, World, booked_by, held_parcels};
 use crate::MarrowSchema;
 use crate::network::ROUTES;
 use crate::rows::{GeneratedRows, ScanRow};
@@ -180,6 +181,11 @@ impl ParcelTraffic {
     pub(crate) fn scans_of(&self, dispatch: &Dispatch, parcels: &Range<u64>) -> Vec<ScanRow> {
         assert_eq!(dispatch.content, BatchContent::Scans);
         World::new(self, dispatch).fresh_scans(parcels)
+    }
+
+    /// Picks the parcel for the lookup of this `number`, evenly among those that are held after `ms` of traffic.
+    pub(crate) fn held_parcel(&self, ms: u64, number: u64) -> i64 {
+        Dice::new(&[self.seed, number]).one_of(&held_parcels(self, ms)) as i64
     }
 
     /// Returns the new plan of the routes, if one is due `elapsed_ms` into a stream that lasts `length_ms`.

@@ -281,10 +281,8 @@ impl<'a> World<'a> {
 
     /// The oldest tenth of the parcels whose scans are now held.
     fn oldest_tenth(&self) -> Range<u64> {
-        let retention_ms = u64::from(self.traffic.schema.retention_s) * 1000;
-        let held_since_ms = self.dispatch.slot.start.saturating_sub(retention_ms);
-        let oldest = booked_by(self.traffic, held_since_ms) - self.traffic.live_parcels;
-        oldest..oldest + (self.live.end - oldest).div_ceil(10)
+        let held = held_parcels(self.traffic, self.dispatch.slot.start);
+        held.start..held.start + (held.end - held.start).div_ceil(10)
     }
 
     fn bulk(&self, first: u64) -> Range<u64> {
@@ -326,6 +324,12 @@ impl Odds {
             fates: Lottery::new([(Ordinary, 0.974), (Delayed, 0.005), (Rerouted, 0.02), (Cancelled, 0.001)]),
         }
     }
+}
+
+/// Returns the parcels whose scans may be held after `ms` of traffic.
+pub(super) fn held_parcels(traffic: &ParcelTraffic, ms: u64) -> Range<u64> {
+    let held_since_ms = ms.saturating_sub(u64::from(traffic.schema.retention_s) * 1000);
+    booked_by(traffic, held_since_ms) - traffic.live_parcels..booked_by(traffic, ms)
 }
 
 /// Returns how many parcels have been booked after `ms` of traffic.

@@ -54,6 +54,8 @@ impl Answers {
                 here.count(match how {
                     Reading::Sunk => "sums of sinks",
                     Reading::Restored => "reads of backups",
+                    Reading::Lookup => "lookups",
+                    Reading::StaleLookup(_) => "stale lookups",
                     _ => "reads",
                 });
                 if VIEWS[index].name == ORDERED && !rows.is_sorted_by(|a, b| a[1].as_i64() >= b[1].as_i64()) {

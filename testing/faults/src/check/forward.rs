@@ -19,6 +19,12 @@ impl Forward {
     pub(super) fn see(&mut self, event: &Event, here: &mut Place) {
         let (exchange, is_answer) = match event {
             Event::Read { how: Reading::AsOf(_), .. } => return,
+            Event::Read { how: Reading::StaleLookup(floor), exchange, .. } => {
+                if let Some(time) = exchange.time().filter(|time| time < floor) {
+                    here.violated(Promise::OnlyForward, format!("answered at {time}, though it had to reach {floor}"));
+                }
+                (exchange, false)
+            }
             Event::Read { how: Reading::Sunk, exchange, .. } => (exchange, false),
             Event::Read { exchange, .. } | Event::Listed(exchange) => (exchange, true),
             Event::Wrote { exchange, .. } | Event::Created { exchange, .. } | Event::Dropped { exchange, .. } => {

@@ -122,6 +122,7 @@ impl Load {
         for _ in 0..4 {
             load.runtime.spawn(subscriber::subscribe_to_queries(Client::new(load.shared.clone(), seeds.fork())));
         }
+        load.runtime.spawn(reader::look_up(Client::new(load.shared.clone(), seeds.fork())));
         Ok(load)
     }
 

@@ -1,9 +1,16 @@
 //! The clients that read a view once, in each of the ways there are.
 
+use std::time::{Duration, Instant};
+
 use super::postgres::Session;
 use super::{Client, nap};
 use crate::record::{Event, Exchange, Line, Millis, Reading};
-use crate::schema::{CREATABLE, STANDING, VIEWS, View};
+use crate::schema::{CREATABLE, KEYED, STANDING, VIEWS, View};
+
+/// How old a stale lookup allows its answer to be. It is shorter than most faults, so the engine must often refuse.
+const MAX_STALENESS: Duration = Duration::from_millis(300);
+/// The query `few_tills`, as a filter.
+const FEW_TILLS: &str = "/v1/views/tills?where.till=gte.1&where.till=lte.3";
 
 pub(super) async fn read(mut client: Client) {
     loop {
@@ -17,6 +24,42 @@ pub(super) async fn read(mut client: Client) {
         let view = views[client.rng.usize(..views.len())].name;
         read_once(&mut client, view, how).await;
         nap(client.rng.u64(..60)).await;
+    }
+}
+
+/// Reads by key, at the latest time or with a bound on staleness.
+pub(super) async fn look_up(mut client: Client) {
+    // The times that this client was told, and when.
+    let mut told: Vec<(Instant, Millis)> = Vec::new();
+    loop {
+        let query = &KEYED[client.rng.usize(..KEYED.len())];
+        let (how, exchange) = if client.rng.bool() {
+            (Reading::Lookup, client.sql(query.sql).await)
+        } else {
+            look_up_stale(&mut client, query, &told).await
+        };
+        told.extend(exchange.time().map(|time| (Instant::now(), time)));
+        client.shared.record(Event::Read { view: query.name.to_owned(), how, exchange });
+        if client.rng.u8(..4) == 0 {
+            client.move_on();
+        }
+        nap(client.rng.u64(..40)).await;
+    }
+}
+
+/// The answer must include what the client knew before the allowed age, and the rest if the client asks for that.
+async fn look_up_stale(client: &mut Client, query: &View, told: &[(Instant, Millis)]) -> (Reading, Exchange) {
+    let age = format!("{}ms", MAX_STALENESS.as_millis());
+    let long_known = told.iter().filter(|(at, _)| at.elapsed() > MAX_STALENESS).map(|(_, time)| *time).max();
+    match told.iter().map(|(_, time)| *time).max() {
+        Some(latest) if query.name == "few_tills" => {
+            let path = format!("{FEW_TILLS}&max_staleness={age}&not_before={latest}");
+            (Reading::StaleLookup(latest), client.get(&path).await)
+        }
+        _ => {
+            let script = format!("SET max_staleness = '{age}'; {}", query.sql);
+            (Reading::StaleLookup(long_known.unwrap_or(0)), client.sql(&script).await)
+        }
     }
 }
 
@@ -73,7 +116,8 @@ pub(super) async fn read_once(client: &mut Client, view: &str, how: Reading) -> 
         Reading::Latest => client.get(&format!("/v1/views/{view}")).await,
         Reading::AsOf(time) => client.get(&format!("/v1/views/{view}?as_of={time}")).await,
         Reading::Select => client.sql(&format!("SELECT * FROM {view}")).await,
-        Reading::Query => client.sql(VIEWS[View::index_of(view)].sql).await,
+        Reading::Query | Reading::Lookup => client.sql(VIEWS[View::index_of(view)].sql).await,
+        Reading::StaleLookup(_) => unreachable!("its request has bounds of its own"),
         Reading::Sunk | Reading::Restored => unreachable!("those are not asked of a gateway"),
         Reading::Postgres => match Session::open(client).await {
             Some(session) => session.query(client, &format!("SELECT * FROM {view}")).await,
