@@ -10,6 +10,9 @@ const SHRINK_DIVISOR: usize = 8;
 /// The room to allow for a burst. With wide rows on three workers the resident size grew by up to 174 MiB between two
 /// looks, and freed memory that the allocator has begun to use again cannot be given back. 192 MiB proved too little.
 const GROWTH_BYTES: usize = 320 << 20;
+/// The room to keep between the target and a tenth over the budget, where the budget allows it. With 166 MiB, random
+/// views over wide rows passed that limit about once in a thousand views.
+const HEADROOM_BYTES: usize = 256 << 20;
 /// Rows lose this many bytes of their minimum for each byte by which the process is over its budget. So they are down
 /// from a quarter of the budget to a sixteenth before the process is a twentieth over.
 const OVERRUN_PENALTY: usize = 4;
@@ -56,8 +59,11 @@ impl MemorySample {
         usual.saturating_sub(OVERRUN_PENALTY * overrun).max(least)
     }
 
+    /// The resident size to aim for. A burst is no smaller under a small budget, so up to a quarter of that is left free.
     fn target(self) -> usize {
-        self.budget - self.budget / SLACK
+        let for_bursts = HEADROOM_BYTES.saturating_sub(self.budget / 10).min(self.budget / 4);
+        let for_bursts = if self.budget > HEADROOM_BYTES { for_bursts } else { 0 };
+        self.budget - for_bursts.max(self.budget / SLACK)
     }
 }
 
@@ -87,6 +93,12 @@ mod tests {
             (0..1000).fold(usize::MAX, |share, _| sample.next_share(share)) >> 20
         };
         assert_eq!([2048, 2080, 2150, 4000].map(settled_mib), [700 + 512, 700 + 384, 700 + 128, 700 + 128]);
+    }
+
+    #[test]
+    fn a_small_budget_leaves_more_of_itself_free_for_bursts() {
+        let target_mib = |budget: usize| MemorySample { budget: budget << 20, ..ROOMY }.target() >> 20;
+        assert_eq!([512, 1024, 2048].map(target_mib), [384, 870, 1920]);
     }
 
     #[test]
