@@ -41,7 +41,7 @@ const FATAL_DEATHS: u8 = 2;
 static OPEN_RECORDS: Mutex<Vec<Weak<CrashRecord>>> = Mutex::new(Vec::new());
 
 /// An operator, and the time that it works on.
-type Step = (NodeId, CommitTime);
+type OperatorStep = (NodeId, CommitTime);
 
 /// What is known of the deaths of earlier processes, and the file in which this one prepares for its own.
 pub struct CrashRecord {
@@ -50,7 +50,7 @@ pub struct CrashRecord {
     replay_until: CommitTime,
     /// Whether the last process died during its replay. Writing steps down is otherwise not worth slowing a recovery.
     is_recording: bool,
-    fatal: Vec<Step>,
+    fatal: Vec<OperatorStep>,
 }
 
 /// One entry of the file. Bytes that are all zero decode as `Empty`.
@@ -60,9 +60,9 @@ enum CrashEntry {
     /// A worker has not finished its replay.
     Replaying,
     /// A worker is in this step of its replay.
-    Taking(Step),
+    Taking(OperatorStep),
     /// This many processes have died in this step.
-    Suspect(Step, u8),
+    Suspect(OperatorStep, u8),
     /// The process has exited of its own accord, whatever its workers' entries say.
     Exited,
 }
@@ -91,7 +91,7 @@ impl CrashRecord {
         }
 
         // The suspects come first in the file, oldest first. Several workers may have been in one step.
-        let mut suspects = Vec::<(Step, u8)>::new();
+        let mut suspects = Vec::<(OperatorStep, u8)>::new();
         for (index, &entry) in entries.iter().enumerate() {
             match entry {
                 CrashEntry::Suspect(step, deaths) => suspects.push((step, deaths)),
