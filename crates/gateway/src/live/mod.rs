@@ -17,7 +17,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit, LiveQuery};
 use deltaflow_log::Position;
@@ -36,8 +36,6 @@ use crate::offload::offload_untrusted;
 
 /// How often a gateway looks for live queries to route and to drop.
 const UPKEEP_EVERY: Duration = Duration::from_millis(500);
-/// How long a live query that was stopped for its cost stays stopped, so that its subscribers cannot keep restarting it.
-const STOPPED_FOR: Duration = Duration::from_secs(60);
 /// The most bound queries that are remembered. Each has at most 32 kB of text.
 const MAX_BOUND_QUERIES: usize = 256;
 
@@ -169,8 +167,7 @@ impl Gateway {
         loop {
             tokio::time::sleep(UPKEEP_EVERY).await;
             let Position { catalog, time, .. } = self.writer.latest();
-            let has_rested =
-                |router: &LiveRouter| router.stopped_at.lock().is_some_and(|at| at.elapsed() > STOPPED_FOR);
+            let has_rested = |router: &LiveRouter| router.restarts_at.lock().is_some_and(|at| at <= Instant::now());
             let mut finished = BTreeSet::new();
             for (&id, query) in catalog.live_queries() {
                 let router = self.live_router(query, time);

@@ -38,6 +38,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(5);
 const RENEW_EVERY: Duration = Duration::from_secs(LiveQuery::LEASE.as_secs() / 3);
 /// The most leases in one write, which then has at most 16 MiB of parameter values.
 const LEASES_PER_WRITE: usize = 4096;
+/// How long a live query that was stopped for its cost stays stopped, so that its subscribers cannot keep restarting it.
+const STOPPED_FOR: Duration = Duration::from_secs(60);
 const RENEWAL_RETRY: Duration = Duration::from_millis(250);
 
 /// A gateway's index of one live query's view, by parameter values.
@@ -51,7 +53,8 @@ pub(super) struct LiveRouter {
     pub(super) bytes: AtomicUsize,
     /// Whether no answer has been maintained, for any gateway, at any time that a subscriber could resume from.
     pub(super) is_unused: AtomicBool,
-    pub(super) stopped_at: Mutex<Option<Instant>>,
+    /// If the router has stopped, when the query may be tried again.
+    pub(super) restarts_at: Mutex<Option<Instant>>,
 }
 
 /// The answer for one set of parameter values. Its lease is renewed for as long as a subscriber holds it.
@@ -81,7 +84,7 @@ impl LiveRouter {
             progress: watch::Sender::new(Ok(None)),
             bytes: AtomicUsize::new(0),
             is_unused: AtomicBool::new(false),
-            stopped_at: Mutex::default(),
+            restarts_at: Mutex::default(),
         }
     }
 
@@ -125,7 +128,10 @@ impl LiveRouter {
         // Subscribers keep their own answers, from which they can move to the live query that takes over.
         *self.answers.lock() = HashMap::new();
         self.bytes.store(0, Relaxed);
-        *self.stopped_at.lock() = Some(Instant::now());
+        // The feed's history has a gap if this node was cut off for long. That is no fault of the query's.
+        let is_out_of_touch = matches!(reason.code, Code::HistoryGone | Code::Unavailable);
+        let reason = if is_out_of_touch { out_of_touch() } else { reason };
+        *self.restarts_at.lock() = Some(Instant::now() + if is_out_of_touch { Duration::ZERO } else { STOPPED_FOR });
         self.progress.send_modify(|progress| *progress = Err(reason));
     }
 
@@ -321,6 +327,11 @@ impl LiveRouter {
 
 fn overhead_bytes(values: &[Value]) -> usize {
     ANSWER_BYTES + values.iter().map(value_bytes).sum::<usize>()
+}
+
+fn out_of_touch() -> Error {
+    Error::new(Code::Unavailable, "this node has lost track of the query's changes")
+        .with_hint("Resume at another node, after the last time that was complete.")
 }
 
 fn out_of_room(room_bytes: usize) -> Error {
