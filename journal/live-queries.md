@@ -30,3 +30,24 @@ computed and indexed in full before it met the leases, and the same for a subque
 down, and joins begin at the leases (`testing/crates/plan/plans/stories/live.txt`). A correlated subquery that reads no parameter is still computed for all keys.
 
 **Literals are not turned into parameters.** `count(*) WHERE kind = 'lost'` needs no state, whereas with a parameter it needs an index of the table.
+
+## Measurements
+
+These are one run each of `deltaflow bench --rate 400000 --seconds 90 --warmup 20`, without and with `--subscriptions 20000`, of which 500 were
+replaced each second. The twelve nodes ran on four quiet virtual machines with 20 cores in all. Each worker had five threads, and each gateway shared three
+cores with half of the load generator. Delays are the p50, p99 and worst, in milliseconds.
+
+| | without | with 20,000 subscriptions |
+| --- | --- | --- |
+| freshness of the 600 views | 132, 273, 363 | 156, 362, 455 |
+| a page's first answer | | 113, 197, 385 |
+| a page's changes, from when they were due to be sent | | 162, 269, 534 |
+| cores of the engine | 9.1 | 11.0 |
+| cores of one gateway | 0.27 | 0.92 |
+| answers held by one gateway | | 320 MB |
+
+All 65,000 pages' summed changes were right. On these small machines the main job misses its p99 of 250 ms even alone, so the run does not show that
+it stays within that limit beside the pages. The second run also maintains one more view, of each customer's ten newest parcels.
+
+**Wrong guess.** An earlier run collapsed after a minute, and looked like an engine that had fallen behind. The gateway was half idle, and the load
+generator had used up its machine's 16,384 ephemeral ports on open and recently closed connections.
