@@ -12,7 +12,10 @@ const APOLOGY: &str = "document.body.textContent = 'This DeltaFlow was built wit
 
 fn main() -> io::Result<()> {
     let out = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets this"));
-    MANIFESTS.iter().chain(&["src", "tsconfig.json"]).for_each(|path| println!("cargo::rerun-if-changed={path}"));
+    MANIFESTS
+        .iter()
+        .chain(&["src", "tsconfig.json", "../clients/typescript/src"])
+        .for_each(|path| println!("cargo::rerun-if-changed={path}"));
     if let Err(error) = install(&out).and_then(|()| bundle(&out)) {
         println!("cargo::warning=building without the console: {error}");
         // A path that doesn't exist counts as changed, so the next build tries again.

@@ -125,6 +125,7 @@ need_drivers() {
     command -v mvn >/dev/null || need_packages maven
     need_tool python install_from_pypi psycopg==3.3.11 psycopg2-binary==2.9.13 sqlalchemy==2.1.10 pandas==3.1.2 \
         openapi-spec-validator==0.8.5
+    need_tool frames install_from_pypi pandas==3.1.2 pyarrow==27.0.0
     need_tool node install_from_npm pg@8.23.1
     need_tool java install_from_maven org.postgresql:postgresql:42.7.15
 }

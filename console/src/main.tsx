@@ -8,13 +8,16 @@ import type { Catalog } from "./api/types";
 import { Board, BOARD_VIEWS } from "./pages/Board";
 import { Cluster } from "./pages/Cluster";
 import { Sql } from "./pages/Sql";
+import { Track } from "./pages/Track";
 import { Views } from "./pages/Views";
 import { Waiting } from "./parts/states";
 import "./style/base.css";
 import "./style/parts.css";
 import "./style/pages.css";
 
-const PAGES = { Board, SQL: Sql, Views, Cluster };
+const PAGES = { Board, SQL: Sql, Views, Cluster, Track };
+/** The pages that need the tables and views of the demo. */
+const DEMO_PAGES = ["Board", "Track"];
 
 function Console() {
   const [token, setToken] = useState(client.token);
@@ -22,7 +25,9 @@ function Console() {
   const version = head.latest?.catalog_version;
   const catalog = usePoll(() => client.get<Catalog>("/v1/catalog"), Infinity, version).latest;
   const hasBoard = BOARD_VIEWS.every((view) => catalog?.items.some(({ name }) => name === view));
-  const titles = (Object.keys(PAGES) as (keyof typeof PAGES)[]).filter((title) => title !== "Board" || hasBoard);
+  const titles = (Object.keys(PAGES) as (keyof typeof PAGES)[]).filter(
+    (title) => hasBoard || !DEMO_PAGES.includes(title),
+  );
   const [title, chosen] = usePlace(titles);
   const signIn = (token: string | null) => setToken((client.token = token));
 

@@ -55,6 +55,19 @@ test("the board, through a backlog, the death of its gateway and a silence", asy
     await page.waitForFunction((time) => document.querySelector(".freshness").dataset.complete > time, stopped);
   });
 
+  await t.test("a parcel's page shows its scans as they happen", async () => {
+    await page.getByRole("link", { name: "Track" }).click();
+    await page.getByRole("button", { name: "Track the newest parcel" }).click();
+    await page.getByRole("heading", { name: /Parcel \d+/ }).waitFor();
+    await page.getByLabel("Parcel number").fill("999999999");
+    await page.keyboard.press("Enter");
+    await page.getByText("has not been scanned yet").waitFor();
+    const body = "INSERT INTO scans VALUES (999999999, 1, 7, 'sorted', now())";
+    await fetch(`${origin}/v1/sql`, { method: "POST", body });
+    await page.getByRole("cell", { name: "Hub 7" }).waitFor();
+    await picture(page, "track");
+  });
+
   await t.test("the other pages show shared state, replicas, and a node that is down", async () => {
     await page.getByRole("link", { name: "Views" }).click();
     await page.getByRole("cell", { name: "scans.hub_id = 0" }).waitFor();

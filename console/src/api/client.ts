@@ -1,52 +1,32 @@
-// The HTTP client. It fails over between gateways, so the page outlives the gateway that served it.
+// The console's client. It learns the gateways from the engine, so the page outlives the gateway that served it.
 
-import type { Answer, Head, Problem } from "./types";
+import { Client } from "deltaflow-client";
+import type { Head } from "./types";
+
+export { asFailure, Failure } from "deltaflow-client";
 
 /** An apparent clock error below this may be only the latency of the request that measured it. */
 const CLOCK_NOISE_MS = 250;
 const TIMEOUT_MS = 15_000;
 
-export class Failure extends Error {
-  constructor(
-    readonly problem: Problem,
-    /** The HTTP status, or zero if there was no response. */
-    readonly status = 0,
-  ) {
-    super(problem.message);
-  }
-
-  /** Whether a retry, perhaps at another gateway, might succeed. */
-  get isRetryable() {
-    return [0, 429, 503].includes(this.status);
-  }
-}
-
-class Client {
+class ConsoleClient extends Client {
   /** The address of each gateway. The list is empty for a single server. */
   addresses: string[] = [];
-  origin = location.origin;
-  private clockErrorMs = 0;
 
-  get token() {
+  override get token() {
     return sessionStorage.getItem("token");
   }
 
-  set token(token) {
+  override set token(token) {
     token ? sessionStorage.setItem("token", token) : sessionStorage.removeItem("token");
   }
 
-  get origins() {
+  override get origins() {
     return this.addresses.length ? this.addresses.map((address) => `${location.protocol}//${address}`) : [this.origin];
   }
 
-  /** The index of the current gateway in the cluster's list, or -1. */
-  get place() {
+  override get place() {
     return this.origins.indexOf(this.origin.replace("//localhost:", "//127.0.0.1:"));
-  }
-
-  /** Returns the time by the engine's clock, since the clock of a wall display may be far off. */
-  now() {
-    return Date.now() - this.clockErrorMs;
   }
 
   async head() {
@@ -64,32 +44,8 @@ class Client {
     return (await this.request(path, { signal }, origin)).json();
   }
 
-  /** Runs a script. It is never retried, since a script may not be safe to run twice. */
-  async sql(script: string, signal?: AbortSignal): Promise<Answer> {
-    return (await this.request("/v1/sql?bigint=string", { method: "POST", body: script, signal })).json();
-  }
-
-  async request(path: string, init: RequestInit, origin = this.origin) {
-    const headers: HeadersInit = this.token ? { Authorization: `Bearer ${this.token}` } : {};
-    try {
-      const response = await fetch(origin + path, { ...init, headers });
-      if (response.ok) return response;
-      throw new Failure((await response.json()).error, response.status);
-    } catch (error) {
-      const failure = asFailure(error);
-      if (failure.isRetryable && (error as Error).name !== "AbortError") this.leave(origin);
-      throw failure;
-    }
-  }
-
-  /** Fails over from `origin` to the next gateway, unless another request has done so already. */
-  leave(origin: string) {
-    if (origin === this.origin) this.origin = this.origins[(this.place + 1) % this.origins.length];
-  }
+  /** The clock is set by `head`, which is far more precise than a `Date` header. */
+  protected override noteClock() {}
 }
 
-export function asFailure(error: unknown) {
-  return error instanceof Failure ? error : new Failure({ code: "no_answer", message: "The engine doesn't answer." });
-}
-
-export const client = new Client();
+export const client = new ConsoleClient({ urls: [location.origin] });

@@ -1,38 +1,11 @@
-// Keeps a local copy of some views, and redraws the components that show them.
+// Keeps a local copy of some views or of a query, and redraws the components that show them.
 
+import { type Changes, Copy, follow, LiveQuery } from "deltaflow-client";
 import { useEffect, useState } from "preact/hooks";
-import { asFailure, type Failure } from "./client";
-import { type Changes, follow } from "./subscription";
-import type { Row } from "./types";
+import { asFailure, client, type Failure } from "./client";
 
 /** The shortest interval between redraws. People cannot read a number that changes more often. */
 const REDRAW_MS = 200;
-
-export class Copy {
-  private held = new Map<string, { row: Row; copies: number }>();
-  private broken = new Map<string, number>();
-
-  rows(): Row[] {
-    return [...this.held.values()].flatMap(({ row, copies }) => Array<Row>(Math.min(copies, 1000)).fill(row));
-  }
-
-  /** The errors that rows cause in the view. While there are any, the view has no answer. */
-  errors() {
-    return [...this.broken].filter(([, count]) => count > 0).map(([message]) => message);
-  }
-
-  apply({ changes, errors = [] }: Changes) {
-    for (const [diff, row] of changes) {
-      const key = JSON.stringify(row);
-      const copies = (this.held.get(key)?.copies ?? 0) + diff;
-      copies ? this.held.set(key, { row, copies }) : this.held.delete(key);
-    }
-    for (const [diff, message] of errors) {
-      const count = (this.broken.get(message) ?? 0) + diff;
-      count ? this.broken.set(message, count) : this.broken.delete(message);
-    }
-  }
-}
 
 export type Live = {
   /** The complete time of the copies, or undefined until the subscription has opened. */
@@ -49,7 +22,7 @@ export function useLive(names: string[], notice?: (changes: Changes, complete: n
   useEffect(() => {
     const stop = new AbortController();
     Object.assign(live, { views: undefined, failure: undefined });
-    follow(names, stop.signal, ({ complete, sealed, isOpening, changes }) => {
+    follow(client, { views: names }, stop.signal, ({ complete, sealed, isOpening, changes }) => {
       if (isOpening) live.views = Object.fromEntries(names.map((name) => [name, new Copy()]));
       for (const change of changes) {
         live.views![change.view].apply(change);
@@ -61,4 +34,19 @@ export function useLive(names: string[], notice?: (changes: Changes, complete: n
     return () => (stop.abort(), clearInterval(timer));
   }, [names.join()]);
   return live;
+}
+
+/** Keeps the answer to a query up to date. Without `parameters` it subscribes to nothing. */
+export function useLiveQuery<T>(query: string, parameters?: unknown[]): { live?: LiveQuery<T>; failure?: Failure } {
+  const [state, setState] = useState<{ live?: LiveQuery<T>; failure?: Failure }>({});
+  useEffect(() => {
+    if (!parameters) return setState({});
+    const live = new LiveQuery<T>(client, { query, parameters });
+    let failure: Failure | undefined;
+    live.ended.catch((error) => (failure = asFailure(error)));
+    const timer = setInterval(() => setState({ live, failure }), REDRAW_MS);
+    setState({ live });
+    return () => (live.close(), clearInterval(timer));
+  }, [query, JSON.stringify(parameters)]);
+  return state;
 }

@@ -1,10 +1,9 @@
 // The API's answers, as docs/reference/http.md describes them. Times are commit times: milliseconds since the Unix epoch.
 
-export type Row = unknown[];
-export type Column = { name: string; type: string };
+import type { Column } from "deltaflow-client";
+
+export type { Answer, Column, Problem, Row } from "deltaflow-client";
 export type SortKey = { column: number; descending: boolean; nulls_first: boolean };
-export type Answer = { time: number; columns: Column[]; rows: Row[] };
-export type Problem = { code: string; message: string; detail?: string; hint?: string };
 
 export type Head = { time: number; catalog_version: number; gateways: string[] };
 

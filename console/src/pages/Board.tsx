@@ -1,10 +1,10 @@
 // Marrow's dispatch board, for the views that `deltaflow demo` makes. One subscription brings them all, so everything
 // on it is of one complete time.
 
+import type { Changes } from "deltaflow-client";
 import { useState } from "preact/hooks";
 import { client } from "../api/client";
 import { useLive } from "../api/live";
-import type { Changes } from "../api/subscription";
 import { clock, count, span, sum } from "../format";
 import { Bar, Freshness, isStale, Panel } from "../parts/figures";
 import { Empty, Waiting } from "../parts/states";

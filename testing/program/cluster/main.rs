@@ -4,6 +4,7 @@
 
 mod backups;
 mod changes;
+mod clients;
 mod counters;
 mod drivers;
 mod engine;

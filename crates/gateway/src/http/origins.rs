@@ -23,6 +23,8 @@ impl AllowedOrigins {
 pub(super) fn share_with(origin: HeaderValue, preflight: bool, headers: &mut HeaderMap) {
     headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
     headers.insert(header::VARY, HeaderValue::from_static("origin"));
+    // A page needs the date to tell how old an answer is, since its own clock may be wrong.
+    headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("date, retry-after"));
     if preflight {
         let sent = "authorization, content-type, last-event-id, deltaflow-producer, deltaflow-sequence";
         headers.insert(header::ACCESS_CONTROL_ALLOW_HEADERS, HeaderValue::from_static(sent));

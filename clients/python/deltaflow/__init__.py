@@ -1,0 +1,7 @@
+"""A client of DeltaFlow: exactly-once producers, and live queries that resume by themselves."""
+
+from .client import Answer, Client, Failure
+from .live import LiveQuery
+from .producer import Producer, Receipt
+
+__all__ = ["Answer", "Client", "Failure", "LiveQuery", "Producer", "Receipt"]

@@ -1,0 +1,146 @@
+// Sends requests to one of an engine's gateways, and moves on to the next when that one fails.
+
+/** The `Date` header counts whole seconds, so a smaller difference from this machine's clock says nothing. */
+const CLOCK_NOISE_MS = 2000;
+const FIRST_PAUSE_MS = 50;
+const LONGEST_PAUSE_MS = 2000;
+
+/** A row's values in the order of its columns. A `bigint` or a `numeric` is a string, so that no digit is lost. */
+export type Row = unknown[];
+export type Column = { name: string; type: string };
+/** The result of a query, as of the commit time `time`, which is in milliseconds since the Unix epoch. */
+export type Answer = { time: number; columns: Column[]; rows: Row[] };
+/** An error as the engine words it. `rows` lists the rows that a batch was refused for. */
+export type Problem = {
+  code: string;
+  message: string;
+  detail?: string;
+  hint?: string;
+  rows?: { row: number; code: string; message: string }[];
+};
+export type SignedToken = { token: string; expires_at: number };
+export type ClientOptions = {
+  /** The address of each gateway, such as `https://deltaflow.example.com:7070`. */
+  urls: string[];
+  /** The bearer token. A web page should have none, and subscribe with signed tokens instead. */
+  token?: string;
+};
+
+/** A request that was refused, or that got no answer. */
+export class Failure extends Error {
+  constructor(
+    readonly problem: Problem,
+    /** The HTTP status, or zero if there was no response. */
+    readonly status = 0,
+  ) {
+    super(problem.message);
+  }
+
+  /** Whether a retry, perhaps at another gateway, might succeed. */
+  get isRetryable() {
+    return [0, 429, 502, 503, 504].includes(this.status);
+  }
+}
+
+/** A client of one engine. */
+export class Client {
+  /** The gateway that the next request goes to. */
+  origin: string;
+  protected clockErrorMs = 0;
+
+  constructor(private readonly options: ClientOptions) {
+    if (!options.urls.length) throw new TypeError("A client needs the URL of at least one gateway.");
+    this.origin = options.urls[Math.floor(Math.random() * options.urls.length)];
+  }
+
+  get token(): string | null {
+    return this.options.token ?? null;
+  }
+
+  get origins() {
+    return this.options.urls;
+  }
+
+  /** The index of the current gateway in `origins`, or -1. */
+  get place() {
+    return this.origins.indexOf(this.origin);
+  }
+
+  /** Returns the time by the engine's clock, since that of a phone or a wall display may be far off. */
+  now() {
+    return Date.now() - this.clockErrorMs;
+  }
+
+  /** Runs a script, and returns the result of its last statement. It is never retried, since it may not be safe to. */
+  async sql(script: string, signal?: AbortSignal): Promise<Answer> {
+    return (await this.request("/v1/sql?bigint=string", { method: "POST", body: script, signal })).json();
+  }
+
+  /** Makes a token with which a web page can subscribe to `query` with these values, and do nothing else. */
+  signToken(query: string, parameters: unknown[] = [], expiresInSeconds = 300): Promise<SignedToken> {
+    const body = toJson({ query, parameters, expires_in_seconds: expiresInSeconds });
+    return this.retry("/v1/signed-tokens", { method: "POST", body }, 30_000);
+  }
+
+  /** Sends a request that is safe to repeat, until a gateway gives a definite answer or `giveUpAfterMs` have passed. */
+  async retry<T>(path: string, init: RequestInit, giveUpAfterMs: number): Promise<T> {
+    const began = performance.now();
+    for (let failures = 0; ; failures++) {
+      const origin = this.origin;
+      try {
+        // The timeout grows, since a gateway that is only slow gets slower if requests are repeated.
+        const signal = AbortSignal.timeout(5000 * 2 ** Math.min(failures, 4));
+        return await (await this.request(path, { ...init, signal })).json();
+      } catch (error) {
+        const failure = asFailure(error);
+        if (!failure.isRetryable || performance.now() - began > giveUpAfterMs) throw failure;
+      }
+      this.leave(origin);
+      await pause(failures);
+    }
+  }
+
+  /** Sends one request. Anything but a success is thrown as a `Failure`. */
+  async request(path: string, init: RequestInit, origin = this.origin) {
+    const headers = new Headers(init.headers);
+    if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
+    try {
+      const asked = Date.now();
+      const response = await fetch(origin + path, { ...init, headers });
+      if (Date.now() - asked < CLOCK_NOISE_MS / 2) this.noteClock(Date.parse(response.headers.get("Date") ?? ""));
+      if (response.ok) return response;
+      // The response of a proxy may not be JSON.
+      const body = await response.json().catch(() => ({}));
+      throw new Failure(body.error ?? { code: "http_error", message: response.statusText }, response.status);
+    } catch (error) {
+      const failure = asFailure(error);
+      if (failure.isRetryable && (error as Error).name !== "AbortError") this.leave(origin);
+      throw failure;
+    }
+  }
+
+  /** Fails over from `origin` to the next gateway, unless another request has done so already. */
+  leave(origin: string) {
+    if (origin === this.origin) this.origin = this.origins[(this.place + 1) % this.origins.length];
+  }
+
+  /** Corrects `now()` by a gateway's `Date` header, if the two are far apart. */
+  protected noteClock(gatewayMs: number) {
+    if (Math.abs(this.now() - gatewayMs) > CLOCK_NOISE_MS) this.clockErrorMs = Date.now() - gatewayMs - 500;
+  }
+}
+
+export function asFailure(error: unknown) {
+  return error instanceof Failure ? error : new Failure({ code: "no_answer", message: "The engine doesn't answer." });
+}
+
+/** Waits longer after each failure, and by a random amount, so that many clients do not all come back at once. */
+export function pause(failures: number) {
+  const ms = Math.min(FIRST_PAUSE_MS * 2 ** failures, LONGEST_PAUSE_MS) * (0.5 + Math.random() / 2);
+  return new Promise((resume) => setTimeout(resume, ms));
+}
+
+/** Writes JSON in which a `bigint` is a string, which the engine reads as any type. */
+export function toJson(value: unknown) {
+  return JSON.stringify(value, (_, part) => (typeof part === "bigint" ? part.toString() : part));
+}

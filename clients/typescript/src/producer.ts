@@ -1,0 +1,57 @@
+// Sends batches that are applied exactly once, however often they have to be resent.
+
+import { type Client, toJson } from "./client.js";
+
+/** A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long. */
+const GIVE_UP_AFTER_MS = 600_000;
+
+/** The acknowledgement of a batch. The rows in `refused` were left out, for example because they were too late. */
+export type Receipt = {
+  /** The batch's stamp. Every answer at this time or later includes the batch. */
+  time: number;
+  order: number;
+  accepted: number;
+  refused: { row: number; code: string; message: string }[];
+  /** Whether an earlier attempt had already been applied. */
+  duplicate: boolean;
+};
+
+/** Numbers its batches, so that the engine can recognise a resend. Batches that overlap in time have no promised order. */
+export class Producer {
+  /**
+   * By default a producer has a new name. To carry on after a restart of your program, give the same `name` and the
+   * `nextSequence` of the first batch that had not been acknowledged, and send the same batches again.
+   */
+  constructor(
+    private readonly client: Client,
+    readonly name = freshName(client.token),
+    public nextSequence = 1,
+  ) {}
+
+  /** Inserts up to 100,000 rows at one stamp. In a table with a key, each replaces the row that has its key. */
+  insert(table: string, rows: Iterable<object>) {
+    return this.send(table, rows, "");
+  }
+
+  /** Deletes rows, each given by its key or, in a table without one, by all its columns. */
+  delete(table: string, rows: Iterable<object>) {
+    return this.send(table, rows, "?op=delete");
+  }
+
+  private send(table: string, rows: Iterable<object>, options: string): Promise<Receipt> {
+    const headers = {
+      "Content-Type": "application/x-ndjson",
+      "Deltaflow-Producer": this.name,
+      "Deltaflow-Sequence": String(this.nextSequence++),
+    };
+    const body = Array.from(rows, (row) => toJson(row)).join("\n");
+    const path = `/v1/tables/${encodeURIComponent(table)}/rows${options}`;
+    return this.client.retry(path, { method: "POST", headers, body }, GIVE_UP_AFTER_MS);
+  }
+}
+
+/** A token may use only producers whose names begin with its own. The server's own token has no name to give away. */
+function freshName(token: string | null) {
+  const prefix = token?.match(/^(.+)~[0-9a-f]{48}$/)?.[1] ?? "producer";
+  return `${prefix}/${crypto.getRandomValues(new Uint32Array(4)).join("-")}`;
+}

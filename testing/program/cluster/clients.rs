@@ -1,0 +1,85 @@
+//! Runs the clients in `clients/` against a cluster whose gateways die. Their programs are in `testing/program/drivers`.
+//!
+//! Each program sends rows and follows their sum until its input is closed. It prints a line whenever the sum has caught
+//! up with a batch, and fails unless that sum is right and its subscription has only ever been resumed.
+
+use std::process::Stdio;
+
+use deltaflow_client::ApiClient;
+use deltaflow_tests::tools;
+use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::process::{Child, ChildStdout, Command};
+use tokio::time::timeout;
+
+use crate::rig::{Cluster, TIMEOUT};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+const SCHEMA: &str = "
+    CREATE TABLE payments (payer text, amount bigint) WITH (append_only = true);
+    CREATE ROLE shop; GRANT SELECT, INSERT ON payments TO shop;
+    CREATE TOKEN backend FOR ROLE shop";
+
+struct ClientProgram {
+    child: Child,
+    progress: Lines<BufReader<ChildStdout>>,
+}
+
+impl ClientProgram {
+    fn start(mut command: Command, program: &str, token: &str, gateways: &[String]) -> Self {
+        command.arg(format!("{ROOT}/testing/program/drivers/{program}")).arg(token);
+        command.args(gateways.iter().map(|address| format!("http://{address}")));
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        Self { progress: BufReader::new(child.stdout.take().unwrap()).lines(), child }
+    }
+
+    /// Waits until the program has seen the sum of a batch that is stamped later than `time`.
+    async fn reach(&mut self, time: u64) {
+        loop {
+            let line = timeout(TIMEOUT, self.progress.next_line()).await.expect("the program goes on").unwrap();
+            if line.expect("the program has failed").parse::<u64>().unwrap() > time {
+                return;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_typescript_and_python_clients_count_every_row_once_while_gateways_die() {
+    for arguments in ["ci --prefer-offline", "run build"] {
+        let mut npm = Command::new("npm");
+        let output = npm.args(arguments.split(' ')).current_dir(format!("{ROOT}/clients/typescript")).output().await;
+        let output = output.expect("./test installs npm");
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+    }
+    let cluster = Cluster::up("--nodes 12", &[("DELTAFLOW_TOKEN", "sesame".into())]).await;
+    let gateways = cluster.listing().http;
+    let owner = ApiClient::new(gateways.clone(), Some("sesame".into())).unwrap();
+    let token = owner.sql(SCHEMA).await.unwrap().rows[0][1].as_str().unwrap().to_owned();
+    let mut python = Command::new(tools::folder().join("frames/bin/python"));
+    python.env("PYTHONPATH", format!("{ROOT}/clients/python"));
+    let mut programs = [(python, "client.py"), (Command::new("node"), "client.mjs")]
+        .map(|(command, program)| ClientProgram::start(command, program, &token, &gateways));
+    let mut await_progress = async || {
+        let now = deltaflow_client::now_ms();
+        for program in &mut programs {
+            program.reach(now).await;
+        }
+    };
+
+    await_progress().await;
+    for gateway in ["gateway-0", "gateway-1"] {
+        cluster.kill(&[gateway]).await;
+        await_progress().await;
+        cluster.start(gateway).await;
+    }
+    // Both clients are now at the first gateway. When that is paused, they hear nothing and cannot know what was applied.
+    cluster.signal("gateway-0", Signal::STOP);
+    await_progress().await;
+    cluster.signal("gateway-0", Signal::CONT);
+    await_progress().await;
+
+    for ClientProgram { mut child, progress: _progress } in programs {
+        assert!(timeout(TIMEOUT, child.wait()).await.expect("the program ends").unwrap().success());
+    }
+}
