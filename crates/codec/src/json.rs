@@ -75,7 +75,9 @@ impl RowWriter<'_> {
             (ValueRef::Bytes(json), Type::Json) => {
                 out.extend(json.iter().map(|&byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte }));
             }
-            (_, Type::Char(_) | Type::Bytea | Type::Enum(_)) => string(text::to_string(value, ty).as_bytes(), out),
+            (_, Type::Char(_) | Type::Bytea | Type::Enum(_) | Type::Record) => {
+                string(text::to_string(value, ty).as_bytes(), out)
+            }
             (ValueRef::Bytes(bytes), _) if let Some(element) = ty.element() => {
                 array(deltaflow_scalar::array::elements(bytes, ty), out, |value, out| self.value(value, element, out));
             }

@@ -54,6 +54,9 @@ pub enum Type {
     Char(Option<u32>),
     /// Bytes: a rank and a label. See [`EnumType`].
     Enum(&'static EnumType),
+    /// Bytes: a sort key in letters, a space, and the text of a row such as `(1,a)`. No table holds one, and clients
+    /// are told that it is a text.
+    Record,
 }
 
 /// Declares [`Element`], which has a variant for each type that is not an array, and the conversions between the two.
@@ -89,7 +92,7 @@ macro_rules! elements {
 elements!(
     Bool, Int2, Int4, Int8, Float4, Float8, Text, Date, Timestamp, TimestampTz, Numeric(digits: Option<(u16, u16)>),
     Varchar(length: Option<u32>), Interval, Jsonb, Uuid, Bytea, Json, Time, Char(length: Option<u32>),
-    Enum(definition: &'static EnumType)
+    Enum(definition: &'static EnumType), Record
 );
 
 /// How values are stored. Either way, their natural order is their SQL order.
@@ -118,7 +121,7 @@ impl Type {
         match self {
             Self::Numeric(_) | Self::Text | Self::Varchar(_) | Self::Interval | Self::Jsonb => Layout::Bytes,
             Self::Array(_) | Self::Int2Vector => Layout::Bytes,
-            Self::Uuid | Self::Bytea | Self::Json | Self::Char(_) | Self::Enum(_) => Layout::Bytes,
+            Self::Uuid | Self::Bytea | Self::Json | Self::Char(_) | Self::Enum(_) | Self::Record => Layout::Bytes,
             Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Float4 | Self::Float8 => Layout::Word,
             Self::Date | Self::Timestamp | Self::TimestampTz | Self::Time => Layout::Word,
         }
@@ -162,6 +165,7 @@ impl fmt::Display for Type {
             Self::Jsonb => f.write_str("jsonb"),
             Self::Array(_) => write!(f, "{}[]", self.element().expect("it is an array")),
             Self::Uuid => f.write_str("uuid"),
+            Self::Record => f.write_str("record"),
             Self::Bytea => f.write_str("bytea"),
             Self::Json => f.write_str("json"),
             Self::Time => f.write_str("time without time zone"),

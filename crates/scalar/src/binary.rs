@@ -25,7 +25,7 @@ pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
         Type::Timestamp | Type::TimestampTz => {
             i64::from_be_bytes(exactly(bytes, ty)?).saturating_add(DAYS_TO_2000 * DAY)
         }
-        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Enum(_) => {
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Enum(_) | Type::Record => {
             return Ok(text::parse(str::from_utf8(bytes).map_err(|_| malformed(ty))?, ty, &mut Vec::new())?.to_value());
         }
         Type::Uuid => return Ok(Value::Bytes(exactly::<16>(bytes, ty)?.into())),
@@ -62,7 +62,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         }
         (ValueRef::Bytes(json), Type::Jsonb) => out.extend([JSONB_VERSION].iter().chain(json)),
         (ValueRef::Bytes(bytes), Type::Array(_) | Type::Int2Vector) => array::print_binary(bytes, ty, out),
-        (_, Type::Char(_) | Type::Enum(_)) => text::print(value, ty, out),
+        (_, Type::Char(_) | Type::Enum(_) | Type::Record) => text::print(value, ty, out),
         (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }
 }

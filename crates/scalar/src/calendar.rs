@@ -78,7 +78,7 @@ impl Unit {
             "year" | "years" | "y" | "yr" | "yrs" => Self::Year,
             "decade" | "decades" | "dec" | "decs" => Self::Decade,
             "century" | "centuries" | "c" | "cent" => Self::Century,
-            "millennium" | "millennia" | "mil" | "mils" => Self::Millennium,
+            "millennium" | "millenniums" | "millennia" | "mil" | "mils" => Self::Millennium,
             "dow" => Self::Dow,
             "isodow" => Self::IsoDow,
             "doy" => Self::Doy,

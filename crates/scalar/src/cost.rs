@@ -36,7 +36,7 @@ impl Cost {
             Type::Char(Some(length)) => {
                 return Self { growth_bytes: (length as usize).saturating_sub(text.len()), nanos: 10 + 2 * text.len() };
             }
-            Type::Uuid | Type::Bytea | Type::Enum(_) => 100 + 4 * text.len(),
+            Type::Uuid | Type::Bytea | Type::Enum(_) | Type::Record => 100 + 4 * text.len(),
             Type::Bool | Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 => 20 + 4 * text.len(),
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
                 WORDY_BYTE_NANOS * text.len()

@@ -210,7 +210,7 @@ impl Expr {
     /// [stored in order](Type::is_stored_in_order) becomes a value that is only useful as a sort key.
     pub fn canonical(self) -> Self {
         match self.ty() {
-            Type::Numeric(None) | Type::Interval | Type::Char(None) => self.canonicalised(),
+            Type::Numeric(None) | Type::Interval | Type::Char(None) | Type::Record => self.canonicalised(),
             ty if !ty.is_stored_in_order() => self.canonicalised(),
             _ => self,
         }
@@ -372,7 +372,7 @@ impl Expr {
     fn canonicalised(self) -> Self {
         let ty = match self.ty() {
             Type::Interval => Type::Interval,
-            Type::Jsonb | Type::Char(_) => Type::Text,
+            Type::Jsonb | Type::Char(_) | Type::Record => Type::Text,
             Type::Array(_) => Type::Bytea,
             _ => Type::Numeric(None),
         };

@@ -28,7 +28,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
     match function {
         Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical | LengthClass => true,
         Parameter => true,
-        FitLength | Raise(_) => false,
+        FitLength | Raise(_) | Record => false,
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),
         Math(function) => is_total_math(function, arguments, ty),
@@ -39,7 +39,8 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         }
         Time(function) => {
             use TimeFunction::*;
-            matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | ToChar | RoundTime(_))
+            matches!(function, DateTrunc(_) | Extract(_) | Shift | Age | RoundTime(_))
+                || (function == ToChar && arguments[0].ty() != Type::Interval)
         }
         Json(function) => {
             use JsonFunction::*;
@@ -47,7 +48,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
         }
         Array(function) => {
             use ArrayFunction::*;
-            !matches!(function, MakeArray | ArrayCat | ArrayToString | ArrayReplace | ArrayPositions)
+            !matches!(function, MakeArray | ArrayCat | ArrayToString | ArrayReplace | ArrayPositions | ArrayFill)
         }
         Bytes(function) => {
             use BytesFunction::*;
@@ -128,9 +129,11 @@ fn is_total_math(function: MathFunction, arguments: &[Expr], ty: Type) -> bool {
     match function {
         Abs => TypeFamily::of(ty) != TypeFamily::Integer || Bounds::of(&arguments[0]).negated().fit(ty),
         Div => is_never_zero(&arguments[1]),
-        Sign | Round | Trunc | Ceil | Floor | Scale | TrimScale | Cbrt | Atan | Atan2 | Sinh | Cosh | Tanh => true,
+        Sign | Round | Trunc | Ceil | Floor | Scale | TrimScale | Cbrt | Atan | Atan2 | Sinh | Cosh | Tanh | Asinh => {
+            true
+        }
         BitAnd | BitOr | BitXor | BitNot | ShiftLeft | ShiftRight => true,
-        Gcd | Lcm | WidthBucket => false,
+        Gcd | Lcm | WidthBucket | Acosh | Atanh => false,
         Sqrt | Deviation | Power | Exp | Ln | Log | Sin | Cos | Tan | Asin | Acos | Radians | Degrees => false,
     }
 }
@@ -151,9 +154,13 @@ fn is_total_text(function: TextFunction, arguments: &[Expr]) -> bool {
         Replace => {
             matches!((arguments[1].as_text(), arguments[2].as_text()), (Some(from), Some(to)) if to.len() <= from.len())
         }
-        Like | Ilike | Matches | MatchesAnyCase | Matched | RegexpSubstr | RegexpCount => {
-            eval::is_valid_pattern(function, arguments)
+        Like | Ilike | Matches | MatchesAnyCase | Matched => eval::is_valid_pattern(function, arguments),
+        // The numbers that they take are all valid if they are positive, apart from a group of 0.
+        RegexpSubstr | RegexpCount => {
+            let is_valid = |(at, number): (usize, &Expr)| Bounds::of(number).least >= i128::from(at < 4);
+            eval::is_valid_pattern(function, arguments) && arguments.iter().enumerate().skip(2).all(is_valid)
         }
+        RegexpFlags | RegexpInstr | SimilarToEscape | Format | QuoteIdent | QuoteLiteral | ToNumber => false,
         Chr | Repeat | Overlay | RegexpReplace | FormatNumber => false,
         StringToArray | RegexpMatch | RegexpSplit => false,
     }

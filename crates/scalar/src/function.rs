@@ -70,6 +70,8 @@ pub enum Function {
     Bytes(BytesFunction),
     /// See [`Expr::parameter`](crate::Expr::parameter). Its argument is its number.
     Parameter,
+    /// See [`Expr::record`](crate::Expr::record).
+    Record,
 }
 
 /// The functions of arrays, which have one dimension.
@@ -99,6 +101,8 @@ pub enum ArrayFunction {
     ArrayContains,
     /// `&&`: whether any element of the second array equals one of the first.
     ArrayOverlaps,
+    /// `array_fill`: so many copies of a value.
+    ArrayFill,
 }
 
 /// The functions of `bytea`. Positions count bytes from 1, except in those that get or set a byte or a bit.
@@ -280,6 +284,12 @@ pub enum MathFunction {
     Tanh,
     /// See [`Expr::deviation`](crate::Expr::deviation).
     Deviation,
+    /// The inverse hyperbolic sine.
+    Asinh,
+    /// The inverse hyperbolic cosine.
+    Acosh,
+    /// The inverse hyperbolic tangent.
+    Atanh,
 }
 
 /// The functions of text. Positions count characters from 1, and only ASCII letters have a case.
@@ -343,7 +353,7 @@ pub enum TextFunction {
     MatchesAnyCase,
     /// `substring` by a regular expression.
     Matched,
-    /// Replaces the first match of a regular expression, or every match with the flag `g`.
+    /// Replaces the `n`th match of a regular expression after a position, or every match if `n` is 0.
     RegexpReplace,
     /// Replaces a range of characters by another text.
     Overlay,
@@ -355,14 +365,28 @@ pub enum TextFunction {
     FormatNumber,
     /// Splits a text at a delimiter.
     StringToArray,
-    /// An array of the capture groups of the first match.
+    /// An array of the capture groups of the `n`th match.
     RegexpMatch,
-    /// The text of the first match.
+    /// `regexp_substr`, with all of its arguments but the flags.
     RegexpSubstr,
-    /// The number of matches.
+    /// The number of matches after a position.
     RegexpCount,
     /// `regexp_split_to_array`.
     RegexpSplit,
+    /// Puts flags such as `i` into a pattern, as an option at its start.
+    RegexpFlags,
+    /// `regexp_instr`, with all of its arguments but the flags.
+    RegexpInstr,
+    /// Translates a pattern of `SIMILAR TO`, with its escape character, to a regular expression.
+    SimilarToEscape,
+    /// `format`.
+    Format,
+    /// `quote_ident`.
+    QuoteIdent,
+    /// `quote_literal`.
+    QuoteLiteral,
+    /// `to_number`.
+    ToNumber,
 }
 
 /// The functions of dates, timestamps and intervals. They work in UTC unless they take a zone.
@@ -402,6 +426,8 @@ pub enum TimeFunction {
     RoundTime(u8),
     /// Builds a time from hours, minutes and seconds.
     MakeTime,
+    /// The timestamps from one to another, as an array. Each is the one before it plus a step.
+    TimeSeries,
 }
 
 /// The steps before and after a sum that make it exact. Only the planner calls them, through methods such as

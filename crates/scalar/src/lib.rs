@@ -24,6 +24,7 @@ pub mod meter;
 mod nulls;
 mod numeric;
 pub mod postgres;
+mod record;
 pub mod rules;
 pub mod text;
 mod types;

@@ -19,16 +19,23 @@ impl Expr {
             Self::Coalesce(choices) | Self::Call(Function::Greatest | Function::Least, choices, _) => {
                 choices.iter().all(nullable)
             }
-            Self::Call(Function::IsNull | Function::Same, ..) => false,
+            Self::Call(Function::IsNull | Function::Same | Function::Record, ..) => false,
             Self::Call(Function::Json(JsonFunction::Member | JsonFunction::Step | JsonFunction::AsText), ..)
             | Self::Call(Function::Array(ArrayFunction::Subscript | ArrayFunction::ArrayPosition), ..)
             | Self::Call(
-                Function::Text(TextFunction::Matched | TextFunction::RegexpMatch | TextFunction::RegexpSubstr),
+                Function::Text(
+                    TextFunction::ToNumber
+                    | TextFunction::Matched
+                    | TextFunction::RegexpMatch
+                    | TextFunction::RegexpSubstr,
+                ),
                 ..,
             ) => true,
-            Self::Call(Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray), arguments, _) => {
-                nullable(&arguments[0])
-            }
+            Self::Call(
+                Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray | TextFunction::Format),
+                arguments,
+                _,
+            ) => nullable(&arguments[0]),
             Self::Call(Function::NullIf | Function::Parameter | Function::Time(TimeFunction::ToChar), ..)
             | Self::Call(Function::Sum(SumFunction::ExactNumeric | SumFunction::Mean), ..) => true,
             _ => self.children().any(nullable),
@@ -43,12 +50,18 @@ impl Expr {
             Self::Column(index, _) => column(*index),
             Self::Literal(value, _) => *value == Value::Null,
             Self::Now
-            | Self::Call(Function::IsNull | Function::Same | Function::List(ListFunction::Key { .. }), ..) => false,
+            | Self::Call(
+                Function::IsNull | Function::Same | Function::Record | Function::List(ListFunction::Key { .. }),
+                ..,
+            ) => false,
             Self::Call(
                 Function::Json(JsonFunction::BuildArray | JsonFunction::BuildObject | JsonFunction::BuildRow),
                 ..,
             )
-            | Self::Call(Function::Array(ArrayFunction::MakeArray | ArrayFunction::ArrayCat), ..) => false,
+            | Self::Call(
+                Function::Array(ArrayFunction::MakeArray | ArrayFunction::ArrayCat | ArrayFunction::ArrayFill),
+                ..,
+            ) => false,
             Self::Case(branches, otherwise) => {
                 propagates(otherwise) && branches.iter().all(|(_, result)| propagates(result))
             }
@@ -61,7 +74,7 @@ impl Expr {
             Self::Call(
                 Function::In
                 | Function::NullIf
-                | Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray)
+                | Function::Text(TextFunction::ConcatWs | TextFunction::StringToArray | TextFunction::Format)
                 | Function::Array(
                     ArrayFunction::ArrayPosition
                     | ArrayFunction::ArrayPositions

@@ -61,6 +61,8 @@ types! {
 /// Describes a type, ignoring its length, precision and scale. An array of an enum is given its element's name.
 pub fn about(ty: Type) -> About {
     match (ty, ty.enum_type()) {
+        (Record, _) => about(Text),
+        (Array(_), _) if ty.element() == Some(Record) => about(Array(deltaflow_model::Element::Text)),
         (Enum(_), Some(definition)) => row(ty, definition.name(), user_oid(definition.id()), 4, "E"),
         (_, Some(definition)) => row(ty, definition.name(), user_oid(definition.id()) + 1, -1, "A"),
         _ => *TYPES.iter().find(|known| known.ty == unconstrained(ty)).expect("every type is listed"),
@@ -97,4 +99,24 @@ pub fn modifier(ty: Type) -> i32 {
 
 const fn row(ty: Type, name: &'static str, oid: u32, size: i16, category: &'static str) -> About {
     About { ty, name, oid, size, category }
+}
+
+/// The words that need quotes when they are names, separated by spaces.
+pub const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
+    boolean both case cast char character check coalesce collate collation column concurrently constraint create cross \
+    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec decimal \
+    default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze from full \
+    grant greatest group grouping having ilike in initially inner inout int integer intersect interval into is isnull \
+    join lateral leading least left like limit localtime localtimestamp national natural nchar none normalize not \
+    notnull null nullif numeric offset on only or order out outer overlaps overlay placing position precision primary \
+    real references returning right row select session_user setof similar smallint some substring symmetric table \
+    tablesample then time timestamp to trailing treat trim true union unique user using values varchar variadic \
+    verbose when where window with";
+
+/// The name as SQL must spell it.
+pub fn quoted(name: &str) -> String {
+    let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && name.starts_with(|first: char| !first.is_ascii_digit())
+        && !RESERVED.split(' ').any(|word| word == name);
+    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }

@@ -25,6 +25,7 @@ pub(crate) enum TypeFamily {
     Time,
     Char,
     Enum,
+    Record,
 }
 
 impl TypeFamily {
@@ -40,6 +41,7 @@ impl TypeFamily {
             Type::Interval => Self::Interval,
             Type::Jsonb | Type::Json => Self::Json,
             Type::Uuid => Self::Uuid,
+            Type::Record => Self::Record,
             Type::Bytea => Self::Bytea,
             Type::Time => Self::Time,
             Type::Char(_) => Self::Char,

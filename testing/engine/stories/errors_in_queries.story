@@ -87,10 +87,10 @@ ERROR:  function frobnicate(integer) does not exist [undefined_function]
 HINT:   Check its spelling.
 
 # What PostgreSQL has and DeltaFlow lacks is not taken for a mistake.
-SELECT corr(hub, hub) FROM hubs
+SELECT bit_and(hub) FROM hubs
 ---
-ERROR:  function corr is not supported [not_supported]
-HINT:   PostgreSQL has it, but DeltaFlow does not. docs/reference/sql.md lists the functions.
+ERROR:  function bit_and is not supported [not_supported]
+HINT:   PostgreSQL has it, but DeltaFlow does not. docs/reference/functions.md lists the functions.
 
 ALTER MATERIALIZED VIEW v RENAME TO w
 ---
@@ -235,9 +235,9 @@ WITH RECURSIVE n (i) AS (SELECT 1 UNION SELECT i + 0.5 FROM n) TABLE n
 ERROR:  recursive query "n" column 1 has type integer in non-recursive term but type numeric overall [type_mismatch]
 HINT:   Cast the output of the non-recursive term to the correct type.
 
-SELECT hub, count(*) FROM parcels GROUP BY ROLLUP (hub)
+SELECT hub FROM parcels WHERE hub BETWEEN SYMMETRIC 2 AND 1
 ---
-ERROR:  the expression ROLLUP (hub) is not supported [not_supported]
+ERROR:  BETWEEN SYMMETRIC is not supported [not_supported]
 HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
 
 SELECT array_agg(ARRAY[1]) FROM hubs
@@ -245,7 +245,7 @@ SELECT array_agg(ARRAY[1]) FROM hubs
 ERROR:  an array of more than one dimension is not supported [not_supported]
 HINT:   Use jsonb.
 
-SELECT * FROM string_to_table('a b', ' ')
+SELECT * FROM jsonb_path_query('[]', '$')
 ---
-ERROR:  FROM string_to_table(...) is not supported [not_supported]
-HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
+ERROR:  function jsonb_path_query is not supported [not_supported]
+HINT:   PostgreSQL has it, but DeltaFlow does not. docs/reference/functions.md lists the functions.

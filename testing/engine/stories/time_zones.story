@@ -34,8 +34,8 @@ timezone timestamp with time zone, date_trunc timestamp with time zone
 
 SELECT now() AT TIME ZONE 'CET'
 ---
-ERROR:  time zone "CET" is not supported [not_supported]
-HINT:   Give its full name, such as 'Europe/Berlin'.
+timezone timestamp without time zone
+(12:00)
 
 INSERT INTO hubs VALUES ('Atlantis', 'Atlantic/Atlantis')
 ---

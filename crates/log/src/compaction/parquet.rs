@@ -70,7 +70,7 @@ fn types(ty: Type) -> (Physical, Option<LogicalType>) {
         Type::Timestamp => (Physical::INT64, Some(LogicalType::timestamp(false, TimeUnit::MICROS))),
         Type::TimestampTz => (Physical::INT64, Some(LogicalType::timestamp(true, TimeUnit::MICROS))),
         Type::Time => (Physical::INT64, Some(LogicalType::time(false, TimeUnit::MICROS))),
-        Type::Bytea => (Physical::BYTE_ARRAY, None),
+        Type::Bytea | Type::Record => (Physical::BYTE_ARRAY, None),
         Type::Json | Type::Jsonb => (Physical::BYTE_ARRAY, Some(LogicalType::Json)),
         Type::Text
         | Type::Varchar(_)

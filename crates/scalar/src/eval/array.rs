@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::call::Call;
 use super::{Evaluated, check_growth, comparable};
-use crate::{ArrayFunction, array, text};
+use crate::{ArrayFunction, array, errors, text};
 
 pub(super) fn apply(function: ArrayFunction, call: &Call<'_>) -> Evaluated {
     let ty = call.type_of(0);
@@ -43,6 +43,14 @@ pub(super) fn apply(function: ArrayFunction, call: &Call<'_>) -> Evaluated {
             };
             let growth = elements.clone().count() * (separator.len() + null.map_or(0, str::len)).saturating_sub(2);
             Some(check_growth(growth).map(|()| elements.filter_map(text).join(separator)))
+        }),
+        ArrayFunction::ArrayFill => call.leniently(|row| {
+            let count = call.present::<i64>(1, row).and_then(|count| usize::try_from(count).ok());
+            let count =
+                count.ok_or_else(|| errors::invalid_argument("the length of an array cannot be null or negative"))?;
+            let mut one = Vec::new();
+            array::push(call.reader(0).read(row), &mut one);
+            check_growth(one.len() * count).map(|()| one.repeat(count))
         }),
         ArrayFunction::Slice => call.map3(|array, first: i64, last: i64| {
             let before = |subscript: i64| (subscript - array::first_subscript(ty)).max(0) as usize;

@@ -9,7 +9,7 @@ use super::Evaluated;
 use super::call::{Call, written};
 use crate::numeric::{self, Numeric};
 use crate::types::TypeFamily;
-use crate::{Comparison, Expr, array, interval, json};
+use crate::{Comparison, Expr, array, interval, json, record};
 
 pub(super) fn compare(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let with_constant = match call.columns {
@@ -47,7 +47,9 @@ fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let right = call.reader(1);
     let ty = call.type_of(0);
     match TypeFamily::of(ty) {
-        TypeFamily::Numeric | TypeFamily::Interval => call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty)))),
+        TypeFamily::Numeric | TypeFamily::Interval | TypeFamily::Record => {
+            call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty))))
+        }
         _ if ty.layout() == Layout::Bytes => {
             let these = left.column.strings();
             let those = right.column.strings();
@@ -120,6 +122,7 @@ pub(super) fn canonical(call: &Call<'_>) -> Evaluated {
     match call.family_of(0) {
         TypeFamily::Interval => call.map(interval::comparable),
         TypeFamily::Json => call.map(json::sort_key),
+        TypeFamily::Record => call.map(record::key),
         TypeFamily::Char => call.map(|text: &str| text.trim_end_matches(' ')),
         TypeFamily::Array => call.map(|array| written(move |out| array::sort_key(array, call.type_of(0), out))),
         _ => call.map(Numeric::trim),
@@ -147,6 +150,7 @@ fn key(value: ValueRef<'_>, ty: Type) -> ValueRef<'_> {
     match (value, ty) {
         (ValueRef::Bytes(bytes), Type::Numeric(_)) => ValueRef::Bytes(numeric::comparable(bytes)),
         (ValueRef::Bytes(bytes), Type::Interval) => ValueRef::Bytes(interval::comparable(bytes)),
+        (ValueRef::Bytes(bytes), Type::Record) => ValueRef::Bytes(record::key(bytes)),
         (ValueRef::Bytes(text), Type::Char(None)) => {
             ValueRef::Bytes(&text[..text.iter().rposition(|&byte| byte != b' ').map_or(0, |last| last + 1)])
         }

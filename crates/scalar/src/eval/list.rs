@@ -36,7 +36,7 @@ pub(super) fn apply(function: ListFunction, call: &Call<'_>) -> Evaluated {
 
 /// Writes a sort key as text: two letters for each byte, and then a terminator that makes a prefix sort before longer
 /// values, or after them if the order is descending.
-fn write_key(bytes: &[u8], descending: bool, out: &mut Vec<u8>) {
+pub(crate) fn write_key(bytes: &[u8], descending: bool, out: &mut Vec<u8>) {
     let (flip, end) = if descending { (0xff, b'z') } else { (0, b'.') };
     out.push(b'1');
     out.extend(bytes.iter().flat_map(|byte| [b'a' + ((byte ^ flip) >> 4), b'a' + ((byte ^ flip) & 15)]));

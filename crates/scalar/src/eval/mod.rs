@@ -11,6 +11,7 @@ mod cast;
 mod compare;
 mod decimals;
 mod failures;
+mod format;
 mod json;
 mod list;
 mod logic;
@@ -26,7 +27,8 @@ use std::rc::Rc;
 pub(crate) use compare::comparable;
 use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef};
 pub(crate) use failures::Failures;
-pub(crate) use pattern::{check_like, check_regex, check_replace_flags, is_valid_pattern};
+pub(crate) use list::write_key;
+pub(crate) use pattern::{check_like, check_regex, is_valid_pattern};
 pub(crate) use repeated::Repeated;
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth, starts_char};
 pub(crate) use time::stride;
@@ -248,6 +250,9 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         }),
         Function::Cast => cast::cast(call),
         Function::FitLength => cast::fit_length(call),
+        Function::Record => call.leniently(|row| {
+            crate::record::of((0..call.columns.len()).map(|field| (call.reader(field).read(row), call.type_of(field))))
+        }),
         Function::Bytes(function) => bytes::apply(function, call),
         Function::Add => arithmetic::add(1, call),
         Function::Subtract => arithmetic::add(-1, call),

@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use std::ops::{Deref, Range};
 
 use deltaflow_model::{Code, Error, Result, Value};
-use regex::{Regex, RegexBuilder};
+use itertools::Itertools;
+use regex::{Captures, Regex, RegexBuilder};
 use regex_syntax::hir::{Hir, HirKind};
 
 use super::Evaluated;
@@ -34,67 +35,171 @@ pub(super) fn matched<'a>(text: &'a str, pattern: &str) -> Result<Option<&'a str
     })
 }
 
-/// Returns an array of what each capture group matches in the first match, or of the whole match if there is no group.
-pub(super) fn groups(text: &str, pattern: &str) -> Result<Option<Value>> {
-    let Some(groups) = with_regex(pattern, false, text, |regex| regex.captures(text))? else { return Ok(None) };
+/// Calls `visit` with each match from the character at `start` on, and its number from 1, until that returns false.
+fn each_match<'a>(
+    text: &'a str,
+    pattern: &str,
+    start: i64,
+    mut visit: impl FnMut(Captures<'a>, i64) -> Result<bool>,
+) -> Result<()> {
+    let skipped = at_least(1, "start", start)? - 1;
+    let mut from = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth(skipped);
+    with_regex(pattern, false, text, |regex| {
+        for number in 1.. {
+            let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) else { break };
+            let whole = groups.get_match().range();
+            from = visit(groups, number)?.then(|| regex.resumption(text, &whole)).flatten();
+        }
+        Ok(())
+    })?
+}
+
+fn at_least(least: i64, name: &str, value: i64) -> Result<usize> {
+    let invalid = || errors::invalid_argument(format!("invalid value for parameter \"{name}\": {value}"));
+    (value >= least).then_some(value as usize).ok_or_else(invalid)
+}
+
+fn nth_match<'a>(text: &'a str, pattern: &str, start: i64, nth: i64) -> Result<Option<Captures<'a>>> {
+    at_least(1, "n", nth)?;
+    let mut found = None;
+    each_match(text, pattern, start, |groups, number| {
+        found = (number == nth).then_some(groups);
+        Ok(found.is_none())
+    })?;
+    Ok(found)
+}
+
+/// Returns an array of what each capture group matches in the `nth` match, or of the whole match if there is no group.
+pub(super) fn groups(text: &str, pattern: &str, nth: i64) -> Result<Option<Value>> {
+    let Some(groups) = nth_match(text, pattern, 1, nth)? else { return Ok(None) };
     let parts: Vec<_> = groups.iter().skip(usize::from(groups.len() > 1)).map(|group| Some(group?.as_str())).collect();
     check_growth(parts.iter().flatten().map(|part| part.len()).sum::<usize>().saturating_sub(text.len()))?;
     array_of(parts).map(Some)
 }
 
-/// Returns the byte ranges of the first `most` matches.
-pub(super) fn matches_in(text: &str, pattern: &str, most: usize) -> Result<Vec<Range<usize>>> {
-    with_regex(pattern, false, text, |regex| {
-        let next = |last: &Range<usize>| Some(regex.find_at(text, regex.resumption(text, last)?)?.range());
-        std::iter::successors(regex.find(text).map(|first| first.range()), next).take(most).collect()
-    })
+/// Returns the bytes of one group of the `nth` match. Group 0 is the whole match, as is group 1 if there is no other.
+pub(super) fn find(text: &str, pattern: &str, start: i64, nth: i64, group: i64) -> Result<Option<Range<usize>>> {
+    let group = at_least(0, "subexpr", group)?;
+    let range =
+        |groups: Captures<'_>| Some(groups.get(if groups.len() == 1 && group == 1 { 0 } else { group })?.range());
+    Ok(nth_match(text, pattern, start, nth)?.and_then(range))
+}
+
+pub(super) fn count(text: &str, pattern: &str, start: i64) -> Result<i64> {
+    let mut count = 0;
+    each_match(text, pattern, start, |_, number| {
+        count = number;
+        Ok(true)
+    })?;
+    Ok(count)
 }
 
 /// Splits `text` at each match. An empty match is ignored at either end of the text, and directly after another match.
 pub(super) fn split(text: &str, pattern: &str) -> Result<Value> {
     let mut parts = Vec::new();
     let mut from = 0;
-    for Range { start, end } in matches_in(text, pattern, usize::MAX)? {
+    each_match(text, pattern, 1, |groups, _| {
+        let Range { start, end } = groups.get_match().range();
         if start < text.len() && end > from {
             parts.push(Some(&text[std::mem::replace(&mut from, end)..start]));
         }
-    }
+        Ok(true)
+    })?;
     parts.push(Some(&text[from..]));
     array_of(parts)
 }
 
-pub(super) fn replace(text: &str, pattern: &str, replacement: &str, flags: &str) -> Result<String> {
-    check_replace_flags(flags)?;
-    with_regex(pattern, flags.contains('i'), text, |regex| {
-        let mut replaced = String::new();
-        let mut copied = 0;
-        let mut from = Some(0);
-        while let Some(groups) = from.and_then(|from| regex.captures_at(text, from)) {
-            let whole = groups.get_match();
-            replaced.push_str(&text[copied..whole.start()]);
-            work::spend(replacement.len());
-            let mut chars = replacement.chars().peekable();
-            while let Some(c) = chars.next() {
-                match chars.next_if(|&next| c == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
-                    None | Some('\\') => replaced.push(c),
-                    Some(group) => replaced
-                        .extend(groups.get(group.to_digit(10).unwrap_or(0) as usize).map(|group| group.as_str())),
-                }
-                check_growth(replaced.len().saturating_sub(text.len()))?;
-            }
-            copied = whole.end();
-            from = flags.contains('g').then(|| regex.resumption(text, &whole.range())).flatten();
+/// Replaces the `nth` match, or every match if `nth` is 0.
+pub(super) fn replace(text: &str, pattern: &str, replacement: &str, start: i64, nth: i64) -> Result<String> {
+    at_least(0, "n", nth)?;
+    let mut replaced = String::new();
+    let mut copied = 0;
+    each_match(text, pattern, start, |groups, number| {
+        if number < nth {
+            return Ok(true);
         }
-        Ok(replaced + &text[copied..])
-    })?
+        let whole = groups.get_match();
+        replaced.push_str(&text[copied..whole.start()]);
+        work::spend(replacement.len());
+        let mut chars = replacement.chars().peekable();
+        while let Some(c) = chars.next() {
+            match chars.next_if(|&next| c == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
+                None | Some('\\') => replaced.push(c),
+                Some(group) => {
+                    replaced.extend(groups.get(group.to_digit(10).unwrap_or(0) as usize).map(|group| group.as_str()))
+                }
+            }
+            check_growth(replaced.len().saturating_sub(text.len()))?;
+        }
+        copied = whole.end();
+        Ok(nth == 0)
+    })?;
+    Ok(replaced + &text[copied..])
 }
 
-/// Fails if `regexp_replace` does not take these flags.
-pub(crate) fn check_replace_flags(flags: &str) -> Result<()> {
-    if flags.chars().all(|flag| "gi".contains(flag)) {
-        return Ok(());
+/// Puts `flags` at the start of a pattern, before any options that are there, since those take precedence. The flag
+/// `g` is for the caller.
+pub(super) fn with_flags(pattern: &str, flags: &str) -> Result<String> {
+    let (own, rest) = split_options(pattern);
+    let options = flags.replace('g', "") + own;
+    check_options(&options)?;
+    Ok(if options.is_empty() { rest.into() } else { format!("(?{options}){rest}") })
+}
+
+/// Splits a pattern such as `(?in)a.b` into the letters of its options and the rest.
+fn split_options(pattern: &str) -> (&str, &str) {
+    let split = pattern.strip_prefix("(?").and_then(|rest| rest.split_once(')'));
+    let split =
+        split.filter(|(options, _)| !options.is_empty() && options.bytes().all(|letter| letter.is_ascii_lowercase()));
+    split.or_else(|| Some(("q", pattern.strip_prefix("***=")?))).unwrap_or(("", pattern))
+}
+
+fn check_options(options: &str) -> Result<()> {
+    match options.chars().find(|&option| !"cimnpqstwx".contains(option)) {
+        None => Ok(()),
+        Some('b' | 'e') => {
+            Err(Error::new(Code::NotSupported, "the regular expression options b and e are not supported"))
+        }
+        Some(other) => Err(errors::invalid_argument(format!("invalid regular expression option: \"{other}\""))),
     }
-    Err(Error::new(Code::NotSupported, "regexp_replace takes only the flags g and i"))
+}
+
+/// Translates a pattern of `SIMILAR TO`. The part between two escaped double quotes becomes the only capture group.
+pub(super) fn from_similar(pattern: &str, escape: &str) -> Result<String> {
+    let escape = escape_character(escape)?;
+    let mut regex = String::from("^(?:");
+    let mut separators = [")(", ")(?:"].into_iter();
+    let mut in_brackets = false;
+    let mut chars = pattern.chars();
+    while let Some(c) = chars.next() {
+        match c {
+            _ if Some(c) == escape => match chars.next() {
+                Some('"') if !in_brackets => {
+                    let too_many = || errors::invalid_argument("a pattern may have at most two escaped double quotes");
+                    regex += separators.next().ok_or_else(too_many)?;
+                }
+                escaped => regex.extend(escaped.into_iter().flat_map(|escaped| ['\\', escaped])),
+            },
+            '\\' => regex += r"\\",
+            '[' | ']' => {
+                in_brackets = c == '[';
+                regex.push(c);
+            }
+            _ if in_brackets => regex.push(c),
+            // What comes before the group matches as little as it can.
+            '%' => regex += if separators.len() == 2 { ".*?" } else { ".*" },
+            '_' => regex.push('.'),
+            '(' => regex += "(?:",
+            '.' | '^' | '$' => regex.extend(['\\', c]),
+            _ => regex.push(c),
+        }
+    }
+    check_growth(regex.len() - pattern.len().min(regex.len())).map(|()| regex + ")$")
+}
+
+fn escape_character(escape: &str) -> Result<Option<char>> {
+    let invalid = |_| errors::invalid_argument("invalid escape string").with_hint("It must be empty or one character.");
+    escape.chars().at_most_one().map_err(invalid)
 }
 
 /// Fails if `pattern` is not a regular expression that we can run.
@@ -130,10 +235,7 @@ fn literal_like(arguments: &[Expr]) -> Option<Vec<LikeToken>> {
 }
 
 fn tokenize(pattern: &str, escape: Option<&str>) -> Result<Vec<LikeToken>> {
-    let mut escapes = escape.unwrap_or("\\").chars();
-    let (escape, None) = (escapes.next(), escapes.next()) else {
-        return Err(errors::invalid_argument("invalid escape string").with_hint("It must be empty or one character."));
-    };
+    let escape = escape_character(escape.unwrap_or("\\"))?;
     let dangling = || errors::invalid_argument("LIKE pattern must not end with escape character");
     let bytes = |c: char| c.encode_utf8(&mut [0; 4]).bytes().map(LikeToken::Byte).collect::<Vec<_>>();
     let mut tokens = Vec::new();
@@ -272,11 +374,21 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     const UNITS_PER_ESCAPE: usize = 100_000;
     const UNITS_PER_BYTE: usize = 200;
     let reading = UNITS_PER_BYTE * pattern.len() + UNITS_PER_ESCAPE * pattern.matches(['\\', '[']).count();
+    let (options, rest) = split_options(pattern);
+    check_options(options)?;
+    // Of the options that set one thing, the last counts.
+    let last_of = |letters: &str| options.chars().rfind(|&option| letters.contains(option));
+    let stops_at_lines = matches!(last_of("mnpsw"), Some('m' | 'n' | 'p'));
     for bytes in LIMITS_BYTES {
         work::spend(reading + 8 * bytes);
-        let outcome = RegexBuilder::new(&translate(pattern))
-            .case_insensitive(any_case)
-            .dot_matches_new_line(true)
+        let spelled = match options.contains('q') {
+            true => regex::escape(rest),
+            false => translate(rest, stops_at_lines, last_of("tx") == Some('x'))?,
+        };
+        let outcome = RegexBuilder::new(&spelled)
+            .case_insensitive(last_of("ci").map_or(any_case, |option| option == 'i'))
+            .dot_matches_new_line(!stops_at_lines)
+            .multi_line(matches!(last_of("mnpsw"), Some('m' | 'n' | 'w')))
             .size_limit(bytes)
             .dfa_size_limit(CACHE_BYTES)
             .build();
@@ -294,7 +406,7 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
 
 /// Translates a pattern from PostgreSQL's syntax to that of the `regex` crate. To the crate, `\b` is a word boundary
 /// and not a backspace, a brace always begins a count, and brackets can nest and intersect.
-fn translate(pattern: &str) -> String {
+fn translate(pattern: &str, stops_at_lines: bool, ignores_spaces: bool) -> Result<String> {
     let mut spelled = String::new();
     let mut rest = pattern;
     let mut in_brackets = false;
@@ -302,6 +414,12 @@ fn translate(pattern: &str) -> String {
         let next = rest[first.len_utf8()..].chars().next();
         let same = |length: usize| (length, &rest[..length]);
         let (length, spelling) = match (first, next) {
+            ('\\', Some('1'..='9')) => return Err(too_costly("a back-reference")),
+            ('(', Some('?')) if !in_brackets && rest[2..].starts_with(['=', '!', '<']) => {
+                return Err(too_costly("look-around"));
+            }
+            ('#', _) if ignores_spaces && !in_brackets => (rest.find('\n').unwrap_or(rest.len()), ""),
+            _ if ignores_spaces && !in_brackets && first.is_ascii_whitespace() => (1, ""),
             ('\\', Some('b')) => (2, r"\x08"),
             ('\\', Some('B')) => (2, r"\\"),
             ('\\', Some('y')) => (2, r"\b"),
@@ -315,6 +433,10 @@ fn translate(pattern: &str) -> String {
             ('[', _) if in_brackets => (1, r"\["),
             ('&', _) if in_brackets => (1, r"\&"),
             ('~', _) if in_brackets => (1, r"\~"),
+            ('[', Some('^')) if stops_at_lines => {
+                in_brackets = true;
+                if rest.starts_with("[^]") { (3, r"[^\n\]") } else { (2, r"[^\n") }
+            }
             ('[', _) => {
                 in_brackets = true;
                 same(["[^]", "[]"].into_iter().find(|start| rest.starts_with(start)).map_or(1, str::len))
@@ -329,5 +451,10 @@ fn translate(pattern: &str) -> String {
         spelled.push_str(spelling);
         rest = &rest[length..];
     }
-    spelled
+    Ok(spelled)
+}
+
+fn too_costly(feature: &str) -> Error {
+    Error::new(Code::NotSupported, format!("{feature} in a regular expression is not supported"))
+        .with_detail("With it, a match could take exponential time.")
 }

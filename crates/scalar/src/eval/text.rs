@@ -5,9 +5,9 @@ use itertools::Itertools;
 use md5::Digest;
 
 use super::call::{Call, written};
-use super::{Evaluated, pattern};
+use super::{Evaluated, format, pattern};
 use crate::text::{self, first_chars};
-use crate::{TextFunction, array, check_range, errors, meter, work};
+use crate::{TextFunction, array, check_range, errors, meter, postgres, work};
 
 /// How much longer than its longest input a function may make a string. A whole chunk of results is held at once, and
 /// a few stacked views that each double a string would otherwise exhaust any memory.
@@ -84,14 +84,37 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
         Md5 => call.map(|text: &[u8]| format!("{:02x}", md5::Md5::digest(text).iter().format(""))),
         ToHex if call.type_of(0) == Type::Int4 => call.map(|number: i64| format!("{:x}", number as i32)),
         ToHex => call.map(|number: i64| format!("{number:x}")),
+        FormatNumber if call.type_of(0).layout() == Layout::Word => {
+            call.map2(|float, template| text::format_float(float, call.type_of(0), template))
+        }
         FormatNumber => call.map2(text::format_number),
+        ToNumber => call.map2(text::scan_number),
+        Format => call.leniently(|row| call.present(0, row).map(|template| format::format(template, call, row))),
+        QuoteIdent | QuoteLiteral => call.map(|text: &str| {
+            let quoted = if function == QuoteIdent { postgres::quoted(text) } else { format::quote_literal(text) };
+            check_growth(quoted.len() - text.len()).map(|()| quoted)
+        }),
+        RegexpFlags => call.map2(pattern::with_flags),
+        SimilarToEscape => call.map2(pattern::from_similar),
         StringToArray => call.leniently(|row| {
             let present = |argument| call.present(argument, row);
             present(0).map(|text| split(text, present(1), present(2)))
         }),
-        RegexpMatch => call.map2(pattern::groups),
-        RegexpSubstr => call.map2(|text, pattern| Ok(pattern::matches_in(text, pattern, 1)?.pop().map(|at| &text[at]))),
-        RegexpCount => call.map2(|text, pattern| Ok(pattern::matches_in(text, pattern, usize::MAX)?.len() as i64)),
+        RegexpMatch => call.map3(pattern::groups),
+        RegexpSubstr | RegexpInstr => call.strictly(|row| {
+            let text: &str = subject.read(row);
+            let [start, nth, group] = [2, 3, 4].map(|argument| call.reader(argument).read(row));
+            let found = pattern::find(text, call.reader(1).read(row), start, nth, group)?;
+            let position = |at: usize| Value::Word(text[..at].chars().count() as i64 + 1);
+            Ok(match (call.optional::<i64>(5, row), found) {
+                (None, found) => found.map_or(Value::Null, |found| text[found].into()),
+                (Some(0), Some(found)) => position(found.start),
+                (Some(1), Some(found)) => position(found.end),
+                (Some(0 | 1), None) => Value::Word(0),
+                _ => return Err(errors::invalid_argument("the end option must be 0 or 1")),
+            })
+        }),
+        RegexpCount => call.map3(pattern::count),
         RegexpSplit => call.map2(pattern::split),
         Matched => call.map2(pattern::matched),
         RegexpReplace => call.strictly(|row| {
@@ -99,7 +122,8 @@ pub(super) fn apply(function: TextFunction, call: &Call<'_>) -> Evaluated {
                 subject.read(row),
                 call.reader(1).read(row),
                 call.reader(2).read(row),
-                call.optional(3, row).unwrap_or(""),
+                call.reader(3).read(row),
+                call.reader(4).read(row),
             )
         }),
         Like | Ilike => pattern::like(function == Ilike, call),

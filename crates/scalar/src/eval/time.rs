@@ -1,15 +1,15 @@
 //! Functions of dates, timestamps and intervals.
 
 use chrono::NaiveDate;
-use deltaflow_model::{Code, Error, Result, Type, round_time};
+use deltaflow_model::{Code, Error, Result, Type, ValueRef, round_time};
 
-use super::Evaluated;
 use super::call::{Call, written};
+use super::{Evaluated, MAX_GROWTH_BYTES};
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND, Unit};
 use crate::numeric::Numeric;
 use crate::types::TypeFamily;
 use crate::zones::Zone;
-use crate::{Interval, TimeFunction, check_range, errors, text};
+use crate::{Interval, TimeFunction, array, check_range, errors, text};
 
 pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
     use TimeFunction::*;
@@ -31,6 +31,9 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         },
         (Shift, _) => call.map2(i64::saturating_add),
         (Age, _) => call.map2(calendar::age),
+        (ToChar, TypeFamily::Interval) => call
+            .map2(|interval, template: &str| (!template.is_empty()).then(|| text::format_interval(interval, template))),
+        (TimeSeries, _) => call.map3(series),
         (ToChar, _) => call.map2(|at, template: &str| {
             (!template.is_empty())
                 .then(|| written(move |out| text::format_timestamp(at, call.type_of(0), template, out)))
@@ -42,7 +45,7 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
             let time = make_time(hour, minute, call.reader(5).read(row))?;
             check_range(make_date(year, month, day)? * DAY + time, call.ty)
         }),
-        (FromChar, _) => call.map2(text::scan_timestamp),
+        (FromChar, _) => call.map2(|text, template| text::scan_timestamp(text, template, call.ty)),
         (JustifyHours, _) => call.map(|Interval { months, days, micros }| {
             let (days, micros) = carry(days.into(), micros, DAY);
             Interval::from_parts(months.into(), days, micros)
@@ -68,6 +71,22 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
             Interval::from_parts(months, days, micros.into())
         }),
     }
+}
+
+fn series(first: i64, last: i64, step: Interval) -> Result<Vec<u8>> {
+    if step.span() == 0 {
+        return Err(errors::invalid_argument("step size cannot equal zero"));
+    }
+    let mut series = Vec::new();
+    let mut next = first;
+    while if step.span() > 0 { next <= last } else { next >= last } {
+        array::push(ValueRef::Word(next), &mut series);
+        if series.len() > MAX_GROWTH_BYTES {
+            return Err(Error::new(Code::TooLarge, "a series with such a step may have only about 14,000 rows"));
+        }
+        next = calendar::shift(next, 1, step)?;
+    }
+    Ok(series)
 }
 
 /// Applies `convert` to a time and a time zone. A constant zone is looked up only once.

@@ -1,10 +1,11 @@
-//! Dates and timestamps in ISO 8601 order: `2027-01-31 09:30:00.25+01`.
+//! Dates and times in ISO 8601 order, such as `2027-01-31 09:30:00.25+01`. Other [spellings] are read more slowly.
 
 use chrono::{Datelike, NaiveDate};
 use deltaflow_model::{Code, Error, Result, Type};
 
-use super::print_integer;
+use super::{print_integer, spellings};
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
+use crate::zones::Zone;
 use crate::{check_range, errors};
 
 /// Appends a timestamp, in Unix microseconds, as `2027-01-01T03:00:00.25Z`, without quotes. RFC 3339 stops at the
@@ -73,14 +74,9 @@ fn two_digits(number: u32) -> [u8; 2] {
 
 /// Parses a date or a timestamp. As in PostgreSQL, a `date` ignores the time, and a `timestamp` ignores the zone.
 pub(super) fn parse(text: &str, ty: Type) -> Result<i64> {
-    let cursor = || Cursor(text.trim_ascii().as_bytes());
-    let written = match ty {
-        Type::Time => {
-            cursor().time_of_day().or_else(|| cursor().timestamp().filter(|_| text.contains(':') && text.contains(' ')))
-        }
-        _ => cursor().timestamp(),
-    };
-    let Some(written) = written else { return parse_name(text, ty) };
+    let cursor = Cursor(text.trim_ascii().as_bytes());
+    let written = if ty == Type::Time { cursor.time_of_day() } else { cursor.timestamp() };
+    let Some(written) = written.or_else(|| spellings::read(text, ty)) else { return parse_name(text, ty) };
     let overflow =
         |what: &str| Error::new(Code::DatetimeOverflow, format!("{what} out of range: {}", errors::quoted(text)));
     let (days, time) = written.validate().ok_or_else(|| overflow("date/time field value"))?;
@@ -88,6 +84,7 @@ pub(super) fn parse(text: &str, ty: Type) -> Result<i64> {
         Type::Date => days,
         Type::Time => time,
         Type::Timestamp => days * DAY + time,
+        _ if let Some(zone) = &written.zone => zone.instant(days * DAY + time),
         _ => days * DAY + time - written.offset,
     };
     check_range(word, ty).map_err(|_| overflow(if ty == Type::Date { "date" } else { "timestamp" }))
@@ -99,20 +96,26 @@ fn parse_name(text: &str, ty: Type) -> Result<i64> {
         "epoch" if ty != Type::Time => Ok(0),
         "infinity" | "-infinity" if ty != Type::Time => Err(errors::infinite_time()),
         "now" | "today" | "tomorrow" | "yesterday" => Err(refusal.with_hint("Use now().")),
-        _ => Err(refusal.with_hint("Write it as 2027-01-31 09:30:00+01, with the zone as an offset.")),
+        _ => Err(refusal.with_hint(if ty == Type::Time {
+            "Write it as 09:30:00."
+        } else {
+            "Write it as 2027-01-31 09:30:00+01."
+        })),
     }
 }
 
 /// The fields of a timestamp, not yet checked.
 #[derive(Default)]
-struct WrittenDateTime {
+pub(super) struct WrittenDateTime {
     /// The year, where 0 is 1 BC. It is `None` if the text names a year that does not exist.
-    year: Option<i64>,
-    month: i64,
-    day: i64,
-    clock: [i64; 3],
-    fraction: i64,
-    offset: i64,
+    pub year: Option<i64>,
+    pub month: i64,
+    pub day: i64,
+    pub clock: [i64; 3],
+    pub fraction: i64,
+    pub offset: i64,
+    /// A zone that was given by its name, in place of `offset`.
+    pub zone: Option<Zone>,
 }
 
 impl WrittenDateTime {
@@ -127,7 +130,7 @@ impl WrittenDateTime {
 }
 
 /// The part of the text that has not been parsed yet.
-struct Cursor<'a>(&'a [u8]);
+pub(super) struct Cursor<'a>(pub &'a [u8]);
 
 impl Cursor<'_> {
     fn timestamp(mut self) -> Option<WrittenDateTime> {
@@ -169,7 +172,7 @@ impl Cursor<'_> {
         if self.eat("-") || self.eat("/") { Some(self.number(2)?.0) } else { None }
     }
 
-    fn time(&mut self, written: &mut WrittenDateTime) -> Option<()> {
+    pub(super) fn time(&mut self, written: &mut WrittenDateTime) -> Option<()> {
         written.clock[0] = self.number(2)?.0;
         self.eat(":").then_some(())?;
         written.clock[1] = self.number(2)?.0;
@@ -188,7 +191,7 @@ impl Cursor<'_> {
 
     /// Reads the digits after a point as microseconds. More than six digits are rounded through a float, as in
     /// PostgreSQL.
-    fn fraction(&mut self) -> i64 {
+    pub(super) fn fraction(&mut self) -> i64 {
         let (digits, count) = self.number(15).unwrap_or_default();
         while self.number(15).is_some() {}
         match 6_u32.checked_sub(count) {
@@ -197,7 +200,7 @@ impl Cursor<'_> {
         }
     }
 
-    fn offset(&mut self) -> Option<i64> {
+    pub(super) fn offset(&mut self) -> Option<i64> {
         if self.eat("Z") || self.eat("UTC") || self.eat("GMT") {
             return Some(0);
         }

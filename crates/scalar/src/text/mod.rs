@@ -5,6 +5,7 @@ mod datetime;
 mod digits;
 mod interval;
 mod scan;
+mod spellings;
 mod template;
 
 use std::io::Write;
@@ -12,13 +13,13 @@ use std::num::IntErrorKind;
 
 pub use datetime::print_rfc3339;
 use deltaflow_model::{Code, EnumType, Error, Result, Type, ValueRef, float_to_word, word_to_float};
-pub(crate) use digits::{check_number_template, format_number};
+pub(crate) use digits::{check_number_template, format_float, format_number, scan_number};
 pub(crate) use scan::{check_scan_template, scan_timestamp};
-pub(crate) use template::format_timestamp;
 pub use template::template_resolution;
+pub(crate) use template::{format_interval, format_timestamp};
 
 use crate::numeric::Numeric;
-use crate::{Interval, array, check_range, errors, json};
+use crate::{Interval, array, check_range, errors, json, record};
 
 /// Reads `text` for a column of type `ty`, rounding or refusing to fit it. RFC 3339 timestamps are understood too.
 /// Text is borrowed, and a numeric or an interval is encoded in `scratch`, so nothing is allocated.
@@ -40,6 +41,7 @@ pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<Va
             let message = || format!("invalid input value for enum {ty}: {}", errors::quoted(text));
             return definition.value(text).map(ValueRef::Bytes).ok_or_else(|| Error::new(Code::InvalidText, message()));
         }
+        Type::Record => return Err(Error::new(Code::NotSupported, "reading a row from text is not supported")),
         Type::Uuid => bytes::parse_uuid(text, scratch)?,
         Type::Bytea => bytes::parse_bytea(text, scratch)?,
         Type::Json => return json::check(text).map(|()| ValueRef::Bytes(text.as_bytes())),
@@ -61,6 +63,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         (ValueRef::Bytes(bytes), Type::Numeric(_)) => Numeric::decode(bytes).print(out),
         (ValueRef::Bytes(bytes), Type::Interval) => interval::print(Interval::decode(bytes), out),
         (ValueRef::Bytes(bytes), Type::Array(_) | Type::Int2Vector) => array::print_text(bytes, ty, out),
+        (ValueRef::Bytes(bytes), Type::Record) => out.extend_from_slice(&bytes[record::key(bytes).len() + 1..]),
         (ValueRef::Bytes(bytes), Type::Uuid) => bytes::print_uuid(bytes, out),
         (ValueRef::Bytes(bytes), Type::Bytea) => {
             out.extend_from_slice(b"\\x");

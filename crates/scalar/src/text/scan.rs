@@ -1,131 +1,251 @@
-//! Reads a time by a template, for `to_timestamp` and `to_date`. It knows the common patterns, and refuses the rest.
+//! Reads a time by a template, for `to_timestamp` and `to_date`.
+//!
+//! It is as lenient as PostgreSQL: any separator matches any other, and the text may end before the template does or
+//! go on after it.
 
-use chrono::NaiveDate;
+use chrono::{Datelike, Days, NaiveDate, Weekday};
 use deltaflow_model::{Code, Error, Result, Type};
-use itertools::Itertools;
 
-use super::template::{MONTHS, Pattern, TemplateField, Token, tokens};
+use super::template::{DAYS, JULIAN_EPOCH, MONTHS, Pattern, ROMAN_MONTHS, TemplateField, Token, tokens};
 use crate::calendar::{self, HOUR, MINUTE, SECOND};
-use crate::errors;
+use crate::{check_range, errors};
 
-/// The parts of a time that a template may give, each at most once.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// The parts of a time that a template may give.
+#[derive(Clone, Copy)]
 enum Part {
+    Century,
     Year,
+    /// 1 if the year is before Christ.
+    Era,
     Month,
-    Day,
-    Hour24,
-    Hour12,
-    Minute,
-    Second,
-    Microsecond,
+    Week,
+    WeekOfMonth,
+    JulianDay,
+    DayOfYear,
+    DayOfMonth,
+    /// From 1 for Monday.
+    Weekday,
+    Hour,
     /// 0 before noon, and 1 after.
     Meridiem,
+    Minute,
+    Second,
+    SecondOfDay,
+    Microsecond,
+    ZoneHours,
+    ZoneMinutes,
+    Ignored,
 }
 
-/// The part that a pattern gives, unless we cannot read that pattern.
-fn part_of(pattern: Pattern<'_>) -> Option<Part> {
-    if !pattern.prefix.is_empty() || !pattern.suffix.is_empty() {
-        return None;
-    }
-    Some(match pattern.field {
-        TemplateField::Year(4) => Part::Year,
-        TemplateField::Month | TemplateField::MonthName { .. } => Part::Month,
-        TemplateField::DayOfMonth => Part::Day,
-        TemplateField::Hour24 => Part::Hour24,
-        TemplateField::Hour12 => Part::Hour12,
-        TemplateField::Minute => Part::Minute,
-        TemplateField::Second => Part::Second,
-        TemplateField::Fraction(3 | 6) => Part::Microsecond,
-        TemplateField::Meridiem { .. } => Part::Meridiem,
-        _ => return None,
-    })
+/// What has been read of a text.
+#[derive(Default)]
+struct ScannedTime {
+    parts: [Option<i64>; Part::Ignored as usize + 1],
+    /// Whether the year, week and day are those of ISO 8601.
+    is_iso: bool,
+    has_twelve_hours: bool,
+    has_short_year: bool,
+    is_west: bool,
 }
 
 /// Fails if no text could be read by `template`.
 pub(crate) fn check_scan_template(template: &str) -> Result<()> {
-    let patterns = tokens(template).filter_map(|token| match token {
-        Token::Pattern(pattern) => Some(pattern),
-        Token::Literal(_) => None,
-    });
-    let is_supported = |parts: Vec<Part>| {
-        let mixes_clocks =
-            parts.contains(&Part::Hour24) && (parts.contains(&Part::Hour12) || parts.contains(&Part::Meridiem));
-        let lacks_hour = parts.contains(&Part::Meridiem) && !parts.contains(&Part::Hour12);
-        parts.contains(&Part::Year) && parts.iter().all_unique() && !mixes_clocks && !lacks_hour
+    let is_zone = |token| {
+        matches!(token, Token::Pattern(Pattern { field: TemplateField::ZoneName | TemplateField::ZoneOffset, .. }))
     };
-    if patterns.map(part_of).collect::<Option<Vec<Part>>>().is_some_and(is_supported) {
-        return Ok(());
+    if tokens(template).any(is_zone) {
+        return Err(Error::new(Code::NotSupported, "TZ and OF are supported only in to_char").with_hint("Use TZH:TZM."));
     }
-    Err(Error::new(Code::NotSupported, format!("the template {} is not supported", errors::quoted(template)))
-        .with_hint(
-            "Use YYYY, and at most one each of MM or Mon or Month, DD, HH24 or HH12 with AM, MI, SS, and MS or US.",
-        ))
+    Ok(())
 }
 
-pub(crate) fn scan_timestamp(text: &str, template: &str) -> Result<i64> {
+/// Reads a `timestamptz` or a `date`.
+pub(crate) fn scan_timestamp(text: &str, template: &str, ty: Type) -> Result<i64> {
     check_scan_template(template)?;
-    let invalid = || errors::invalid_text(Type::TimestampTz, text);
-    let upper_case = text.to_ascii_uppercase();
-    let mut rest = upper_case.trim_start();
-    let mut parts = [None; Part::Meridiem as usize + 1];
-    let mut tokens = tokens(template).peekable();
-    while let Some(token) = tokens.next() {
-        match token {
-            Token::Pattern(pattern) => {
-                let part = part_of(pattern).expect("the template has been checked");
-                parts[part as usize] = Some(take(&mut rest, pattern.field).ok_or_else(invalid)?);
-                // Before a literal, PostgreSQL would go on to read every digit as part of this number.
-                let is_delimited = matches!(tokens.peek(), Some(Token::Literal(_)));
-                let is_name = matches!(pattern.field, TemplateField::MonthName { .. } | TemplateField::Meridiem { .. });
-                if is_delimited && rest.starts_with(|next: char| next.is_ascii_digit()) && !is_name {
-                    return Err(invalid());
+    let scanned =
+        ScannedTime::of(&text.to_ascii_uppercase(), template).ok_or_else(|| errors::invalid_text(ty, text))?;
+    let overflow =
+        || Error::new(Code::DatetimeOverflow, format!("date/time field value out of range: {}", errors::quoted(text)));
+    let (date, time) = scanned.date().zip(scanned.time()).ok_or_else(overflow)?;
+    check_range(if ty == Type::Date { date.to_epoch_days().into() } else { calendar::midnight(date) + time }, ty)
+}
+
+impl ScannedTime {
+    fn of(text: &str, template: &str) -> Option<Self> {
+        let is_separator = |c: char| c.is_ascii() && !c.is_ascii_alphanumeric();
+        let mut scanned = Self::default();
+        let mut rest = text;
+        // The number of spaces and separators that were skipped beyond those in the template.
+        let mut skipped = 0;
+        let is_fixed = template.get(..2).is_some_and(|start| start.eq_ignore_ascii_case("fx"));
+        let skip_spaces = |rest: &mut &str| {
+            let count = if is_fixed { 0 } else { rest.len() - rest.trim_ascii_start().len() };
+            *rest = &rest[count..];
+            count as isize
+        };
+        skipped += skip_spaces(&mut rest);
+        let mut tokens = tokens(template).peekable();
+        while let Some((token, first)) = tokens.next().zip(rest.chars().next()) {
+            match token {
+                Token::Literal(wanted) if is_separator(wanted) && !is_fixed && !is_separator(first) => skipped -= 1,
+                Token::Literal(wanted) if !is_separator(wanted) && skipped > 0 => skipped -= 1,
+                Token::Literal(_) => rest = &rest[first.len_utf8()..],
+                Token::Pattern(pattern) => {
+                    skipped += skip_spaces(&mut rest);
+                    // A minus that was skipped as a spare separator is the sign of a zone.
+                    let follows_minus = skipped > 0 && text[..text.len() - rest.len()].ends_with('-');
+                    scanned.is_west |=
+                        pattern.field == TemplateField::ZoneHours && (follows_minus || rest.starts_with('-'));
+                    let is_delimited = match tokens.peek() {
+                        Some(Token::Pattern(next)) => !is_numeric(next.field),
+                        Some(Token::Literal(next)) => !next.is_ascii_digit(),
+                        None => true,
+                    };
+                    scanned.take(
+                        &mut rest,
+                        pattern.field,
+                        is_delimited || !pattern.prefix.is_empty() || !pattern.suffix.is_empty(),
+                    )?;
+                    if pattern.suffix.eq_ignore_ascii_case("th") {
+                        rest = rest.get(2..).unwrap_or_default();
+                    }
+                    skipped = skip_spaces(&mut rest);
                 }
             }
-            Token::Literal(letter) if letter.is_alphanumeric() => {
-                rest = rest.strip_prefix(letter.to_ascii_uppercase()).ok_or_else(invalid)?;
-            }
-            Token::Literal(_) => rest = rest.strip_prefix(|c: char| !c.is_alphanumeric()).unwrap_or(rest).trim_start(),
         }
-    }
-    if !rest.trim().is_empty() {
-        return Err(invalid());
+        Some(scanned)
     }
 
-    let [year, month, day, hour24, hour12, minutes, seconds, micros, meridiem] = parts;
-    let year = year.expect("the template has a year");
-    let hours = match hour12 {
-        None => hour24.unwrap_or(0),
-        Some(hour @ 1..=12) => hour % 12 + 12 * meridiem.unwrap_or(0),
-        Some(_) => return Err(invalid()),
-    };
-    let [minutes, seconds, micros] = [minutes, seconds, micros].map(|field| field.unwrap_or(0));
-    let date = NaiveDate::from_ymd_opt(year as i32, month.unwrap_or(1) as u32, day.unwrap_or(1) as u32);
-    let date = date.filter(|_| year > 0 && hours < 24 && minutes < 60 && seconds < 60).ok_or_else(|| {
-        Error::new(Code::DatetimeOverflow, format!("date/time field value out of range: {}", errors::quoted(text)))
-    })?;
-    Ok(calendar::midnight(date) + hours * HOUR + minutes * MINUTE + seconds * SECOND + micros)
+    /// Takes one field from the start of `rest`, which is in upper case. A number that `is_delimited` may have any
+    /// number of digits, and any other must have its full width.
+    fn take(&mut self, rest: &mut &str, field: TemplateField, is_delimited: bool) -> Option<()> {
+        use TemplateField as Field;
+        let before = rest.len();
+        let mut number = |width| take_number(rest, (!is_delimited).then_some(width));
+        self.is_iso |= matches!(field, Field::IsoYear(_) | Field::IsoWeek | Field::IsoDayOfYear | Field::IsoDayOfWeek);
+        self.has_twelve_hours |= matches!(field, Field::Hour12 | Field::Meridiem { .. });
+        let (part, value) = match field {
+            Field::Year(width) | Field::IsoYear(width) => {
+                let year = number(width as usize)?;
+                self.has_short_year = width < 4;
+                (Part::Year, if width < 4 && before - rest.len() < 4 { near_2020(year) } else { year })
+            }
+            Field::YearWithComma => {
+                let thousands = take_number(rest, None)?;
+                *rest = rest.strip_prefix(',')?;
+                (Part::Year, 1000 * thousands + take_number(rest, Some(3))?)
+            }
+            Field::Century => (Part::Century, number(2)?),
+            Field::Month => (Part::Month, number(2)?),
+            Field::WeekOfYear | Field::IsoWeek => (Part::Week, number(2)?),
+            Field::WeekOfMonth => (Part::WeekOfMonth, number(1)?),
+            Field::JulianDay => (Part::JulianDay, number(1)?),
+            Field::DayOfYear | Field::IsoDayOfYear => (Part::DayOfYear, number(3)?),
+            Field::DayOfMonth => (Part::DayOfMonth, number(2)?),
+            Field::IsoDayOfWeek => (Part::Weekday, number(1)?),
+            Field::Hour24 | Field::Hour12 => (Part::Hour, number(2)?),
+            Field::Minute => (Part::Minute, number(2)?),
+            Field::Second => (Part::Second, number(2)?),
+            Field::SecondOfDay => (Part::SecondOfDay, number(5)?),
+            Field::ZoneHours => (Part::ZoneHours, take_number(rest, None)?.abs()),
+            Field::ZoneMinutes => (Part::ZoneMinutes, number(2)?),
+            Field::Quarter | Field::DayOfWeek => (Part::Ignored, number(1).map(|_| 0)?),
+            Field::Fraction(width) => {
+                let digits = number(width as usize)?;
+                let micros = digits * 10_i64.pow(6_u32.saturating_sub((before - rest.len()) as u32));
+                (Part::Microsecond, deltaflow_model::round_time(micros, Type::Time, width as u8))
+            }
+            Field::MonthName { short } => (Part::Month, 1 + take_name(rest, &MONTHS, short)?),
+            Field::RomanMonth => (Part::Month, 1 + take_name(rest, &ROMAN_MONTHS, false)?),
+            Field::DayName { short } => (Part::Weekday, 1 + take_name(rest, &DAYS, short)?),
+            Field::Era { dotted } => {
+                (Part::Era, take_name(rest, if dotted { &["A.D.", "B.C."] } else { &["AD", "BC"] }, false)?)
+            }
+            Field::Meridiem { dotted } => {
+                (Part::Meridiem, take_name(rest, if dotted { &["A.M.", "P.M."] } else { &["AM", "PM"] }, false)?)
+            }
+            Field::FixedFormat | Field::ZoneName | Field::ZoneOffset => return Some(()),
+        };
+        // A part that is given twice must be the same both times.
+        self.parts[part as usize].replace(value).is_none_or(|earlier| earlier == value).then_some(())
+    }
+
+    fn get(&self, part: Part) -> Option<i64> {
+        self.parts[part as usize]
+    }
+
+    fn date(&self) -> Option<NaiveDate> {
+        if let Some(day) = self.get(Part::JulianDay) {
+            return NaiveDate::from_epoch_days((day - JULIAN_EPOCH).try_into().ok()?);
+        }
+        let year = match (self.get(Part::Century), self.get(Part::Year)) {
+            (Some(century), Some(year)) if self.has_short_year => 100 * (century - 1) + (year + 99) % 100 + 1,
+            (Some(century), None) => 100 * (century - 1) + 1,
+            (_, year) => year.unwrap_or(0),
+        };
+        let year = if self.get(Part::Era) == Some(1) { -year } else { year };
+        let year = i32::try_from(year + i64::from(year < 0)).ok()?;
+        let after = |date: NaiveDate, days: i64| date.checked_add_days(Days::new(days.try_into().ok()?));
+        let week_start = |week: i64| 7 * (week - 1) + 1;
+        let day_of_year = self.get(Part::DayOfYear).or(self.get(Part::Week).map(week_start));
+        match day_of_year {
+            Some(day) if self.is_iso => {
+                let weekday = self.get(Part::Week).and(self.get(Part::Weekday)).unwrap_or(1);
+                after(NaiveDate::from_isoywd_opt(year, 1, Weekday::Mon)?, day + weekday - 2)
+            }
+            Some(day) if self.get(Part::DayOfMonth).is_none() => NaiveDate::from_yo_opt(year, day.try_into().ok()?),
+            _ => {
+                let day = self.get(Part::WeekOfMonth).map(week_start).or(self.get(Part::DayOfMonth));
+                let [month, day] = [self.get(Part::Month), day].map(|part| part.filter(|&part| part != 0).unwrap_or(1));
+                NaiveDate::from_ymd_opt(year, month.try_into().ok()?, 1)?.with_day(day.try_into().ok()?)
+            }
+        }
+    }
+
+    /// The microseconds after midnight in UTC.
+    fn time(&self) -> Option<i64> {
+        let within = |part, limit| Some(self.get(part).unwrap_or(0)).filter(|value| (0..limit).contains(value));
+        let hour = match (self.has_twelve_hours, self.get(Part::Hour)) {
+            (true, Some(hour)) => (1..=12).contains(&hour).then_some(hour % 12 + 12 * within(Part::Meridiem, 2)?)?,
+            _ => within(Part::Hour, 24)?,
+        };
+        let clock = hour * HOUR + within(Part::Minute, 60)? * MINUTE + within(Part::Second, 60)? * SECOND;
+        let clock = if clock == 0 { within(Part::SecondOfDay, 86_400)? * SECOND } else { clock };
+        let offset = within(Part::ZoneHours, 16)? * HOUR + within(Part::ZoneMinutes, 60)? * MINUTE;
+        Some(clock + within(Part::Microsecond, SECOND + 1)? + if self.is_west { offset } else { -offset })
+    }
 }
 
-/// Takes the value of `field` from the start of `rest`, which is in upper case.
-fn take(rest: &mut &str, field: TemplateField) -> Option<i64> {
-    let (value, length) = match field {
-        TemplateField::MonthName { short } => MONTHS.iter().zip(1..).find_map(|(name, number)| {
-            let name = name[..if short { 3 } else { name.len() }].to_ascii_uppercase();
-            rest.starts_with(&name).then_some((number, name.len()))
-        })?,
-        TemplateField::Meridiem { dotted } => {
-            let names = if dotted { ["A.M.", "P.M."] } else { ["AM", "PM"] };
-            (names.iter().position(|name| rest.starts_with(name))? as i64, names[0].len())
+fn is_numeric(field: TemplateField) -> bool {
+    use TemplateField::{DayName, Era, Meridiem, MonthName, RomanMonth, ZoneHours};
+    !matches!(field, DayName { .. } | Era { .. } | Meridiem { .. } | MonthName { .. } | RomanMonth | ZoneHours)
+}
+
+/// Takes a number of exactly `width` characters, or else of any length.
+fn take_number(rest: &mut &str, width: Option<usize>) -> Option<i64> {
+    let sign = usize::from(rest.starts_with(['+', '-']));
+    let length = width.unwrap_or_else(|| sign + rest.bytes().skip(sign).take_while(u8::is_ascii_digit).count());
+    let (digits, after) = rest.split_at_checked(length)?;
+    *rest = after;
+    digits.parse::<i32>().ok().map(i64::from)
+}
+
+/// Takes the longest of the `names`, or of their first three letters, and returns its position.
+fn take_name(rest: &mut &str, names: &[&str], is_short: bool) -> Option<i64> {
+    let names = names.iter().map(|name| name[..if is_short { 3 } else { name.len() }].to_ascii_uppercase()).zip(0..);
+    let (name, position) = names.filter(|(name, _)| rest.starts_with(name)).max_by_key(|(name, _)| name.len())?;
+    *rest = &rest[name.len()..];
+    Some(position)
+}
+
+/// The year with these last digits that is nearest to 2020.
+fn near_2020(digits: i64) -> i64 {
+    digits
+        + if matches!(digits, ..70 | 100..520) {
+            2000
+        } else if digits < 100 {
+            1900
+        } else {
+            1000
         }
-        _ => {
-            let max_digits =
-                if let TemplateField::Year(digits) | TemplateField::Fraction(digits) = field { digits } else { 2 };
-            let length = rest.bytes().take(max_digits as usize).take_while(u8::is_ascii_digit).count();
-            let scale = if let TemplateField::Fraction(_) = field { 10_i64.pow(6 - length as u32) } else { 1 };
-            (rest[..length].parse::<i64>().ok()? * scale, length)
-        }
-    };
-    *rest = &rest[length..];
-    Some(value)
 }

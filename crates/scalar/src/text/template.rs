@@ -4,11 +4,11 @@
 //! that was missing here would be printed as it was written, without an error.
 
 use chrono::{Datelike, NaiveDate};
-use deltaflow_model::Type;
+use deltaflow_model::{Code, Error, Result, Type};
 
 use super::print_integer;
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
-use crate::work;
+use crate::{Interval, work};
 
 pub(super) const MONTHS: [&str; 12] = [
     "January",
@@ -24,10 +24,10 @@ pub(super) const MONTHS: [&str; 12] = [
     "November",
     "December",
 ];
-const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
-const ROMAN_MONTHS: [&str; 12] = ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
+pub(super) const DAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+pub(super) const ROMAN_MONTHS: [&str; 12] = ["I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII"];
 /// The Julian day of 1 January 1970.
-const JULIAN_EPOCH: i64 = 2_440_588;
+pub(super) const JULIAN_EPOCH: i64 = 2_440_588;
 
 /// What a pattern stands for.
 #[derive(Clone, Copy, PartialEq)]
@@ -236,6 +236,62 @@ pub(crate) fn format_timestamp(timestamp: i64, ty: Type, template: &str, out: &m
     }
 }
 
+/// `to_char` of an interval. Each field shows its own part, so `HH24` may exceed 23 and does not include the days.
+pub(crate) fn format_interval(Interval { months, days, micros }: Interval, template: &str) -> Result<String> {
+    let mut out = Vec::new();
+    for token in tokens(template) {
+        let pattern = match token {
+            Token::Pattern(pattern) => pattern,
+            Token::Literal(literal) => {
+                out.extend_from_slice(literal.encode_utf8(&mut [0; 4]).as_bytes());
+                continue;
+            }
+        };
+        // The width is the number of digits, unless the flag says that a minus sign counts as one of them.
+        let (number, width, counts_sign) = match pattern.field {
+            TemplateField::Year(4) => ((months / 12).into(), 4, false),
+            TemplateField::Year(digits) => ((months / 12 % 10_i32.pow(digits)).into(), digits as usize, false),
+            TemplateField::Month => ((months % 12).into(), 2, false),
+            TemplateField::DayOfMonth => (days.into(), 2, true),
+            TemplateField::Hour24 => (micros / HOUR, 2, false),
+            TemplateField::Hour12 => (
+                Some(micros / HOUR % 12).filter(|&hour| hour != 0).unwrap_or(12),
+                2 + usize::from(micros <= -HOUR),
+                true,
+            ),
+            TemplateField::Minute => (micros / MINUTE % 60, 2, false),
+            TemplateField::Second => (micros / SECOND % 60, 2, false),
+            TemplateField::SecondOfDay => (micros / SECOND, 1, true),
+            TemplateField::Fraction(digits) => (micros % SECOND / 10_i64.pow(6 - digits), digits as usize, true),
+            _ => {
+                let message = format!("the pattern {} is not supported for an interval", pattern.written);
+                return Err(Error::new(Code::NotSupported, message));
+            }
+        };
+        let is_padded =
+            !pattern.prefix.eq_ignore_ascii_case("FM") || matches!(pattern.field, TemplateField::Fraction(_));
+        out.extend((number < 0).then_some(b'-'));
+        print_integer(
+            number.unsigned_abs(),
+            if is_padded { width - usize::from(counts_sign && number < 0) } else { 0 },
+            &mut out,
+        );
+        pattern.print_ordinal_suffix(number.abs(), &mut out);
+    }
+    Ok(String::from_utf8(out).expect("the template is UTF-8"))
+}
+
+/// The two letters that make a number ordinal, given its last two digits.
+pub(super) fn ordinal_suffix(number: i64) -> &'static str {
+    match (number % 100, number % 10) {
+        (11..=13, _) => "th",
+        (_, 1) => "st",
+        (_, 2) => "nd",
+        (_, 3) => "rd",
+        _ => "th",
+    }
+}
+
 impl Pattern<'_> {
     /// Prints this field of a timestamp. `time` is in microseconds since midnight.
     fn print(self, date: NaiveDate, time: i64, ty: Type, out: &mut Vec<u8>) {
@@ -319,13 +375,7 @@ impl Pattern<'_> {
     }
 
     fn print_ordinal_suffix(self, number: i64, out: &mut Vec<u8>) {
-        let mut suffix = *match (number % 100, number % 10) {
-            (11..=13, _) => b"th",
-            (_, 1) => b"st",
-            (_, 2) => b"nd",
-            (_, 3) => b"rd",
-            _ => b"th",
-        };
+        let mut suffix = ordinal_suffix(number).as_bytes().to_vec();
         match self.suffix {
             "th" => {}
             "TH" => suffix.make_ascii_uppercase(),

@@ -52,6 +52,25 @@ pub(super) fn form(name: &str, arguments: &[Option<Type>]) -> Option<Form> {
             (vec![given?], Meaning::Built(|only| measure([only, vec![number(1)?]].concat(), |_, _| number(1))))
         }
         ("array_dims", [_]) => (vec![given?], Meaning::Built(dimensions)),
+        ("array_fill", &[Some(element), _]) => {
+            let fill = |both: Vec<Expr>| {
+                let [value, lengths] = both.try_into().expect("there are two parameters");
+                let ty = array::type_of(value.ty())?;
+                let has_several =
+                    Expr::call("<>", vec![Expr::call("cardinality", vec![lengths.clone()])?, number(1)?])?;
+                let filled = Expr::Call(
+                    Function::Array(ArrayFill),
+                    vec![value, Expr::call("subscript", vec![lengths, number(1)?])?],
+                    ty,
+                );
+                Ok(filled.failing_if(
+                    has_several,
+                    Code::NotSupported,
+                    "an array of more than one dimension is not supported",
+                ))
+            };
+            (vec![element, Type::Int4.array()?], Meaning::Built(fill))
+        }
         ("trim_array", [_, _]) => (vec![given?, Type::Int4], Meaning::Built(trim)),
         ("||" | "array_cat", [_, _]) if given.is_some() && arguments.iter().all(is_array) => {
             let (ty, _) = shared(2)?;

@@ -40,7 +40,7 @@ impl Category {
             TypeFamily::Text | TypeFamily::Char => Self::String,
             TypeFamily::Date | TypeFamily::Time | TypeFamily::Timestamp => Self::Instant,
             TypeFamily::Interval => Self::Span,
-            TypeFamily::Json | TypeFamily::Uuid | TypeFamily::Bytea => Self::Other,
+            TypeFamily::Json | TypeFamily::Uuid | TypeFamily::Bytea | TypeFamily::Record => Self::Other,
             TypeFamily::Enum => Self::Enum,
             TypeFamily::Array => Self::Array,
         }

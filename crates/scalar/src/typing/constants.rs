@@ -1,13 +1,13 @@
 //! Checks the constant templates, patterns, flags and zones of a call when the call is bound.
 //!
 //! Such an argument fails for every row or for none. If it were checked only when a row arrives, a view over an empty
-//! table would be accepted and then broken by its first row. Units and the template of `format` need no line here:
-//! they must be constant, and are taken apart when the call is built.
+//! table would be accepted and then broken by its first row. Units and flags need no line here: they must be
+//! constant, and are taken apart when the call is built.
 
-use deltaflow_model::Result;
+use deltaflow_model::{Result, Type};
 
 use crate::zones::Zone;
-use crate::{Expr, Function, TextFunction, TimeFunction, eval, text};
+use crate::{Expr, Function, Interval, TextFunction, TimeFunction, eval, text};
 
 /// Fails if a constant among the `arguments` would make `function` fail for every row.
 pub(super) fn check_constants(function: Function, arguments: &[Expr]) -> Result<()> {
@@ -21,15 +21,20 @@ pub(super) fn check_constants(function: Function, arguments: &[Expr]) -> Result<
         Function::Text(Like | Ilike) => {
             check(2, &|escape| eval::check_like(&constant(1).unwrap_or_default(), Some(escape)))
         }
-        Function::Text(Matches | Matched | RegexpMatch | RegexpSubstr | RegexpCount | RegexpSplit) => {
-            check(1, &|pattern| eval::check_regex(pattern, false))
-        }
+        Function::Text(
+            Matches | Matched | RegexpMatch | RegexpSubstr | RegexpCount | RegexpSplit | RegexpInstr | RegexpReplace,
+        ) => check(1, &|pattern| eval::check_regex(pattern, false)),
         Function::Text(MatchesAnyCase) => check(1, &|pattern| eval::check_regex(pattern, true)),
-        Function::Text(RegexpReplace) => {
-            check(3, &eval::check_replace_flags)?;
-            check(1, &|pattern| eval::check_regex(pattern, constant(3).is_some_and(|flags| flags.contains('i'))))
+        Function::Text(FormatNumber | ToNumber) => check(1, &text::check_number_template),
+        Function::Time(ToChar) if arguments[0].ty() == Type::Interval => {
+            check(1, &|template| text::format_interval(Interval::default(), template).map(drop))
         }
-        Function::Text(FormatNumber) => check(1, &text::check_number_template),
+        // Stand-ins for the values show whether the template is valid, and whether there are enough of them.
+        Function::Text(Format) => check(0, &|template| {
+            let values = arguments[1..].iter().map(|_| Expr::bigint(1));
+            let arguments = [Expr::Literal(template.into(), Type::Text)].into_iter().chain(values).collect();
+            Expr::Call(function, arguments, Type::Text).evaluate_constant().map(drop)
+        }),
         Function::Time(FromChar) => check(1, &text::check_scan_template),
         Function::Time(InZone | TruncInZone(_)) => check(1, &|zone| Zone::named(zone).map(drop)),
         Function::Time(DateBin) => {

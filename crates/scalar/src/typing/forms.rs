@@ -10,7 +10,7 @@ use deltaflow_model::Type::{
 use deltaflow_model::{Code, Error, Result, float_to_word};
 use itertools::iproduct;
 
-use super::{json, time};
+use super::{json, pattern, time};
 use crate::{BytesFunction, Comparison, Expr, Function, JsonFunction, MathFunction, TextFunction, TimeFunction};
 
 const NUMERIC: Type = Type::Numeric(None);
@@ -42,7 +42,8 @@ pub(super) type Builder = fn(Vec<Expr>) -> Result<Expr>;
 pub(super) fn named(name: &str) -> &'static [Form] {
     static FORMS: LazyLock<Forms> = LazyLock::new(|| {
         let mut forms = Forms::default();
-        for add in [comparisons, arithmetic, math, text, time_arithmetic, time_functions, json, jsonb, bytea] {
+        for add in [comparisons, arithmetic, math, text, patterns, time_arithmetic, time_functions, json, jsonb, bytea]
+        {
             add(&mut forms);
         }
         forms
@@ -84,7 +85,7 @@ fn comparisons(forms: &mut Forms) {
     let timestamps = iproduct!(TIMESTAMPS, TIMESTAMPS).map(Into::into);
     for pair in number_pairs()
         .chain(timestamps)
-        .chain([Bool, Text, CHAR, Date, Time, Interval, Jsonb, Uuid, Bytea].map(|ty| [ty, ty]))
+        .chain([Bool, Text, CHAR, Date, Time, Interval, Jsonb, Uuid, Bytea, Type::Record].map(|ty| [ty, ty]))
     {
         for (names, comparison) in [("=", Eq), ("<>, !=", Ne), ("<", Lt), ("<=", Le), (">", Gt), (">=", Ge)] {
             forms.call(names, &pair, Bool, Function::Compare(comparison));
@@ -114,6 +115,7 @@ fn arithmetic(forms: &mut Forms) {
 fn math(forms: &mut Forms) {
     use MathFunction::*;
     forms.built("pi", &[], |_| Ok(Expr::Literal(float_to_word(std::f64::consts::PI).into(), Float8)));
+    forms.built("min_scale", &[NUMERIC], |only| Expr::call("scale", vec![Expr::call("trim_scale", only)?]));
     let mut add =
         |names, parameters: &[Type], result, function| forms.call(names, parameters, result, Function::Math(function));
     for ty in INTEGERS {
@@ -134,7 +136,8 @@ fn math(forms: &mut Forms) {
         add("^, power, pow", &[ty, ty], ty, Power);
     }
     let circular = [("sin", Sin), ("cos", Cos), ("tan", Tan), ("asin", Asin), ("acos", Acos), ("atan", Atan)];
-    let hyperbolic = [("sinh", Sinh), ("cosh", Cosh), ("tanh", Tanh)];
+    let hyperbolic =
+        [("sinh", Sinh), ("cosh", Cosh), ("tanh", Tanh), ("asinh", Asinh), ("acosh", Acosh), ("atanh", Atanh)];
     for (name, function) in
         circular.into_iter().chain(hyperbolic).chain([("cbrt", Cbrt), ("radians", Radians), ("degrees", Degrees)])
     {
@@ -169,8 +172,7 @@ fn text(forms: &mut Forms) {
     // The functions in the list below may also be called without their last argument.
     let mut add = |names, parameters: &[Type], result, function| {
         forms.call(names, parameters, result, Function::Text(function));
-        if matches!(function, Substring | Btrim | Ltrim | Rtrim | Lpad | Rpad | Like | Ilike | RegexpReplace | Overlay)
-        {
+        if matches!(function, Substring | Btrim | Ltrim | Rtrim | Lpad | Rpad | Like | Ilike | Overlay) {
             forms.call(names, &parameters[..parameters.len() - 1], result, Function::Text(function));
         }
     };
@@ -180,7 +182,6 @@ fn text(forms: &mut Forms) {
     add("rtrim", &[Text, Text], Text, Rtrim);
     add("lpad", &[Text, Int4, Text], Text, Lpad);
     add("rpad", &[Text, Int4, Text], Text, Rpad);
-    add("regexp_replace", &[Text, Text, Text, Text], Text, RegexpReplace);
     add("overlay", &[Text, Text, Int4, Int4], Text, Overlay);
     add("like, ~~", &[Text, Text, Text], Bool, Like);
     add("ilike, ~~*", &[Text, Text, Text], Bool, Ilike);
@@ -213,14 +214,33 @@ fn text(forms: &mut Forms) {
     add("to_hex", &[Int4], Text, ToHex);
     add("to_hex", &[Int8], Text, ToHex);
     add("substring", &[Text, Text], Text, Matched);
-    add("~, regexp_like", &[Text, Text], Bool, Matches);
+    add("~", &[Text, Text], Bool, Matches);
     add("string_to_array", &[Text, Text], texts(), StringToArray);
     add("string_to_array", &[Text, Text, Text], texts(), StringToArray);
-    add("regexp_match", &[Text, Text], texts(), RegexpMatch);
-    add("regexp_substr", &[Text, Text], Text, RegexpSubstr);
-    add("regexp_count", &[Text, Text], Int4, RegexpCount);
-    add("regexp_split_to_array", &[Text, Text], texts(), RegexpSplit);
+    add("similar_to_escape", &[Text, Text], Text, SimilarToEscape);
+    add("quote_ident", &[Text], Text, QuoteIdent);
+    add("quote_literal", &[Text], Text, QuoteLiteral);
+    add("to_number", &[Text, Text], NUMERIC, ToNumber);
     add("~*", &[Text, Text], Bool, MatchesAnyCase);
+}
+
+fn patterns(forms: &mut Forms) {
+    // After its text and its pattern, each takes any number of these parameters.
+    let optional: [(_, &[Type], Builder); 6] = [
+        ("regexp_like", &[Text], pattern::regexp_like),
+        ("regexp_match", &[Text], pattern::regexp_match),
+        ("regexp_split_to_array", &[Text], pattern::regexp_split),
+        ("regexp_count", &[Int4, Text], pattern::regexp_count),
+        ("regexp_substr", &[Int4, Int4, Text, Int4], pattern::regexp_substr),
+        ("regexp_instr", &[Int4, Int4, Int4, Text, Int4], pattern::regexp_instr),
+    ];
+    for (name, rest, build) in optional {
+        (0..=rest.len()).for_each(|count| forms.built(name, &[&[Text, Text], &rest[..count]].concat(), build));
+    }
+    for rest in [&[][..], &[Text], &[Int4], &[Int4, Int4], &[Int4, Int4, Text]] {
+        forms.built("regexp_replace", &[&[Text; 3], rest].concat(), pattern::regexp_replace);
+    }
+    forms.built("substring", &[Text; 3], pattern::similar_substring);
 }
 
 fn time_arithmetic(forms: &mut Forms) {
@@ -260,6 +280,7 @@ fn time_functions(forms: &mut Forms) {
         forms.built("date", &[ty], |mut only| Ok(only.remove(0).convert(Date)));
         forms.built("nullif", &[Date, ty], time::null_if_midnight);
         forms.built("timezone", &[Text, ty], time::at_time_zone);
+        forms.built("timezone", &[Interval, ty], time::at_offset);
     }
     for ty in [Timestamp, TimestampTz, Interval] {
         forms.built("date_trunc", &[Text, ty], time::date_trunc);
@@ -275,17 +296,21 @@ fn time_functions(forms: &mut Forms) {
             Expr::call("to_char", vec![both.remove(0).into_numeric(), both.remove(0)])
         });
     }
-    for ty in [Float4, Float8, Interval] {
-        forms.built("to_char", &[ty, Text], |_| {
-            Err(Error::new(Code::NotSupported, "to_char takes no float or interval")
-                .with_hint("Cast a float to numeric, or extract the parts of an interval."))
+    for ty in FLOATS {
+        forms.call("to_char", &[ty, Text], Text, Function::Text(TextFunction::FormatNumber));
+    }
+    forms.call("to_char", &[Interval, Text], Text, Function::Time(ToChar));
+    for ty in [Date, Timestamp, TimestampTz, Interval] {
+        forms.built("isfinite", &[ty], |mut only| {
+            Ok(Expr::Case(vec![(!only.remove(0).test_null(), Expr::boolean(true))], Box::new(Expr::null(Bool))))
         });
     }
+    forms.built("make_timestamptz", &[Int4, Int4, Int4, Int4, Int4, Float8, Text], time::make_in_zone);
     forms.call("to_timestamp", &[Float8], TimestampTz, Function::Time(ToTimestamp));
     forms.call("make_time", &[Int4, Int4, Float8], Time, Function::Time(MakeTime));
     forms.call("make_date", &[Int4, Int4, Int4], Date, Function::Time(MakeDate));
     forms.call("to_timestamp", &[Text, Text], TimestampTz, Function::Time(FromChar));
-    forms.built("to_date", &[Text, Text], |arguments| Ok(Expr::call("to_timestamp", arguments)?.convert(Date)));
+    forms.call("to_date", &[Text, Text], Date, Function::Time(FromChar));
     for (name, ty) in [("make_timestamp", Timestamp), ("make_timestamptz", TimestampTz)] {
         forms.call(name, &[Int4, Int4, Int4, Int4, Int4, Float8], ty, Function::Time(MakeTimestamp));
     }

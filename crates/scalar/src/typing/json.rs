@@ -18,6 +18,12 @@ impl Expr {
         part(JsonFunction::Values, vec![self])
     }
 
+    /// The text of a member of a JSON object, as `json_object_agg` spaces it. It fails if the key is null.
+    pub fn json_member(key: Self, value: Self) -> Result<Self> {
+        let object = build_object(vec![key, value], Type::Json)?.convert(Type::Text);
+        Self::call("left", vec![Self::call("substr", vec![object, Self::number("2")?])?, Self::number("-1")?])
+    }
+
     /// A row as an object of type `ty`, which is `json` or `jsonb`. Each value comes with its column's name.
     pub fn json_row(columns: Vec<(String, Self)>, ty: Type) -> Result<Self> {
         if columns.is_empty() {

@@ -3,12 +3,12 @@
 mod array;
 mod cast;
 mod constants;
-mod format;
 mod forms;
 mod json;
 mod missing;
 mod numeric;
 mod overload;
+mod pattern;
 mod signature;
 mod time;
 

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use super::cast::{Category, base, common_type};
 use super::constants::check_constants;
 use super::forms::{self, Builder, Form, Meaning};
-use super::{array, format, json, numeric, overload};
+use super::{array, json, numeric, overload};
 use crate::types::TypeFamily;
 use crate::{Coercion, Comparison, Expr, Function, JsonFunction, TextFunction};
 
@@ -36,6 +36,12 @@ impl Signature {
                 return Err(Error::new(Code::UndefinedFunction, "values of type json cannot be compared")
                     .with_hint("Cast them to jsonb."));
             }
+            _ if name.contains("json")
+                && arguments.iter().flatten().any(|ty| ty.element().unwrap_or(*ty) == Type::Record) =>
+            {
+                return Err(Error::new(Code::NotSupported, "converting a column of rows to JSON is not supported")
+                    .with_hint("Convert each row where it is made, as in to_jsonb(t)."));
+            }
             ("to_jsonb", &[Some(ty)]) => (vec![ty], |only| Ok(json::call(JsonFunction::ToJsonb, only, Type::Jsonb))),
             ("to_json", &[Some(ty)]) | ("array_to_json", &[Some(ty @ Type::Array(_))]) => {
                 (vec![ty], |only| Ok(json::call(JsonFunction::ToJsonb, only, Type::Json)))
@@ -58,7 +64,22 @@ impl Signature {
                     if name.ends_with("text") { |path| json::follow(path).map(json::as_text) } else { json::follow },
                 )
             }
-            ("format", [template, ..]) if is_text(template) => (as_given(), format::format),
+            ("format", [template, ..]) if is_text(template) => {
+                let mut parameters: Vec<Type> = as_given();
+                parameters[0] = Type::Text;
+                return Ok(Self {
+                    parameters,
+                    meaning: Meaning::Call(Function::Text(TextFunction::Format), Type::Text),
+                });
+            }
+            ("quote_literal", &[Some(ty)]) if ty != Type::Text => {
+                (vec![ty], |mut only| Expr::call("quote_literal", vec![only.remove(0).convert(Type::Text)]))
+            }
+            ("quote_nullable", [_]) => (as_given(), |only| {
+                Ok(Expr::Coalesce(vec![Expr::call("quote_literal", only)?, Expr::parse("NULL", Type::Text)?]))
+            }),
+            ("num_nulls", [_, ..]) => (as_given(), |all| count_true(all.into_iter().map(Expr::test_null))),
+            ("num_nonnulls", [_, ..]) => (as_given(), |all| count_true(all.into_iter().map(|each| !each.test_null()))),
             ("greatest", [_, ..]) => {
                 (alike()?, |all| alike_call(all, |all, ty| Expr::Call(Function::Greatest, all, ty)))
             }
@@ -134,8 +155,11 @@ impl Signature {
             _ => format!("function {name}({}) {problem}", types.join(", ")),
         };
         if forms::named(name).is_empty() && super::missing::is_in_postgres(name) {
-            return Err(Error::new(Code::NotSupported, format!("function {name} is not supported"))
-                .with_hint("PostgreSQL has it, but DeltaFlow does not. docs/reference/sql.md lists the functions."));
+            return Err(Error::new(
+                Code::NotSupported,
+                format!("{} {name} is not supported", if is_operator { "operator" } else { "function" }),
+            )
+            .with_hint("PostgreSQL has it, but DeltaFlow does not. docs/reference/functions.md lists the functions."));
         }
         let hint = if forms::named(name).is_empty() {
             "Check its spelling."
@@ -160,6 +184,13 @@ fn adapt(argument: Expr, parameter: Type) -> Expr {
         TypeFamily::Text if TypeFamily::of(argument.ty()) == TypeFamily::Text => argument,
         _ => argument.convert(parameter),
     }
+}
+
+/// The number of `tests` that are true.
+fn count_true(tests: impl Iterator<Item = Expr>) -> Result<Expr> {
+    let positions =
+        Expr::call("array_positions", vec![Expr::array(Type::Bool, tests.collect())?, Expr::boolean(true)])?;
+    Expr::call("cardinality", vec![positions])
 }
 
 fn types_of(arguments: &[Expr]) -> Vec<Option<Type>> {
@@ -197,8 +228,8 @@ fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
     if words.iter().all(|word| TypeFamily::of(word.ty()) == TypeFamily::Integer) { words } else { sides }
 }
 
-/// Gives the sides of a comparison of `char(n)`s one type that is stored without padding. A column that is compared with
-/// constants, or with a column of its own length, stays as it is, so that it can still be recognised as a key.
+/// Gives the sides of a comparison of `char(n)`s one type that is stored without padding. A column that is compared
+/// with constants, or with a column of its own length, stays as it is, so that it can still be recognised as a key.
 fn without_padding(sides: Vec<Expr>) -> Vec<Expr> {
     let own = sides.iter().filter(|side| !side.is_literal()).map(Expr::ty).all_equal_value().ok();
     let fitted = own.filter(|&ty| ty != Type::Char(None)).and_then(|ty| {

@@ -72,6 +72,33 @@ pub(super) fn at_time_zone(arguments: Vec<Expr>) -> Result<Expr> {
     }
 }
 
+/// Builds `AT TIME ZONE` for a zone that is given as its distance east of Greenwich.
+pub(super) fn at_offset(arguments: Vec<Expr>) -> Result<Expr> {
+    let [offset, source] = arguments.try_into().expect("there are two parameters");
+    let (operator, ty) = if source.ty() == Type::Timestamp { ("-", Type::TimestampTz) } else { ("+", Type::Timestamp) };
+    Ok(Expr::call(operator, vec![source, offset])?.convert(ty))
+}
+
+/// Builds `make_timestamptz` with a zone. Unlike `AT TIME ZONE`, it takes `+02` to lie east of Greenwich.
+pub(super) fn make_in_zone(mut arguments: Vec<Expr>) -> Result<Expr> {
+    let zone = arguments.remove(6);
+    let text = |text| Expr::parse(text, Type::Text);
+    let is_offset = Expr::call("~", vec![zone.clone(), text("^[-+]")?])?;
+    let reversed = Expr::call("translate", vec![zone.clone(), text("+-")?, text("-+")?])?;
+    at_time_zone(vec![
+        Expr::Case(vec![(is_offset, reversed)], Box::new(zone)),
+        Expr::call("make_timestamp", arguments)?,
+    ])
+}
+
+impl Expr {
+    /// The timestamps from this one to `last`, as an array. Each is the one before it plus `step`.
+    pub fn time_series(self, last: Self, step: Self) -> Result<Self> {
+        let ty = crate::array::type_of(self.ty())?;
+        Ok(Self::Call(Function::Time(TimeFunction::TimeSeries), vec![self, last, step], ty).fold())
+    }
+}
+
 pub(super) fn date_trunc_in_zone(mut arguments: Vec<Expr>) -> Result<Expr> {
     let zone = arguments.remove(2).fold();
     match date_trunc(arguments)? {
@@ -110,6 +137,9 @@ fn unit(name: &str, ty: Type, supported: impl Fn(Unit) -> bool) -> Result<Unit> 
     match Unit::parse(name) {
         Some(unit) if supported(unit) => Ok(unit),
         Some(_) => Err(Error::new(Code::NotSupported, format!("unit {quoted} not supported for type {ty}"))),
+        None if ["julian", "timezone", "timezone_hour", "timezone_minute"].contains(&&*name.to_lowercase()) => {
+            Err(Error::new(Code::NotSupported, format!("unit {quoted} is not supported")))
+        }
         None => Err(errors::invalid_argument(format!("unit {quoted} not recognized for type {ty}"))),
     }
 }

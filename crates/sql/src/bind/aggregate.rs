@@ -98,7 +98,7 @@ impl Binder<'_> {
         let innermost = columns.map(|variable| self.variables[variable.index()].level).max();
         let owner = innermost.unwrap_or(self.levels.len() - 1);
         let level = &self.levels[owner];
-        let complaint = if level.aggregates.iter().any(|(variable, _)| read.contains(variable)) {
+        let complaint = if level.aggregates_any(&read) {
             "aggregate function calls cannot be nested".into()
         } else if level.windows.iter().any(|(variable, ..)| read.contains(variable)) {
             "aggregate function calls cannot contain window function calls".into()

@@ -90,8 +90,30 @@ impl Binder<'_> {
                 self.apply("subscript", arguments)
             }
             (_, [earlier @ .., AccessExpr::Subscript(Subscript::Index { index })]) => {
-                let arguments = vec![self.deeper(|binder| binder.access(root, earlier))?.into(), self.operand(index)?];
-                self.apply("subscript", arguments)
+                let whole = self.deeper(|binder| binder.access(root, earlier))?;
+                let index = self.operand(index)?;
+                if whole.ty() != Type::Jsonb && matches!(earlier.last(), Some(AccessExpr::Subscript(_))) {
+                    return Err(unsupported("an array of several dimensions"));
+                }
+                if whole.ty() != Type::Jsonb {
+                    return self.apply("subscript", vec![whole.into(), index]);
+                }
+                let step = self.coerce(index, Type::Text, Coercion::Explicit)?;
+                Expr::call("jsonb_extract_path", vec![whole, step])
+            }
+            (_, [earlier @ .., AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, stride: None })]) => {
+                refuse_any(&[(
+                    matches!(earlier.last(), Some(AccessExpr::Subscript(_))),
+                    "an array of more than one dimension",
+                )])?;
+                let whole = self.deeper(|binder| binder.access(root, earlier))?;
+                let mut bound = |bound: &Option<ast::Expr>, default: i32| {
+                    bound.as_ref().map_or(Ok(Expr::Literal(i64::from(default).into(), Type::Int4).into()), |bound| {
+                        self.operand(bound)
+                    })
+                };
+                let arguments = vec![whole.into(), bound(lower_bound, 0)?, bound(upper_bound, i32::MAX)?];
+                self.apply("slice", arguments)
             }
             (ast::Expr::Nested(record), [AccessExpr::Dot(ast::Expr::Identifier(field))]) => {
                 self.field(record, &names::folded(field))
@@ -128,6 +150,7 @@ impl Binder<'_> {
 
 /// The text of a value as an element of an array literal. Rows are aggregated into an array by way of this text.
 pub(super) fn written(value: Expr) -> Result<Expr> {
+    refuse_any(&[(value.ty() == Type::Record, "aggregating rows into an array")])?;
     let text = Expr::array(value.ty(), vec![value])?.cast(Type::Text, Coercion::Explicit)?;
     Expr::call("left", vec![Expr::call("substr", vec![text, Expr::number("2")?])?, Expr::number("-1")?])
 }

@@ -2,6 +2,7 @@
 
 use deltaflow_ir::AggregateFunction;
 use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_scalar::postgres::{TYPES, unconstrained};
 use deltaflow_scalar::{Coercion, Expr};
 use sqlparser::ast::{
     self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
@@ -9,8 +10,11 @@ use sqlparser::ast::{
 
 use super::Binder;
 use super::aggregate::aggregate_named;
+use super::hypothetical::is_hypothetical;
 use super::operand::BoundOperand;
 use super::ordered_set::is_ordered_set;
+use super::record::with_rows_as_values;
+use super::regression::is_regression;
 use super::series::gives_values;
 use super::spread::Spread;
 use super::window::WINDOW_FUNCTIONS;
@@ -35,6 +39,9 @@ pub(super) struct Arguments<'s> {
 impl Binder<'_> {
     pub(super) fn function(&mut self, call: &ast::Function) -> Result<Expr> {
         let name = names::builtin(&call.name);
+        if let Some(call) = with_rows_as_values(call) {
+            return self.function(&call);
+        }
         if name == "make_interval"
             && let FunctionArguments::List(list) = &call.args
             && call.over.is_none()
@@ -50,12 +57,21 @@ impl Binder<'_> {
         if is_ordered_set(&name) {
             return self.ordered_set(&name, call);
         }
+        if !call.within_group.is_empty() && is_hypothetical(&name) {
+            return self.hypothetical(&name, call);
+        }
         let arguments = arguments(call)?;
-        if matches!(&*name, "string_agg" | "jsonb_agg" | "array_agg") {
+        if matches!(
+            &*name,
+            "string_agg" | "array_agg" | "json_agg" | "jsonb_agg" | "json_object_agg" | "jsonb_object_agg"
+        ) {
             return self.list(&name, &arguments, call, AggregateFunction::List);
         }
         if let Some(spread) = Spread::named(&name) {
             return self.spread(spread, &name, &arguments, call);
+        }
+        if is_regression(&name) {
+            return self.regression(&name, &arguments, call);
         }
         if let Some(window) = &call.over {
             return self.window_function(&name, &arguments, call.filter.as_deref(), window);
@@ -94,6 +110,23 @@ impl Binder<'_> {
             _ if let Some(function) = system::function(&name, arguments.values.len()) => {
                 let arguments = self.operands(arguments.values)?;
                 self.system_function(function, arguments)?
+            }
+            _ if name == "grouping" => self.grouping(&arguments)?,
+            _ if let Some(ty) = json_made_by(&name) => {
+                let values =
+                    arguments.values.iter().map(|value| self.json_argument(value, ty)).collect::<Result<_>>()?;
+                self.apply(if name == "row_to_json" { "to_json" } else { &name }, values)?
+            }
+            _ if let ("pg_typeof", [value]) = (&*name, &arguments.values[..]) => {
+                let ty = self.operand(value)?.ty().map_or("unknown".into(), |ty| unconstrained(ty).to_string());
+                Expr::Literal((*ty.replace("bpchar", "character")).into(), Type::Text)
+            }
+            // The name of a type, called with one argument, is a cast.
+            _ if let ([value], Some(known)) =
+                (&arguments.values[..], TYPES.iter().find(|known| known.name == name)) =>
+            {
+                let value = self.operand(value)?;
+                self.coerce(value, known.ty, Coercion::Explicit)?
             }
             _ => self.call(&name, arguments.values)?,
         };
@@ -168,6 +201,8 @@ pub(super) fn arguments(call: &ast::Function) -> Result<Arguments<'_>> {
     let order = match &list.clauses[..] {
         [] => &[][..],
         [FunctionArgumentClause::OrderBy(order)] if names::builtin(&call.name).ends_with("_agg") => order,
+        // The order cannot change what these aggregates give.
+        [FunctionArgumentClause::OrderBy(_)] if aggregate_named(&names::builtin(&call.name)).is_some() => &[],
         [clause, ..] => return Err(unsupported(format_args!("{}(... {clause})", call.name))),
     };
     let distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
@@ -183,6 +218,15 @@ pub(super) fn plain_arguments(list: &[FunctionArg]) -> Result<Vec<&ast::Expr>> {
         other => Err(unsupported(format_args!("the argument {other}"))),
     });
     values.collect()
+}
+
+/// The type of JSON that a function makes, if it is one that takes a row for an object.
+fn json_made_by(name: &str) -> Option<Type> {
+    match name {
+        "to_json" | "row_to_json" | "json_build_object" | "json_build_array" => Some(Type::Json),
+        "to_jsonb" | "jsonb_build_object" | "jsonb_build_array" => Some(Type::Jsonb),
+        _ => None,
+    }
 }
 
 fn volatile(name: &str) -> Error {

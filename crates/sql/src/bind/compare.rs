@@ -1,12 +1,13 @@
 //! Binds comparisons and the other predicates, of single values and of rows such as `(a, b)`.
 
-use deltaflow_model::Result;
-use deltaflow_scalar::{Comparison, Expr};
+use deltaflow_model::{Result, Type, Value};
+use deltaflow_scalar::{Coercion, Comparison, Expr, array};
 use sqlparser::ast::{self, BinaryOperator};
 
 use super::Binder;
 use super::call::arguments;
 use super::operand::BoundOperand;
+use super::record::with_rows_as_values;
 use crate::errors::{syntax, too_deep, unsupported};
 use crate::names;
 
@@ -29,6 +30,21 @@ impl Binder<'_> {
             IsNotDistinctFrom(left, right) => (self.not_distinct(left, right)?, false),
             Between { expr, negated, low, high } => (self.between(expr, low, high)?, *negated),
             InList { expr, list, negated } => (self.in_list(expr, list)?, *negated),
+            Like { negated, any, expr, pattern, escape_char: None }
+            | ILike { negated, any, expr, pattern, escape_char: None }
+                if let Some(patterns) = any.then_some(&**pattern).or_else(|| all_of(pattern)) =>
+            {
+                let function = if matches!(predicate, Like { .. }) { "like" } else { "ilike" };
+                (self.like_any(function, expr, patterns, *negated, *any)?, false)
+            }
+            SimilarTo { negated, expr, pattern, escape_char } => {
+                let escape = escape_char
+                    .as_ref()
+                    .map_or(Ok(BoundOperand::Quoted("\\".into())), |escape| self.operand(escape))?;
+                let pattern = vec![self.operand(pattern)?, escape];
+                let arguments = vec![self.operand(expr)?, self.apply("similar_to_escape", pattern)?.fold().into()];
+                (self.apply("~", arguments)?, *negated)
+            }
             Like { negated, any: false, expr, pattern, escape_char } => {
                 (self.call("like", [&**expr, pattern].into_iter().chain(escape_char.as_deref()))?, *negated)
             }
@@ -46,7 +62,21 @@ impl Binder<'_> {
 
     /// Binds the columns of a row such as `(a, b)`. A single value counts as a row of one column.
     pub(super) fn row(&mut self, row: &ast::Expr) -> Result<Vec<BoundOperand>> {
-        self.operands(columns_of(row)?)
+        let columns = columns_of(row)?;
+        let mut values = Vec::new();
+        for column in &columns {
+            // Within a row, `t.*` stands for the columns of `t`.
+            match column {
+                ast::Expr::QualifiedWildcard(..)
+                    if columns.len() > 1
+                        && let Some(whole) = self.written_row(column)? =>
+                {
+                    values.extend(whole.columns.into_iter().map(|(_, value)| value.into()));
+                }
+                _ => values.push(self.operand(column)?),
+            }
+        }
+        Ok(values)
     }
 
     pub(super) fn compare(&mut self, left: &ast::Expr, how: Comparison, right: &ast::Expr) -> Result<Expr> {
@@ -67,6 +97,7 @@ impl Binder<'_> {
         how: Comparison,
         right: Vec<BoundOperand>,
     ) -> Result<Expr> {
+        let [left, right] = self.alike_rows([left, right])?;
         let mut pairs = pairs(left, right)?;
         let strictly = match how {
             Comparison::Eq => return self.apply_to_each("=", pairs).map(Expr::and),
@@ -85,6 +116,86 @@ impl Binder<'_> {
         Ok(test)
     }
 
+    /// If one side is a record and the other is written out, makes a record of that one too.
+    fn alike_rows(&mut self, sides: [Vec<BoundOperand>; 2]) -> Result<[Vec<BoundOperand>; 2]> {
+        let is_record = |side: &Vec<BoundOperand>| matches!(&side[..], [only] if only.ty() == Some(Type::Record));
+        let has_record = sides.iter().any(is_record);
+        let [left, right] = sides.map(|side| match has_record && side.len() > 1 {
+            true => {
+                Ok(vec![Expr::record(side.into_iter().map(|value| self.settle(value)).collect::<Result<_>>()?)?.into()])
+            }
+            false => Ok(side),
+        });
+        Ok([left?, right?])
+    }
+
+    /// Binds `(start, end) OVERLAPS (start, end)`. An end may be given as a length, and a period includes only its
+    /// start.
+    pub(super) fn overlaps(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
+        let mut ends = Vec::new();
+        for period in [left, right] {
+            let Ok([start, end]) = <[BoundOperand; 2]>::try_from(self.row(period)?) else {
+                return Err(syntax("each side of OVERLAPS must have two values"));
+            };
+            let end = match end.ty() {
+                Some(Type::Interval) => self.copy(&start).and_then(|start| self.apply("+", vec![start, end]))?.into(),
+                _ => end,
+            };
+            ends.extend([start, end]);
+        }
+        let ends = Vec::from_iter(self.unify("OVERLAPS", ends)?.into_iter().map(BoundOperand::Typed));
+        let mut periods = Vec::new();
+        for pair in ends.chunks(2) {
+            // If an end is null, the other is the start and the length is unknown.
+            let [for_start, for_end, for_test] = [(); 3].map(|()| self.copy_row(pair));
+            let start = self.apply("least", for_start?)?;
+            let end = self.apply("greatest", for_end?)?;
+            let is_known = !self.apply("=", for_test?)?.test_null();
+            let unknown = Box::new(Expr::null(end.ty()));
+            periods.push([start, Expr::Case(vec![(is_known, end)], unknown)].map(BoundOperand::Typed));
+        }
+        let mut test = |operator, left: &BoundOperand, right: &BoundOperand| {
+            let sides = vec![self.copy(left)?, self.copy(right)?];
+            self.apply(operator, sides)
+        };
+        let [[this_start, this_end], [that_start, that_end]] = &periods[..] else {
+            unreachable!("there are two periods")
+        };
+        let mut branches = Vec::new();
+        for (later, earlier, earlier_end, later_end) in
+            [(this_start, that_start, that_end, this_end), (that_start, this_start, this_end, that_end)]
+        {
+            let begins_within = Expr::or([test("<", later, earlier_end)?, test("<", later_end, earlier_end)?]);
+            branches.push((test(">", later, earlier)?, begins_within));
+        }
+        let both_end = Expr::or([test("<", this_end, that_end)?, test(">=", this_end, that_end)?]);
+        Ok(Expr::Case(branches, Box::new(Expr::and([test("=", this_start, that_start)?, both_end]))))
+    }
+
+    /// Binds `LIKE` or `ILIKE`, which is the `function`, against `ANY` of the patterns in an array, or against `ALL`.
+    fn like_any(
+        &mut self,
+        function: &str,
+        value: &ast::Expr,
+        patterns: &ast::Expr,
+        negated: bool,
+        is_any: bool,
+    ) -> Result<Expr> {
+        let value = self.operand(value)?;
+        let patterns = self.operand(patterns)?;
+        let ty = array::type_of(Type::Text)?;
+        let patterns = match self.coerce(patterns, ty, Coercion::Implicit)?.fold() {
+            Expr::Literal(Value::Bytes(patterns), _) => patterns,
+            Expr::Literal(..) => return Ok(Expr::null(Type::Bool)),
+            _ => return Err(unsupported("LIKE with an array of patterns that is not a constant")),
+        };
+        let tests = array::elements(&patterns, ty).map(|pattern| {
+            let arguments = vec![self.copy(&value)?, Expr::Literal(pattern.to_value(), Type::Text).into()];
+            self.apply(function, arguments).map(|test| if negated { !test } else { test })
+        });
+        tests.collect::<Result<Vec<_>>>().map(if is_any { Expr::or } else { Expr::and })
+    }
+
     pub(super) fn copy_row(&mut self, row: &[BoundOperand]) -> Result<Vec<BoundOperand>> {
         row.iter().map(|value| self.copy(value)).collect()
     }
@@ -94,6 +205,9 @@ impl Binder<'_> {
     }
 
     fn each_of(&mut self, row: &ast::Expr, test: impl Fn(Expr) -> Expr) -> Result<Expr> {
+        if let Some(row) = self.written_row(row)? {
+            return Ok(Expr::and(row.columns.into_iter().map(|(_, value)| test(value))));
+        }
         let tests = self.row(row)?.into_iter().map(|value| self.settle(value).map(&test));
         tests.collect::<Result<Vec<_>>>().map(Expr::and)
     }
@@ -155,9 +269,17 @@ fn columns_of(row: &ast::Expr) -> Result<Vec<&ast::Expr>> {
     match row {
         ast::Expr::Nested(inner) => columns_of(inner),
         ast::Expr::Tuple(values) => Ok(values.iter().collect()),
-        ast::Expr::Function(call) if names::builtin(&call.name) == "row" => Ok(arguments(call)?.values),
+        ast::Expr::Function(call) if names::builtin(&call.name) == "row" && with_rows_as_values(call).is_none() => {
+            Ok(arguments(call)?.values)
+        }
         value => Ok(vec![value]),
     }
+}
+
+/// The array in `ALL (array)`, which the parser takes for a call when it follows `LIKE`.
+fn all_of(pattern: &ast::Expr) -> Option<&ast::Expr> {
+    let ast::Expr::Function(call) = pattern else { return None };
+    (names::builtin(&call.name) == "all").then(|| arguments(call).ok()?.values.pop()).flatten()
 }
 
 fn quantified(operator: &BinaryOperator) -> Result<Comparison> {

@@ -34,6 +34,7 @@ impl Binder<'_> {
             ast::Expr::Function(call) if let Some(registry) = Registry::searched_by(&call.name) => {
                 binder.search(registry, call)
             }
+            _ if let Some(row) = binder.written_row(syntax)? => row.into_record().map(BoundOperand::Typed),
             _ => binder.typed(syntax).map(BoundOperand::Typed),
         })
     }
@@ -185,6 +186,7 @@ impl Binder<'_> {
                 let arguments = vec![self.deeper(|binder| binder.unary(operator, left))?.into(), self.operand(right)?];
                 self.apply("^", arguments)
             }
+            (UnaryOperator::PGCubeRoot, _) => self.call("cbrt", [argument]),
             (UnaryOperator::PGAbs, _) => self.call("abs", [argument]),
             (UnaryOperator::PGSquareRoot, _) => self.call("sqrt", [argument]),
             _ => self.call(&operator.to_string(), [argument]),
@@ -207,6 +209,7 @@ impl Binder<'_> {
             BinaryOperator::PGILikeMatch => self.call("ilike", [left, right]),
             BinaryOperator::PGNotLikeMatch => Ok(!self.call("like", [left, right])?),
             BinaryOperator::PGNotILikeMatch => Ok(!self.call("ilike", [left, right])?),
+            BinaryOperator::Overlaps => self.overlaps(left, right),
             BinaryOperator::PGStartsWith => self.call("starts_with", [left, right]),
             _ => self.call(&operator.to_string(), [left, right]),
         }
@@ -262,6 +265,12 @@ impl Binder<'_> {
                 if interval.leading_precision.is_none() && count.trim().parse::<i64>().is_ok() =>
             {
                 BoundOperand::Quoted(format!("{count} {unit}"))
+            }
+            // With both fields, the text has all that it needs to be read as it is.
+            (BoundOperand::Quoted(text), Some(DateTimeField::Year), Some(DateTimeField::Month))
+                if text.trim().contains('-') && !text.trim().contains(' ') =>
+            {
+                BoundOperand::Quoted(text)
             }
             _ => return Err(unsupported(interval).with_hint("Put the units inside the quotes: INTERVAL '1.5 hours'.")),
         };

@@ -6,20 +6,23 @@ use deltaflow_scalar::{Coercion, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};
 
+use super::exclusion::{Exclusion, WindowFrame};
 use super::order::Ordering;
 use super::{Binder, Clause};
-use crate::algebra::window::{FrameBound, FrameBounds, Over};
+use crate::algebra::window::{FrameBound, Over};
 use crate::errors::{syntax, unsupported};
 use crate::names;
 use deltaflow_scalar::postgres::unconstrained;
 
 impl Binder<'_> {
-    pub(super) fn over(&mut self, window: &WindowType) -> Result<(Over, FrameBounds)> {
+    pub(super) fn over(&mut self, window: &WindowType) -> Result<(Over, WindowFrame)> {
         let WindowSpec { partition_by, order_by, window_frame, .. } = match window {
             WindowType::NamedWindow(name) => self.named_window(name)?,
             WindowType::WindowSpec(window) => self.spelled_out(window)?,
         };
-        let partition = partition_by.iter().map(|key| self.expr(key)).try_collect()?;
+        let exclusion = partition_by.iter().find_map(exclusion_in).flatten();
+        let partition =
+            partition_by.iter().filter(|key| exclusion_in(key).is_none()).map(|key| self.expr(key)).try_collect()?;
         let order = order_by.iter().map(|item| Ordering::new(self.expr(&item.expr)?, item).map(Ordering::into_pair));
         let over = Over { partition, order: order.try_collect()? };
 
@@ -32,8 +35,8 @@ impl Binder<'_> {
         if units == WindowFrameUnits::Groups && over.order.is_empty() {
             return Err(windowing("GROUPS mode requires an ORDER BY clause".into()));
         }
-        let frame = [self.bound(&start, units, &over)?, self.bound(&end, units, &over)?];
-        Ok((over, frame))
+        let bounds = [self.bound(&start, units, &over)?, self.bound(&end, units, &over)?];
+        Ok((over, WindowFrame { bounds, exclusion }))
     }
 
     fn bound(&mut self, bound: &WindowFrameBound, units: WindowFrameUnits, over: &Over) -> Result<FrameBound> {
@@ -62,6 +65,7 @@ impl Binder<'_> {
             Type::Float4 | Type::Float8 => (Type::Float8, Type::Float8),
             Type::Date | Type::Timestamp => (Type::Timestamp, Type::Interval),
             ty @ (Type::TimestampTz | Type::Interval) => (ty, Type::Interval),
+            Type::Time => (Type::Interval, Type::Interval),
             ty @ Type::Numeric(_) => (ty, ty),
             ty => return Err(unsupported(format_args!("RANGE with offset PRECEDING/FOLLOWING for column type {ty}"))),
         };
@@ -76,10 +80,13 @@ impl Binder<'_> {
         if Expr::call(">=", vec![offset.clone(), Expr::parse("0", offset_type)?])?.fold() != Expr::boolean(true) {
             return Err(bad_offset());
         }
-        // With months, a later row's frame could start earlier near the end of a month, and frames must never move
-        // back.
-        if offset.as_interval().is_some_and(|interval| interval.months != 0) {
-            return Err(unsupported("a frame of months or years").with_hint("Give it in days."));
+        // With months, a later timestamp's frame could start earlier near the end of a month, and frames must never
+        // move back. That cannot happen to dates, which all have the same time of day.
+        if matches!(value.ty(), Type::Timestamp | Type::TimestampTz)
+            && offset.as_interval().is_some_and(|interval| interval.months != 0)
+        {
+            return Err(unsupported("a frame of months or years over timestamps")
+                .with_hint("Give it in days, or order by a date."));
         }
         let offset = if (side < 0) == key.descending { offset } else { Expr::call("-", vec![offset])?.fold() };
         let of = value.clone().cast(ty, Coercion::Implicit)?;
@@ -113,15 +120,29 @@ impl Binder<'_> {
     fn spelled_out(&mut self, window: &WindowSpec) -> Result<WindowSpec> {
         let Some(name) = &window.window_name else { return Ok(window.clone()) };
         let mut base = self.named_window(name)?;
-        if !window.partition_by.is_empty() || (!window.order_by.is_empty() && !base.order_by.is_empty()) {
+        if window.partition_by.iter().any(|key| exclusion_in(key).is_none())
+            || (!window.order_by.is_empty() && !base.order_by.is_empty())
+        {
             return Err(syntax(format!("cannot override the PARTITION BY or ORDER BY of window \"{name}\"")));
         }
         if base.window_frame.is_some() {
             return Err(windowing(format!("cannot copy window \"{name}\" because it has a frame clause")));
         }
         base.order_by.extend(window.order_by.iter().cloned());
+        base.partition_by.extend(window.partition_by.iter().cloned());
         Ok(WindowSpec { window_frame: window.window_frame.clone(), ..base })
     }
+}
+
+/// If a key of `PARTITION BY` is the call that the parser puts there for `EXCLUDE`, the rows that it excludes.
+fn exclusion_in(key: &ast::Expr) -> Option<Option<Exclusion>> {
+    let ast::Expr::Function(call) = key else { return None };
+    Some(match names::builtin(&call.name).strip_prefix("exclude ")? {
+        "current row" => Some(Exclusion::CurrentRow),
+        "group" => Some(Exclusion::Group),
+        "ties" => Some(Exclusion::Ties),
+        _ => None,
+    })
 }
 
 pub(super) fn windowing(message: String) -> Error {

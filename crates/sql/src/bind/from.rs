@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use deltaflow_ir::{JoinType, Operator, Ranking, Window};
-use deltaflow_model::{Code, Error, Result, SortKey};
+use deltaflow_model::{Code, Error, Result, SortKey, Type};
 use deltaflow_scalar::{Comparison, Expr, Function};
 use itertools::Itertools;
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
@@ -11,7 +11,8 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 use super::call::plain_arguments;
 use super::input_order::InputOrder;
 use super::operand::BoundOperand;
-use super::scope::{Scope, ScopeColumn, find};
+use super::scope::{Presence, Range, Scope, ScopeColumn, find};
+use super::series::is_set_returning;
 use super::{Binder, Clause, Query};
 use crate::algebra::decorrelate::join;
 use crate::algebra::{LogicalRows, Variable, check_size, free_variables};
@@ -65,6 +66,7 @@ impl Binder<'_> {
             let (kind, constraint) = kind_of(&step.join_operator)?;
             let (mut right, mut names) = self.factor(&step.relation, &[before, &[&scope]].concat())?;
             let right_order = take(&mut names.order);
+            let left_ranges = scope.ranges.len();
             let mut on = self.constraint(&mut scope, names, kind, constraint)?;
             if let JoinOperator::AsOf { match_condition, .. } = &step.join_operator {
                 let bind = |binder: &mut Self| binder.condition(match_condition, "MATCH_CONDITION");
@@ -80,9 +82,32 @@ impl Binder<'_> {
                 }
                 (FromJoinKind::Right | FromJoinKind::Full, _) => InputOrder::default(),
             };
+            let (left_ranges, right_ranges) = scope.ranges.split_at_mut(left_ranges);
+            if matches!(kind, FromJoinKind::Right | FromJoinKind::Full) {
+                rows = self.marked(rows, left_ranges);
+            }
+            if matches!(kind, FromJoinKind::Left | FromJoinKind::Full) {
+                right = self.marked(right, right_ranges);
+            }
             rows = self.join(rows, right, kind, on)?;
         }
         Ok((rows, scope))
+    }
+
+    /// Prepares `rows`, which are those of `ranges`, to be padded by an outer join.
+    fn marked(&mut self, mut rows: LogicalRows, ranges: &mut [Range]) -> LogicalRows {
+        let mut presence = Presence::Unmarked;
+        if self.marks_rows {
+            let marker = self.new_variable("?column?", true);
+            rows = LogicalRows {
+                relation: rows.relation.extend([Expr::boolean(true)]),
+                variables: [rows.variables, vec![marker]].concat(),
+            };
+            presence = Presence::Marked(marker.read(Type::Bool));
+        }
+        let present = ranges.iter_mut().filter(|range| matches!(range.presence, Presence::Always));
+        present.for_each(|range| range.presence = presence.clone());
+        rows
     }
 
     fn factor(&mut self, factor: &TableFactor, before: &[&Scope]) -> Result<(LogicalRows, Scope)> {
@@ -102,6 +127,7 @@ impl Binder<'_> {
                 ..
             }
             | TableFactor::Function { name, args, with_ordinality, alias, .. } => {
+                let factor_name = name;
                 let name = names::builtin(name);
                 let arguments = plain_arguments(args)?;
                 if super::time_windows::NAMES.contains(&&*name) && !with_ordinality {
@@ -109,6 +135,11 @@ impl Binder<'_> {
                 }
                 if name == "pg_get_keywords" && arguments.is_empty() && !with_ordinality {
                     return self.name_columns(&system::keywords(), Some(name), alias.as_ref());
+                }
+                if !is_set_returning(&name) {
+                    return self.in_scope(Scope::of_all(before)?, |binder| {
+                        binder.one_row_function(factor_name, args, *with_ordinality, alias.as_ref())
+                    });
                 }
                 let arguments = self.in_scope(Scope::of_all(before)?, |binder| binder.operands(arguments))?;
                 self.table_function(&name, arguments, *with_ordinality, alias.as_ref())

@@ -3,44 +3,31 @@
 //! A grouping column keeps its variable, so an expression that reads it needs no change, even within a subquery. Every
 //! other variable of the input is gone after the aggregation, and reading one is an error.
 
-use deltaflow_ir::{Aggregate, AggregateFunction};
-use deltaflow_model::{Code, Error, Result};
-use deltaflow_scalar::Expr;
+use deltaflow_ir::{Aggregate, AggregateFunction, Operator};
+use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_scalar::{Coercion, Expr};
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::grouping_sets::{Grouping, KeySet};
 use super::outputs::output_by_position;
 use super::scope::{ScopeColumn, find};
 use super::{Binder, Clause};
 use crate::algebra::equality::is_canonical;
-use crate::algebra::{LogicalRows, Variable};
-use crate::errors::unsupported;
+use crate::algebra::{LogicalRows, Variable, check_size};
 use crate::names;
 
 /// The grouping expressions, each with the variable that holds it after the aggregation.
 type Keys = Vec<(Expr, Variable)>;
 
 impl Binder<'_> {
-    /// Binds the keys of `GROUP BY`, or returns `None` if the query has no such clause.
-    pub(super) fn group_keys(
-        &mut self,
-        clause: &ast::GroupByExpr,
-        outputs: &[ScopeColumn],
-    ) -> Result<Option<Vec<Expr>>> {
-        let items = match clause {
-            ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
-            other => return Err(unsupported(other)),
-        };
-        let flattened = items.iter().flat_map(|item| match item {
-            ast::Expr::Tuple(items) => items,
-            item => std::slice::from_ref(item),
-        });
-        let keys: Vec<Expr> = flattened.map(|item| self.group_key(item, outputs)).try_collect()?;
-        Ok((!items.is_empty()).then(|| keys.into_iter().unique().collect()))
-    }
-
     /// Aggregates `input`, and makes the `later` expressions read the result.
-    pub(super) fn group(&mut self, input: LogicalRows, keys: Vec<Expr>, later: Vec<&mut Expr>) -> Result<LogicalRows> {
+    pub(super) fn group(
+        &mut self,
+        input: LogicalRows,
+        Grouping { keys, mut sets }: Grouping,
+        later: Vec<&mut Expr>,
+    ) -> Result<LogicalRows> {
         let mut name = |key: Expr| match Variable::of(&key).filter(|&variable| input.has(variable)) {
             Some(variable) => (key, variable),
             None => {
@@ -53,20 +40,56 @@ impl Binder<'_> {
             self.read_keys(expr, &keys);
             for variable in self.variables_behind(expr) {
                 if input.has(variable) && keys.iter().all(|(_, key)| *key != variable) {
-                    keys.push((self.determined_by(&keys, variable)?, variable));
+                    let in_every_set = (0..keys.len()).filter(|key| sets.iter().all(|set| set.contains(key)));
+                    let determined =
+                        self.determined_by(&in_every_set.map(|key| keys[key].clone()).collect(), variable)?;
+                    sets.iter_mut().for_each(|set| _ = set.insert(keys.len()));
+                    keys.push((determined, variable));
                 }
             }
         }
         let aggregates = std::mem::take(&mut self.level().aggregates);
-        if !keys.is_empty() {
+        let groupings = std::mem::take(&mut self.level().groupings);
+        if !sets.iter().any(KeySet::is_empty) {
             for (variable, aggregate) in &aggregates {
                 self.facts(*variable).nullable &= aggregate.filter.is_some() || self.nullable(&aggregate.argument);
             }
         }
-        self.aggregation(input, keys, aggregates)
+        if sets.len() == 1 && groupings.is_empty() {
+            return self.aggregation(input, keys, aggregates);
+        }
+
+        // Each set is aggregated by itself. Its rows get nulls for the keys that it lacks, and the values of
+        // `grouping`.
+        let mut inputs = Vec::new();
+        for set in &sets {
+            let rows = self.aggregation(
+                input.clone(),
+                set.iter().map(|&key| keys[key].clone()).collect(),
+                aggregates.clone(),
+            )?;
+            let mut columns = Vec::new();
+            for (position, (key, variable)) in keys.iter().enumerate() {
+                let value =
+                    rows.position(*variable).filter(|_| set.contains(&position)).map(|at| rows.relation.column(at));
+                columns.push(value.map_or(Ok(Expr::null(key.ty())), |value| value.cast(key.ty(), Coercion::Explicit))?);
+                self.facts(*variable).nullable |= !set.contains(&position);
+            }
+            columns.extend(aggregates.iter().map(|(variable, call)| variable.read(call.ty())));
+            for (_, arguments) in &groupings {
+                columns.push(Expr::Literal(missing_keys(arguments, &keys, set)?.into(), Type::Int4));
+            }
+            inputs.push(rows.project(columns));
+        }
+        let variables =
+            keys.iter().map(|(_, variable)| variable).chain(aggregates.iter().map(|(variable, _)| variable));
+        let variables = variables.chain(groupings.iter().map(|(variable, _)| variable)).copied().collect();
+        let relation = if inputs.len() == 1 { inputs.remove(0) } else { Operator::Union { inputs }.into() };
+        check_size(&relation)?;
+        Ok(LogicalRows { relation, variables })
     }
 
-    fn group_key(&mut self, item: &ast::Expr, outputs: &[ScopeColumn]) -> Result<Expr> {
+    pub(super) fn group_key(&mut self, item: &ast::Expr, outputs: &[ScopeColumn]) -> Result<Expr> {
         // Unlike in `ORDER BY`, a column of the input hides an output of the same name.
         let output = match item {
             ast::Expr::Nested(inner) => return self.group_key(inner, outputs),
@@ -80,7 +103,7 @@ impl Binder<'_> {
         };
         let read = self.variables_behind(expr);
         let level = self.level();
-        if level.aggregates.iter().any(|(variable, _)| read.contains(variable)) {
+        if level.aggregates_any(&read) {
             Err(Error::new(Code::Grouping, "aggregate functions are not allowed in GROUP BY"))
         } else if level.windows.iter().any(|(variable, ..)| read.contains(variable)) {
             Err(Error::new(Code::Windowing, "window functions are not allowed in GROUP BY"))
@@ -142,4 +165,14 @@ impl Binder<'_> {
             expr.children_mut().for_each(|child| self.read_keys(child, keys));
         }
     }
+}
+
+/// The value of `grouping(arguments)` for the rows of one grouping set.
+fn missing_keys(arguments: &[Expr], keys: &Keys, set: &KeySet) -> Result<i64> {
+    arguments.iter().try_fold(0, |bits, argument| {
+        let message = "arguments to GROUPING must be grouping expressions of the associated query level";
+        let position =
+            keys.iter().position(|(key, _)| key == argument).ok_or_else(|| Error::new(Code::Grouping, message))?;
+        Ok(bits << 1 | i64::from(!set.contains(&position)))
+    })
 }

@@ -1,5 +1,6 @@
-//! `string_agg`, `jsonb_agg` and `array_agg`, the aggregates that have an order. With no `ORDER BY` of their own they
-//! take the order of their input, and where that leaves a choice, the order of their values.
+//! `string_agg`, `array_agg` and the aggregates that make JSON, which are the aggregates that have an order. With no
+//! `ORDER BY` of their own they take the order of their input, and where that leaves a choice, the order of their
+//! values.
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Result, Type};
@@ -24,18 +25,36 @@ impl Binder<'_> {
         refuse_any(&[(call.over.is_some(), &format!("{name} as a window function"))])?;
         let text = |expr: Expr| expr.cast(Type::Text, Coercion::Explicit);
         let literal = |text| Expr::parse(text, Type::Text);
+        let json_type = if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
         let (value, written, separator) = match (name, &arguments.values[..]) {
             ("string_agg", [value, separator]) => {
                 let value = self.expr(value)?;
+                if value.ty() == Type::Bytea {
+                    return Err(unsupported("string_agg of bytea"));
+                }
                 let separator = self.expr(separator)?.cast(Type::Text, Coercion::Implicit)?;
                 let separator = Expr::Coalesce(vec![separator, literal("")?]).fold();
                 separator.as_text().ok_or_else(|| unsupported("a separator that is not a constant"))?;
                 (value.clone(), value.cast(Type::Text, Coercion::Implicit)?, separator)
             }
-            ("jsonb_agg", [value]) => {
-                let value = self.expr(value)?;
-                let json = text(Expr::call("to_jsonb", vec![value.clone()])?)?;
-                (value, Expr::Coalesce(vec![json, literal("null")?]), literal(",")?)
+            ("json_agg" | "jsonb_agg", [value]) => {
+                let row = self.written_row(value)?;
+                let is_row = row.is_some();
+                let value = row.map_or_else(|| self.expr(value), |row| row.into_json(json_type))?;
+                let json = text(Expr::call(
+                    if json_type == Type::Json { "to_json" } else { "to_jsonb" },
+                    vec![value.clone()],
+                )?)?;
+                // PostgreSQL begins a new line for each row or array.
+                let separator = if is_row || value.ty().element().is_some() { ", \n " } else { ", " };
+                (value, Expr::Coalesce(vec![json, literal("null")?]), literal(separator)?)
+            }
+            ("json_object_agg" | "jsonb_object_agg", [key, value]) => {
+                let key = self.expr(key)?;
+                let value = self.json_argument(value, json_type)?;
+                let member = Expr::json_member(key.clone(), self.settle(value)?)?;
+                refuse_any(&[(arguments.distinct, &format!("DISTINCT in {name}"))])?;
+                (key, member, literal(", ")?)
             }
             ("array_agg", [value]) => {
                 let value = self.expr(value)?;
@@ -83,7 +102,8 @@ impl Binder<'_> {
         } else if name == "array_agg" {
             return array::read(joined, value.ty());
         }
-        Expr::call("||", vec![Expr::call("||", vec![literal("[")?, joined])?, literal("]")?])?
-            .cast(Type::Jsonb, Coercion::Explicit)
+        let [open, close] = if name.ends_with("object_agg") { ["{ ", " }"] } else { ["[", "]"] };
+        Expr::call("||", vec![Expr::call("||", vec![literal(open)?, joined])?, literal(close)?])?
+            .cast(json_type, Coercion::Explicit)
     }
 }

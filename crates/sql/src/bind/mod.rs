@@ -10,10 +10,13 @@ mod array;
 mod attach;
 mod call;
 mod compare;
+mod exclusion;
 mod expr;
 mod frame;
 mod from;
 mod group;
+mod grouping_sets;
+mod hypothetical;
 mod input_order;
 mod list;
 mod operand;
@@ -21,7 +24,9 @@ mod order;
 mod ordered_set;
 mod outputs;
 mod query;
+mod record;
 mod recursive;
+mod regression;
 mod scope;
 mod select;
 mod series;
@@ -84,6 +89,9 @@ pub(crate) struct Binder<'a> {
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
+    /// Whether the padded side of each outer join gets a column that says if it has a row. That is only so once the
+    /// statement has been found to need one.
+    marks_rows: bool,
 }
 
 /// What `$1`, `$2` and so on stand for.
@@ -101,6 +109,8 @@ struct Level {
     scope: Scope,
     clause: Clause,
     aggregates: Vec<(Variable, Aggregate)>,
+    /// The calls of `grouping`, each with its arguments.
+    groupings: Vec<(Variable, Vec<Expr>)>,
     windows: Vec<WindowCall>,
     /// If the select list has set-returning functions: the variable that numbers their rows from 0, and the row count
     /// of each.
@@ -160,6 +170,7 @@ impl<'a> Binder<'a> {
             emits_final: false,
             depth: 0,
             parts_copied: 0,
+            marks_rows: false,
         }
     }
 
@@ -213,6 +224,19 @@ impl<'a> Binder<'a> {
         expr.nullable(&|column| {
             Variable::from_column(column).is_none_or(|named| self.variables[named.index()].nullable)
         })
+    }
+}
+
+impl Level {
+    /// Whether any of these variables stands for an aggregate or a `grouping` of this query.
+    fn aggregates_any<'v>(&self, variables: impl IntoIterator<Item = &'v Variable>) -> bool {
+        let own = || {
+            self.aggregates
+                .iter()
+                .map(|(variable, _)| variable)
+                .chain(self.groupings.iter().map(|(variable, _)| variable))
+        };
+        variables.into_iter().any(|variable| own().any(|own| own == variable))
     }
 }
 

@@ -22,10 +22,14 @@ pub(super) struct Ordering {
 
 impl Ordering {
     pub(super) fn new(expr: Expr, syntax: &ast::OrderByExpr) -> Result<Self> {
-        let descending = match syntax.options.sort {
+        let descending = match &syntax.options.sort {
             None | Some(OrderBySort::Asc) => false,
             Some(OrderBySort::Desc) => true,
-            Some(OrderBySort::Using(_)) => return Err(unsupported("ORDER BY ... USING")),
+            Some(OrderBySort::Using(operator)) => match &*operator.to_string() {
+                "<" => false,
+                ">" => true,
+                other => return Err(unsupported(format_args!("ORDER BY ... USING {other}"))),
+            },
         };
         Ok(Self { expr, descending, nulls_first: syntax.options.nulls_first.unwrap_or(descending) })
     }

@@ -70,15 +70,7 @@ impl Binder<'_> {
 
     /// Binds the percentiles for a constant that is one fraction or an array of them. `count` counts the values.
     fn percentiles(&mut self, name: &str, fractions: &ast::Expr, count: &Aggregate, descending: bool) -> Result<Expr> {
-        // There are no arrays of numerics, so the elements of `ARRAY[0.5, 0.9]` are cast one by one.
-        let operand = match fractions {
-            ast::Expr::Array(items) => {
-                let items = self.operands(&items.elem)?;
-                let items = items.into_iter().map(|item| self.coerce(item, Type::Float8, Coercion::Implicit));
-                Expr::array(Type::Float8, items.try_collect()?)?.into()
-            }
-            _ => self.operand(fractions)?,
-        };
+        let operand = self.operand(fractions)?;
         let is_array = operand.ty().is_some_and(|ty| ty.element().is_some());
         let ty = if is_array { array::type_of(Type::Float8)? } else { Type::Float8 };
         let fractions = self.coerce(operand, ty, Coercion::Implicit)?;

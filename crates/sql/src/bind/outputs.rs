@@ -2,7 +2,7 @@
 
 use deltaflow_catalog::Catalog;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_scalar::postgres;
+use deltaflow_scalar::{Expr, postgres};
 use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::Binder;
@@ -19,6 +19,13 @@ impl Binder<'_> {
         let mut outputs = Vec::new();
         for item in items {
             match item {
+                SelectItem::UnnamedExpr(ast::Expr::Function(call)) if gives_records(&call.name) => {
+                    let fields = self.each_row_of(call)?.into_iter().map(|(_, field)| field);
+                    outputs.push(ScopeColumn {
+                        name: names::parts(&call.name).pop().unwrap_or_default(),
+                        expr: Expr::record(fields.collect())?,
+                    });
+                }
                 SelectItem::UnnamedExpr(value) => {
                     let expr = self.expr(value)?;
                     outputs.push(ScopeColumn { name: title(value).unwrap_or_else(|| weak_title(value)), expr });
@@ -26,7 +33,7 @@ impl Binder<'_> {
                 SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
                     return Err(syntax(format!("syntax error at or near {alias}")));
                 }
-                // There is no type for a record, so each of its fields is a column.
+                // A record cannot be taken apart later, so each of its fields is a column.
                 SelectItem::ExprWithAlias { expr: ast::Expr::Function(call), alias } if gives_records(&call.name) => {
                     let column =
                         |(field, expr)| ScopeColumn { name: format!("{}.{field}", names::folded(alias)), expr };
@@ -92,6 +99,7 @@ fn title<'a>(value: &'a ast::Expr) -> Option<String> {
             return title(access_chain.iter().rev().find_map(field).unwrap_or(root));
         }
         Array(_) => "array",
+        Tuple(_) => "row",
         Exists { negated: false, .. } => "exists",
         Extract { .. } => "extract",
         AtTimeZone { .. } => "timezone",

@@ -27,6 +27,17 @@ pub(super) struct Range {
     pub columns: Vec<ScopeColumn>,
     /// The positions of the primary key in `columns`. It is empty unless this is a table that has one.
     pub key: Vec<usize>,
+    pub presence: Presence,
+}
+
+/// How to tell whether a [`Range`] has a row, or is the padding of an outer join.
+#[derive(Clone)]
+pub(super) enum Presence {
+    Always,
+    /// It has a row unless this is null.
+    Marked(Expr),
+    /// There is no way to tell.
+    Unmarked,
 }
 
 pub(super) struct ScopeColumn {
@@ -45,7 +56,10 @@ impl Scope {
     /// The scope of one item of `FROM`. `name` is `None` for a subquery without an alias.
     pub(super) fn of(name: Option<String>, columns: Vec<ScopeColumn>, key: Vec<usize>) -> Self {
         Self {
-            ranges: name.map(|name| Range { name, columns: columns.clone(), key }).into_iter().collect(),
+            ranges: name
+                .map(|name| Range { name, columns: columns.clone(), key, presence: Presence::Always })
+                .into_iter()
+                .collect(),
             columns,
             synonyms: Vec::new(),
             order: InputOrder::default(),
@@ -94,6 +108,12 @@ impl Binder<'_> {
         }
         let error = Error::new(Code::UndefinedColumn, format!("column \"{name}\" does not exist"));
         Err(names::suggest(error, name, self.scopes().flat_map(|scope| &scope.columns).map(|column| &*column.name)))
+    }
+
+    /// Whether a table in scope has this name, and no column does.
+    pub(super) fn names_only_a_range(&self, name: &str) -> bool {
+        let has_column = |scope: &Scope| scope.columns.iter().chain(&scope.synonyms).any(|column| column.name == name);
+        self.scopes().any(|scope| scope.range(name).is_some()) && !self.scopes().any(has_column)
     }
 
     pub(super) fn qualified_column(&self, qualifier: &[String], name: &str) -> Result<Expr> {

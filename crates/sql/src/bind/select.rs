@@ -10,6 +10,7 @@ use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast;
 
+use super::grouping_sets::has_sets;
 use super::input_order::InputOrder;
 use super::order::Ordering;
 use super::scope::ScopeColumn;
@@ -36,6 +37,24 @@ enum DistinctClause {
 impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, order_by: Option<&ast::OrderBy>) -> Result<Query> {
         refuse_foreign_clauses(select)?;
+        if !self.levels.is_empty() || self.marks_rows {
+            return self.select_once(select, order_by);
+        }
+        // Few queries use the whole row of an outer join's padded side, so a query is first bound without what that
+        // needs.
+        let named_queries = self.named_queries.len();
+        let emits_final = self.emits_final;
+        let bound = self.select_once(select, order_by);
+        if bound.is_ok() || !self.marks_rows {
+            return bound;
+        }
+        self.levels.clear();
+        self.named_queries.truncate(named_queries);
+        self.emits_final = emits_final;
+        self.select_once(select, order_by)
+    }
+
+    fn select_once(&mut self, select: &ast::Select, order_by: Option<&ast::OrderBy>) -> Result<Query> {
         self.in_new_level(Clause::From, |binder| {
             let (mut rows, scope) = binder.from(&select.from)?;
             binder.level().scope = scope;
@@ -69,20 +88,30 @@ impl Binder<'_> {
         select: &ast::Select,
         order_by: Option<&ast::OrderBy>,
     ) -> Result<Query> {
+        // Any column may be a key that a grouping set lacks, so what is bound from here on must allow for null.
+        if has_sets(&select.group_by) {
+            refuse_any(&[(self.levels.len() == 1 && self.emits_final, "EMIT FINAL with grouping sets")])?;
+            rows.variables.iter().for_each(|&variable| self.facts(variable).nullable = true);
+        }
+
         // Bind every clause first. That collects the query's aggregates, window functions and set-returning functions.
         let outputs = self.outputs(&select.projection)?;
-        let keys = self.group_keys(&select.group_by, &outputs)?;
+        let keys = self.group_by(&select.group_by, &outputs)?;
         let mut having = self.optional_condition(select.having.as_ref(), Clause::Having)?;
         let order = self.order_by(order_by, &outputs)?;
         let distinct = self.distinct(select.distinct.as_ref(), &outputs)?;
         let mut finish = Finish { outputs, order, carried: InputOrder::default(), distinct };
         finish.check_order()?;
         let mut input_order = self.level().scope.order.clone();
-        let mut series = self.take_series(keys.as_deref().unwrap_or_default())?;
+        let mut series = self.take_series(keys.as_ref().map_or(&[], |grouping| &grouping.keys))?;
         let mut windows = std::mem::take(&mut self.level().windows);
 
         // Apply the clauses in their logical order, starting with the aggregation.
-        if keys.is_some() || having.is_some() || !self.level().aggregates.is_empty() {
+        if keys.is_some()
+            || having.is_some()
+            || !self.level().aggregates.is_empty()
+            || !self.level().groupings.is_empty()
+        {
             let in_windows = windows.iter_mut().flat_map(|(_, over, call)| over.exprs_mut().chain(call.exprs_mut()));
             let counts = series.iter_mut().flat_map(|(_, counts)| counts);
             let later = finish.exprs_mut().chain(&mut having).chain(in_windows).chain(counts).collect();

@@ -23,16 +23,27 @@ struct SeriesFunction {
 const BEFORE: Expr = Expr::Column(0, Type::Int8);
 
 /// The set-returning functions that give one column.
-const OF_VALUES: [&str; 6] = [
+const OF_VALUES: [&str; 12] = [
     "generate_series",
     "generate_subscripts",
     "unnest",
+    "json_array_elements",
+    "json_array_elements_text",
+    "json_object_keys",
     "jsonb_array_elements",
     "jsonb_array_elements_text",
     "jsonb_object_keys",
+    "regexp_matches",
+    "regexp_split_to_table",
+    "string_to_table",
 ];
 /// The set-returning functions that give several columns. JDBC uses the last to number the elements of an array.
-const OF_RECORDS: [&str; 3] = ["jsonb_each", "jsonb_each_text", "information_schema._pg_expandarray"];
+const OF_RECORDS: [&str; 5] =
+    ["json_each", "json_each_text", "jsonb_each", "jsonb_each_text", "information_schema._pg_expandarray"];
+
+pub(super) fn is_set_returning(name: &str) -> bool {
+    OF_VALUES.contains(&name) || OF_RECORDS.contains(&name)
+}
 
 pub(super) fn gives_values(function: &ast::ObjectName) -> bool {
     OF_VALUES.contains(&&*names::builtin(function))
@@ -50,7 +61,41 @@ impl Binder<'_> {
         ordinality: bool,
         alias: Option<&ast::TableAlias>,
     ) -> Result<(LogicalRows, Scope)> {
-        let SeriesFunction { count, mut columns } = self.series(name, arguments)?;
+        let function = self.series(name, arguments)?;
+        self.rows_of(name, function, ordinality, alias)
+    }
+
+    /// Binds an ordinary function in `FROM`, which gives one row of one column.
+    pub(super) fn one_row_function(
+        &mut self,
+        name: &ast::ObjectName,
+        arguments: &[ast::FunctionArg],
+        ordinality: bool,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(LogicalRows, Scope)> {
+        let list =
+            ast::FunctionArgumentList { duplicate_treatment: None, args: arguments.to_vec(), clauses: Vec::new() };
+        let call = ast::Function {
+            name: name.clone(),
+            uses_odbc_syntax: false,
+            parameters: ast::FunctionArguments::None,
+            args: ast::FunctionArguments::List(list),
+            filter: None,
+            null_treatment: None,
+            over: None,
+            within_group: Vec::new(),
+        };
+        let columns = vec![(None, self.expr(&ast::Expr::Function(call))?)];
+        self.rows_of(&names::builtin(name), SeriesFunction { count: Expr::bigint(1), columns }, ordinality, alias)
+    }
+
+    fn rows_of(
+        &mut self,
+        name: &str,
+        SeriesFunction { count, mut columns }: SeriesFunction,
+        ordinality: bool,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<(LogicalRows, Scope)> {
         // The ordinality orders the rows, so its column is kept even if the query does not ask for it.
         let visible = columns.len() + usize::from(ordinality);
         columns.push((Some("ordinality"), BEFORE.shift_count(1)));
@@ -143,10 +188,29 @@ impl Binder<'_> {
                 let count = self.apply("array_length", arguments)?;
                 parts_of_array(name, array, count)
             }
-            (_, 1) if name.starts_with("jsonb") && (OF_VALUES.contains(&name) || OF_RECORDS.contains(&name)) => {
-                parts_of_json(name, self.coerce(arguments.remove(0), Type::Jsonb, Coercion::Implicit)?)
+            // Several arrays advance together, and the shorter ones are padded with nulls.
+            ("unnest", 2..) => {
+                let each: Vec<SeriesFunction> =
+                    arguments.into_iter().map(|array| self.series(name, vec![array])).collect::<Result<_>>()?;
+                let count = Expr::call("greatest", each.iter().map(|series| series.count.clone()).collect())?;
+                let columns =
+                    each.into_iter().flat_map(|series| series.columns).map(|(_, value)| (Some("unnest"), value));
+                Ok(SeriesFunction { count, columns: columns.collect() })
             }
-            _ => Err(unsupported(format_args!("FROM {name}(...)"))),
+            ("regexp_split_to_table" | "string_to_table", _) => {
+                let array = self.apply(&name.replace("table", "array"), arguments)?.fold();
+                self.series("unnest", vec![array.into()])
+            }
+            ("regexp_matches", 2 | 3) => {
+                let texts = arguments.into_iter().map(|text| self.coerce(text, Type::Text, Coercion::Implicit));
+                let [count, groups] = Expr::regexp_matches(texts.collect::<Result<_>>()?, BEFORE.shift_count(1))?;
+                Ok(SeriesFunction { count, columns: vec![(None, groups)] })
+            }
+            (_, 1) if name.starts_with("json") => {
+                let ty = if name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
+                parts_of_json(name, self.coerce(arguments.remove(0), ty, Coercion::Implicit)?)
+            }
+            (_, count) => Err(unsupported(format_args!("{name} with {count} arguments"))),
         }
     }
 
@@ -178,15 +242,15 @@ impl Binder<'_> {
             .next()
             .map(|step| self.coerce(step, Type::Interval, Coercion::Implicit))
             .transpose()?;
-        let Some(step) = step.map(Expr::fold).filter(|step| step.as_interval().is_some_and(|step| step.months == 0))
-        else {
-            return Err(unsupported("a series of times whose step is not a constant, or has months")
-                .with_hint("Generate numbers, and multiply an interval by them."));
-        };
+        let step = step.ok_or_else(|| Error::new(Code::UndefinedFunction, "a series of times needs a step"))?.fold();
         let mut ends = self.unify("generate_series", arguments)?;
         let ty = if ends[0].ty() == Type::Date { Type::TimestampTz } else { ends[0].ty() };
         let [last, first] = [(); 2].map(|()| ends.pop().expect("two went in").cast(ty, Coercion::Implicit));
         let first = first?;
+        // A month has no fixed length, so such a series is made by adding one step at a time.
+        if step.as_interval().is_none_or(|step| step.months != 0) {
+            return self.series("unnest", vec![first.time_series(last?, step)?.into()]);
+        }
         let seconds = |span| Expr::call("extract", vec![Expr::parse("epoch", Type::Text)?, span]);
         let count = steps(seconds(call("-", &last?, &first)?)?, seconds(step.clone())?)?;
         let micros = Expr::bigint(step.as_interval().and_then(|step| step.span().try_into().ok()).unwrap_or(0));
@@ -218,15 +282,16 @@ fn parts_of_json(function: &str, json: Expr) -> Result<SeriesFunction> {
     let part = |of: &Expr, at: &Expr| {
         Expr::call(if function.ends_with("_text") { "->>" } else { "->" }, vec![of.clone(), at.clone()])
     };
-    let (list, columns) = if function.starts_with("jsonb_array") {
+    let length = if json.ty() == Type::Jsonb { "jsonb_array_length" } else { "json_array_length" };
+    let (list, columns) = if function.contains("_array_") {
         (json.clone(), vec![(Some("value"), part(&json, &index)?)])
     } else {
         let keys = json.clone().json_keys();
-        let key = Expr::call("->>", vec![keys.clone(), index])?;
-        let pair = vec![(Some("key"), key.clone()), (Some("value"), part(&json, &key)?)];
-        (keys, if function == "jsonb_object_keys" { vec![(None, key)] } else { pair })
+        let key = Expr::call("->>", vec![keys.clone(), index.clone()])?;
+        let pair = vec![(Some("key"), key.clone()), (Some("value"), part(&json.json_values(), &index)?)];
+        (keys, if function.ends_with("_object_keys") { vec![(None, key)] } else { pair })
     };
-    Ok(SeriesFunction { count: Expr::call("jsonb_array_length", vec![list])?, columns })
+    Ok(SeriesFunction { count: Expr::call(length, vec![list])?, columns })
 }
 
 /// The number of multiples of `step`, from zero, that do not pass `distance`.

@@ -79,7 +79,7 @@ impl Binder<'_> {
         match &call.over {
             None => spread.of(name, &given(self)?, |part| self.note_aggregate(name, part)),
             Some(window) => self.in_window(window, |binder, over, frame| {
-                spread.of(name, &given(binder)?, |part| Ok(binder.over_frame(&over, part, frame.clone())))
+                spread.of(name, &given(binder)?, |part| binder.over_window(&over, part, &frame))
             }),
         }
     }

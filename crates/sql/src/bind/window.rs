@@ -8,6 +8,7 @@ use sqlparser::ast::{self, WindowType};
 
 use super::aggregate::aggregate_named;
 use super::call::Arguments;
+use super::exclusion::WindowFrame;
 use super::frame::windowing;
 use super::{Binder, Clause};
 use crate::algebra::window::{AnalyticCall, FrameBound, FrameBounds, Over};
@@ -44,7 +45,7 @@ impl Binder<'_> {
         self.in_window(window, |binder, over, frame| {
             if let Some(function) = aggregate_named(name) {
                 let call = binder.aggregate_call(name, function, arguments, filter)?;
-                return Ok(binder.over_frame(&over, call, frame));
+                return binder.over_window(&over, call, &frame);
             }
             refuse_any(&[(filter.is_some(), "FILTER on a window function that is not an aggregate")])?;
             binder.positional(name, &arguments.values, &over, frame)
@@ -54,7 +55,7 @@ impl Binder<'_> {
     pub(super) fn in_window(
         &mut self,
         window: &WindowType,
-        bind: impl FnOnce(&mut Self, Over, FrameBounds) -> Result<Expr>,
+        bind: impl FnOnce(&mut Self, Over, WindowFrame) -> Result<Expr>,
     ) -> Result<Expr> {
         let clause = self.level().clause;
         if clause != Clause::Output {
@@ -98,7 +99,7 @@ impl Binder<'_> {
     }
 
     /// Binds the window functions that depend on a row's position, such as `rank` and `lag`.
-    fn positional(&mut self, name: &str, arguments: &[&ast::Expr], over: &Over, frame: FrameBounds) -> Result<Expr> {
+    fn positional(&mut self, name: &str, arguments: &[&ast::Expr], over: &Over, frame: WindowFrame) -> Result<Expr> {
         let float = |count: Expr| count.cast(Type::Float8, Coercion::Explicit);
         let one = || Expr::bigint(1);
         let call = |name, left, right| Expr::call(name, vec![left, right]);
@@ -107,10 +108,14 @@ impl Binder<'_> {
             ("row_number", []) => AnalyticCall::Rank(Ranking::RowNumber),
             ("rank", []) => AnalyticCall::Rank(Ranking::Rank),
             ("dense_rank", []) => AnalyticCall::Rank(Ranking::DenseRank),
-            ("first_value", [value]) => AnalyticCall::Pick(self.expr(value)?, Some(0), frame),
-            ("last_value", [value]) => AnalyticCall::Pick(self.expr(value)?, None, frame),
+            ("first_value" | "last_value", [value]) => {
+                let value = self.expr(value)?;
+                return self.pick(over, value, (name == "first_value").then_some(0), &frame);
+            }
             ("nth_value", [value, nth]) => {
-                AnalyticCall::Pick(self.expr(value)?, Some(self.positive(nth, name)? as u32 - 1), frame)
+                let value = self.expr(value)?;
+                let index = self.positive(nth, name)? as u32 - 1;
+                return self.pick(over, value, Some(index), &frame);
             }
             ("lag" | "lead", [value, rest @ ..]) if rest.len() <= 2 => return self.neighbour(name, value, rest, over),
             ("percent_rank", []) => {
@@ -165,7 +170,7 @@ impl Binder<'_> {
         )
     }
 
-    fn note_window(&mut self, over: &Over, call: AnalyticCall) -> Expr {
+    pub(super) fn note_window(&mut self, over: &Over, call: AnalyticCall) -> Expr {
         let ty = call.ty();
         let known =
             self.level().windows.iter().find(|known| (&known.1, &known.2) == (over, &call)).map(|known| known.0);

@@ -200,11 +200,15 @@ impl Drop for Parsed {
 }
 
 fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
+    let written = tokens;
     let is_final = matches!(tokens, [create, .., emit, last] if keyword(&create.token) == Keyword::CREATE && is_word(&emit.token, "emit") && is_word(&last.token, "final"));
     let tokens = respell::respelled(&tokens[..tokens.len() - if is_final { 2 } else { 0 }]);
     let stack = StackSize::of(&tokens)?;
     let text_bytes = tokens.iter().map(|token| text_bytes(&token.token)).sum();
-    let syntax = stack.run(|| syntax_of(tokens, is_final))?;
+    let syntax = stack.run(|| syntax_of(tokens, is_final)).map_err(|error| {
+        let lacking = (error.code == Code::Syntax).then(|| unsupported::lacking_clause(written)).flatten();
+        lacking.map_or(error, crate::errors::unsupported)
+    })?;
     Ok(Parsed { syntax, stack, text_bytes })
 }
 

@@ -2,7 +2,7 @@
 
 use deltaflow_scalar::work;
 use sqlparser::keywords::Keyword;
-use sqlparser::tokenizer::{Token, TokenWithSpan};
+use sqlparser::tokenizer::{Token, TokenWithSpan, Word};
 
 use super::{is_word, keyword};
 
@@ -16,8 +16,17 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         }
     }
     for at in (0..spelled.len()).rev() {
-        open_quantified_query(&mut spelled, at);
+        respell_grouping(&mut spelled, at);
+        enclose_frame_offset(&mut spelled, at);
+        open_query_of_value(&mut spelled, at);
         move_interval_precision(&mut spelled, at);
+        name_trim_function(&mut spelled, at);
+    }
+    // This one changes earlier tokens, so it has a pass of its own.
+    let mut at = 0;
+    while at < spelled.len() {
+        move_frame_exclusion(&mut spelled, at);
+        at += 1;
     }
     spelled
 }
@@ -35,13 +44,16 @@ fn take_operator<'a>(tokens: &mut &'a [TokenWithSpan]) -> Option<&'a TokenWithSp
     })
 }
 
-/// After `= ANY (`, `sqlparser` recognises a query only by its first word. So `(a) UNION b` becomes
-/// `SELECT * FROM (a) AS q UNION b`.
-fn open_quantified_query(tokens: &mut Vec<TokenWithSpan>, at: usize) {
-    use Keyword::{ALL, ANY, EXCEPT, INTERSECT, NoKeyword, SOME, UNION};
-    let [.., operator, quantifier, outer, inner] = &tokens[..=at] else { return };
-    let is_quantified = matches!([&operator.token, &quantifier.token].map(keyword), [NoKeyword, ALL | ANY | SOME]);
-    if !is_quantified || [&outer.token, &inner.token] != [&Token::LParen; 2] {
+/// After `= ANY (`, `= (` or `SELECT (`, `sqlparser` recognises a query only by its first word. So `(a) UNION b`
+/// becomes `SELECT * FROM (a) AS q UNION b`.
+fn open_query_of_value(tokens: &mut Vec<TokenWithSpan>, at: usize) {
+    use Keyword::{ALL, ANY, EXCEPT, INTERSECT, NoKeyword, SELECT, SOME, UNION};
+    let [earlier @ .., last, outer, inner] = &tokens[..=at] else { return };
+    let is_value = match keyword(&last.token) {
+        ALL | ANY | SOME => earlier.last().is_some_and(|operator| keyword(&operator.token) == NoKeyword),
+        word => word == SELECT || matches!(last.token, Token::Eq | Token::Lt | Token::Gt),
+    };
+    if !is_value || [&outer.token, &inner.token] != [&Token::LParen; 2] {
         return;
     }
     let span = inner.span;
@@ -83,6 +95,92 @@ fn move_interval_precision(tokens: &mut Vec<TokenWithSpan>, at: usize) {
     }
 }
 
+/// Whether these words or signs come at position `at`.
+fn has_words(tokens: &[TokenWithSpan], at: usize, words: &[&str]) -> bool {
+    let is_next = |(word, token): (&&str, &TokenWithSpan)| match (&token.token, *word) {
+        (Token::Word(_), _) => is_word(&token.token, word),
+        (Token::LParen, "(") | (Token::RParen, ")") | (Token::Comma, ",") | (Token::DoubleColon, "::") => true,
+        _ => false,
+    };
+    tokens.get(at..at + words.len()).is_some_and(|found| words.iter().zip(found).all(is_next))
+}
+
+/// Replaces `count` tokens from position `at` on.
+fn replace(tokens: &mut Vec<TokenWithSpan>, at: usize, count: usize, new: impl IntoIterator<Item = Token>) {
+    work::spend(4 * (tokens.len() - at));
+    let span = tokens[at.min(tokens.len() - 1)].span;
+    tokens.splice(at..at + count, new.into_iter().map(|token| TokenWithSpan::new(token, span)));
+}
+
+/// The name of a function that stands for syntax which `sqlparser` lacks. It prints as `text`, without quotes.
+fn pseudo_function(text: &str) -> Token {
+    Token::Word(Word { value: text.into(), quote_style: None, keyword: Keyword::NoKeyword })
+}
+
+/// `sqlparser` knows neither nested grouping sets nor `GROUP BY DISTINCT`. So `GROUPING SETS (...)`, an empty `()`
+/// within them, and `DISTINCT` each become a call, which prints as it was written.
+fn respell_grouping(tokens: &mut Vec<TokenWithSpan>, at: usize) {
+    if has_words(tokens, at, &["grouping", "sets", "("]) {
+        replace(tokens, at, 2, [pseudo_function("GROUPING SETS")]);
+    } else if has_words(tokens, at, &["(", "(", ")"]) || has_words(tokens, at, &[",", "(", ")"]) {
+        replace(tokens, at + 1, 0, [pseudo_function("")]);
+    } else if has_words(tokens, at, &["group", "by", "distinct"]) {
+        replace(tokens, at + 2, 1, [pseudo_function("DISTINCT"), Token::LParen, Token::RParen, Token::Comma]);
+        // The word was respelled before it got a comma in front.
+        if has_words(tokens, at + 6, &["(", ")"]) {
+            replace(tokens, at + 6, 0, [pseudo_function("")]);
+        }
+    } else if has_words(tokens, at, &["group", "by", "all"])
+        && tokens.get(at + 3).is_some_and(|next| next.token != Token::RParen)
+    {
+        replace(tokens, at + 2, 1, []);
+    }
+}
+
+/// `sqlparser` has no `EXCLUDE` in a frame. So `(ORDER BY a ROWS 1 PRECEDING EXCLUDE TIES)` becomes
+/// `(PARTITION BY "exclude ties"() ORDER BY a ROWS 1 PRECEDING)`, and the binder takes that key out again.
+fn move_frame_exclusion(tokens: &mut Vec<TokenWithSpan>, at: usize) {
+    let phrases: [&[&str]; 4] = [&["current", "row"], &["group"], &["ties"], &["no", "others"]];
+    let is_here = |words: &&[&str]| has_words(tokens, at + 1, words) && has_words(tokens, at + 1 + words.len(), &[")"]);
+    let Some(words) = has_words(tokens, at, &["exclude"]).then(|| phrases.into_iter().find(is_here)).flatten() else {
+        return;
+    };
+    let mut depth = 0;
+    let opens = |token: &TokenWithSpan| {
+        work::spend(4);
+        depth += i32::from(token.token == Token::RParen) - i32::from(token.token == Token::LParen);
+        depth < 0
+    };
+    let Some(open) = tokens[..at].iter().rposition(opens) else { return };
+    let names_window = matches!(&tokens[open + 1].token, Token::Word(word) if word.keyword == Keyword::NoKeyword);
+    let start = open + 1 + usize::from(names_window);
+    let key = [Token::make_word(&format!("exclude {}", words.join(" ")), Some('"')), Token::LParen, Token::RParen];
+    replace(tokens, at, 1 + words.len(), []);
+    if has_words(tokens, start, &["partition", "by"]) {
+        replace(tokens, start + 2, 0, key.into_iter().chain([Token::Comma]));
+    } else {
+        replace(tokens, start, 0, ["PARTITION", "BY"].map(Token::make_keyword).into_iter().chain(key));
+    }
+}
+
+/// `sqlparser` wants characters before the `FROM` of `trim(BOTH FROM text)`. So that becomes `btrim(text)`.
+fn name_trim_function(tokens: &mut Vec<TokenWithSpan>, at: usize) {
+    for (side, function) in [("both", "btrim"), ("leading", "ltrim"), ("trailing", "rtrim")] {
+        if has_words(tokens, at, &["trim", "(", side, "from"]) {
+            replace(tokens, at, 4, [Token::make_word(function, None), Token::LParen]);
+        }
+    }
+}
+
+/// In `'1 day'::interval PRECEDING`, `sqlparser` stops after the quotes. So they are put in brackets.
+fn enclose_frame_offset(tokens: &mut Vec<TokenWithSpan>, at: usize) {
+    let is_offset = has_words(tokens, at + 1, &["::"])
+        && (has_words(tokens, at + 3, &["preceding"]) || has_words(tokens, at + 3, &["following"]));
+    if is_offset && let text @ Token::SingleQuotedString(_) = tokens[at].token.clone() {
+        replace(tokens, at, 1, [Token::LParen, text, Token::RParen]);
+    }
+}
+
 fn respelling(token: &Token, before: Option<&Token>) -> Option<Vec<Token>> {
     let word = Token::make_keyword;
     match token {
@@ -94,6 +192,12 @@ fn respelling(token: &Token, before: Option<&Token>) -> Option<Vec<Token>> {
         Token::Word(test) if test.quote_style.is_none() && test.value.eq_ignore_ascii_case("isnull") => {
             Some(vec![word("IS"), word("NULL")])
         }
+        // `top` is a keyword only in other dialects.
+        Token::Word(top) if top.keyword == Keyword::TOP => {
+            Some(vec![Token::Word(Word { keyword: Keyword::NoKeyword, ..top.clone() })])
+        }
+        // `:=` is the older way to name an argument.
+        Token::Assignment => Some(vec![Token::RArrow]),
         Token::CustomBinaryOperator(operator) => operator_and_signs(operator),
         _ => None,
     }

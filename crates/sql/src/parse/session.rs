@@ -6,7 +6,7 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Word};
 
 use super::take_words;
-use crate::{Control, names, system};
+use crate::{Control, names};
 
 /// Parses a statement about the session. Returns `None`, and consumes nothing, if the statement is of another kind.
 pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserError> {
@@ -92,7 +92,7 @@ fn remaining_text(parser: &mut Parser<'_>, is_of_names: bool) -> String {
             Token::Comma => text.replace_range(text.trim_end().len().., ", "),
             Token::Minus => text.push('-'),
             Token::SingleQuotedString(value) | Token::Word(Word { value, quote_style: Some(_), .. }) if is_of_names => {
-                text += &system::quoted(&value);
+                text += &deltaflow_scalar::postgres::quoted(&value);
             }
             Token::SingleQuotedString(value) | Token::Word(Word { value, .. }) => text += &(value + " "),
             other => text += &format!("{other} "),

@@ -22,6 +22,52 @@ const OBJECTS: &str = "access aggregate cast collation constraint conversion dat
     foreign function group index language large operator owned policy procedure publication recursive role routine rule \
     schema sequence server statistics subscription system table tablespace text transform trigger type user view";
 
+/// PostgreSQL's clauses that `sqlparser` cannot read, each by the words that show it and by its name. `_` is any token.
+const LACKING_CLAUSES: [(&str, &str); 26] = [
+    ("search depth first", "SEARCH in a recursive query"),
+    ("search breadth first", "SEARCH in a recursive query"),
+    (") cycle _", "CYCLE in a recursive query"),
+    ("between symmetric", "BETWEEN SYMMETRIC"),
+    ("between asymmetric", "BETWEEN ASYMMETRIC"),
+    ("using ( _ ) as", "an alias for the columns of USING"),
+    ("rows from (", "ROWS FROM"),
+    ("select union", "an empty select list before UNION"),
+    ("select intersect", "an empty select list before INTERSECT"),
+    ("select except", "an empty select list before EXCEPT"),
+    ("variadic", "VARIADIC"),
+    ("with no data", "WITH NO DATA"),
+    ("with data", "WITH DATA"),
+    ("with check option", "WITH CHECK OPTION"),
+    ("is document", "XML"),
+    ("uescape", "UESCAPE"),
+    ("overriding _ value", "OVERRIDING"),
+    ("where current of", "WHERE CURRENT OF"),
+    ("for key share", "FOR KEY SHARE"),
+    ("for no key update", "FOR NO KEY UPDATE"),
+    ("collation for (", "COLLATION FOR"),
+    ("substring ( _ similar", "SIMILAR in substring"),
+    ("attach partition", "a partitioned table"),
+    ("set statistics", "SET STATISTICS"),
+    ("set storage", "SET STORAGE"),
+    ("cluster on", "CLUSTER ON"),
+];
+
+/// The name of the first clause among `tokens` that PostgreSQL has and we cannot parse. It is the likely cause if the
+/// statement does not parse.
+pub(super) fn lacking_clause(tokens: &[TokenWithSpan]) -> Option<&'static str> {
+    let occurs = |phrase: &str| {
+        let parts = Vec::from_iter(phrase.split(' '));
+        let fits = |found: &[TokenWithSpan]| {
+            parts.iter().zip(found).all(|(&part, found)| match (part, &found.token) {
+                ("_", _) | ("(", Token::LParen) | (")", Token::RParen) => true,
+                (_, word) => matches!(word, Token::Word(_)) && is_word(word, part),
+            })
+        };
+        tokens.windows(parts.len()).any(fits)
+    };
+    LACKING_CLAUSES.into_iter().find(|(phrase, _)| occurs(phrase)).map(|(_, name)| name)
+}
+
 /// Returns an error unless the statement that `parser` is at the start of is of a kind that `sqlparser` should read.
 pub(super) fn check_kind(parser: &Parser<'_>) -> Result<()> {
     let token = |at: usize| parser.peek_nth_token_ref(at);

@@ -1,10 +1,6 @@
 -- The functions that tools call on the catalog. A call is replaced by the body, with the arguments in it.
 -- Each `max` aggregates at most one row. It tells the planner that the subquery needs no check for several rows.
 
-CREATE FUNCTION quote_ident(text) RETURN CASE
-  WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND NOT EXISTS (SELECT 1 FROM pg_get_keywords() WHERE word = $1) THEN $1
-  ELSE '"' || replace($1, '"', '""') || '"' END;
-
 CREATE FUNCTION regclass_in(text) RETURN (SELECT max(oid) FROM pg_df_classes WHERE spelled = $1);
 CREATE FUNCTION regclass_out(oid) RETURN coalesce((SELECT max(spelled) FROM pg_df_classes WHERE oid = $1), $1::text);
 CREATE FUNCTION regtype_in(text) RETURN (SELECT max(oid) FROM pg_df_types WHERE spelled = $1);

@@ -1,32 +1,13 @@
 //! The words that PostgreSQL's tools expect to see in quotes when they are names.
 
 use deltaflow_model::{Type, Value};
-use itertools::Itertools;
+use deltaflow_scalar::postgres::RESERVED;
 
 use crate::bind::Query;
 use crate::show::answer;
-
-const RESERVED: &str = "all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
-    boolean both case cast char character check coalesce collate collation column concurrently constraint create cross \
-    current_catalog current_date current_role current_schema current_time current_timestamp current_user dec decimal \
-    default deferrable desc distinct do else end except exists extract false fetch float for foreign freeze from full \
-    grant greatest group grouping having ilike in initially inner inout int integer intersect interval into is isnull \
-    join lateral leading least left like limit localtime localtimestamp national natural nchar none normalize not \
-    notnull null nullif numeric offset on only or order out outer overlaps overlay placing position precision primary \
-    real references returning right row select session_user setof similar smallint some substring symmetric table \
-    tablesample then time timestamp to trailing treat trim true union unique user using values varchar variadic \
-    verbose when where window with";
 
 /// `pg_get_keywords()`.
 pub(crate) fn keywords() -> Query {
     let rows = RESERVED.split(' ').map(|word| [word, "R"].map(Value::from));
     answer([("word", Type::Text), ("catcode", Type::Text)], rows)
-}
-
-/// The name as SQL must spell it.
-pub(crate) fn quoted(name: &str) -> String {
-    let is_plain = name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
-        && !name.starts_with(|first: char| first.is_ascii_digit())
-        && !RESERVED.split(' ').contains(&name);
-    if is_plain { name.into() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }

@@ -16,7 +16,7 @@ use deltaflow_catalog::{Catalog, split_name};
 use deltaflow_model::{Field, Type};
 use deltaflow_scalar::postgres;
 use itertools::Itertools;
-pub(crate) use keywords::{keywords, quoted};
+pub(crate) use keywords::keywords;
 pub(crate) use rows::table;
 use sqlparser::ast;
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 use deltaflow_catalog::{Catalog, Commented, Item, PUBLIC, full_name, split_name};
 use deltaflow_ir::Operator;
 use deltaflow_model::{EnumType, Field, StoredExpr, Table, Type, Value, ValueRef, float_to_word};
+use deltaflow_scalar::postgres::quoted;
 use deltaflow_scalar::{Interval, array, postgres};
 use itertools::Itertools;
 
-use super::keywords::quoted;
 use super::{Definition, SCHEMAS, SYSTEM};
 use crate::Settings;
 use crate::bind::Query;

@@ -106,7 +106,30 @@ fn functions_of_many_or_special_arguments_agree() {
                 compare("to_char", &[column(ty, 0), Term::quoted(&(template.to_lowercase() + &template))]);
             }
         }
-        let readings = [("2024 5 p.m.", "YYYY HH12 A.M."), ("2024 1.25", "YYYY SS.FF3")];
+        let readings = [
+            ("2024 5 p.m.", "YYYY HH12 A.M."),
+            ("2024 1.25", "YYYY SS.FF3"),
+            ("2005 52 7", "IYYY IW ID"),
+            ("1995 364", "YYYY DDD"),
+            ("2458849", "J"),
+            ("44 BC iii", "YYYY BC rm"),
+            ("2011-12-18 11:38 -05:20", "YYYY-MM-DD HH24:MI TZH:TZM"),
+            ("2015-02-30", "YYYY-MM-DD"),
+        ];
+        for template in ["HH24:MI:SS", "YYYY MM DD HH12 MS US"] {
+            let short = Term::call(
+                "age",
+                &[Term::quoted("2030-03-04 05:06:07.8").cast(Type::Timestamp), column(Type::Timestamp, 0)],
+            );
+            compare("to_char", &[short, Term::quoted(template)]);
+        }
+        for (pattern, flags) in iproduct!(["(a)(b)?", "A", "^."], ["", "i", "n", "q"]) {
+            let [pattern, flags] = [pattern, flags].map(Term::quoted);
+            let [one, two] = ["1", "2"].map(Term::number);
+            compare("regexp_count", &[text.clone(), pattern.clone(), two.clone(), flags.clone()]);
+            compare("regexp_substr", &[text.clone(), pattern.clone(), one.clone(), two.clone(), flags.clone()]);
+            compare("regexp_instr", &[text.clone(), pattern, one.clone(), one.clone(), one, flags, two]);
+        }
         for (text, template) in readings {
             compare("to_timestamp", &[Term::quoted(text), Term::quoted(template)]);
         }
@@ -135,7 +158,17 @@ fn time_zones_agree() {
         "2999-07-01",
     ];
     for_each_sample(|sample, _| {
-        for zone in ["Europe/Berlin", "america/sao_paulo", "Australia/Lord_Howe", "Asia/Kathmandu", "UTC", "No/Where"] {
+        for zone in [
+            "Europe/Berlin",
+            "america/sao_paulo",
+            "Australia/Lord_Howe",
+            "Asia/Kathmandu",
+            "UTC",
+            "CET",
+            "EST",
+            "UTC+3",
+            "No/Where",
+        ] {
             for ty in [Type::Timestamp, Type::TimestampTz] {
                 for time in moments.map(|moment| Term::quoted(moment).cast(ty)).into_iter().chain([Term::column(ty, 0)])
                 {
@@ -153,14 +186,34 @@ fn time_zones_agree() {
 
 #[test]
 fn templates_of_numbers_and_paths_into_json_agree() {
-    let templates =
-        ["9", "999", "0999", "9909", "9.99", "90.90", "9,999,999", "0,000.0", "9G999D99", "$990.00", "999.9 %"];
+    let templates = [
+        "9",
+        "999",
+        "0999",
+        "9909",
+        "9.99",
+        "90.90",
+        "9,999,999",
+        "0,000.0",
+        "9G999D99",
+        "$990.00",
+        "999.9 %",
+        "S999",
+        "999MI",
+        "999PR",
+        "999.",
+        ".99",
+        "999th",
+    ];
     for_each_sample(|sample, _| {
         let mut compare = |name, arguments: &[Term]| sample.compare(&Term::call(name, arguments), Agreement::Exact);
         let columns = [Type::Int4, Type::Numeric(None), Type::Numeric(Some((6, 2)))].map(|ty| Term::column(ty, 0));
         let numbers = ["0", "0.5", "-0.004", "-0.05", "1200", "9.996"].map(Term::number).into_iter().chain(columns);
         for (number, mode, template) in iproduct!(numbers, ["", "FM"], templates) {
             compare("to_char", &[number, Term::quoted(&format!("{mode}{template}"))]);
+        }
+        for (text, template) in [("-1,234.5", "S9G999D9"), ("<12>", "99PR"), ("5.01-", "FM9.99MI"), ("$12", "L99")] {
+            compare("to_number", &[Term::quoted(text), Term::quoted(template)]);
         }
         for path in ["{}", "{0}", "{-9}", "{9}", "{ab}", "{ab,a}", "{ab,-1}", "{new}", "{new,a}", "{0,0}", "{a,ab}"] {
             let [json, new, path] = [Term::column(Type::Jsonb, 0), Term::column(Type::Jsonb, 1), Term::quoted(path)];
@@ -190,10 +243,15 @@ fn odd_texts_are_read_alike() {
     let postgres = Postgres::start();
     let mut sample = Sample::new(&postgres, &Dice::new(0), 1);
     for (text, ty) in iproduct!(ODD_TEXTS.split('|'), *TYPES) {
-        // PostgreSQL lets the zone of a time come first.
-        if (text, ty) != ("-3 4:05", Type::Time) {
+        // PostgreSQL lets the zone of a time come first, and refuses a `T` between a date and a time.
+        if ty != Type::Time || !["-3 4:05", "2023-01-02t03:04:05z"].contains(&text) {
             sample.compare(&Term::quoted(text).cast(ty), Agreement::Exact);
         }
+    }
+    let spellings = "Jan 8, 1999|January 8 99 BC|1/8/1999|18/1/1999|8-Jan-1999|1999-Jan-08|19990108|990108|1999.008|J2451187|\
+                     Fri Jan 8 04:05:06 1999 PST|19990108T040506|1999-01-08 4:05 PM|1999-01-08 04:05 Europe/Berlin|Feb 30 1999";
+    for (text, ty) in iproduct!(spellings.split('|'), [Type::Date, Type::Timestamp, Type::TimestampTz]) {
+        sample.compare(&Term::quoted(text).cast(ty), Agreement::Exact);
     }
     sample.finish("");
 }

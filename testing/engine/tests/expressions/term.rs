@@ -11,7 +11,8 @@ pub(crate) const FUNCTIONS: [&str; 3] = [
     "- + ~ abs sign round trunc ceil floor sqrt scale trim_scale length octet_length lower upper initcap reverse ascii \
      chr btrim ltrim rtrim to_timestamp justify_hours justify_days justify_interval jsonb_strip_nulls concat md5 to_hex bit_length \
      to_jsonb jsonb_typeof jsonb_array_length jsonb_build_array to_json json_typeof json_array_length json_build_array \
-     json_strip_nulls jsonb_pretty sha224 sha512 bit_count cardinality array_ndims array_dims enum_range enum_last",
+     json_strip_nulls jsonb_pretty sha224 sha512 bit_count cardinality array_ndims array_dims enum_range enum_last \
+     min_scale quote_ident isfinite",
     "+ - * / % & | # << >> || = <> < <= > >= ~ !~* like ilike in nullif coalesce greatest least round trunc div left \
      right strpos starts_with btrim ltrim rtrim lpad repeat substr concat age to_char -> ->> @> <@ ? \
      jsonb_build_object jsonb_extract_path_text substring regexp_like string_to_array regexp_match regexp_substr regexp_count \
@@ -23,7 +24,7 @@ pub(crate) const FUNCTIONS: [&str; 3] = [
 
 /// Those whose last digit depends on whose library computes them.
 pub(crate) const INEXACT: [&str; 2] =
-    ["exp ln log cbrt sin cos tan asin acos atan radians degrees sinh cosh tanh", "^ log atan2"];
+    ["exp ln log cbrt sin cos tan asin acos atan radians degrees sinh cosh tanh asinh acosh atanh", "^ log atan2"];
 
 #[derive(Clone)]
 pub(crate) struct Term {

@@ -7,4 +7,5 @@ mod pair;
 mod queries;
 mod races;
 mod random;
+mod rewritten;
 mod schemas;

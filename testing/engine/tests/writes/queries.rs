@@ -1,4 +1,5 @@
-//! Queries whose answers are compared row by row, in order: asked once, and kept as materialized views while rows change.
+//! Queries whose answers are compared row by row, in order: asked once, and kept as materialized views while rows
+//! change.
 
 use deltaflow_tests::postgres::Postgres;
 
@@ -123,22 +124,22 @@ fn a_constant_that_no_row_could_use_is_refused_when_the_view_is_created() {
     let mut client = server.connect().unwrap();
     ask(&mut client, "CREATE TABLE t (n int, s text, at timestamptz)").unwrap();
     for (index, (refused, accepted)) in [
-        ("to_char(n, 'S999')", "to_char(n, s)"),
-        ("to_char(n, 'S' || '999')", "to_char(n, '9' || '99')"),
-        ("to_date(s, 'YY-MM-DD')", "to_date(s, 'YYYY-MM-DD')"),
-        ("to_timestamp(s, 'YYYY DDD')", "to_timestamp(s, s)"),
+        ("to_char(n, 'EEEE')", "to_char(n, s)"),
+        ("to_char(n, 'R' || 'N')", "to_char(n, '9' || '99')"),
+        ("to_date(s, 'YYYY TZ')", "to_date(s, 'YYYY-MM-DD')"),
+        ("to_timestamp(s, 'YYYY OF')", "to_timestamp(s, s)"),
         ("s ~ 'a(?=b)'", "s ~ 'a(b)'"),
         ("s !~* '('", "s !~* s"),
         ("substring(s FROM '[')", "substring(s FROM '[a]')"),
         ("regexp_count(s, '(a)\\1')", "regexp_count(s, NULL)"),
-        ("regexp_replace(s, s, 'b', 'n')", "regexp_replace(s, s, 'b', 'gi')"),
+        ("regexp_replace(s, s, 'b', 'z')", "regexp_replace(s, s, 'b', 'gi')"),
         ("regexp_replace(s, '*', 'b')", "regexp_replace(s, 'a*', 'b')"),
         ("s NOT LIKE 'a\\'", "s NOT LIKE 'a\\' ESCAPE '!'"),
         ("s LIKE s ESCAPE 'ab'", "s LIKE s ESCAPE 'a'"),
         ("date_bin('1 month', at, at)", "date_bin('1 day', at, at)"),
         ("at AT TIME ZONE 'No/Where'", "at AT TIME ZONE s"),
         ("date_trunc('fortnight', at)", "date_trunc('week', at)"),
-        ("format('%I', s)", "format('%s', s)"),
+        ("format('%d', s)", "format('%s', s)"),
     ]
     .into_iter()
     .enumerate()

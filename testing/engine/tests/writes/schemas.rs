@@ -6,7 +6,7 @@ use deltaflow_tests::postgres::Postgres;
 use crate::pair::{Pair, ask, server};
 
 /// Runs each line on both sides. A line that begins with `!` must fail, and any other must succeed.
-fn play(script: &str) {
+pub(crate) fn play(script: &str) {
     let postgres = Postgres::start();
     let mut pair = Pair::new(&postgres);
     for line in script.lines().map(str::trim).filter(|line| !line.is_empty()) {

@@ -61,10 +61,39 @@ impl Writer<'_> {
                 column_kind(),
             ])),
         };
-        let terms = (0..width).map(term).collect_vec();
-        let group_by = clause("GROUP BY", &(1..=keys.min(width)).join(", "));
+        let mut terms = (0..width).map(term).collect_vec();
+        let keys = keys.min(width);
+        let mut group_by = (1..=keys).join(", ");
+        let mut size = size;
+        if keys > 0 && 4 * size <= self.budget && self.dice.percent(15) {
+            // Columns, since PostgreSQL 15 confuses keys that simplify to constants or to each other.
+            let column = |key: &Term| self.dice.among(inner.columns.iter().filter(|column| column.kind == key.kind));
+            if let Some(columns) = terms[..keys].iter().map(column).collect::<Option<Vec<_>>>() {
+                let names = columns.iter().map(|column| column.sql.as_str()).collect_vec();
+                terms.splice(..keys, columns.iter().copied().cloned());
+                if wanted.is_none() && self.dice.percent(60) {
+                    terms.push(Term { sql: format!("grouping({})", names.join(", ")), kind: Kind::Int });
+                }
+                group_by = self.grouping_sets(&names);
+                size = 3 * size + 1;
+            }
+        }
+        let group_by = clause("GROUP BY", &group_by);
         let having = if self.dice.percent(20) { clause("HAVING", &local.having()) } else { String::new() };
         Query::new(&terms, &format!("{from}{group_by}{having}"), if keys == 0 { 1 } else { size })
+    }
+
+    /// Up to four grouping sets, of which one has all the keys.
+    fn grouping_sets(&self, keys: &[&str]) -> String {
+        let all = keys.join(", ");
+        let some = || keys.iter().filter(|_| self.dice.percent(50)).join(", ");
+        match self.dice.roll(5) {
+            0 => format!("ROLLUP ({all})"),
+            1 => format!("CUBE ({all})"),
+            2 => format!("{}, ROLLUP (({all}))", keys[0]),
+            3 => format!("DISTINCT ROLLUP ({all}), ROLLUP ({})", keys[0]),
+            _ => format!("GROUPING SETS (({}), ({all}), ({}))", some(), some()),
+        }
     }
 
     fn having(&self) -> String {
@@ -91,6 +120,9 @@ impl Writer<'_> {
                 format!("count(DISTINCT {})", key.sql)
             }
             _ if self.window.is_none() && self.dice.percent(15) => self.ordered_set(kind),
+            (Kind::Int, 0) if self.window.is_none() && self.dice.percent(20) => {
+                format!("count(DISTINCT ({}, {}))", self.dice.pick(&self.columns).sql, self.term(Kind::Int).sql)
+            }
             (Kind::Bool, _) => call(self.dice.pick(&["bool_and", "bool_or"]), kind),
             (Kind::Text, 0 | 1) if self.window.is_none() => self.list(),
             (Kind::Int, 0 | 1) => self.aggregate_call("count", "*"),

@@ -133,7 +133,9 @@ impl Writer<'_> {
             _ => "UNBOUNDED FOLLOWING".into(),
         };
         let start = self.dice.pick(&[0, 0, 0, 1, 1, 1, 2, 3]);
-        format!("{units} BETWEEN {} AND {}", bound(start), bound(self.dice.pick(&[1, 2, 2, 2, 2, 3, 3, 4]).max(start)))
+        let end = self.dice.pick(&[1, 2, 2, 2, 2, 3, 3, 4]).max(start);
+        let excluded = if self.dice.percent(15) { self.dice.pick(&["CURRENT ROW", "GROUP", "TIES"]) } else { "" };
+        format!("{units} BETWEEN {} AND {}{}", bound(start), bound(end), clause("EXCLUDE", excluded))
     }
 }
 

@@ -1,0 +1,161 @@
+//! `ROLLUP`, `CUBE` and `GROUPING SETS`, which are expanded to a list of sets of keys, and the function `grouping`.
+//!
+//! For example, `GROUP BY a, ROLLUP (b, c)` has the keys `a`, `b` and `c`, and the sets `{a, b, c}`, `{a, b}` and
+//! `{a}`.
+
+use std::collections::BTreeSet;
+
+use deltaflow_ir::{Aggregate, AggregateFunction};
+use deltaflow_model::{Code, Error, Result, Type};
+use deltaflow_scalar::{Expr, work};
+use itertools::{Itertools, iproduct};
+use sqlparser::ast;
+
+use super::Binder;
+use super::call::{Arguments, arguments};
+use super::scope::ScopeColumn;
+use crate::algebra::position_or_push;
+use crate::errors::{too_complex, unsupported};
+use crate::names;
+
+/// The most grouping sets in one query. Each is an aggregation of its own. A cube of eight keys has this many.
+const MAX_SETS: usize = 256;
+
+/// The positions of some keys.
+pub(super) type KeySet = BTreeSet<usize>;
+
+/// A bound `GROUP BY`. Without that clause there are no keys, and one empty set.
+pub(super) struct Grouping {
+    pub keys: Vec<Expr>,
+    pub sets: Vec<KeySet>,
+}
+
+/// An item of `GROUP BY`.
+enum GroupItem<'s> {
+    /// Keys that belong to every set. There may be none.
+    Keys(Vec<&'s ast::Expr>),
+    Rollup(Vec<Vec<&'s ast::Expr>>),
+    Cube(Vec<Vec<&'s ast::Expr>>),
+    Sets(Vec<&'s ast::Expr>),
+    /// The word `DISTINCT`.
+    Distinct,
+}
+
+impl Default for Grouping {
+    fn default() -> Self {
+        Self { keys: Vec::new(), sets: vec![KeySet::new()] }
+    }
+}
+
+/// Whether a key of this clause may be missing from a set, and so be null in the result.
+pub(super) fn has_sets(clause: &ast::GroupByExpr) -> bool {
+    let is_set = |item| !matches!(GroupItem::of(item), Ok(GroupItem::Keys(_)));
+    matches!(clause, ast::GroupByExpr::Expressions(items, _) if items.iter().any(is_set))
+}
+
+impl Binder<'_> {
+    /// Binds `GROUP BY`, or returns `None` if the query has no such clause.
+    pub(super) fn group_by(&mut self, clause: &ast::GroupByExpr, outputs: &[ScopeColumn]) -> Result<Option<Grouping>> {
+        let items = match clause {
+            ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
+            other => return Err(unsupported(other)),
+        };
+        let Grouping { mut keys, mut sets } = Grouping::default();
+        for item in items {
+            let more = self.sets_of(item, &mut keys, outputs)?;
+            check_count(sets.len() * more.len())?;
+            work::spend(sets.len() * more.len() * keys.len());
+            sets = iproduct!(&sets, &more).map(|(these, those)| these | those).collect();
+        }
+        if items.iter().any(|item| matches!(GroupItem::of(item), Ok(GroupItem::Distinct))) {
+            sets = sets.into_iter().unique().collect();
+        }
+        Ok((!items.is_empty()).then_some(Grouping { keys, sets }))
+    }
+
+    /// Binds `grouping(a, b)`, which has a bit for each argument that is set if the row's grouping set lacks it.
+    pub(super) fn grouping(&mut self, arguments: &Arguments<'_>) -> Result<Expr> {
+        if !(1..32).contains(&arguments.values.len()) {
+            return Err(Error::new(Code::Grouping, "GROUPING must have between 1 and 31 arguments"));
+        }
+        let keys: Vec<Expr> = arguments.values.iter().map(|value| self.expr(value)).try_collect()?;
+        // It belongs to the query that an aggregate of the same arguments would belong to.
+        let level = self.owner(&Aggregate::new(
+            AggregateFunction::Count,
+            Expr::And(keys.iter().cloned().map(Expr::test_null).collect()),
+        ))?;
+        let known =
+            self.levels[level].groupings.iter().find(|(_, other)| *other == keys).map(|&(variable, _)| variable);
+        let variable = known.unwrap_or_else(|| {
+            let variable = self.new_variable("grouping", false);
+            self.facts(variable).level = level;
+            self.levels[level].groupings.push((variable, keys));
+            variable
+        });
+        Ok(variable.read(Type::Int4))
+    }
+
+    /// The sets that one item stands for. Its keys are added to `keys`.
+    fn sets_of(&mut self, item: &ast::Expr, keys: &mut Vec<Expr>, outputs: &[ScopeColumn]) -> Result<Vec<KeySet>> {
+        let mut bind = |binder: &mut Self, list: &[&ast::Expr]| -> Result<KeySet> {
+            list.iter().map(|key| Ok(position_or_push(keys, binder.group_key(key, outputs)?))).collect()
+        };
+        let union = |parts: &[&KeySet]| parts.iter().copied().flatten().copied().collect();
+        Ok(match GroupItem::of(item)? {
+            GroupItem::Distinct => vec![KeySet::new()],
+            GroupItem::Keys(list) => vec![bind(self, &list)?],
+            GroupItem::Rollup(lists) => {
+                check_count(lists.len() + 1)?;
+                let parts: Vec<KeySet> = lists.iter().map(|list| bind(self, list)).try_collect()?;
+                (0..=parts.len()).rev().map(|count| union(&parts.iter().take(count).collect_vec())).collect()
+            }
+            GroupItem::Cube(lists) => {
+                check_count(1 << lists.len().min(31))?;
+                let parts: Vec<KeySet> = lists.iter().map(|list| bind(self, list)).try_collect()?;
+                parts.iter().powerset().map(|chosen| union(&chosen)).collect()
+            }
+            GroupItem::Sets(items) => {
+                let mut sets = Vec::new();
+                for item in items {
+                    sets.extend(self.deeper(|binder| binder.sets_of(item, keys, outputs))?);
+                    check_count(sets.len())?;
+                }
+                sets
+            }
+        })
+    }
+}
+
+impl<'s> GroupItem<'s> {
+    /// Recognises an item. The parser gives the nested ones as calls.
+    fn of(item: &'s ast::Expr) -> Result<Self> {
+        let lists =
+            |lists: &'s [Vec<ast::Expr>]| lists.iter().map(|list| list.iter().flat_map(flattened).collect()).collect();
+        Ok(match item {
+            ast::Expr::Rollup(parts) => Self::Rollup(lists(parts)),
+            ast::Expr::Cube(parts) => Self::Cube(lists(parts)),
+            ast::Expr::Function(call) => match &*names::builtin(&call.name) {
+                "rollup" => Self::Rollup(arguments(call)?.values.into_iter().map(flattened).collect()),
+                "cube" => Self::Cube(arguments(call)?.values.into_iter().map(flattened).collect()),
+                "grouping sets" => Self::Sets(arguments(call)?.values),
+                "distinct" => Self::Distinct,
+                "" => Self::Keys(Vec::new()),
+                _ => Self::Keys(vec![item]),
+            },
+            _ => Self::Keys(flattened(item)),
+        })
+    }
+}
+
+/// The keys in an item such as `(a, (b, c))`.
+fn flattened(item: &ast::Expr) -> Vec<&ast::Expr> {
+    match item {
+        ast::Expr::Tuple(items) => items.iter().flat_map(flattened).collect(),
+        ast::Expr::Nested(inner) => flattened(inner),
+        _ => vec![item],
+    }
+}
+
+fn check_count(sets: usize) -> Result<()> {
+    if sets > MAX_SETS { Err(too_complex(format!("It has more than {MAX_SETS} grouping sets."))) } else { Ok(()) }
+}

@@ -1,0 +1,117 @@
+//! Rows as values: `(a, b)`, `ROW(a, t.*)`, `t.*` as an argument, and the bare name of a table.
+//!
+//! The functions of JSON take such a row apart here, where the names of its columns are known. Anywhere else it becomes
+//! a record, which can only be compared and printed.
+
+use deltaflow_model::{Result, Type};
+use deltaflow_scalar::Expr;
+use itertools::Itertools;
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::Binder;
+use super::operand::BoundOperand;
+use super::scope::Presence;
+use crate::errors::unsupported;
+use crate::names;
+
+/// A row that is written out in a query.
+pub(super) struct WrittenRow {
+    pub columns: Vec<(String, Expr)>,
+    /// For the padded side of an outer join, a value that is null if it has no row.
+    marker: Option<Expr>,
+}
+
+impl WrittenRow {
+    pub(super) fn into_record(self) -> Result<Expr> {
+        Ok(unless_missing(self.marker, Expr::record(self.columns.into_iter().map(|(_, value)| value).collect())?))
+    }
+
+    /// The row as an object of type `ty`, which is `json` or `jsonb`.
+    pub(super) fn into_json(self, ty: Type) -> Result<Expr> {
+        if self.columns.iter().any(|(_, value)| value.ty().element().unwrap_or(value.ty()) == Type::Record) {
+            return Err(
+                unsupported("converting a row within a row to JSON").with_hint("Apply to_jsonb to the inner row.")
+            );
+        }
+        Ok(unless_missing(self.marker, Expr::json_row(self.columns, ty)?))
+    }
+}
+
+impl Binder<'_> {
+    /// Binds `syntax` if it is a row, and otherwise binds nothing.
+    pub(super) fn written_row(&mut self, syntax: &ast::Expr) -> Result<Option<WrittenRow>> {
+        let fields = match syntax {
+            ast::Expr::Nested(inner) => return self.deeper(|binder| binder.written_row(inner)),
+            ast::Expr::QualifiedWildcard(name, _) => return self.whole_row(&names::parts(name)).map(Some),
+            ast::Expr::Identifier(name)
+                if let path = [names::folded(name)]
+                    && self.names_only_a_range(&path[0]) =>
+            {
+                return self.whole_row(&path).map(Some);
+            }
+            ast::Expr::Tuple(fields) => fields.iter().collect(),
+            ast::Expr::Function(call) if names::builtin(&call.name) == "row" => match with_rows_as_values(call) {
+                Some(call) => return self.written_row(&ast::Expr::Function(call)),
+                None => super::call::arguments(call)?.values,
+            },
+            _ => return Ok(None),
+        };
+        let mut values = Vec::new();
+        for field in fields {
+            match field {
+                ast::Expr::QualifiedWildcard(name, _) => {
+                    values.extend(self.range(&names::parts(name))?.columns.iter().map(|column| column.expr.clone()))
+                }
+                _ => values.push(self.expr(field)?),
+            }
+        }
+        let columns = values.into_iter().zip(1..).map(|(value, position)| (format!("f{position}"), value));
+        Ok(Some(WrittenRow { columns: columns.collect(), marker: None }))
+    }
+
+    /// Binds an argument of a function that makes JSON of type `ty`. A row becomes an object.
+    pub(super) fn json_argument(&mut self, syntax: &ast::Expr, ty: Type) -> Result<BoundOperand> {
+        match self.written_row(syntax)? {
+            Some(row) => row.into_json(ty).map(BoundOperand::Typed),
+            None => self.operand(syntax),
+        }
+    }
+
+    fn whole_row(&mut self, path: &[String]) -> Result<WrittenRow> {
+        let range = self.range(path)?;
+        let columns = range.columns.iter().map(|column| (column.name.clone(), column.expr.clone())).collect();
+        match range.presence.clone() {
+            Presence::Always => Ok(WrittenRow { columns, marker: None }),
+            Presence::Marked(marker) => Ok(WrittenRow { columns, marker: Some(marker) }),
+            // The outermost `SELECT` is now bound again, with markers.
+            Presence::Unmarked => {
+                self.marks_rows = true;
+                Err(unsupported("the whole row of an outer join's padded side in this statement"))
+            }
+        }
+    }
+}
+
+/// A copy of a call that has `t.*` among its arguments, in which that is an expression like any other.
+pub(super) fn with_rows_as_values(call: &ast::Function) -> Option<ast::Function> {
+    let is_row =
+        |argument: &FunctionArg| matches!(argument, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)));
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let as_value = |argument: &FunctionArg| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name)) => {
+            let row = ast::Expr::QualifiedWildcard(name.clone(), ast::helpers::attached_token::AttachedToken::empty());
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(row))
+        }
+        other => other.clone(),
+    };
+    list.args.iter().any(is_row).then(|| {
+        let list = ast::FunctionArgumentList { args: list.args.iter().map(as_value).collect_vec(), ..list.clone() };
+        ast::Function { args: FunctionArguments::List(list), ..call.clone() }
+    })
+}
+
+fn unless_missing(marker: Option<Expr>, value: Expr) -> Expr {
+    let Some(marker) = marker else { return value };
+    let null = Box::new(Expr::null(value.ty()));
+    Expr::Case(vec![(!marker.test_null(), value)], null)
+}

@@ -1,0 +1,32 @@
+# More SQL from the same operators
+
+**Problem.** Nine of TPC-DS's 99 queries were refused for `ROLLUP`, and so were many of PostgreSQL's regression queries, mostly for
+grouping sets, rows as values, `EXCLUDE`, templates and the spellings of dates.
+
+**Choice.** Each feature is rewritten by the binder into operators that were already there. The planner and the dataflow did not change, so
+what the oracle and the fault campaigns have shown of them still holds.
+
+| feature | becomes | what it costs |
+| --- | --- | --- |
+| grouping sets | one aggregation for each set, and a union | A row is aggregated once for each set. |
+| `EXCLUDE` in a frame | up to three ordinary frames, whose results are combined | There are several window calls for each that was written. |
+| `corr`, `covar_*`, `regr_*` | a count and exact sums | Each takes up to five sums. |
+| `rank(...) WITHIN GROUP` | a filtered count | The value must be a constant. |
+| a row as a value | a text that sorts as the row does | It cannot be stored in a table, or taken apart. |
+
+A `ROLLUP` could instead compute each set from the one below it, which would touch each row once. That works only for aggregates that
+can be merged, so it is a rewrite for the planner, and it has not been written.
+
+**Results.** Each query of PostgreSQL 15's regression files was made a materialized view, and compared with PostgreSQL's answer.
+
+| files | equal before | equal after |
+| --- | --- | --- |
+| 14 of queries | 726 of 1,041 | 924 of 1,025 |
+| those, and 19 of types and functions | 2,220 of 3,928 | 3,206 of 3,911 |
+
+Fewer are judged now, because some queries that used to be refused have an answer that SQL leaves open. Most of the rest are refused: for NaN and
+infinity, arrays of several dimensions, JSON paths, back-references in regular expressions, and types that we lack.
+[The manual](../docs/reference/sql.md#differences-from-postgresql) has the differences.
+
+All 99 queries of TPC-DS stood as materialized views at once, at scale 0.1 with primary keys. Each equalled PostgreSQL's answer, and did
+again after deletes and updates in six tables. Of those answers 18 were empty the first time, and 21 the second.
