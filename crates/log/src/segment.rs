@@ -19,7 +19,7 @@ use crate::log::unreadable;
 use crate::share::{Accepted, Share};
 use crate::{BlobName, ConnectorRecord};
 
-const FORMAT: Format = Format::new("segment", 9);
+const FORMAT: Format = Format::new("segment", 10);
 pub(crate) const FOLDER: &str = "segments";
 pub(crate) const ROWS_EXTENSION: &str = "rows";
 

@@ -17,7 +17,7 @@ use crate::Write;
 use crate::entry::Admission;
 
 /// The assignment of rows to leaf shards is part of this format.
-const FORMAT: Format = Format::new("share", 1);
+const FORMAT: Format = Format::new("share", 2);
 
 /// One shard's rows, packed in as few runs as their order allows, so that a thousand batches of ten cost no more than
 /// one of ten thousand.

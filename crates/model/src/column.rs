@@ -61,10 +61,7 @@ impl Column {
 
     /// How the column's values are stored.
     pub fn layout(&self) -> Layout {
-        match self.values() {
-            Values::Words(_) => Layout::Word,
-            Values::Strings(_) => Layout::Bytes,
-        }
+        self.0.layout()
     }
 
     /// The number of values, including nulls.
@@ -194,6 +191,14 @@ impl ColumnBuilder {
             Layout::Bytes => Values::Strings(Strings::with_capacity(capacity)),
         };
         Self { values, nulls: Vec::new() }
+    }
+
+    /// How the column's values are stored.
+    pub fn layout(&self) -> Layout {
+        match self.values {
+            Values::Words(_) => Layout::Word,
+            Values::Strings(_) => Layout::Bytes,
+        }
     }
 
     /// The number of values appended so far.

@@ -66,6 +66,12 @@ impl Strings {
         }
     }
 
+    /// Prefetches the view of the string at `index`.
+    #[inline]
+    pub(crate) fn prefetch(&self, index: usize) {
+        crate::prefetch(&self.views[index][0]);
+    }
+
     /// Borrows each string in turn.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         (0..self.len()).map(|index| self.get(index))

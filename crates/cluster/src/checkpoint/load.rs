@@ -123,8 +123,7 @@ impl Assembly {
         self.ledger.note_files(&manifest);
         let mut workers = Vec::new();
         for stored_traces in manifest.workers {
-            let mut runs = |runs: Vec<Stored>| runs.iter().map(|run| self.run(run)).collect::<io::Result<_>>();
-            let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, runs(stored)?)));
+            let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, self.runs(&stored)?)));
             let traces = traces.collect::<io::Result<_>>()?;
             workers.push(WorkerState { traces, rescaling: None, backfills: manifest.backfills.clone() });
         }
@@ -149,16 +148,27 @@ impl Assembly {
         Ok(chunk)
     }
 
+    fn runs(&mut self, stored: &[Stored]) -> io::Result<Vec<Arc<Run>>> {
+        let mut runs = Vec::with_capacity(stored.len());
+        for run in stored {
+            runs.push(self.run(run)?);
+            Run::make_room_for_loading(&mut runs);
+        }
+        Ok(runs)
+    }
+
     fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
         let mut run = Run::new(&self.memory);
         for &extent in stored {
             let CheckpointPiece::Pages(directory) = self.piece()? else { return Err(cut_short()) };
-            if let Entry::Vacant(unopened) = self.pages.entry(extent) {
-                let lease = self.folder.leases.renew(extent).ok_or_else(cut_short)?;
-                let pages = unopened.insert(directory.open(&lease));
-                self.ledger.note_pages(pages, extent, lease);
+            match self.pages.entry(extent) {
+                Entry::Occupied(opened) => directory.open_again(opened.get(), &mut run),
+                Entry::Vacant(unopened) => {
+                    let lease = self.folder.leases.renew(extent).ok_or_else(cut_short)?;
+                    let pages = unopened.insert(directory.open(&lease, &mut run).to_vec());
+                    self.ledger.note_pages(pages, extent, lease);
+                }
             }
-            self.pages[&extent].iter().for_each(|page| run.push_page(Arc::clone(page)));
         }
         Ok(Arc::new(run))
     }

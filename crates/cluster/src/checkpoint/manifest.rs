@@ -17,7 +17,7 @@ use super::{CheckpointId, Incarnation, PartId};
 use crate::exchange::ChunkMessages;
 use crate::feed::{Outline, Update};
 
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 7);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 8);
 pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 14);
 
 /// Describes one process's part of a checkpoint, and says where in the data files each piece of it lies.

@@ -17,8 +17,9 @@
 //!   [+d]                          [+e +f]  [+g +h]  [-g +i +j]        after the merge
 //! ```
 //!
-//! Invariant: a row is moved only past runs that do not have its key, so each key's changes stay in their order. Every
-//! reader is past all of these runs, so none can tell. See `journal/runs-by-age.md`.
+//! Invariant: in a unique format a row is moved only past runs that do not have its key, so each key's changes stay in
+//! their order. In any other format the order does not matter, since the runs are added up. Every reader is past all of
+//! these runs, so none can tell. See `journal/runs-by-age.md`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,18 +29,21 @@ use itertools::Itertools;
 
 use super::cursor::MergeCursor;
 use super::format::RunFormat;
+use super::listing::{Listing, directory_of};
 use super::merge::Merge;
+use super::merge_thread::BackgroundJob;
 use super::run::Run;
+use super::search::RunSearch;
 use super::waste::is_worth_merging;
 use super::{Size, merge_thread};
 
 /// A run retires once it is this fraction of its arrangement, and is then between one and four times that. So there are
-/// about 50 aged runs. Fewer would need more memory at the ends of the list, and more would slow every search for a new
-/// key.
+/// about 50 aged runs. Fewer would need more memory at the ends of the list, and more would each take a bit in
+/// the [directory](super::directory) and a share of every scan.
 const RETIRING_FRACTION: usize = 96;
 /// A run does not retire before it is this fraction of the memory budget, since a smaller run costs little to keep in
 /// memory.
-const RETIRING_BUDGET_FRACTION: usize = 1024;
+const RETIRING_BUDGET_FRACTION: usize = 4096;
 /// How many of a run's rows are looked for in the older runs, to see where its retractions belong.
 const SAMPLES: usize = 256;
 /// A merge of the oldest runs may produce a run of up to this multiple of the size at which runs retire.
@@ -59,10 +63,14 @@ pub(super) struct AgedRuns {
     /// The runs, oldest first.
     runs: Vec<Arc<Run>>,
     size: Size,
+    /// The size of the runs' directory when they were last maintained.
+    directory_bytes: usize,
     /// How many of the newest runs have yet to have their rows pushed down.
     unexamined: usize,
     /// The job in progress. Runs are only appended meanwhile, so the positions that it refers to stay valid.
     job: Option<(AgedJob, Arc<Merge>)>,
+    /// The listing in progress. It goes on beside the job, and changes no run's position.
+    listing: Option<Arc<Listing>>,
     /// Why a merge failed. The runs are then left as they were, which is still exact, and are merged no more.
     failure: Option<String>,
 }
@@ -77,7 +85,7 @@ enum AgedJob {
 
 /// Where the keys are that a newly retired run changes, going by a sample of its rows.
 struct Overlap {
-    /// For each sampled row that changes a key of the older runs, the newest run that has the key. In rising order.
+    /// For each sampled row that changes a key of the older runs, the run with which it belongs. In rising order.
     holders: Vec<usize>,
     /// How many rows each sampled one stands for.
     step: usize,
@@ -104,8 +112,9 @@ impl AgedRuns {
         &self.runs
     }
 
+    /// The size of the runs and of their directory.
     pub(super) fn size(&self) -> Size {
-        self.size
+        self.size + Size { bytes: self.directory_bytes, ..Size::default() }
     }
 
     pub(super) fn failure(&self) -> Option<&String> {
@@ -115,6 +124,7 @@ impl AgedRuns {
     /// Whether a job's output is waiting to be put in place.
     pub(super) fn has_finished_a_job(&self) -> bool {
         self.job.as_ref().is_some_and(|(_, merge)| merge.is_over())
+            || self.listing.as_ref().is_some_and(|listing| listing.is_over())
     }
 
     /// Appends a run that is newer than all that are here.
@@ -130,6 +140,7 @@ impl AgedRuns {
         if let Some((job, merge)) = self.job.take_if(|(_, merge)| merge.is_over()) {
             self.finish(job, &merge);
         }
+        self.maintain_directory();
         if self.job.is_some() || self.failure.is_some() {
             return;
         }
@@ -140,16 +151,33 @@ impl AgedRuns {
         };
         let merge = Arc::new(match &job {
             AgedJob::Merge(inputs) => Merge::new(format, &self.runs[inputs.clone()], since),
-            &AgedJob::Split { at, to } => Merge::splitting(format, &self.runs[at], &self.runs[to..at]),
+            &AgedJob::Split { at, to } => {
+                let passed = &self.runs[to..first_passable(format, at).max(to)];
+                Merge::splitting(format, &self.runs[at], &self.runs[..to], passed)
+            }
         });
         merge_thread::hand_over(&merge);
         self.job = Some((job, merge));
     }
 
-    /// Does the rest of the present job, and says whether there is one.
+    /// Does the rest of the present job and listing, and says whether there is either.
     #[cfg(test)]
     pub(super) fn complete_job(&self) -> bool {
         self.job.as_ref().inspect(|(_, merge)| merge.complete()).is_some()
+            | self.listing.as_ref().inspect(|listing| listing.complete()).is_some()
+    }
+
+    /// Takes the result of the last listing, if it is over, and begins the next if one is due. Runs that have yet to be
+    /// examined are left out, since most of them are about to be rewritten.
+    fn maintain_directory(&mut self) {
+        if let Some(listing) = self.listing.take_if(|listing| listing.is_over()) {
+            listing.finish(&mut self.runs);
+        }
+        if self.listing.is_none() {
+            self.listing = Listing::if_due(&self.runs[..self.runs.len() - self.unexamined]).map(Arc::new);
+            self.listing.iter().for_each(merge_thread::hand_over);
+        }
+        self.directory_bytes = directory_of(&self.runs).map_or(0, |directory| directory.bytes());
     }
 
     /// Puts a job's output in place.
@@ -217,14 +245,22 @@ impl AgedRuns {
     }
 }
 
+/// The first of so many `older` runs that a new run's retraction may pass even if they have its key.
+///
+/// The rows of one key expire over some time, so several runs in a row have retractions for it. If each had to wait for
+/// those before it, one run that was not split would keep all later ones from being split.
+fn first_passable(format: &RunFormat, older: usize) -> usize {
+    if format.is_unique { older } else { older - older / 4 }
+}
+
 /// The part of some runs that would be gone if they were merged with all that came before.
 fn waste(size: Size) -> f64 {
     size.undone_rows() as f64 / size.rows as f64
 }
 
 impl Overlap {
-    /// Finds where the keys are that some of `run`'s retractions and replacements change. Of `older`, only filters are
-    /// read.
+    /// Finds where the keys are that some of `run`'s retractions and replacements change. No page of `older` is
+    /// read from disk.
     fn sample(format: &Arc<RunFormat>, older: &[Arc<Run>], run: &Arc<Run>) -> Self {
         let step = run.len().div_ceil(SAMPLES);
         let mut ranks = Vec::new();
@@ -235,13 +271,21 @@ impl Overlap {
             let (rank, row) = cursor.take_from_one_run(1);
             ranks.extend(rank.into_iter().filter(|_| row.diffs()[0] <= 0));
         }
-        let mut holders = vec![None; ranks.len()];
+        // For each rank, find the newest run that has it, and the newest that has it and cannot be passed.
+        let mut newest = vec![None; ranks.len()];
+        let mut newest_fixed = vec![None; ranks.len()];
+        let mut search = RunSearch::new(&ranks);
         for (index, other) in older.iter().enumerate() {
-            other.for_each_held(&ranks, |key| holders[key] = Some(index));
+            search.in_run(other, |key, _, _| newest[key] = Some(index));
+            if index + 1 == first_passable(format, older.len()) {
+                newest_fixed.clone_from(&newest);
+            }
         }
+        let is_old = |&holder: &usize| holder < older.len() / 2;
+        let holders = newest_fixed.into_iter().zip(newest).filter_map(|(fixed, any)| fixed.filter(is_old).or(any));
         let undone_by_each = if format.is_unique { 1 } else { 2 };
         let rows = older.iter().chain([run]).map(|run| run.len()).collect();
-        Self { holders: holders.into_iter().flatten().sorted().collect(), step, undone_by_each, rows }
+        Self { holders: holders.sorted().collect(), step, undone_by_each, rows }
     }
 
     /// The first of the runs just before the new one, if that changes so many of their keys that they are best merged.

@@ -19,7 +19,7 @@ use timely::progress::frontier::AntichainRef;
 use super::Size;
 use super::format::RunFormat;
 use super::merge::Merge;
-use super::merge_thread;
+use super::merge_thread::{self, BackgroundJob};
 use super::run::Run;
 use super::trace::Moment;
 use super::waste::is_worth_merging;
@@ -111,6 +111,13 @@ impl RunList {
         !self.merging.is_empty()
     }
 
+    /// Does the rest of the merges in progress, and says whether there are any.
+    #[cfg(test)]
+    pub(super) fn complete_merges(&self) -> bool {
+        self.merging.iter().for_each(|(_, merge)| merge.complete());
+        self.is_merging()
+    }
+
     /// The newest merge, if so many runs are waiting for it that the merger cannot be keeping up.
     pub(super) fn overdue_merge(&self) -> Option<Arc<Merge>> {
         self.merging.last().filter(|_| self.runs.len() > MAX_RUNS).map(|(_, merge)| Arc::clone(merge))
@@ -147,7 +154,7 @@ impl RunList {
         {
             let merge = Arc::new(Merge::new(format, runs, *since));
             self.merging.push((0..runs.len(), Arc::clone(&merge)));
-            if merge.weight < MIN_BACKGROUND_WEIGHT { self.finish(0) } else { merge_thread::hand_over(&merge) }
+            if merge.weight() < MIN_BACKGROUND_WEIGHT { self.finish(0) } else { merge_thread::hand_over(&merge) }
         }
     }
 

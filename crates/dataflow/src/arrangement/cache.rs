@@ -6,9 +6,7 @@
 //!
 //! Invariant: whoever holds a [`ArrangementReader`](super::ArrangementReader) finds every change in the trace.
 
-use std::hint::black_box;
-
-use deltaflow_model::{Chunk, Diff, RowOrder};
+use deltaflow_model::{Chunk, Diff, RowOrder, prefetch};
 
 use super::format::{RunFormat, Sorted};
 use super::rank::ranks;
@@ -118,11 +116,12 @@ impl Cache {
     fn slots_of(&mut self, format: &RunFormat, asked: &Chunk) -> Vec<u32> {
         let hashes = asked.hashes(format.key.iter().copied());
         self.make_room(self.rows.len() + asked.len());
-        // A probe takes two dependent loads, which overlap with those of other probes only in a loop without branches.
+        // A probe takes two dependent loads, each of which is prefetched in a loop of its own.
+        let mask = self.table.len() - 1;
+        let first_slots = hashes.iter().map(|&hash| &self.table[first_slot(hash, mask)]);
+        first_slots.clone().for_each(prefetch);
         if let Some(last) = self.entries.len().checked_sub(1) {
-            let mask = self.table.len() - 1;
-            let entry = |&hash: &u64| &self.entries[last.min(self.table[first_slot(hash, mask)] as usize)];
-            black_box(hashes.iter().map(entry).fold(0, |sum, entry| sum ^ entry.hash));
+            first_slots.for_each(|&slot| prefetch(&self.entries[last.min(slot as usize)].hash));
         }
 
         // Hash collisions are rare, so match by hash alone and then verify the result one column at a time. A key that

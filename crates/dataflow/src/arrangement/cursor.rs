@@ -138,7 +138,7 @@ impl MergeCursor {
     fn read_ahead(&self) {
         for cursor in &self.cursors {
             let end = cursor.end.min(cursor.passed + PIECES_AHEAD * (cursor.passed - cursor.start));
-            cursor.run.extents(cursor.start..end).for_each(|(page, _)| page.prefetch());
+            cursor.run.extents(cursor.start..end).for_each(|(page, _)| page.start_reading());
         }
     }
 

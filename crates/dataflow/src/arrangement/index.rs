@@ -1,8 +1,8 @@
 //! Finds the rows of a rank within a page, using one to five bytes per key.
 //!
 //! The page's span of ranks is divided into equal *slots*, most of them empty, and a bitmap says which are occupied.
-//! Slots are grouped into *blocks* of one word each. The index is exact. It leaves memory with the page's rows, and a
-//! search comes here only once the page's [filter](super::filter) has passed the rank.
+//! Slots are grouped into *blocks* of one word each. The index is exact, and the bitmap alone rules out most absent
+//! ranks.
 //!
 //! The *ordinal* of a rank is its position among the page's distinct ranks. For example, four rows with the ranks 100,
 //! 100, 103 and 160 get slots that are two ranks wide, all in block 0:
@@ -21,7 +21,7 @@
 
 use std::ops::Range;
 
-use deltaflow_model::PackedWords;
+use deltaflow_model::{PackedWords, prefetch};
 use serde::{Deserialize, Serialize};
 
 use super::rank::KeyRank;
@@ -49,15 +49,7 @@ pub(super) struct Index {
     repeats: PackedWords,
 }
 
-/// The distinct ranks of a page's rows.
-pub(super) struct DistinctRanks {
-    /// The ranks, in ascending order.
-    pub(super) ranks: Vec<KeyRank>,
-    /// The first row of each rank, and then the number of rows.
-    starts: Vec<i64>,
-}
-
-impl DistinctRanks {
+impl Index {
     /// Takes the ascending rank of each row. There must be at least one row, and fewer than 2^16.
     pub(super) fn new(ranks: &[KeyRank]) -> Self {
         debug_assert!((1..1 << 16).contains(&ranks.len()), "a block can count the rows");
@@ -73,13 +65,7 @@ impl DistinctRanks {
         }
         starts[distinct] = ranks.len() as i64;
         starts.truncate(distinct + 1);
-        Self { ranks: starts[..distinct].iter().map(|&row| ranks[row as usize]).collect(), starts }
-    }
-}
-
-impl Index {
-    pub(super) fn new(DistinctRanks { ranks, mut starts }: DistinctRanks) -> Self {
-        let distinct = ranks.len();
+        let ranks = Vec::from_iter(starts[..distinct].iter().map(|&row| ranks[row as usize]));
         let has_repeats = starts[distinct] as usize > distinct;
 
         // Choose the width of a slot from the average gap between ranks.
@@ -112,18 +98,38 @@ impl Index {
         }
     }
 
-    /// Loads into the CPU cache the block of `rank`, on which the loads of [`warm`](Self::warm) depend.
-    #[inline]
-    pub(super) fn warm_block(&self, rank: KeyRank) -> i64 {
-        self.blocks[self.address(rank).block] as i64
+    /// The number of distinct ranks.
+    pub(super) fn distinct(&self) -> usize {
+        ranks_before(self.blocks[self.blocks.len() - 1])
     }
 
-    /// Loads into the CPU cache what [`find`](Self::find) will need. It has no branches, so in a loop the misses
-    /// overlap.
+    /// The distinct ranks, in ascending order.
+    pub(super) fn distinct_ranks(&self) -> Vec<KeyRank> {
+        let mut ranks = Vec::with_capacity(self.distinct());
+        self.unpack_distinct(0..self.distinct(), &mut ranks);
+        ranks
+    }
+
+    /// Whether the slot of `rank` is occupied. The rank must lie between the page's first and last.
     #[inline]
-    pub(super) fn warm(&self, rank: KeyRank) -> i64 {
+    pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
+        let address = self.address(rank);
+        self.blocks[address.block] & address.bit != 0
+    }
+
+    /// Prefetches the block of `rank`, and the next one.
+    #[inline(always)]
+    pub(super) fn prefetch_block(&self, rank: KeyRank) {
+        let block = self.address(rank).block;
+        prefetch(&self.blocks[block..block + 2]);
+    }
+
+    /// Reads the block of `rank`, and prefetches what else [`find`](Self::find) will need.
+    #[inline(always)]
+    pub(super) fn prefetch_entry(&self, rank: KeyRank) {
         let ordinal = self.first_candidate(&self.address(rank));
-        self.offsets.get(ordinal) ^ self.repeats.get(ordinal)
+        self.offsets.prefetch(ordinal..ordinal + 2);
+        self.repeats.prefetch(ordinal..ordinal + 2);
     }
 
     /// Returns the rows of `rank`, which must not exceed the page's last rank. If there are none, the empty range says
@@ -162,7 +168,7 @@ impl Index {
             return self.unpack_distinct(rows, into);
         }
         // Find the ordinals that the rows span, which are `first - 1..end`, and unpack each of those ranks once.
-        let distinct = ranks_before(self.blocks[self.blocks.len() - 1]);
+        let distinct = self.distinct();
         let [first, end] = [rows.start, rows.end - 1].map(|row| bisect(0..distinct, |at| self.start_of(at) <= row));
         let mut ranks = Vec::with_capacity(end - first + 1);
         self.unpack_distinct(first - 1..end, &mut ranks);

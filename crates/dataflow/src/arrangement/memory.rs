@@ -81,7 +81,7 @@ impl MemoryBudget {
         self.budget_bytes
     }
 
-    /// This can pass the budget, if the filters alone do or the disk is full.
+    /// This can pass the budget, if the indexes and directories alone do or the disk is full.
     pub fn used_bytes(&self) -> usize {
         self.used_bytes.load(Relaxed)
     }
@@ -242,6 +242,7 @@ impl MemoryBudget {
 }
 
 /// Memory that can't be left to the disk, counted until this is dropped. Room is made for it when the next page comes.
+#[derive(Debug)]
 pub(super) struct Charge {
     memory: Arc<MemoryBudget>,
     bytes: usize,
@@ -250,6 +251,10 @@ pub(super) struct Charge {
 impl Charge {
     pub(super) fn new(memory: &Arc<MemoryBudget>) -> Self {
         Self { memory: Arc::clone(memory), bytes: 0 }
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
     }
 
     pub(super) fn set(&mut self, bytes: usize) {

@@ -12,14 +12,16 @@ use deltaflow_model::containment::{contain, escalate};
 use super::cursor::MergeCursor;
 use super::format::{RunFormat, Sorted};
 use super::memory::MemoryBudget;
+use super::merge_thread::BackgroundJob;
 use super::page::PAGE_ROWS;
 use super::run::Run;
+use super::search::RunSearch;
 use super::waste::forgotten_rows;
 
 pub(super) struct Merge {
     /// The [weight](deltaflow_model::weight) of the input runs.
-    pub(super) weight: usize,
-    pub(super) memory: Arc<MemoryBudget>,
+    weight: usize,
+    memory: Arc<MemoryBudget>,
     format: Arc<RunFormat>,
     since: CommitTime,
     progress: Mutex<MergeProgress>,
@@ -36,6 +38,8 @@ struct MergeProgress {
 
 /// Takes out of one run the retractions and replacements that can be moved to before some older runs.
 struct Split {
+    /// A row stays unless one of these has its key.
+    targets: Vec<Arc<Run>>,
     /// A row stays if any of these has its key.
     passed: Vec<Arc<Run>>,
     moved: Run,
@@ -57,10 +61,17 @@ impl Merge {
         }
     }
 
-    /// Rewrites `run` without those of its retractions and replacements whose keys none of the `passed` runs has.
-    pub(super) fn splitting(format: &Arc<RunFormat>, run: &Arc<Run>, passed: &[Arc<Run>]) -> Self {
+    /// Rewrites `run` without those of its retractions and replacements whose keys are in some of the `targets` and in
+    /// none of the `passed` runs.
+    pub(super) fn splitting(
+        format: &Arc<RunFormat>,
+        run: &Arc<Run>,
+        targets: &[Arc<Run>],
+        passed: &[Arc<Run>],
+    ) -> Self {
         let merge = Self::new(format, std::slice::from_ref(run), CommitTime::default());
-        merge.progress().split = Some(Split { passed: passed.to_vec(), moved: Run::new(run.memory()) });
+        let moved = Run::new(run.memory());
+        merge.progress().split = Some(Split { targets: targets.to_vec(), passed: passed.to_vec(), moved });
         merge
     }
 
@@ -69,29 +80,21 @@ impl Merge {
         self.progress().split.take().map(|split| split.moved).filter(|moved| moved.len() > 0).map(Arc::new)
     }
 
-    /// Merges one piece, if any is left. Any reader of an arrangement may call this, in the middle of a change to the
-    /// spine, so a failure is stored for [`finish`](Self::finish) instead of unwinding.
-    pub(super) fn advance(&self) {
-        let progress = &mut *self.progress();
-        if self.failure.get().is_none()
-            && let Err(reason) = contain(|| self.merge_piece(progress))
-        {
-            self.failure.get_or_init(|| reason);
-            self.is_done.store(true, Ordering::Relaxed);
-        }
-    }
-
     fn merge_piece(&self, MergeProgress { unmerged, merged, split }: &mut MergeProgress) {
         if unmerged.is_done() {
             self.is_done.store(true, Ordering::Relaxed);
-        } else if let Some(Split { passed, moved }) = split {
+        } else if let Some(Split { targets, passed, moved }) = split {
             let (ranks, rows) = unmerged.take_from_one_run(8 * PAGE_ROWS);
             let piece = Sorted { ranks, rows };
-            let mut moves = Vec::from_iter(piece.rows.diffs().iter().map(|&diff| diff <= 0));
-            let candidates = Vec::from_iter(piece.rows.positions().filter(|&row| moves[row as usize]));
+            let candidates = piece.rows.positions().filter(|&row| piece.rows.diffs()[row as usize] <= 0);
+            let candidates = Vec::from_iter(candidates);
             let ranks = Vec::from_iter(candidates.iter().map(|&row| piece.ranks[row as usize]));
-            for run in passed {
-                run.for_each_held(&ranks, |candidate| moves[candidates[candidate] as usize] = false);
+            let mut search = RunSearch::new(&ranks);
+            let mut moves = vec![false; piece.rows.len()];
+            for (runs, does_move) in [(targets, true), (passed, false)] {
+                for run in runs {
+                    search.in_run(run, |candidate, _, _| moves[candidates[candidate] as usize] = does_move);
+                }
             }
             let (moving, staying): (Vec<u32>, Vec<u32>) = piece.rows.positions().partition(|&row| moves[row as usize]);
             moved.push_rows(&self.format, &piece.gather(&moving));
@@ -108,17 +111,6 @@ impl Merge {
         }
     }
 
-    pub(super) fn complete(&self) {
-        while !self.is_over() {
-            self.advance();
-        }
-    }
-
-    /// Whether [`finish`](Self::finish) has nothing to wait for.
-    pub(super) fn is_over(&self) -> bool {
-        self.is_done.load(Ordering::Relaxed) || self.progress.is_poisoned()
-    }
-
     /// Completes the merge and returns the merged run, or `None` if all its rows cancelled.
     pub(super) fn finish(&self) -> Result<Option<Arc<Run>>, String> {
         self.complete();
@@ -133,5 +125,31 @@ impl Merge {
     /// too.
     fn progress(&self) -> MutexGuard<'_, MergeProgress> {
         self.progress.lock().unwrap_or_else(|_| escalate("spilled state could not be read for a merge"))
+    }
+}
+
+impl BackgroundJob for Merge {
+    fn weight(&self) -> usize {
+        self.weight
+    }
+
+    fn memory(&self) -> &MemoryBudget {
+        &self.memory
+    }
+
+    /// Merges one piece, if any is left. Any reader of an arrangement may call this, in the middle of a change to the
+    /// spine, so a failure is stored for [`finish`](Merge::finish) instead of unwinding.
+    fn advance(&self) {
+        let progress = &mut *self.progress();
+        if self.failure.get().is_none()
+            && let Err(reason) = contain(|| self.merge_piece(progress))
+        {
+            self.failure.get_or_init(|| reason);
+            self.is_done.store(true, Ordering::Relaxed);
+        }
+    }
+
+    fn is_over(&self) -> bool {
+        self.is_done.load(Ordering::Relaxed) || self.progress.is_poisoned()
     }
 }

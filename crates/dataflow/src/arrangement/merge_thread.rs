@@ -1,4 +1,4 @@
-//! Each worker's merge thread, which does its large merges in the background.
+//! Each worker's merge thread, which does its large merges in the background. Listing runs counts as a merge here.
 //!
 //! A tick takes as long as its slowest worker, and workers need to merge at different moments. Merges, and the disk
 //! reads that they need, are therefore kept off the workers. See `journal/merging-aside.md`.
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use rustix::time::{ClockId, clock_gettime};
 
-use super::merge::Merge;
+use super::memory::MemoryBudget;
 
 /// When cores are short, this gives a worker three times the CPU share of its merge thread, which matches their work.
 const NICENESS: i32 = 5;
@@ -31,6 +31,28 @@ thread_local! {
     static MERGE_THREAD: Arc<MergeThread> = Arc::default();
 }
 
+/// Work on runs that any thread may carry on, a piece at a time.
+pub(super) trait BackgroundJob: Send + Sync {
+    /// The [weight](deltaflow_model::weight) of the rows that a merge of the same cost would read.
+    fn weight(&self) -> usize;
+
+    /// The budget to which the job's output is charged.
+    fn memory(&self) -> &MemoryBudget;
+
+    /// Does one piece, if any is left.
+    fn advance(&self);
+
+    /// Whether no piece is left.
+    fn is_over(&self) -> bool;
+
+    /// Does all the pieces that are left.
+    fn complete(&self) {
+        while !self.is_over() {
+            self.advance();
+        }
+    }
+}
+
 #[derive(Default)]
 struct MergeThread {
     /// The queued merges, or `None` while no thread is running.
@@ -40,11 +62,11 @@ struct MergeThread {
 }
 
 /// A merge, and the time at which it was queued.
-type QueuedMerge = (Weak<Merge>, Instant);
+type QueuedMerge = (Weak<dyn BackgroundJob>, Instant);
 
 /// Queues `merge` for the calling worker's merge thread. Dropping the merge cancels it. If no thread can be started,
 /// the merge is done at once on the calling thread.
-pub(super) fn hand_over(merge: &Arc<Merge>) {
+pub(super) fn hand_over(merge: &Arc<impl BackgroundJob + 'static>) {
     let merge_thread = MERGE_THREAD.with(Arc::clone);
     let mut merges = merge_thread.merges.lock();
     if merges.is_none() {
@@ -53,7 +75,7 @@ pub(super) fn hand_over(merge: &Arc<Merge>) {
         *merges = thread.spawn(move || merge_thread.run()).ok().map(|_| Vec::new());
     }
     match &mut *merges {
-        Some(merges) => merges.push((Arc::downgrade(merge), Instant::now())),
+        Some(merges) => merges.push((Arc::downgrade(merge) as _, Instant::now())),
         None => merge.complete(),
     }
     merge_thread.has_work.notify_one();
@@ -75,10 +97,10 @@ impl MergeThread {
         while let Some(merge) = self.next(paused_until) {
             let began = Instant::now();
             while !merge.is_over() && began.elapsed() < WORK_SLICE {
-                merge.memory.make_room();
+                merge.memory().make_room();
                 merge.advance();
             }
-            if merge.weight >= HUGE_WEIGHT {
+            if merge.weight() >= HUGE_WEIGHT {
                 paused_until = Instant::now() + PAUSE_PER_SLICE * began.elapsed().min(10 * WORK_SLICE);
             }
             let busy = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
@@ -90,7 +112,7 @@ impl MergeThread {
     ///
     /// The smallest merge goes first. That keeps the number of runs low, and means that only one large merge at a time
     /// holds both its input and its output. A huge merge waits until `paused_until`.
-    fn next(&self, paused_until: Instant) -> Option<Arc<Merge>> {
+    fn next(&self, paused_until: Instant) -> Option<Arc<dyn BackgroundJob>> {
         let mut merges = self.merges.lock();
         let mut has_idled = false;
         loop {
@@ -98,8 +120,8 @@ impl MergeThread {
             waiting.retain(|(merge, _)| merge.upgrade().is_some_and(|merge| !merge.is_over()));
             let is_ready =
                 Instant::now() >= paused_until || waiting.iter().any(|(_, since)| since.elapsed() > MAX_THROTTLED_WAIT);
-            match waiting.iter().filter_map(|(merge, _)| merge.upgrade()).min_by_key(|merge| merge.weight) {
-                Some(smallest) if smallest.weight < HUGE_WEIGHT || is_ready => return Some(smallest),
+            match waiting.iter().filter_map(|(merge, _)| merge.upgrade()).min_by_key(|merge| merge.weight()) {
+                Some(smallest) if smallest.weight() < HUGE_WEIGHT || is_ready => return Some(smallest),
                 Some(_) => _ = self.has_work.wait_until(&mut merges, paused_until),
                 None if has_idled => *merges = None,
                 None => has_idled = self.has_work.wait_for(&mut merges, IDLE_TIMEOUT).timed_out(),

@@ -1,22 +1,22 @@
 //! A page: a few thousand sorted rows, or fewer if they are wide.
 //!
 //! The page's *body*, which is its packed rows and their index, is in memory, on disk, or both. What always stays in
-//! memory is enough to rule the page out of a search: a filter of its keys, its last row, and some counts.
+//! memory is its span of ranks, its last row, and some counts. A run keeps its pages' indexes in memory too, until it is
+//! listed in a [directory](super::directory).
 
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock, Weak};
 
 use deltaflow_model::containment::escalate;
-use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Packed, Value};
+use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Packed, Value, prefetch_at};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::disk::{SpillDisk, Spilled};
-use super::filter::RankFilter;
-use super::index::{DistinctRanks, Index};
+use super::index::Index;
 use super::mark::RowMark;
 use super::memory::MemoryBudget;
 use super::rank::KeyRank;
@@ -35,7 +35,7 @@ const LARGE_PAGE_BYTES: usize = 16 << 20;
 /// unchanged, so several runs can share it. Its serialized form leaves out the body.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Page {
-    pub(super) filter: RankFilter,
+    pub(super) first_rank: KeyRank,
     /// The sort key of the last row, so that a search can skip the page without reading its rows. Of a wide row it has
     /// only the rank.
     pub(super) last: RowMark,
@@ -51,9 +51,12 @@ pub struct Page {
     /// The body, while it is in memory. The lock is held during a read from disk, so that only one thread reads.
     #[serde(skip)]
     body: Mutex<Option<Arc<PageBody>>>,
-    /// Whether `body` is set, for those who must not wait for its lock.
+    /// The index, for as long as a run or the page's first body keeps it in memory.
     #[serde(skip)]
-    is_in_memory: AtomicBool,
+    index: OnceLock<Weak<Index>>,
+    /// The address of `body`, or zero if it is not set. It is for those who must not wait for the lock.
+    #[serde(skip)]
+    body_address: AtomicUsize,
     /// Where the body is on disk, if it has been written.
     #[serde(skip)]
     place: Mutex<Option<Arc<Spilled>>>,
@@ -68,7 +71,9 @@ pub struct Page {
 /// The part of a page that can leave memory. It is not evicted while anyone but the page holds it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct PageBody {
-    pub(super) index: Index,
+    /// This is encoded first, so that it can be decoded without the rows.
+    pub(super) index: Arc<Index>,
+    #[serde(deserialize_with = "Packed::deserialize_own")]
     pub(super) rows: Packed,
 }
 
@@ -76,19 +81,19 @@ impl Page {
     /// Packs a `range` of the sorted `rows`. The range has between one and [`PAGE_ROWS`] rows.
     pub(super) fn new(ranks: &[KeyRank], rows: &Chunk, range: Range<usize>, last: RowMark) -> Self {
         let diffs = rows.diffs()[range.clone()].iter();
-        let distinct = DistinctRanks::new(&ranks[range.clone()]);
-        let filter = RankFilter::new(&distinct.ranks);
-        let body = PageBody { index: Index::new(distinct), rows: Packed::of_rows(rows, range.clone()) };
+        let index = Arc::new(Index::new(&ranks[range.clone()]));
+        let body = Arc::new(PageBody { index, rows: Packed::of_rows(rows, range.clone()) });
         Self {
-            filter,
+            first_rank: ranks[range.start],
             last,
             len: range.len(),
             retractions: diffs.clone().filter(|&&diff| diff < 0).count(),
             replacements: diffs.filter(|&&diff| diff == 0).count(),
             weight: body.rows.weight(),
-            body_bytes: size_of::<PageBody>() + body.index.heap_bytes() + body.rows.heap_bytes(),
-            body: Mutex::new(Some(Arc::new(body))),
-            is_in_memory: true.into(),
+            body_bytes: size_of::<PageBody>() + size_of::<Index>() + body.index.heap_bytes() + body.rows.heap_bytes(),
+            index: Arc::downgrade(&body.index).into(),
+            body_address: Arc::as_ptr(&body).addr().into(),
+            body: Mutex::new(Some(body)),
             place: Mutex::default(),
             memory: OnceLock::new(),
             used_at: AtomicU64::new(0),
@@ -116,32 +121,49 @@ impl Page {
         self.body_if_in_memory().unwrap_or_else(|| self.read_from_disk())
     }
 
-    /// The body, unless it would have to be read from disk. The page does not count as used, so that a search
-    /// that finds nothing in it does not keep it in memory.
+    /// The index, which is read from disk if need be.
+    pub(super) fn index(self: &Arc<Self>) -> Arc<Index> {
+        self.index.get().and_then(Weak::upgrade).unwrap_or_else(|| Arc::clone(&self.body().index))
+    }
+
+    /// Gives a page that was deserialized the `index` that was saved beside it.
+    pub(super) fn restore_index(&self, index: &Arc<Index>) {
+        self.index.get_or_init(|| Arc::downgrade(index));
+    }
+
+    /// The body, unless it would have to be read from disk. The page does not count as used, so that a search that
+    /// finds nothing in it does not keep it in memory.
     #[inline]
     pub(super) fn body_if_in_memory(&self) -> Option<Arc<PageBody>> {
         if self.is_in_memory() { self.body.lock().clone() } else { None }
     }
 
-    /// Loads into the CPU cache what [`body_if_in_memory`](Self::body_if_in_memory) reads first, provided that the
-    /// caller uses the result.
+    /// Prefetches the body into the CPU cache, with the reference counts that precede it, if it is in memory.
     #[inline]
-    pub(super) fn warm(&self) -> bool {
-        self.is_in_memory() ^ self.body.is_locked()
+    pub(super) fn prefetch_body(&self) {
+        const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+        if let Some(address) = self.body_address.load(Relaxed).checked_sub(COUNTS_BYTES) {
+            prefetch_at(address, COUNTS_BYTES + size_of::<PageBody>());
+        }
     }
 
     /// Starts reading the body from disk if it is not in memory, so that many reads can overlap.
     #[inline]
-    pub(super) fn prefetch(&self) {
+    pub(super) fn start_reading(&self) {
         if !self.is_in_memory() {
             self.on_disk().prefetch();
         }
     }
 
-    /// The body in its on-disk encoding. This does not bring it back into memory.
-    pub(super) fn encoded_body(&self) -> io::Result<Vec<u8>> {
+    /// The index, and the body in its on-disk encoding. This does not bring the body back into memory.
+    pub(super) fn index_and_encoded_body(&self) -> io::Result<(Arc<Index>, Vec<u8>)> {
         let body = self.body.lock().clone();
-        body.map_or_else(|| self.memory().read_spilled(&self.on_disk()), |body| Ok(self.encode(&body)))
+        if let Some(body) = body {
+            return Ok((Arc::clone(&body.index), self.encode(&body)));
+        }
+        let encoded = self.memory().read_spilled(&self.on_disk())?;
+        let (index, _) = postcard::take_from_bytes(&encoded).expect("a body that passes its checksum can be decoded");
+        Ok((index, encoded))
     }
 
     /// Records that the body is on disk at `place`, and releases any earlier copy on disk.
@@ -159,13 +181,13 @@ impl Page {
         }
         let mut body = self.body.try_lock()?;
         body.take_if(|body| Arc::strong_count(body) == 1)?;
-        self.is_in_memory.store(false, Relaxed);
+        self.body_address.store(0, Relaxed);
         Some(self.body_bytes)
     }
 
     #[inline]
     pub(super) fn is_in_memory(&self) -> bool {
-        self.is_in_memory.load(Relaxed)
+        self.body_address.load(Relaxed) != 0
     }
 
     pub(super) fn used_at(&self) -> u64 {
@@ -176,7 +198,7 @@ impl Page {
     pub(super) fn pinned_bytes(&self) -> usize {
         let text_bytes = |value: &Value| if let Value::Bytes(text) = value { text.len() } else { 0 };
         let last_bytes = size_of_val(&*self.last.values) + self.last.values.iter().map(text_bytes).sum::<usize>();
-        size_of::<Self>() + self.filter.heap_bytes() + last_bytes
+        size_of::<Self>() + last_bytes
     }
 
     /// The size in bytes of the page's packed rows and their index, whether they are in memory or on disk.
@@ -225,7 +247,7 @@ impl Page {
         let encoded = self.memory().read_spilled(&self.on_disk()).unwrap_or_else(|error| escalate(error.to_string()));
         let body = Arc::new(postcard::from_bytes(&encoded).expect("a body that passes its checksum can be decoded"));
         *held = Some(Arc::clone(&body));
-        self.is_in_memory.store(true, Relaxed);
+        self.body_address.store(Arc::as_ptr(&body).addr(), Relaxed);
         drop(held);
         self.memory().note_cold(-(self.body_bytes as isize));
         self.memory().admit(self, 0, self.body_bytes);

@@ -2,52 +2,123 @@
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
-use std::hint::black_box;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use deltaflow_model::Chunk;
+use deltaflow_model::{Chunk, prefetch};
 
 use super::Size;
-use super::filter::{FingerprintWindow, RankFilter};
+use super::directory::Membership;
 use super::format::{RunFormat, Sorted};
-use super::index::{bisect, gallop};
+use super::index::{Index, bisect, gallop};
 use super::mark::RowMark;
-use super::memory::MemoryBudget;
+use super::memory::{Charge, MemoryBudget};
 use super::page::{PAGE_ROWS, Page, PageBody};
 use super::rank::KeyRank;
 
-/// How many filter probes are prepared before any is finished. It is more than a core keeps in flight.
-const PROBES_AT_ONCE: usize = 64;
+/// How many lookups are prefetched together. What they need must fit in the CPU's second-level cache.
+pub(super) const LOOKUPS_AT_ONCE: usize = 512;
 
 /// One sorted part of an arrangement. Once built it never changes, so other threads may read it, and checkpoints save
 /// it only once.
 #[derive(Debug)]
 pub struct Run {
     pages: Vec<Arc<Page>>,
-    /// For each page, its filter and the position after its last row. They are copied here so that a search stays in
-    /// cache.
-    outlines: Vec<(RankFilter, usize)>,
+    /// These are copied from the pages so that a search stays in cache.
+    outlines: Vec<Outline>,
+    finder: RankFinder,
+    /// The sum over the pages of their distinct ranks.
+    keys: usize,
     size: Size,
     /// The [weight](deltaflow_model::weight) of all the rows.
     weight: usize,
     memory: Arc<MemoryBudget>,
 }
 
+/// The least and the greatest rank of a page, and the position after its last row.
+#[derive(Clone, Copy, Debug)]
+struct Outline {
+    first: KeyRank,
+    last: KeyRank,
+    end: usize,
+}
+
+/// What tells, without reading the disk, whether a run has a rank.
+#[derive(Debug)]
+enum RankFinder {
+    /// The index of each page, which the run keeps in memory.
+    Indexes(Vec<Arc<Index>>, Charge),
+    /// The directory in which the run is listed.
+    Directory(Arc<Membership>),
+}
+
 impl Run {
     /// Creates an empty run whose pages will be charged to `memory`.
     pub fn new(memory: &Arc<MemoryBudget>) -> Self {
-        Self { pages: Vec::new(), outlines: Vec::new(), size: Size::default(), weight: 0, memory: Arc::clone(memory) }
+        Self {
+            pages: Vec::new(),
+            outlines: Vec::new(),
+            finder: RankFinder::Indexes(Vec::new(), Charge::new(memory)),
+            keys: 0,
+            size: Size::default(),
+            weight: 0,
+            memory: Arc::clone(memory),
+        }
     }
 
-    /// Appends a page whose rows sort after all the rows of the run.
+    /// Appends a page whose rows sort after all the rows of the run. Its index is read from disk if no run has it in
+    /// memory.
     pub fn push_page(&mut self, page: Arc<Page>) {
+        let index = page.index();
+        self.push_indexed(page, index);
+    }
+
+    /// Does what [`push_page`](Self::push_page) does, given the page's index.
+    pub(super) fn push_indexed(&mut self, page: Arc<Page>, index: Arc<Index>) {
         page.settle(&self.memory);
         let Page { len: rows, retractions, replacements, .. } = *page;
         self.size += Size { rows, retractions, replacements, bytes: page.pinned_bytes() + page.body_bytes() };
         self.weight += page.weight();
-        self.outlines.push((page.filter.clone(), self.size.rows));
+        self.keys += index.distinct();
+        self.outlines.push(Outline { first: page.first_rank, last: page.last.rank, end: self.size.rows });
         self.pages.push(page);
+
+        let RankFinder::Indexes(indexes, charge) = &mut self.finder else { panic!("a listed run is complete") };
+        charge.set(charge.bytes() + index.heap_bytes());
+        indexes.push(index);
+    }
+
+    /// The same rows as a `member` of a directory that has all their ranks, so that their indexes may leave memory.
+    pub(super) fn listed_as(&self, member: &Arc<Membership>) -> Self {
+        Self {
+            pages: self.pages.clone(),
+            outlines: self.outlines.clone(),
+            finder: RankFinder::Directory(Arc::clone(member)),
+            memory: Arc::clone(&self.memory),
+            ..*self
+        }
+    }
+
+    /// The run's membership of a directory, if it is listed.
+    #[inline]
+    pub(super) fn membership(&self) -> Option<&Arc<Membership>> {
+        if let RankFinder::Directory(member) = &self.finder { Some(member) } else { None }
+    }
+
+    /// The index of a page, unless the run is listed.
+    #[inline]
+    pub(super) fn pinned_index(&self, page: usize) -> Option<&Arc<Index>> {
+        if let RankFinder::Indexes(indexes, _) = &self.finder { Some(&indexes[page]) } else { None }
+    }
+
+    /// The memory of the indexes that the run keeps, which is none once it is listed.
+    pub(super) fn index_bytes(&self) -> usize {
+        if let RankFinder::Indexes(_, charge) = &self.finder { charge.bytes() } else { 0 }
+    }
+
+    /// The number of distinct ranks. A rank that spans several pages counts once for each.
+    pub(super) fn keys(&self) -> usize {
+        self.keys
     }
 
     /// The run's pages, in sort order.
@@ -144,116 +215,146 @@ impl Run {
         }
     }
 
-    /// Looks up the ascending `ranks`, without reading the disk. For each one that is present, calls `found` with its
-    /// index in `ranks`, its page, and its rows in that page. A rank that spans several pages is reported once per
-    /// page. The rows are `None` if the page is on disk, in which case only its filter has said that it has the rank.
-    ///
-    /// Nearly all of the cost is cache misses, so each kind of load has a loop of its own, in which they overlap.
+    /// For a run that is not listed, returns each of the ascending `ranks` that passes the quick test of an index, as
+    /// its position in `ranks` and the first page that could hold it. `likely` has room for every rank.
+    pub(super) fn likely_pages<'a>(&self, ranks: &[KeyRank], likely: &'a mut [(u32, u32)]) -> &'a mut [(u32, u32)] {
+        // Divide the ranks among the pages.
+        let mut spans = Vec::with_capacity(ranks.len().min(self.pages.len()));
+        let mut page = 0;
+        let mut end = 0;
+        while let Some(&next) = ranks.get(end) {
+            // Skip the pages that end before the next rank, and then the ranks that come before that page.
+            page = gallop(page..self.outlines.len(), |page| self.outlines[page].last < next);
+            let Some(&Outline { first, last, .. }) = self.outlines.get(page) else { break };
+            let start = gallop(end..ranks.len(), |at| ranks[at] < first);
+            end = start + ranks[start..].iter().take_while(|&&rank| rank <= last).count();
+            if start < end {
+                let index = &**self.pinned_index(page).expect("the run is not listed");
+                prefetch(index);
+                spans.push((page as u32, index, start..end));
+            }
+            page += 1;
+        }
+
+        // The loop is short, and no branch depends on the test, so its cache misses overlap without prefetching.
+        let mut len = 0;
+        for (page, index, positions) in spans {
+            for (at, &rank) in positions.clone().zip(&ranks[positions]) {
+                likely[len] = (at as u32, page);
+                len += usize::from(index.may_hold(rank));
+            }
+        }
+        &mut likely[..len]
+    }
+
+    /// Pairs some ascending `positions` in `ranks` with the first page that could hold each, and leaves out those that
+    /// no page could. `likely` has room for every rank.
+    pub(super) fn pages_of<'a>(
+        &self,
+        ranks: &[KeyRank],
+        positions: impl Iterator<Item = u32>,
+        likely: &'a mut [(u32, u32)],
+    ) -> &'a [(u32, u32)] {
+        let mut page = 0;
+        let mut len = 0;
+        for at in positions {
+            let rank = ranks[at as usize];
+            page = gallop(page..self.outlines.len(), |page| self.outlines[page].last < rank);
+            likely[len] = (at, page as u32);
+            len += usize::from(self.outlines.get(page).is_some_and(|outline| outline.first <= rank));
+        }
+        &likely[..len]
+    }
+
+    /// Finds the rows of the `likely` pairs of a position in `ranks` and a page, and reports them as
+    /// [`RunSearch::in_run`](super::search::RunSearch::in_run) describes.
     #[inline]
     pub(super) fn locate<'a>(
         &'a self,
         ranks: &[KeyRank],
-        scratch: &mut [(u32, u32)],
+        likely: &[(u32, u32)],
         mut found: impl FnMut(usize, &'a Arc<Page>, Option<Range<usize>>),
     ) {
-        let likely = self.filter_ranks(ranks, scratch);
-        if likely.is_empty() {
-            return;
-        }
-        // Taking a page's lock stops later loads from starting, so the pages are brought into the cache beforehand.
-        black_box(likely.iter().fold(false, |sum, &(_, page)| sum ^ self.pages[page as usize].warm()));
-        let mut by_page = Vec::with_capacity(likely.len().min(self.pages.len()));
-        for likely in likely.chunk_by(|this, that| this.1 == that.1) {
-            let page = likely[0].1 as usize;
-            by_page.push((page, self.pages[page].body_if_in_memory(), likely.iter().map(|&(index, _)| index as usize)));
-        }
-        let in_memory = by_page.iter().filter_map(|(_, body, indices)| Some((&body.as_ref()?.index, indices.clone())));
-        let probes = in_memory.flat_map(|(index, indices)| indices.map(move |at| (index, ranks[at])));
-        black_box(probes.clone().fold(0, |sum, (index, rank)| sum ^ index.warm_block(rank)));
-        black_box(probes.fold(0, |sum, (index, rank)| sum ^ index.warm(rank)));
+        likely.chunks(LOOKUPS_AT_ONCE).for_each(|likely| self.locate_some(ranks, likely, &mut found));
+    }
 
-        let mut report = |index: usize, page: &'a Arc<Page>, body: Option<&PageBody>| match body {
-            Some(body) => {
-                let rows = body.index.find(ranks[index]);
+    /// Nearly all of the cost is cache misses, so each link from a page to its index's entry is prefetched in a loop of
+    /// its own.
+    #[inline]
+    fn locate_some<'a>(
+        &'a self,
+        ranks: &[KeyRank],
+        likely: &[(u32, u32)],
+        found: &mut impl FnMut(usize, &'a Arc<Page>, Option<Range<usize>>),
+    ) {
+        let by_page = likely.chunk_by(|this, that| this.1 == that.1);
+        let pages = by_page.clone().map(|likely| &self.pages[likely[0].1 as usize]);
+        let mut bodies = Vec::new();
+        if self.membership().is_some() {
+            pages.clone().for_each(|page| prefetch(&**page));
+            pages.clone().for_each(|page| page.prefetch_body());
+            bodies.extend(pages.map(|page| page.body_if_in_memory().inspect(|body| prefetch(&*body.index))));
+        }
+        let by_page = by_page.enumerate().map(|(at, likely)| {
+            (self.index_in_memory(likely[0].1 as usize, bodies.get(at).and_then(Option::as_ref)), likely)
+        });
+        let by_page = Vec::from_iter(by_page);
+        let in_memory = by_page.iter().filter_map(|&(index, likely)| Some((index?, likely)));
+        if self.membership().is_some() {
+            for (index, likely) in in_memory.clone() {
+                likely.iter().for_each(|&(at, _)| index.prefetch_block(ranks[at as usize]));
+            }
+        }
+        for (index, likely) in in_memory {
+            likely.iter().for_each(|&(at, _)| index.prefetch_entry(ranks[at as usize]));
+        }
+
+        let mut report = |at: usize, page: usize, index: Option<&Index>| match index {
+            Some(index) => {
+                let rows = index.find(ranks[at]);
                 if !rows.is_empty() {
-                    found(index, page, Some(rows));
+                    found(at, &self.pages[page], Some(rows));
                 }
             }
             // The inner pages of a key with very many rows are not read just to count them.
-            None if page.filter.may_hold(ranks[index]) => {
-                found(index, page, (page.filter.first == page.filter.last).then_some(0..page.len));
+            None => {
+                let Outline { first, last, .. } = self.outlines[page];
+                found(at, &self.pages[page], (first == last).then(|| 0..self.pages[page].len));
             }
-            None => {}
         };
-        for (first_page, body, indices) in by_page {
-            let last_rank = self.outlines[first_page].0.last;
-            for index in indices {
-                report(index, &self.pages[first_page], body.as_deref());
-                if ranks[index] == last_rank {
-                    for page in self.pages[first_page + 1..].iter().take_while(|page| page.filter.first == last_rank) {
-                        report(index, page, page.body_if_in_memory().as_deref());
+        for (index, likely) in by_page {
+            let first_page = likely[0].1 as usize;
+            let last_rank = self.outlines[first_page].last;
+            for at in likely.iter().map(|&(at, _)| at as usize) {
+                report(at, first_page, index);
+                if ranks[at] == last_rank {
+                    let later_pages = first_page + 1..self.pages.len();
+                    for page in later_pages.take_while(|&page| self.outlines[page].first == last_rank) {
+                        report(at, page, self.index_in_memory(page, self.pages[page].body_if_in_memory().as_ref()));
                     }
                 }
             }
         }
     }
 
-    /// Calls `held` with the index of each of the ascending `ranks` that is here, and of a very few that are not. This
-    /// reads only filters.
-    pub(super) fn for_each_held(&self, ranks: &[KeyRank], mut held: impl FnMut(usize)) {
-        for &(index, page) in self.filter_ranks(ranks, &mut vec![(0, 0); ranks.len()]) {
-            if self.outlines[page as usize].0.may_hold(ranks[index as usize]) {
-                held(index as usize);
-            }
-        }
-    }
-
-    /// Whether the run may hold `rank`. This reads only a filter.
+    /// Whether the run may hold `rank`. This does not read the disk.
     pub(super) fn may_hold(&self, rank: KeyRank) -> bool {
-        let page = self.outlines.partition_point(|(filter, _)| filter.last < rank);
-        self.outlines.get(page).is_some_and(|(filter, _)| filter.first <= rank && filter.may_hold(rank))
+        let page = self.outlines.partition_point(|outline| outline.last < rank);
+        self.outlines.get(page).is_some_and(|outline| outline.first <= rank)
+            && match &self.finder {
+                RankFinder::Indexes(indexes, _) => !indexes[page].find(rank).is_empty(),
+                RankFinder::Directory(member) => {
+                    let mut is_listed = false;
+                    member.directory.probe(&[rank], |_, tag| is_listed |= tag == member.tag());
+                    is_listed
+                }
+            }
     }
 
-    /// Returns, for each of the ascending `ranks` that passes the quick test of a page's filter, its index and the
-    /// first page that could hold it. The page's index, or else its whole filter, must confirm each of them. `likely`
-    /// is scratch space with room for every rank.
-    fn filter_ranks<'a>(&self, ranks: &[KeyRank], likely: &'a mut [(u32, u32)]) -> &'a [(u32, u32)] {
-        let mut page = 0;
-        let mut index = 0;
-        let mut len = 0;
-        let mut has_fingerprints = false;
-        while let Some(&next) = ranks.get(index) {
-            // Skip the pages that end before the next rank, and then the ranks that come before that page.
-            page = gallop(page..self.outlines.len(), |page| self.outlines[page].0.last < next);
-            let Some((filter, _)) = self.outlines.get(page) else { break };
-            index = gallop(index..ranks.len(), |index| ranks[index] < filter.first);
-            has_fingerprints |= !filter.is_bitmap();
-            for &rank in ranks[index..].iter().take_while(|&&rank| rank <= filter.last) {
-                likely[len] = (index as u32, page as u32);
-                len += usize::from(!filter.is_bitmap() || filter.may_hold(rank));
-                index += 1;
-            }
-            page += 1;
-        }
-        if !has_fingerprints {
-            return &likely[..len];
-        }
-
-        // Fingerprints take two dependent loads. Each has a short loop, in which it overlaps with those of other
-        // probes.
-        let mut windows = [FingerprintWindow::MATCHING; PROBES_AT_ONCE];
-        let mut kept = 0;
-        for start in (0..len).step_by(PROBES_AT_ONCE) {
-            let probes = start..len.min(start + PROBES_AT_ONCE);
-            for (window, &(index, page)) in windows.iter_mut().zip(&likely[probes.clone()]) {
-                *window = self.outlines[page as usize].0.window(ranks[index as usize]);
-            }
-            for (window, at) in windows.iter().zip(probes) {
-                likely[kept] = likely[at];
-                kept += usize::from(window.matches());
-            }
-        }
-        &likely[..kept]
+    /// The index of a page, from the run or else from the page's `body`, if that is in memory.
+    #[inline]
+    fn index_in_memory<'a>(&'a self, page: usize, body: Option<&'a Arc<PageBody>>) -> Option<&'a Index> {
+        self.pinned_index(page).or(body.map(|body| &body.index)).map(|index| &**index)
     }
 
     /// Returns the first of `positions` at which `before` rejects the comparison of the row with `mark`. So
@@ -271,7 +372,7 @@ impl Run {
         }
         // Find the page from the last row of each, which is in memory unless it is wide.
         let is_passed = |page: usize| {
-            let ranks = self.outlines[page].0.last.cmp(&mark.rank);
+            let ranks = self.outlines[page].last.cmp(&mark.rank);
             if mark.values.is_empty() {
                 return before(ranks);
             }
@@ -280,7 +381,7 @@ impl Run {
         let may_hold = |page: usize| self.start_of(page) < positions.end;
         let index = gallop(self.page_of(positions.start)..self.pages.len(), |page| may_hold(page) && is_passed(page));
         let Some(page) = self.pages.get(index).filter(|_| may_hold(index)) else { return positions.end };
-        let row = if mark.rank < page.filter.first {
+        let row = if mark.rank < page.first_rank {
             0
         } else {
             // The index narrows the search to one rank. Rows are compared only if the mark has values.
@@ -298,7 +399,7 @@ impl Run {
     /// The mark of the last row of a page.
     fn last_mark(&self, format: &RunFormat, page: usize) -> Cow<'_, RowMark> {
         let last = &self.pages[page].last;
-        if last.is_whole(format) { Cow::Borrowed(last) } else { self.mark_at(format, self.outlines[page].1 - 1) }
+        if last.is_whole(format) { Cow::Borrowed(last) } else { self.mark_at(format, self.outlines[page].end - 1) }
     }
 
     /// The mark of the row at `position`.
@@ -318,24 +419,24 @@ impl Run {
         let index = self.page_of(position);
         let page = self.pages.get(index)?;
         let row = position - self.start_of(index);
-        Some(if row == 0 { page.filter.first } else { page.body().index.rank_of(row) })
+        Some(if row == 0 { page.first_rank } else { page.body().index.rank_of(row) })
     }
 
     /// The span of ranks of the page that holds `position`.
     pub(super) fn ranks_around(&self, position: usize) -> RangeInclusive<KeyRank> {
-        let (filter, _) = &self.outlines[self.page_of(position)];
-        filter.first..=filter.last
+        let Outline { first, last, .. } = self.outlines[self.page_of(position)];
+        first..=last
     }
 
     /// Whether the span of some page overlaps `ranks`.
     pub(super) fn reaches_into(&self, ranks: &RangeInclusive<KeyRank>) -> bool {
-        let page = self.outlines.partition_point(|(filter, _)| filter.last < *ranks.start());
-        self.outlines.get(page).is_some_and(|(filter, _)| filter.first <= *ranks.end())
+        let page = self.outlines.partition_point(|outline| outline.last < *ranks.start());
+        self.outlines.get(page).is_some_and(|outline| outline.first <= *ranks.end())
     }
 
     /// The position after the last row of the page that holds `position`.
     pub(super) fn page_end(&self, position: usize) -> usize {
-        self.outlines[self.page_of(position)].1
+        self.outlines[self.page_of(position)].end
     }
 
     /// Splits `positions` by page, giving each page with the range of its own rows.
@@ -344,17 +445,17 @@ impl Run {
         (self.page_of(start)..self.pages.len()).take_while(move |&page| self.start_of(page).max(start) < end).map(
             move |page| {
                 let first = self.start_of(page);
-                (&self.pages[page], start.max(first) - first..end.min(self.outlines[page].1) - first)
+                (&self.pages[page], start.max(first) - first..end.min(self.outlines[page].end) - first)
             },
         )
     }
 
     fn page_of(&self, position: usize) -> usize {
-        self.outlines.partition_point(|&(_, end)| end <= position)
+        self.outlines.partition_point(|outline| outline.end <= position)
     }
 
     fn start_of(&self, page: usize) -> usize {
-        page.checked_sub(1).map_or(0, |previous| self.outlines[previous].1)
+        page.checked_sub(1).map_or(0, |previous| self.outlines[previous].end)
     }
 }
 

@@ -1,12 +1,11 @@
 //! An arrangement as of one time, and batched lookups of keys in it.
 
 use std::cmp::Ordering;
-use std::hint::black_box;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker, diffs};
+use deltaflow_model::{Chunk, CommitTime, Diff, RowOrder, Unpacker, diffs, prefetch};
 use itertools::Itertools;
 
 use super::cursor::MergeCursor;
@@ -15,6 +14,7 @@ use super::mark::RowMark;
 use super::page::Page;
 use super::rank::KeyRank;
 use super::run::Run;
+use super::search::RunSearch;
 use crate::PIECE_WEIGHT;
 
 /// How many pages a lookup pins in memory at once.
@@ -91,7 +91,7 @@ impl Snapshot {
     /// The same as [`lookup`](Self::lookup), unless that would read updates of more than `max_weight`.
     pub(crate) fn lookup_within(&self, groups: &Groups, max_weight: usize) -> Option<Found> {
         let hits = self.locate(groups, (0..groups.len() as u32).collect(), self.format.is_unique);
-        if hits.iter().map(|hit| hit.page.weight_of(hit.rows.len())).sum::<usize>() > max_weight {
+        if weight_of(&hits) > max_weight {
             return None;
         }
         let found = self.resolve(groups, &hits, &self.every_column());
@@ -139,7 +139,7 @@ impl Snapshot {
                 }
                 let (start, end) = waiting.pop()?;
                 let hits = self.locate(&groups, (start as u32..end as u32).collect(), self.format.is_unique);
-                if hits.iter().map(|hit| hit.page.weight_of(hit.rows.len())).sum::<usize>() <= 4 * PIECE_WEIGHT {
+                if weight_of(&hits) <= 4 * PIECE_WEIGHT {
                     let mut found = self.resolve(&groups, &hits, &columns);
                     found.rows = found.rows.spread(&self.format.layouts, &columns);
                     let cancels = found.rows.diffs().iter().any(|&diff| diff < 0);
@@ -174,32 +174,29 @@ impl Snapshot {
     /// With `only_newest`, each rank is reported only from the newest run that has it.
     ///
     /// All runs are searched before any page is read from disk, so that the reads can be in flight together.
-    fn locate(&self, groups: &Groups, mut wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
-        let mut ranks: Vec<_> = wanted.iter().map(|&group| groups.ranks[group as usize]).collect();
+    fn locate(&self, groups: &Groups, wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
+        let ranks = Vec::from_iter(wanted.iter().map(|&group| groups.ranks[group as usize]));
+        let mut search = RunSearch::new(&ranks);
         let mut hits = Vec::with_capacity(wanted.len());
-        let mut scratch = vec![(0, 0); wanted.len()];
         // For each rank, the number of the newest run that has it, or zero if older runs must still be searched.
         let mut found_in = vec![0; wanted.len()];
         let mut weeded_hits = 0;
         let mut has_cold_hits = false;
         for (number, run) in self.runs.iter().enumerate().rev() {
-            run.locate(&ranks, &mut scratch, |index, page, rows| {
-                if found_in[index] <= number {
-                    found_in[index] = if only_newest { number } else { 0 };
+            search.in_run(run, |at, page, rows| {
+                if found_in[at] <= number {
+                    found_in[at] = if only_newest { number } else { 0 };
                     has_cold_hits |= rows.is_none();
+                    if !hits.last().is_some_and(|last: &Hit<'_>| Arc::ptr_eq(last.page, page)) {
+                        prefetch(&**page);
+                    }
                     let rows = rows.unwrap_or_default();
-                    hits.push(Hit { group: wanted[index], page, rows: rows.start as u32..rows.end as u32 });
+                    hits.push(Hit { group: wanted[at], page, rows: rows.start as u32..rows.end as u32 });
                 }
             });
             // Once an eighth of the ranks have been found, drop those from the search of the older runs.
-            if only_newest && number > 0 && hits.len() - weeded_hits > wanted.len() / 8 {
-                let mut kept = 0;
-                for index in 0..wanted.len() {
-                    (wanted[kept], ranks[kept]) = (wanted[index], ranks[index]);
-                    kept += usize::from(std::mem::take(&mut found_in[index]) == 0);
-                }
-                wanted.truncate(kept);
-                ranks.truncate(kept);
+            if only_newest && number > 0 && hits.len() - weeded_hits > search.len() / 8 {
+                search.narrow(|at| found_in[at] == 0);
                 weeded_hits = hits.len();
             }
         }
@@ -210,7 +207,7 @@ impl Snapshot {
         find_rows_on_disk(groups, &mut hits);
         let misses = hits.extract_if(.., |hit| hit.rows.is_empty());
         let missed = Vec::from_iter(misses.map(|hit| hit.group).sorted().dedup());
-        // Where a filter was wrong, the search of the older runs ended too soon, so it is done again in full.
+        // Where the directory was wrong, the search of the older runs ended too soon, so it is done again in full.
         if only_newest && !missed.is_empty() {
             hits.retain(|hit| missed.binary_search(&hit.group).is_err());
             // A group's first hit is from the newest run that has its rank. If another key with that rank pushes the
@@ -265,7 +262,7 @@ impl Snapshot {
         (if collided.is_empty() { found } else { found.filter(matches) }, collided)
     }
 
-    /// Unpacks `columns` of the rows at `hits`. Every row is touched before any is read, so that cache misses and disk
+    /// Unpacks `columns` of the rows at `hits`. Pages are asked for before any is read, so that cache misses and disk
     /// reads overlap.
     fn unpack(&self, hits: &[Hit<'_>], columns: &[usize]) -> Found {
         let mut rows = Vec::with_capacity(hits.len());
@@ -279,18 +276,16 @@ impl Snapshot {
                     owners.push(hit.group);
                 }
             }
-            hits[0].page.prefetch();
             pages.push((hits[0].page, start..rows.len()));
         }
+        pages.iter().for_each(|(page, _)| page.start_reading());
         let layouts = columns.iter().map(|&column| (column, self.format.layouts[column]));
         let mut unpacker = Unpacker::new(layouts, rows.len());
-        let mut held = Vec::new();
         for pages in pages.chunks(PAGES_AT_ONCE) {
-            let rows_in = |range: &Range<usize>| rows[range.clone()].iter().map(|&row| row as usize);
-            held.extend(pages.iter().map(|(page, range)| (page.body(), rows_in(range))));
-            let touched = held.iter().flat_map(|(body, rows)| rows.clone().map(|row| body.rows.touch(row)));
-            black_box(touched.fold(0, u8::wrapping_add));
-            held.drain(..).for_each(|(body, rows)| unpacker.push(&body.rows, rows));
+            pages.iter().for_each(|(page, _)| page.prefetch_body());
+            let bodies = Vec::from_iter(pages.iter().map(|(page, _)| page.body()));
+            let parts = bodies.iter().zip(pages).map(|(body, (_, range))| (&body.rows, &rows[range.clone()]));
+            unpacker.push_scattered(&Vec::from_iter(parts));
         }
         Found { rows: unpacker.finish(), groups: owners }
     }
@@ -307,14 +302,19 @@ impl Snapshot {
     }
 }
 
-/// Fills in the rows of those `hits` whose pages were on disk. The rows stay empty where a page's filter was wrong.
+/// Estimates the weight of the rows at `hits`.
+fn weight_of(hits: &[Hit<'_>]) -> usize {
+    hits.iter().map(|hit| hit.page.weight_of(hit.rows.len())).sum()
+}
+
+/// Fills in the rows of those `hits` whose pages were on disk. The rows stay empty where the directory was wrong.
 fn find_rows_on_disk(groups: &Groups, hits: &mut [Hit<'_>]) {
     let cold_pages = hits.iter().filter(|hit| hit.rows.is_empty()).map(|hit| hit.page);
     let mut to_prefetch = cold_pages.dedup_by(|this, that| Arc::ptr_eq(this, that)).collect_vec().into_iter();
-    to_prefetch.by_ref().take(READS_IN_FLIGHT).for_each(|page| page.prefetch());
+    to_prefetch.by_ref().take(READS_IN_FLIGHT).for_each(|page| page.start_reading());
     for hits in hits.chunk_by_mut(|this, that| Arc::ptr_eq(this.page, that.page)) {
         if hits.iter().any(|hit| hit.rows.is_empty()) {
-            to_prefetch.next().inspect(|page| page.prefetch());
+            to_prefetch.next().inspect(|page| page.start_reading());
             let body = hits[0].page.body();
             for hit in hits {
                 let rows = body.index.find(groups.ranks[hit.group as usize]);

@@ -138,6 +138,14 @@ fn tidy_fully(arrangement: &Arrangement) {
     }
 }
 
+/// Does all the merging and listing that is due, so that a test does not depend on the speed of the merge thread.
+fn finish_background_work(arrangement: &Arrangement) {
+    while arrangement.writer.borrow().trace.complete_jobs() {
+        arrangement.tidy();
+    }
+    arrangement.tidy();
+}
+
 fn serial_numbers(keys: std::ops::Range<i64>) -> Chunk {
     Chunk::new(vec![keys.clone().collect::<Vec<_>>().into()], keys.map(|_| 1).collect())
 }
@@ -300,21 +308,53 @@ fn expiring_rows_meet_their_retractions_while_runs_stay_in_order_of_age() {
             }
             changes.extend((tick > KEPT_TICKS).then(|| rows(tick - KEPT_TICKS, 1, -1)).into_iter().flatten());
             arrangement.apply(CommitTime(tick), &Chunk::from_rows(&layouts, changes));
-            while arrangement.writer.borrow().trace.complete_aged_job() {
-                arrangement.tidy();
-            }
-            arrangement.tidy();
+            finish_background_work(&arrangement);
         }
 
         let last = 4 * KEPT_TICKS - 1;
         let live = (last + 1 - KEPT_TICKS..=last).flat_map(|tick| rows(tick, i64::from(tick + 5 <= last), 1));
         let snapshot = arrangement.latest();
         assert_eq!(tally(snapshot.scan()), ExpectedRows::from_iter(live));
+        let format = arrangement.format();
+        let every_key = Chunk::from_rows(&layouts, (1..=last).flat_map(|tick| rows(tick, 0, 1)));
+        assert_eq!(tally([snapshot.lookup(&format.groups(format.sort(&every_key))).rows]), tally(snapshot.scan()));
+        let unlisted = snapshot.runs.iter().filter(|run| run.membership().is_none());
+        assert!(2 * unlisted.map(|run| run.len()).sum::<usize>() < snapshot.stored_updates());
+
         let live_rows = (KEPT_TICKS * ROWS_A_TICK) as usize;
         let lengths = Vec::from_iter(snapshot.runs.iter().map(|run| run.len()));
         assert!(lengths.iter().sum::<usize>() < 3 * live_rows, "{lengths:?}");
         assert!(lengths.iter().all(|&rows| rows < live_rows / 4) && lengths.len() < 150, "{lengths:?}");
     }
+}
+
+/// Each key gets a row at each of 12 ticks that are 3 apart, so its retractions are spread over several runs.
+#[test]
+fn the_rows_of_a_key_meet_their_retractions_when_they_expire_one_by_one() {
+    const KEPT_TICKS: i64 = 400;
+    const KEYS_A_TICK: i64 = 25;
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(4 << 20, folder.path().into());
+    let arrangement =
+        Arrangement::new(RunFormat::new(&[Layout::Word; 2], &[0], &[]), &memory, CommitTime(0), Vec::new());
+    let rows = |tick: i64| {
+        let keys = (0..12).map(|age| tick - 3 * age).map(|born| born * KEYS_A_TICK..(born + 1) * KEYS_A_TICK);
+        let keys = Chunk::concat(&Vec::from_iter(keys.map(scattered_numbers)));
+        keys.with_columns(vec![keys.column(0).clone(), vec![tick; keys.len()].into()])
+    };
+    let mut most_rows = 0;
+    for tick in 1..4 * KEPT_TICKS {
+        let expired = (tick > KEPT_TICKS).then(|| rows(tick - KEPT_TICKS).negate());
+        arrangement
+            .apply(CommitTime(tick as u64), &Chunk::concat(&Vec::from_iter(expired.into_iter().chain([rows(tick)]))));
+        finish_background_work(&arrangement);
+        // The first rows were merged into large runs while memory was plentiful, and take longer to go.
+        if tick > 2 * KEPT_TICKS {
+            most_rows = most_rows.max(arrangement.size().rows);
+        }
+    }
+    let live_rows = (12 * KEYS_A_TICK * KEPT_TICKS) as usize;
+    assert!(most_rows < live_rows * 5 / 4, "{most_rows} rows were stored for {live_rows}");
 }
 
 #[test]
@@ -342,7 +382,7 @@ fn a_merge_that_meets_a_lost_page_fails_the_worker_but_never_a_destructor() {
     let directory: PageDirectory = postcard::from_bytes(&postcard::to_stdvec(&directory).unwrap()).unwrap();
     let lease = Lease { file: PageFile::new(tempfile::tempfile().unwrap(), Default::default()), start: 0 };
     let mut run = Run::new(&memory);
-    directory.open(&Arc::new(lease)).into_iter().for_each(|page| run.push_page(page));
+    directory.open(&Arc::new(lease), &mut run);
 
     let arrangement = Arrangement::new(format(), &memory, CommitTime(1), vec![Arc::new(run)]);
     let reader = arrangement.reader(CommitTime(1));
@@ -351,4 +391,50 @@ fn a_merge_that_meets_a_lost_page_fails_the_worker_but_never_a_destructor() {
     drop(reader);
     let failure = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| arrangement.merge_failure())).unwrap_err();
     assert!(deltaflow_model::containment::describe(&*failure).contains("is damaged"));
+}
+
+#[test]
+fn a_snapshot_finds_its_keys_after_their_runs_have_left_the_arrangement() {
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(1 << 20, folder.path().into());
+    let arrangement = Arrangement::new(RunFormat::new(&[Layout::Word], &[0], &[]), &memory, CommitTime(0), Vec::new());
+    let apply = |tick: i64, rows: Chunk| {
+        arrangement.apply(CommitTime(tick as u64), &rows);
+        finish_background_work(&arrangement);
+    };
+    (1..=100).for_each(|tick| apply(tick, scattered_numbers(tick * 500..(tick + 1) * 500)));
+    let early = arrangement.latest();
+    assert!(early.runs.iter().any(|run| run.membership().is_some()));
+    for tick in 101..=400 {
+        let expired = scattered_numbers((tick - 100) * 500..(tick - 99) * 500).negate();
+        apply(tick, Chunk::concat(&[expired, scattered_numbers(tick * 500..(tick + 1) * 500)]));
+    }
+
+    let keys = arrangement.format().groups(arrangement.format().sort(&scattered_numbers(500..101 * 500)));
+    assert_eq!(early.lookup(&keys).rows, keys.rows);
+    assert!(arrangement.latest().lookup(&keys).rows.is_empty());
+}
+
+fn scattered_numbers(serials: std::ops::Range<i64>) -> Chunk {
+    let keys = Vec::from_iter(serials.clone().map(|serial| serial.wrapping_mul(0x5851_f42d_4c95_7f2d)));
+    Chunk::new(vec![keys.into()], serials.map(|_| 1).collect())
+}
+
+#[test]
+fn runs_that_are_loaded_into_little_memory_are_listed_as_they_come() {
+    const KEYS_IN_RUN: i64 = 10_000;
+    let format = RunFormat::new(&[Layout::Word], &[0], &[]);
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(4 << 20, folder.path().into());
+    let mut runs = Vec::new();
+    for first in (0..80).map(|run| run * KEYS_IN_RUN) {
+        let mut run = Run::new(&memory);
+        run.push_rows(&format, &format.sort(&scattered_numbers(first..first + KEYS_IN_RUN)));
+        runs.push(Arc::new(run));
+        Run::make_room_for_loading(&mut runs);
+        // The indexes of all the runs would take 6 MB.
+        assert!(runs.iter().map(|run| run.index_bytes()).sum::<usize>() < 3 << 20);
+    }
+    let keys = format.groups(format.sort(&scattered_numbers(0..80 * KEYS_IN_RUN)));
+    assert_eq!(Snapshot::new(format, runs).lookup(&keys).rows, keys.rows);
 }

@@ -123,10 +123,12 @@ impl Trace {
         }
     }
 
-    /// Does the rest of the work that is going on among the aged runs, and says whether there was any.
+    /// Does the rest of the work that is going on in the background, and says whether there was any.
     #[cfg(test)]
-    pub(super) fn complete_aged_job(&self) -> bool {
-        self.own.aged.borrow().complete_job()
+    pub(super) fn complete_jobs(&self) -> bool {
+        let mut was_merging = false;
+        self.for_each_run_list(|run_list| was_merging |= run_list.complete_merges());
+        self.own.aged.borrow().complete_job() || was_merging
     }
 
     /// The runs that have not retired, oldest first.

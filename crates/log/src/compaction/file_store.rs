@@ -11,7 +11,7 @@ use crate::log::{damaged, unreadable};
 use crate::tasks::offload;
 use crate::{BlobName, Log, TickIndex};
 
-const CHANGES_FORMAT: Format = Format::new("table changes", 2);
+const CHANGES_FORMAT: Format = Format::new("table changes", 3);
 const PARQUET: &str = "parquet";
 
 /// Access to the table files of one snapshot in progress. It is cheap to clone.

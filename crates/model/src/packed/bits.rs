@@ -16,14 +16,18 @@
 //! back as `base + stride * stored`.
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::stride::Stride;
+use crate::prefetch_at;
 
 /// The bytes that must follow the last row, since a word is read with one load of up to this many bytes.
 const PADDING: usize = 16;
+/// The processor prefetches a longer stretch by itself, once it sees it being read in order.
+const MAX_PREFETCHED_BYTES: usize = 256;
 /// The widest word that an eight-byte load covers, wherever in its first byte it begins.
 const MAX_NARROW_BITS: u8 = 57;
 
@@ -70,9 +74,15 @@ impl PackedWords {
     }
 
     /// Reads the word at `index`. If all the words are equal, any index gives that word, and an empty list gives zero.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, index: usize) -> i64 {
         self.rows.get(self.field, index)
+    }
+
+    /// Prefetches the words at `indices`, which may be out of bounds.
+    #[inline(always)]
+    pub fn prefetch(&self, indices: Range<usize>) {
+        self.rows.prefetch(indices);
     }
 
     /// Appends the words at `indices` to `into`.
@@ -147,7 +157,7 @@ impl<'a> BitPacker<'a> {
 
 impl BitRows {
     /// Reads one field of one row.
-    #[inline]
+    #[inline(always)]
     pub(super) fn get(&self, field: BitField, row: usize) -> i64 {
         if field.width > MAX_NARROW_BITS { self.read::<16>(field, row) } else { self.read::<8>(field, row) }
     }
@@ -164,11 +174,12 @@ impl BitRows {
         }
     }
 
-    /// Loads the first and last byte of `row` into the CPU cache, and returns a value that depends on both.
-    #[inline]
-    pub(super) fn touch(&self, row: usize) -> u8 {
-        let [start, end] = [row, row + 1].map(|row| row * self.row_bits as usize / 8);
-        self.buffer[start] ^ self.buffer[end]
+    /// Prefetches some consecutive `rows`, and the few bytes after them that a read also loads.
+    #[inline(always)]
+    pub(super) fn prefetch(&self, rows: Range<usize>) {
+        let start = rows.start * self.row_bits as usize / 8;
+        let bytes = rows.len() * self.row_bits as usize / 8 + 8;
+        prefetch_at(self.buffer.as_ptr().addr() + start, bytes.min(MAX_PREFETCHED_BYTES));
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -182,7 +193,7 @@ impl BitRows {
         is_in_row && len.saturating_mul(self.row_bits as usize).div_ceil(8) + PADDING <= self.buffer.len()
     }
 
-    #[inline]
+    #[inline(always)]
     fn read<const BYTES: usize>(&self, field: BitField, row: usize) -> i64 {
         read::<BYTES>(&self.buffer, self.row_bits, field, row)
     }

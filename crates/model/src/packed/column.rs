@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::bits::{BitField, BitPacker, BitRows};
 use super::dictionary;
-use super::symbols::{self, Symbols};
+use super::symbols::Symbols;
 use super::texts::Texts;
 use crate::column::Values;
-use crate::{Column, ColumnBuilder, Layout, Strings, Value};
+use crate::{Column, ColumnBuilder, Layout, Strings, Value, prefetch};
 
 /// The fields of the packed rows that hold one column, and any dictionary that they refer to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,11 +25,9 @@ enum Encoding {
     Words(BitField),
     /// Positions in a dictionary of the distinct strings, which are all short.
     Listed(BitField, Box<Strings>),
-    /// A few short strings that seldom repeat, as the two halves of their [inline views](Strings::inline).
-    Halves(Box<[BitField; 2]>),
     /// Positions in a dictionary of strings, some of which are long.
     Long(BitField, Box<Texts>),
-    /// Many short strings that seldom repeat, other than in neighbouring rows.
+    /// Short strings that seldom repeat, other than in neighbouring rows.
     Symbols(Box<Symbols>),
 }
 
@@ -53,13 +51,7 @@ impl PackedColumn {
             }
             (Values::Strings(strings), _) => match dictionary::of_short(strings, rows.clone()) {
                 Some((distinct, positions)) => Encoding::Listed(packer.add(positions), Box::new(distinct)),
-                None if rows.len() >= symbols::MIN_ROWS => {
-                    Encoding::Symbols(Symbols::new(strings, rows, packer).into())
-                }
-                None => Encoding::Halves(Box::new([64, 0].map(|shift| {
-                    let half = |row| (strings.inline(row).expect("the strings are short") >> shift) as i64;
-                    packer.add(rows.clone().map(half).collect::<Vec<_>>())
-                }))),
+                None => Encoding::Symbols(Symbols::new(strings, rows, packer).into()),
             },
         };
         let nulls = nulls.map(|nulls| packer.add(nulls.iter().map(|&null| i64::from(null)).collect::<Vec<_>>()).into());
@@ -76,8 +68,30 @@ impl PackedColumn {
             Encoding::Words(words) => Value::Word(packed.get(*words, row)),
             Encoding::Listed(positions, list) => Value::Bytes(list.get(packed.get(*positions, row) as usize).into()),
             Encoding::Long(positions, texts) => Value::Bytes(texts.get(packed.get(*positions, row) as usize).concat()),
-            Encoding::Halves(halves) => value_of(join(packed, **halves, row)),
             Encoding::Symbols(symbols) => value_of(symbols.reader(packed)(row)),
+        }
+    }
+
+    /// Prefetches the description of the column's dictionary, if it has one.
+    #[inline]
+    pub(super) fn prefetch_encoding(&self) {
+        match &self.values {
+            Encoding::Words(_) => {}
+            Encoding::Listed(_, list) => prefetch(&**list),
+            Encoding::Long(_, texts) => prefetch(&**texts),
+            Encoding::Symbols(symbols) => prefetch(&**symbols),
+        }
+    }
+
+    /// Prefetches the dictionary's entries for some `rows`.
+    #[inline]
+    pub(super) fn prefetch_values(&self, packed: &BitRows, rows: &[u32]) {
+        let rows = rows.iter().map(|&row| row as usize);
+        match &self.values {
+            Encoding::Words(_) => {}
+            Encoding::Listed(field, list) => rows.for_each(|row| list.prefetch(packed.get(*field, row) as usize)),
+            Encoding::Long(field, texts) => rows.for_each(|row| texts.prefetch(packed.get(*field, row) as usize)),
+            Encoding::Symbols(symbols) => symbols.prefetch(packed, rows),
         }
     }
 
@@ -88,10 +102,6 @@ impl PackedColumn {
             (Values::Words(words), &Encoding::Words(field)) => packed.unpack(field, rows.clone(), words),
             (Values::Strings(strings), &Encoding::Listed(positions, ref list)) => {
                 strings.extend_from(list, rows.clone().map(move |row| packed.get(positions, row) as usize));
-            }
-            (Values::Strings(strings), Encoding::Halves(halves)) => {
-                let halves = **halves;
-                strings.extend_inline(rows.clone().map(move |row| join(packed, halves, row)));
             }
             (Values::Strings(strings), Encoding::Symbols(symbols)) => {
                 strings.extend_inline(rows.clone().map(symbols.reader(packed)));
@@ -114,7 +124,6 @@ impl PackedColumn {
         let values = match &self.values {
             Encoding::Words(_) => 0,
             Encoding::Listed(_, list) => size_of::<Strings>() + list.heap_bytes(),
-            Encoding::Halves(halves) => size_of_val(&**halves),
             Encoding::Symbols(symbols) => size_of::<Symbols>() + symbols.heap_bytes(),
             Encoding::Long(_, texts) => size_of::<Texts>() + texts.heap_bytes(),
         };
@@ -137,17 +146,8 @@ impl PackedColumn {
                 Encoding::Listed(positions, list) => is_below(positions, list.len()),
                 Encoding::Long(positions, texts) => texts.is_valid() && is_below(positions, texts.len()),
                 Encoding::Symbols(symbols) => symbols.is_valid(packed, len),
-                Encoding::Halves(halves) => {
-                    halves.iter().all(is_held) && (0..len).all(|row| Strings::is_inline(join(packed, **halves, row)))
-                }
             }
     }
-}
-
-/// Reassembles a short string's inline view from its two halves.
-#[inline]
-fn join(packed: &BitRows, [high, low]: [BitField; 2], row: usize) -> u128 {
-    u128::from(packed.get(high, row) as u64) << 64 | u128::from(packed.get(low, row) as u64)
 }
 
 /// The string that an inline view holds.

@@ -19,7 +19,7 @@ use self::bits::{BitField, BitPacker, BitRows};
 pub use self::bits::{PackedWords, bounds};
 use self::column::PackedColumn;
 use crate::size::fixed_row_bytes;
-use crate::{Chunk, ColumnBuilder, Diff, Layout, Value, weight};
+use crate::{Chunk, ColumnBuilder, Diff, Layout, Value, prefetch, weight};
 
 /// The buffer is padded so that a byte never stands for more values than this. Equal values take no bits, so a few
 /// bytes of hostile input could otherwise unpack into more rows than memory holds.
@@ -84,12 +84,6 @@ impl Packed {
         self.columns[column].get(&self.rows, row)
     }
 
-    /// Loads `row` into the CPU cache, provided that the caller uses the result. In a tight loop, the misses overlap.
-    #[inline]
-    pub fn touch(&self, row: usize) -> u8 {
-        self.rows.touch(row)
-    }
-
     /// The memory that the packed rows and their dictionaries take.
     pub fn heap_bytes(&self) -> usize {
         self.rows.bytes() + self.columns.iter().map(PackedColumn::heap_bytes).sum::<usize>()
@@ -105,6 +99,13 @@ impl Packed {
     /// The [`weight`] of the rows once unpacked.
     pub fn weight(&self) -> usize {
         weight(self.len, self.unpacked_bytes())
+    }
+
+    /// Deserializes rows that this program packed itself, and whose checksum has been verified. The usual check of each
+    /// row is left out, since it costs more than reading the bytes. Malformed rows would panic when they were read.
+    pub fn deserialize_own<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (len, columns, diffs, rows) = Deserialize::deserialize(deserializer)?;
+        Ok(Self { len, columns, diffs, rows })
     }
 
     /// Whether every row can be read without going out of bounds. Deserializing checks this.
@@ -135,6 +136,25 @@ impl Unpacker {
         packed.rows.unpack(packed.diffs, rows, &mut self.diffs);
     }
 
+    /// Appends a few scattered rows from each of many packed chunks, none of which is likely to be in the CPU cache.
+    /// It does what [`push`](Self::push) does for each part in turn, but with the cache misses overlapped.
+    pub fn push_scattered(&mut self, parts: &[(&Packed, &[u32])]) {
+        for (packed, rows) in parts {
+            self.columns.iter().for_each(|(position, _)| prefetch(&packed.columns[*position]));
+            rows.iter().for_each(|&row| packed.rows.prefetch(row as usize..row as usize + 1));
+        }
+        let with_dictionaries = self.columns.iter().filter(|(_, builder)| builder.layout() == Layout::Bytes);
+        for (position, _) in with_dictionaries.clone() {
+            parts.iter().for_each(|(packed, _)| packed.columns[*position].prefetch_encoding());
+        }
+        for (position, _) in with_dictionaries {
+            parts.iter().for_each(|(packed, rows)| packed.columns[*position].prefetch_values(&packed.rows, rows));
+        }
+        for (packed, rows) in parts {
+            self.push(packed, rows.iter().map(|&row| row as usize));
+        }
+    }
+
     /// Returns all the rows that were appended.
     pub fn finish(self) -> Chunk {
         Chunk::new(self.columns.into_iter().map(|(_, builder)| builder.finish()).collect(), self.diffs)
@@ -149,8 +169,7 @@ impl Serialize for Packed {
 
 impl<'de> Deserialize<'de> for Packed {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (len, columns, diffs, rows) = Deserialize::deserialize(deserializer)?;
-        let packed = Self { len, columns, diffs, rows };
+        let packed = Self::deserialize_own(deserializer)?;
         packed.is_valid().then_some(packed).ok_or_else(|| serde::de::Error::custom("a packed chunk is malformed"))
     }
 }

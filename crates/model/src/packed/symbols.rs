@@ -1,13 +1,15 @@
-//! Encodes short strings that are drawn from a small alphabet, such as tracking numbers, in a few bits per character.
+//! Encodes short strings that seldom repeat, such as tracking numbers, in a few bits per character.
 //!
-//! Bytes that are the same in every string are stored once, in a *template*. Each other byte is stored as its position
-//! in the alphabet of those bytes. For example, `MR7A`, `MR0A` and `MRC7` give:
+//! The least byte at each position is stored once, in a *base*. Each byte is stored as its distance from that, which is
+//! its *symbol*, in as many bits as the greatest distance needs. So digits take four bits, and digits mixed with
+//! capitals take six. For example, `MR7A`, `MR0A` and `MR5C` give:
 //!
 //! ```text
-//! template   M R _ _
-//! alphabet   0 7 A C       two bits for each symbol
-//! codes      1 2,  0 2,  3 1
+//! base       M R 0 A
+//! symbols    0 0 7 0,  0 0 0 0,  0 0 5 2       three bits each
 //! ```
+//!
+//! Eight symbols are packed or unpacked at once by shifts and masks, with no table and no loop over the characters.
 //!
 //! Where neighbouring rows are equal, as the rows of one key are in an arrangement, each stretch of them has one code,
 //! and a row holds only the number of its stretch.
@@ -19,18 +21,18 @@ use serde::{Deserialize, Serialize};
 use super::bits::{BitField, BitPacker, BitRows};
 use crate::Strings;
 
-/// With fewer rows, the template and the alphabet cost about as much as they save.
-pub(super) const MIN_ROWS: usize = 64;
+/// With fewer rows, a second buffer for the stretches costs about as much as it saves.
+const MIN_ROWS_FOR_STRETCHES: usize = 64;
 
 /// A column of short strings. Each is handled as its [inline view](Strings::inline), of which the length is one byte.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Symbols {
-    /// The bytes that all views share, and zero elsewhere.
-    template: [u8; 16],
-    /// The positions of the other bytes.
-    varying: Vec<u8>,
-    alphabet: Vec<u8>,
-    /// The two words of a code. The first has as many symbols as fit in it, and the second has the rest.
+    /// The least byte at each position of the views.
+    base: u128,
+    /// The width of a symbol, which is at most eight.
+    bits: u8,
+    /// The symbols of each half of a view. Those of the second half are reversed, so that a shared prefix and a shared
+    /// suffix both become leading zeros, which take no room.
     code: [BitField; 2],
     /// If this is set, the codes are in it, and not in the rows.
     stretches: Option<Stretches>,
@@ -46,59 +48,63 @@ struct Stretches {
 }
 
 impl Symbols {
-    /// Adds to `packer` the fields for some `rows` of `strings`, which must all be short. There must be at least one.
+    /// Adds to `packer` the fields for some `rows` of `strings`, which must all be short.
     pub(super) fn new(strings: &Strings, rows: Range<usize>, packer: &mut BitPacker<'_>) -> Self {
         let mut views = Vec::from_iter(rows.map(|row| strings.inline(row).expect("the strings are short")));
-        let differences = views.iter().fold(0, |bits, view| bits | (view ^ views[0])).to_be_bytes();
-        let varying = Vec::from_iter((0..16u8).filter(|&at| differences[usize::from(at)] != 0));
-        let mut template = views[0].to_be_bytes();
-        varying.iter().for_each(|&at| template[usize::from(at)] = 0);
+        let mut least = [u8::MAX; 16];
+        for view in views.iter().map(|view| view.to_ne_bytes()) {
+            least = std::array::from_fn(|at| least[at].min(view[at]));
+        }
+        let base = u128::from_ne_bytes(least);
+        // No byte of a view is below that of the base, so a subtraction never borrows from the next byte.
+        let used_bits = views.iter().fold(0, |bits, view| bits | (view - base)).to_ne_bytes();
+        let bits = (u8::BITS - used_bits.iter().fold(0, |all, bits| all | bits).leading_zeros()) as u8;
+        let code_bits = usize::from(bits) * used_bits.iter().filter(|&&bits| bits != 0).count();
 
-        // A stretch's number takes about as many bits as two or three symbols, so stretches must spare more than that.
-        let stretches = 1 + views.windows(2).filter(|pair| pair[0] != pair[1]).count();
+        // A stretch's number takes about eleven bits, so stretches must spare more than that.
+        let stretches = views.len().min(1) + views.windows(2).filter(|pair| pair[0] != pair[1]).count();
         let mut number = None;
-        if (views.len() - stretches) * varying.len() > 3 * views.len() {
+        if views.len() >= MIN_ROWS_FOR_STRETCHES && (views.len() - stretches) * code_bits > 16 * views.len() {
             let mut numbers = vec![0; views.len()];
             (1..views.len()).for_each(|row| numbers[row] = numbers[row - 1] + i64::from(views[row] != views[row - 1]));
             number = Some(packer.add(numbers));
             views.dedup();
         }
 
-        let mut is_used = [false; 256];
-        for view in views.iter().map(|view| view.to_be_bytes()) {
-            varying.iter().for_each(|&at| is_used[usize::from(view[usize::from(at & 15)])] = true);
-        }
-        let alphabet = Vec::from_iter((0..=u8::MAX).filter(|&byte| is_used[usize::from(byte)]));
-        let mut symbol_of = [0; 256];
-        alphabet.iter().zip(0..).for_each(|(&byte, symbol)| symbol_of[usize::from(byte)] = symbol);
-
-        let bits = symbol_bits(&alphabet);
-        let words = by_word(&varying, bits).map(|positions| {
-            let word = |view: [u8; 16]| {
-                let symbols = positions.iter().map(|&at| symbol_of[usize::from(view[usize::from(at & 15)])]);
-                symbols.fold(0i64, |word, symbol| word << bits | symbol)
-            };
-            Vec::from_iter(views.iter().map(|view| word(view.to_be_bytes())))
-        });
+        let width = SymbolWidth::new(bits);
+        let first = Vec::from_iter(views.iter().map(|view| width.pack(((view - base) >> 64) as u64)));
+        let second = Vec::from_iter(views.iter().map(|view| width.pack(((view - base) as u64).swap_bytes())));
         let mut stretch_packer = BitPacker::new(views.len());
-        let code = words.map(|words| if number.is_some() { stretch_packer.add(words) } else { packer.add(words) });
+        let code = [first, second].map(|words| match number {
+            Some(_) => stretch_packer.add(words),
+            None => packer.add(words),
+        });
         let stretches =
             number.map(|number| Stretches { number, len: views.len(), codes: stretch_packer.pack(views.len()) });
-        Self { template, varying, alphabet, code, stretches }
+        Self { base, bits, code, stretches }
     }
 
     /// Returns a function from a row of `packed` to its inline view.
     #[inline]
     pub(super) fn reader(&self, packed: &BitRows) -> impl Fn(usize) -> u128 {
         let decode = self.decoder();
+        #[inline(always)]
         move |row| match &self.stretches {
             Some(Stretches { number, codes, .. }) => decode(codes, packed.get(*number, row) as usize),
             None => decode(packed, row),
         }
     }
 
+    /// Prefetches the codes of some `rows` of `packed`, unless the rows themselves hold them.
+    #[inline]
+    pub(super) fn prefetch(&self, packed: &BitRows, rows: impl Iterator<Item = usize>) {
+        if let Some(Stretches { number, codes, .. }) = &self.stretches {
+            rows.map(|row| packed.get(*number, row) as usize).for_each(|stretch| codes.prefetch(stretch..stretch + 1));
+        }
+    }
+
     pub(super) fn heap_bytes(&self) -> usize {
-        self.varying.len() + self.alphabet.len() + self.stretches.as_ref().map_or(0, |it| it.codes.bytes())
+        self.stretches.as_ref().map_or(0, |it| it.codes.bytes())
     }
 
     /// Whether each of `len` rows can be read without going out of bounds, and is a well-formed view.
@@ -109,49 +115,62 @@ impl Symbols {
                 && packed.holds(len, *number)
                 && (0..len).all(|row| (packed.get(*number, row) as usize) < count)
         };
-        let is_bounded = self.varying.len() <= 16
-            && self.alphabet.len() <= 256
+        let is_bounded = self.bits <= 8
             && self.code.iter().all(|&word| codes.holds(count, word))
             && self.stretches.as_ref().is_none_or(is_numbered);
-        if !is_bounded {
-            return false;
+        is_bounded && {
+            let decode = self.decoder();
+            (0..count).all(|row| Strings::is_inline(decode(codes, row)))
         }
-        // Strings of one length are all well-formed if the template is, and no byte past their end varies.
-        let has_one_length = self.varying.iter().all(|&at| at < self.template[15].min(15));
-        if has_one_length {
-            return Strings::is_inline(u128::from_be_bytes(self.template));
-        }
-        let decode = self.decoder();
-        (0..count).all(|row| Strings::is_inline(decode(codes, row)))
     }
 
     /// Returns a function from a row that holds a code to its inline view.
     #[inline]
     fn decoder(&self) -> impl Fn(&BitRows, usize) -> u128 {
-        let bits = symbol_bits(&self.alphabet);
-        let words = by_word(&self.varying, bits);
+        let Self { base, code, .. } = *self;
+        let width = SymbolWidth::new(self.bits);
+        #[inline(always)]
         move |codes, row| {
-            let mut view = self.template;
-            for (positions, field) in words.into_iter().zip(self.code).filter(|(positions, _)| !positions.is_empty()) {
-                let mut word = codes.get(field, row) as usize;
-                for &at in positions.iter().rev() {
-                    view[usize::from(at & 15)] = self.alphabet.get(word & ((1 << bits) - 1)).copied().unwrap_or(0);
-                    word >>= bits;
-                }
-            }
-            u128::from_be_bytes(view)
+            let first = width.unpack(codes.get(code[0], row));
+            let second = width.unpack(codes.get(code[1], row)).swap_bytes();
+            base.wrapping_add(u128::from(first) << 64 | u128::from(second))
         }
     }
 }
 
-/// How many bits a symbol of `alphabet` takes, which is between one and eight.
-fn symbol_bits(alphabet: &[u8]) -> u32 {
-    alphabet.len().next_power_of_two().ilog2().max(1)
+/// Converts between eight symbols that have a byte each and the same symbols side by side. It takes three steps, each
+/// of which joins or parts neighbouring groups of one, two or four symbols.
+#[derive(Clone, Copy)]
+struct SymbolWidth {
+    bits: u32,
+    /// For each step, the bits of the lower group of every pair.
+    masks: [u64; 3],
 }
 
-/// Divides the `varying` positions between the two words of a code.
-fn by_word(varying: &[u8], bits: u32) -> [&[u8]; 2] {
-    varying.split_at(varying.len().min((u64::BITS / bits) as usize)).into()
+impl SymbolWidth {
+    #[inline]
+    fn new(bits: u8) -> Self {
+        let ones = |symbols: u8| (1u64 << (symbols * bits)) - 1;
+        Self { bits: bits.into(), masks: [ones(1) * 0x0001_0001_0001_0001, ones(2) * 0x0000_0001_0000_0001, ones(4)] }
+    }
+
+    #[inline]
+    fn pack(self, bytes: u64) -> i64 {
+        let join = |word: u64, step: usize| {
+            let mask = self.masks[step];
+            word & mask | (word >> (8 << step) & mask) << (self.bits << step)
+        };
+        (0..3).fold(bytes, join) as i64
+    }
+
+    #[inline]
+    fn unpack(self, symbols: i64) -> u64 {
+        let part = |word: u64, step: usize| {
+            let mask = self.masks[step];
+            word & mask | (word >> (self.bits << step) & mask) << (8 << step)
+        };
+        (0..3).rev().fold(symbols as u64, part)
+    }
 }
 
 #[cfg(test)]
@@ -168,12 +187,12 @@ mod tests {
     }
 
     #[test]
-    fn a_tracking_number_takes_five_bits_a_character_and_is_stored_once_for_its_neighbours() {
+    fn a_tracking_number_takes_six_bits_a_character_and_is_stored_once_for_its_neighbours() {
         let mut random = fastrand::Rng::with_seed(1);
         let mut symbol = || b"0123456789ABCDEFGHJKMNPQRSTVWXYZ"[random.usize(..32)];
         let barcodes = Vec::from_iter((0..2000).map(|_| [&b"MR"[..], &[(); 12].map(|()| symbol())].concat()));
-        assert!(bytes_per_string(barcodes.iter().cloned()) < 7.8);
-        assert!(bytes_per_string((0..2000).map(|row| barcodes[row / 5].clone())) < 3.0);
+        assert!(bytes_per_string(barcodes.iter().cloned()) < 9.2);
+        assert!(bytes_per_string((0..2000).map(|row| barcodes[row / 5].clone())) < 3.2);
     }
 
     #[test]

@@ -50,6 +50,12 @@ impl Texts {
         Self { len: strings.len(), bytes: Bytes::copy_from_slice(&bytes), fields, places: packer.pack(strings.len()) }
     }
 
+    /// Prefetches the place of the string at `index`.
+    #[inline]
+    pub(super) fn prefetch(&self, index: usize) {
+        self.places.prefetch(index..index + 1);
+    }
+
     pub(super) fn len(&self) -> usize {
         self.len
     }

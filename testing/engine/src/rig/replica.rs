@@ -148,7 +148,7 @@ fn through_bytes(mut state: WorkerState, memory: &Arc<MemoryBudget>) -> WorkerSt
         let encoded = postcard::to_stdvec(&directory).expect("it encodes");
         let directory: PageDirectory = postcard::from_bytes(&encoded).expect("it decodes");
         let mut copy = Run::new(memory);
-        directory.open(&lease).into_iter().for_each(|page| copy.push_page(page));
+        directory.open(&lease, &mut copy);
         *run = Arc::new(copy);
     }
     state
