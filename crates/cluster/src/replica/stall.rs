@@ -53,6 +53,13 @@ impl Stall {
         Self { absorbed_by_busiest: self.absorbed_by_busiest.max(rows), ..self }
     }
 
+    /// Takes the tables to be as large as they have been at any time during the stall, which `most_rows` records. After
+    /// an outage all their rows may expire at once, and a view is still retracting those when the tables are empty.
+    pub(super) fn with_peak_table_rows(self, most_rows: &mut usize) -> Self {
+        *most_rows = self.table_rows.max(*most_rows);
+        Self { table_rows: *most_rows, ..self }
+    }
+
     /// The reason to stop the view, if there is one.
     pub(super) fn over_budget(&self) -> Option<String> {
         let Self { absorbed_by_busiest: made, table_rows, taken, .. } = *self;
@@ -86,6 +93,15 @@ mod tests {
         assert!(!is_over(4_000, 100_000_000, 10));
         assert!(!is_over(1_000_000_000, 20_000_000_000, 86_400));
         assert!(!is_over(0, 100, 86_400));
+    }
+
+    #[test]
+    fn a_view_that_retracts_rows_which_have_expired_is_not_over_budget() {
+        let stall =
+            |table_rows, made| Stall { absorbed: made, absorbed_by_busiest: made, table_rows, taken: 2 * GRACE };
+        let mut most_rows = 0;
+        stall(90_000_000, 0).with_peak_table_rows(&mut most_rows);
+        assert_eq!(stall(0, 88_000_000).with_peak_table_rows(&mut most_rows).over_budget(), None);
     }
 
     #[test]

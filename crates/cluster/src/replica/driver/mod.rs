@@ -71,6 +71,8 @@ pub(super) struct Driver {
     /// Each view's and query's complete time at the last periodic check, and the value of `running` when it last
     /// changed.
     positions: HashMap<ViewId, (Option<CommitTime>, Duration)>,
+    /// For each view that is not advancing, the most rows that its tables have held meanwhile.
+    peak_table_rows: HashMap<ViewId, usize>,
     backfill_progress: HashMap<ViewId, BackfillProgress>,
     /// The views and queries that the engine has given up on, and why, until they are dropped.
     failed: HashMap<ViewId, String>,
@@ -106,6 +108,7 @@ impl Driver {
             woke: Instant::now(),
             queries: Queries::new(host.place, writer.clone()),
             positions: HashMap::new(),
+            peak_table_rows: HashMap::new(),
             backfill_progress: HashMap::new(),
             failed: HashMap::new(),
             host,

@@ -114,8 +114,10 @@ impl Driver {
         let stalled = self.positions.iter().filter(|(_, (_, since))| *since < self.running);
         let is_pending = |view, time| self.positions.get(&view).is_some_and(|&(complete, _)| complete < Some(time));
         let outputs = self.publisher.output_rows(is_pending);
+        self.peak_table_rows.retain(|id, _| self.positions.get(id).is_some_and(|&(_, since)| since < self.running));
         let survey = |(&id, &(_, since))| {
             let stall = Stall::of(&self.footprints[&id], &rows, &absorbed, self.running - since);
+            let stall = stall.with_peak_table_rows(self.peak_table_rows.entry(id).or_default());
             (id, stall.with_output(outputs.get(&id).copied().unwrap_or(0)))
         };
         stalled.map(survey).collect()
