@@ -34,3 +34,38 @@ The gate is on the receiving side. A sender's retractions depend on which of the
 
 The engine accepts any slices in any order. Whatever needs an operator that is not full gives it all the rest at once, which is how a view that shares it, or a replica that has missed the beginning, stays right.
 That made the design easy to test: the oracle draws slices at random, and crashes and resizes replicas between them. It would also block checkpoints, so a replica postpones an ad-hoc query that needs such an operator.
+
+## What the runs showed
+
+Marrow's 600 views took 400,000 scans a second, and three more were created together: a count by device and kind, a count in ten million groups, and a join of scans and manifests that shares nothing.
+Every worker was killed when one of those was about 40% done. A machine had 8 cores and 24 GB of disk, which is why no run holds 500 million scans. Each row is one run. The age is that of the 600 views, as one subscriber saw it.
+
+| shape | million scans at the start | worst age before the kill | fresh again after | the backfill went back from | oldest checkpoint before the kill |
+| --- | --- | --- | --- | --- | --- |
+| `serve`, first build | 160 | 1.2 s | 19 s | 41% to 36% | 22 s |
+| 12 nodes, first build | 160 | 0.7 s | 20 s | 45% to 31% | 52 s |
+| two shards, with rounds among backfills | 90 | 0.7 s | 10 s | 20% to 0% in one replica, and not at all in the other | 9 s |
+| 12 nodes, with rests too | 110 | 0.4 s | 12 s | 49% to 29% | 15 s |
+
+The first two runs ended with a full disk before the join was done, and after their restarts the 600 views were at times 2 to 5 s old. They led to two changes.
+
+- **Rounds among backfills.** The join advanced by 1% in 25 s, and checkpoints waited for it. The scheduler favours the operator that was idle most recently, so the new slices of the other two starved it. Now no backfill gets two slices ahead of another.
+- **Rests.** One replica came back later than the other, never gained on it, and was 130 s behind when its disk filled. Now both rest between slices while either trails.
+
+In the last run the 600 views were never over 0.5 s old once they had recovered, and both counts added up to the table's 176,720,092 rows.
+
+A worker also adds up a slice's partial sums before it sends them to another shard, while they fall in fewer than about 200,000 groups. That was in the run on two shards, and was not measured against a build without it.
+
+## What is not solved
+
+- A replica that restarts from an older checkpoint must replay the slices that the other has had, and takes no checkpoint until it has caught up. In the last run that took one replica 110 s, and on two shards a minute. Rests end with the backfill, which does not wait for it.
+- A slice cannot divide the rows under one key, unless the index has no key and its first column is a number.
+- Checkpoints still wait for a slow view on small tables, a recursion, a new index, and a table that gains a column.
+
+## An outage with state ten times the budget
+
+`serve` was stopped with 7.6 GB of state, and started again 36 hours later with `--memory 768MiB`. It did not come back right.
+
+- The process passed the budget while it loaded its checkpoint, and peaked at 1,777 MiB. Filters always stay in memory, and those of one arrangement of 151 million rows took about 420 MiB.
+- The tables expired their rows as fast as their fastest reader took them, so up to 10 GB waited for slower ones. With 8 GB of disk left, views were suspended for that.
+- Other views were suspended as exploding, since the tables whose rows they were retracting were empty by then. Only this has been fixed: a view's work is now compared with the largest size of its tables while it has stood still.
