@@ -71,12 +71,13 @@ impl SlicedScan {
             let scanned = operators::scanned_sources(graph, self.input);
             let ranks = &|source| start.ranks_until(end, scanned.iter().position(|&it| it == source)? as u32);
             // Content that is made of constants alone has no sources, and so a checkpoint has no share of them.
-            for share in 0..shares.len().max(usize::from(worker == 0)) {
+            let no_sources = shares.is_empty().then(BTreeMap::new).filter(|_| worker == 0);
+            for (index, share) in shares.iter().chain(&no_sources).enumerate() {
                 let scan = ContentScan {
                     now: self.pinned_at,
-                    state: &|source| shares[share][&source].clone(),
+                    state: &|source| share[&source].clone(),
                     ranks,
-                    has_constants: worker == 0 && share == 0 && start == SliceBound::START,
+                    has_constants: worker == 0 && index == 0 && start == SliceBound::START,
                     workspace: &self.workspace,
                     progress: &Rc::default(),
                 };
