@@ -87,6 +87,12 @@ impl TableFiles {
         self.files.iter().map(|file| &file.blob)
     }
 
+    /// Adds the files of further rows of a table that only grows.
+    pub(super) fn extend(&mut self, appended: Self) {
+        assert!(appended.deferred.is_empty(), "changes that hit no file are never deferred");
+        self.files.extend(appended.files);
+    }
+
     /// Drops the expired files, applies or defers `changes`, and merges small files.
     pub(super) async fn absorb(mut self, changes: Vec<Chunk>, writer: TableWriter) -> Result<Self> {
         self.files.retain(|file| writer.periods.of(file.newest).is_some());

@@ -3,9 +3,10 @@
 //! A compactor that starts behind compacts all the way to the head at once, and leaves out whatever has been dropped or
 //! has expired by then. So a disk too full to compact on is freed by dropping a table, or by waiting.
 //!
-//! Each table is written out by a task of its own while the next rows are read. See `journal/folding-into-parquet.md`.
+//! Each table is written out by a task of its own while the next rows are read. A table that only grows may have several
+//! such tasks, since its rows can be written in any order. See `journal/folding-into-parquet.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use deltaflow_catalog::Purge;
@@ -23,6 +24,9 @@ use crate::{Log, Position};
 /// written out without waiting for the next snapshot.
 const BUFFER_BYTES_PER_TASK: usize = 32 << 20;
 const MAX_CONCURRENCY: usize = 8;
+/// How many full buffers of tables that only grow are written out at once. With three, one can be prepared while the
+/// next is encoded and the last is sent to the stores.
+const MAX_APPENDS: usize = 3;
 
 pub(super) struct Tables {
     file_store: FileStore,
@@ -31,6 +35,8 @@ pub(super) struct Tables {
     /// The files of the tables that are not being written out.
     files: BTreeMap<TableId, TableFiles>,
     writing: BTreeMap<TableId, Task<Result<TableFiles>>>,
+    /// The tasks that write further files for tables that only grow, oldest first.
+    appending: VecDeque<(TableId, Task<Result<TableFiles>>)>,
     held: BTreeMap<TableId, BufferedChanges>,
     /// How many files of a table are worked on at once.
     concurrency: usize,
@@ -50,6 +56,7 @@ impl Tables {
             horizon,
             files: published.tables.clone(),
             writing: BTreeMap::new(),
+            appending: VecDeque::new(),
             held: BTreeMap::new(),
             concurrency: 1,
         }
@@ -65,6 +72,7 @@ impl Tables {
     pub(super) async fn add(&mut self, batches: Vec<Write>, position: &Position) -> Result<()> {
         self.held.retain(|&id, _| position.catalog.table(id).is_some());
         self.writing.retain(|&id, _| position.catalog.table(id).is_some());
+        self.appending.retain(|&(id, _)| position.catalog.table(id).is_some());
         let catalog = &self.horizon.catalog;
         let is_dropped_later = |id: TableId| id.0 < catalog.next_id() && catalog.table(id).is_none();
         for (id, op, rows) in batches.into_iter().filter(|&(id, ..)| !is_dropped_later(id)) {
@@ -75,8 +83,12 @@ impl Tables {
         if self.held.values().map(|held| held.bytes).sum::<usize>() > BUFFER_BYTES_PER_TASK * self.concurrency
             && let Some((&largest, _)) = self.held.iter().max_by_key(|(_, held)| held.bytes)
         {
-            self.write_out(position.catalog.table(largest).expect("only a table that exists is written to"), position)
-                .await?;
+            let table = position.catalog.table(largest).expect("only a table that exists is written to");
+            if table.only_grows() {
+                self.append(table, position).await?;
+            } else {
+                self.write_out(table, position).await?;
+            }
         }
         Ok(())
     }
@@ -85,7 +97,7 @@ impl Tables {
     pub(super) async fn purge(&mut self, purge: &Arc<Purge>, position: &Position) -> Result<()> {
         let table = &purge.table;
         self.write_out(table, position).await?;
-        self.settle(table.id).await?;
+        self.settle_all().await?;
         let files = self.files.remove(&table.id).unwrap_or_default();
         let files = files.purge(purge, &self.writer(table, position)).await?;
         self.files.insert(table.id, files);
@@ -114,21 +126,39 @@ impl Tables {
 
     pub(super) async fn abandon(self) {
         drop(self.writing);
+        drop(self.appending);
         self.file_store.abandon().await;
     }
 
     /// Starts writing out a table's buffered changes, once its earlier changes have been written.
     async fn write_out(&mut self, table: &Arc<Table>, position: &Position) -> Result<()> {
         self.settle(table.id).await?;
-        if self.writing.len() >= self.concurrency {
-            self.settle_all().await?;
-        }
-        let files = self.files.remove(&table.id);
-        let held = self.held.remove(&table.id);
-        let writer = self.writer(table, position);
-        let changes = held.unwrap_or_default().changes.into_iter().map(|rows| table.fit(rows)).collect();
-        self.writing.insert(table.id, spawn(files.unwrap_or_default().absorb(changes, writer)));
+        self.wait_for_room().await?;
+        let files = self.files.remove(&table.id).unwrap_or_default();
+        let writing = self.start_absorbing(files, table, position);
+        self.writing.insert(table.id, writing);
         Ok(())
+    }
+
+    /// Starts writing the buffered rows of a table that only grows, without waiting for its earlier rows.
+    async fn append(&mut self, table: &Arc<Table>, position: &Position) -> Result<()> {
+        self.settle_appends(MAX_APPENDS - 1).await?;
+        self.wait_for_room().await?;
+        let appending = self.start_absorbing(TableFiles::default(), table, position);
+        self.appending.push_back((table.id, appending));
+        Ok(())
+    }
+
+    /// Starts a task that applies a table's buffered changes to `files`.
+    fn start_absorbing(
+        &mut self,
+        files: TableFiles,
+        table: &Arc<Table>,
+        position: &Position,
+    ) -> Task<Result<TableFiles>> {
+        let held = self.held.remove(&table.id).unwrap_or_default();
+        let changes = held.changes.into_iter().map(|rows| table.fit(rows)).collect();
+        spawn(files.absorb(changes, self.writer(table, position)))
     }
 
     fn writer(&self, table: &Arc<Table>, position: &Position) -> TableWriter {
@@ -141,7 +171,27 @@ impl Tables {
         }
     }
 
+    /// Waits until one more task may start.
+    async fn wait_for_room(&mut self) -> Result<()> {
+        if self.writing.len() + self.appending.len() >= self.concurrency {
+            self.settle_all().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the oldest appends until only `left` are in progress, and adds their files to their tables.
+    async fn settle_appends(&mut self, left: usize) -> Result<()> {
+        while self.appending.len() > left {
+            let (table, appending) = self.appending.pop_front().expect("the queue is not empty");
+            let appended = joined(appending.await).await?;
+            self.settle(table).await?;
+            self.files.entry(table).or_default().extend(appended);
+        }
+        Ok(())
+    }
+
     async fn settle_all(&mut self) -> Result<()> {
+        self.settle_appends(0).await?;
         while let Some(&table) = self.writing.keys().next() {
             self.settle(table).await?;
         }

@@ -5,7 +5,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::*;
-use crate::PlainTables;
+use crate::{PlainTables, Progress};
 
 const MIB: usize = 1 << 20;
 
@@ -64,6 +64,25 @@ async fn wide_rows_that_replace_others_are_deferred_and_applied_in_files_of_a_bo
         assert!(photo_95 == Some(replacements.column(1).get(19).to_value()));
     }
     assert!(stores.largest_ever("tables") < 17 * MIB);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_only_grows_has_several_buffers_written_at_once_and_loses_no_row() {
+    const WRITE_TAKES: Duration = Duration::from_secs(10);
+    let stores = Memory::default().slow_to_compact(WRITE_TAKES);
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(Table { append_only: true, ..photos(vec![]) }).await;
+    // With two shards, a buffer holds 64 MiB and is written two files at a time.
+    let _second_shard = Progress::start(server.sequencer.link(), 1);
+    sleep(Duration::from_secs(1)).await;
+    for first in (0..220).step_by(10) {
+        server.writer.submit(batch(wide_rows(first..first + 10, MIB))).await.unwrap();
+    }
+    sleep(WRITE_TAKES + Duration::from_secs(1)).await;
+    assert_eq!(stores.names("tables").len(), 4);
+
+    sleep(Duration::from_secs(400)).await;
+    assert_eq!(PlainTables::load(&mut stores.log().base().await.unwrap()).await.unwrap().rows(), 220);
 }
 
 #[tokio::test(start_paused = true)]
