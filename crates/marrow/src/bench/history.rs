@@ -17,9 +17,10 @@ use crate::check::AppliedBatch;
 use crate::clock::now_ms;
 use crate::figures::grouped;
 
-/// The most scans in one round. Manifests run this far ahead of scans, and lanes wait for each other after each half of
-/// a round, for about half a second. At two million scans a second that wait is a twentieth of the round.
-const ROUND_SCANS: u64 = 50_000_000;
+/// The most scans that each lane loads in one round. Manifests run a round ahead of scans, and lanes wait for each
+/// other after each half of a round, for about a second. A lane loads some 600,000 scans a second, so those waits are a
+/// twentieth of the round.
+const ROUND_SCANS_PER_LANE: u64 = 25_000_000;
 /// The least time that a round covers while the history follows the clock.
 const SHORTEST_ROUND_MS: u64 = 1000;
 /// A steady history has caught up once it ends this close to the clock, which is about what the shortest round takes.
@@ -92,7 +93,8 @@ impl HistoryLoader<'_, '_> {
             let from_ms = self.loaded.length_ms;
             let due_ms = self.start_ms + length_ms.min(from_ms + SHORTEST_ROUND_MS);
             tokio::time::sleep(Duration::from_millis(due_ms.saturating_sub(now_ms()))).await;
-            let round_ms = (ROUND_SCANS * 1000 / self.load.rate).min(self.behind_ms());
+            let round_scans = ROUND_SCANS_PER_LANE * self.load.lane.count;
+            let round_ms = (round_scans * 1000 / self.load.rate).min(self.behind_ms());
             let to_ms = length_ms.min(from_ms + round_ms);
 
             let start_ms = self.start_ms;

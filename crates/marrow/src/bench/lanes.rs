@@ -41,7 +41,9 @@ impl<'a> LeadingLane<'a> {
     pub(super) async fn new(client: &'a ApiClient, lane: TrafficLane) -> Result<Self> {
         if lane.count > 1 {
             let columns = "lane int, step int, page int, content text NOT NULL, PRIMARY KEY (lane, step, page)";
-            client.sql(&format!("CREATE TABLE bench_messages ({columns})")).await?;
+            // A page grows by a third in Base64.
+            let options = format!("max_row_size = '{} MB'", (2 * PAGE_BYTES) >> 20);
+            client.sql(&format!("CREATE TABLE bench_messages ({columns}) WITH ({options})")).await?;
         }
         Ok(Self { client, lanes: lane.count, steps: 0 })
     }

@@ -19,6 +19,8 @@ mod trial;
 mod usage;
 mod watcher;
 
+use std::time::Duration;
+
 use anstream::{print, println};
 use anyhow::{Context, Result, bail, ensure};
 
@@ -43,7 +45,9 @@ pub async fn run(mut options: BenchOptions) -> Result<()> {
     let report = if options.find_max {
         search::highest_rate(load, target, options.max_p99_ms).await?
     } else {
-        trial::run(load, target, trial::LONG_GRACE).await?.context("the engine fell too far behind to finish")?
+        // A long run has more receipts to collect, and is too costly to end unchecked.
+        let grace = trial::LONG_GRACE.max(Duration::from_secs(load.seconds / 2));
+        trial::run(load, target, grace).await?.context("the engine fell too far behind to finish")?
     };
     println!("{report}");
     if let Some(path) = &options.json {
