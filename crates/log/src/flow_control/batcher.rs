@@ -35,9 +35,17 @@ const WRITES_PER_LANE: usize = 4;
 const LATE_WEIGHT_IN_LIVE: usize = 20_000;
 /// A batch with no event time is a backlog if its rows have this [weight](deltaflow_model::weight).
 const BULK_WEIGHT: usize = 10_000;
-/// The weight of backlog that may be in segments that await a tick. The rest stays queued, since in a segment it would
-/// grow too old to admit and would have to be written again.
-const BACKLOG_WEIGHT_IN_FLIGHT: usize = 150_000;
+/// Requests are gathered into one segment while their rows weigh less than this, which is 51 MB of wide rows.
+const MAX_SEGMENT_WEIGHT: usize = 200_000;
+/// A segment of backlog is lighter, since it is the least that the sequencer can admit. It may have this weight, or
+/// [`BACKLOG_SEGMENT_WEIGHT_PER_LEAF`] if that comes to more.
+const MIN_BACKLOG_SEGMENT_WEIGHT: usize = 50_000;
+/// The writers aim at eight segments a tick. At ten ticks a second this offers each leaf shard 500,000 rows a second,
+/// which is about what a replica of four threads applies.
+const BACKLOG_SEGMENT_WEIGHT_PER_LEAF: usize = 6_250;
+/// How many full segments of backlog may await a tick. The rest stays queued, since in a segment it would grow too old
+/// to admit and would have to be written again.
+const BACKLOG_SEGMENTS_IN_FLIGHT: usize = 3;
 /// A backlog request that has been queued for this long is refused as overloaded.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(30);
 /// A notice may be lost, so it is sent again after this long, which is a little more than one tick.
@@ -71,6 +79,8 @@ pub(crate) struct Batcher {
     gather_until: [Instant; 3],
     held_bytes: usize,
     late_weight_in_live: usize,
+    /// How many leaf shards share the rows of each segment.
+    leaves: usize,
     effects: Vec<Effect>,
 }
 
@@ -144,18 +154,6 @@ struct InFlightSegment {
     announced: Option<(Notice, Instant)>,
 }
 
-impl Lane {
-    /// Requests are gathered into one segment while their rows weigh less than this: 51 MB of wide rows if they are
-    /// live.
-    fn segment_weight(self) -> usize {
-        match self {
-            Self::Live => 200_000,
-            Self::Backlog => 50_000,
-            Self::Solo => 0,
-        }
-    }
-}
-
 impl Batcher {
     pub(crate) fn new(position: Position, now: Instant) -> Self {
         Self {
@@ -168,8 +166,14 @@ impl Batcher {
             gather_until: [now; 3],
             held_bytes: 0,
             late_weight_in_live: 0,
+            leaves: 1,
             effects: Vec::new(),
         }
+    }
+
+    /// Sizes later segments of backlog for a cluster with this many leaf shards.
+    pub(crate) fn write_for(&mut self, leaves: usize) {
+        self.leaves = leaves;
     }
 
     /// Handles one event, drafts whatever segments are due, and returns the effects to carry out.
@@ -220,12 +224,24 @@ impl Batcher {
         if is_refused { self.answer(ticket, Err(overloaded())) } else { self.queues[lane as usize].push_back(ticket) }
     }
 
+    /// Requests are gathered into one segment of `lane` while their rows weigh less than this.
+    fn segment_weight(&self, lane: Lane) -> usize {
+        match lane {
+            Lane::Live => MAX_SEGMENT_WEIGHT,
+            Lane::Backlog => {
+                (BACKLOG_SEGMENT_WEIGHT_PER_LEAF * self.leaves).clamp(MIN_BACKLOG_SEGMENT_WEIGHT, MAX_SEGMENT_WEIGHT)
+            }
+            Lane::Solo => 0,
+        }
+    }
+
     fn can_draft(&self, lane: Lane) -> bool {
         let in_flight = || self.in_flight.values().filter(|pending| pending.lane == lane);
         !self.queues[lane as usize].is_empty()
             && in_flight().filter(|pending| pending.announced.is_none()).count() < WRITES_PER_LANE
             && (lane != Lane::Backlog
-                || in_flight().map(|pending| pending.weight).sum::<usize>() < BACKLOG_WEIGHT_IN_FLIGHT)
+                || in_flight().map(|pending| pending.weight).sum::<usize>()
+                    < BACKLOG_SEGMENTS_IN_FLIGHT * self.segment_weight(lane))
     }
 
     fn draft(&mut self, lane: Lane, now: Instant) {
@@ -255,10 +271,11 @@ impl Batcher {
     /// Takes one segment's worth of requests from a queue, sorted by table so that each table's rows pack into one run.
     /// Requests that no longer fit the catalog are answered instead.
     fn gather(&mut self, lane: Lane) -> Vec<Ticket> {
+        let max_weight = self.segment_weight(lane);
         let mut tickets = Vec::new();
         let mut weight = 0;
-        while let Some(ticket) = self.queues[lane as usize]
-            .pop_front_if(|next| tickets.is_empty() || weight + next.weight < lane.segment_weight())
+        while let Some(ticket) =
+            self.queues[lane as usize].pop_front_if(|next| tickets.is_empty() || weight + next.weight < max_weight)
         {
             let catalog = &self.position.catalog;
             if ticket.request.change().is_some_and(|change| change.version != catalog.version()) {

@@ -360,3 +360,20 @@ fn a_bulk_load_waits_for_a_slow_view_while_live_rows_do_not() {
     assert!(measured.max_slow_view_lag < STRAGGLING_AFTER, "{measured:?}");
     assert!(measured.max_live_wait <= Duration::from_millis(300), "{measured:?}");
 }
+
+#[test]
+fn a_writer_for_many_leaves_puts_more_backlog_in_each_segment() {
+    let batches_in_segment = |leaves| {
+        let mut simulation = FlowSimulation::new(FlowScenario::default());
+        simulation.batcher.write_for(leaves);
+        for _ in 0..1_000_000 / BACKLOG_BATCH_ROWS {
+            simulation.submit(simulation.backlog_batch.clone(), true);
+        }
+        // The first batch went alone, and the others have gathered behind it.
+        simulation.elapsed += Duration::from_millis(50);
+        simulation.step_gateway();
+        simulation.writes.back().unwrap().0.requests.len()
+    };
+    assert_eq!(batches_in_segment(8), batches_in_segment(1));
+    assert!(batches_in_segment(48) >= 3 * batches_in_segment(1));
+}

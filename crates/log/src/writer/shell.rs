@@ -104,6 +104,7 @@ impl WriterShell {
     }
 
     fn step(&mut self, event: Event) {
+        self.batcher.write_for(self.sharding.borrow().leaves);
         for effect in self.batcher.step(event, Instant::now()) {
             match effect {
                 Effect::Write(draft) => {
