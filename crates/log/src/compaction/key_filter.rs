@@ -6,6 +6,8 @@
 //!
 //! Invariant: a filter never rules out a file that holds a wanted key.
 
+use std::ops::Range;
+
 /// A filter keeps this many more bits of each hash than it takes to number its file's rows. So an absent key passes
 /// about once in 2^28 times, and the two million keys that are applied together pass fewer than 1 file in 100.
 const SPARE_BITS: u32 = 28;
@@ -60,7 +62,7 @@ impl KeyFilter {
         let mut prefix = 0;
         let is_absent = |&gap: &u32| {
             prefix += u64::from(gap);
-            !wanted.has_prefix(prefix, self.shift)
+            wanted.positions_of(prefix, self.shift).is_empty()
         };
         self.identity == wanted.identity && self.gaps.iter().all(is_absent)
     }
@@ -80,11 +82,14 @@ impl WantedKeys {
         Self { identity, sorted, bitmap, shift }
     }
 
-    /// Whether some wanted hash is equal to `prefix` once its last `shift` bits are left out.
-    fn has_prefix(&self, prefix: u64, shift: u32) -> bool {
+    /// The positions of the wanted hashes that equal `prefix` once their last `shift` bits are left out.
+    pub(super) fn positions_of(&self, prefix: u64, shift: u32) -> Range<usize> {
         let bit = (prefix << shift) >> self.shift;
-        let is_marked = self.bitmap[bit as usize / 64] & (1 << (bit % 64)) != 0;
-        is_marked && self.sorted.binary_search_by_key(&prefix, |hash| hash >> shift).is_ok()
+        if self.bitmap[bit as usize / 64] & (1 << (bit % 64)) == 0 {
+            return 0..0;
+        }
+        let first = self.sorted.partition_point(|hash| hash >> shift < prefix);
+        first..first + self.sorted[first..].iter().take_while(|&hash| hash >> shift == prefix).count()
     }
 }
 

@@ -19,8 +19,10 @@ pub(super) struct NetChanges {
     /// The columns that say which row a change is about.
     identity: Vec<usize>,
     changes: Chunk,
-    /// For each row to remove, by rising hash: that hash, one of the changes to it, and how many copies have yet to go.
-    wanted: Vec<(u64, u32, AtomicI64)>,
+    /// The hashes of the rows to remove.
+    pub wanted: WantedKeys,
+    /// For each of those hashes, in their order: one of the changes to the row, and how many copies have yet to go.
+    removals: Vec<(u32, AtomicI64)>,
     pub added: Chunk,
 }
 
@@ -30,7 +32,8 @@ impl NetChanges {
         let identity = identity(table);
         let is_keyed = !table.key.is_empty();
         if !is_keyed && changes.diffs().iter().all(|&diff| diff > 0) {
-            return Self { identity, changes: changes.clone(), wanted: Vec::new(), added: changes.clone() };
+            let wanted = WantedKeys::new(identity.clone(), Vec::new());
+            return Self { identity, changes: changes.clone(), wanted, removals: Vec::new(), added: changes.clone() };
         }
         // For each distinct row or key, find its last change, and count the copies to remove and to add.
         let (mut latest, groups) = changes.group(identity.iter().copied());
@@ -54,13 +57,9 @@ impl NetChanges {
         let wanted = latest.iter().zip(&effects).map(|(&row, &(removes, _))| (hashes[row as usize], row, removes));
         let mut wanted: Vec<_> = wanted.filter(|&(.., removes)| removes > 0).collect();
         wanted.sort_unstable();
-        let wanted = wanted.into_iter().map(|(hash, change, copies)| (hash, change, copies.into())).collect();
-        Self { identity, changes: changes.clone(), wanted, added }
-    }
-
-    /// The keys of the rows to remove, in the form that a [`KeyFilter`] is tested against.
-    pub(super) fn wanted_keys(&self) -> WantedKeys {
-        WantedKeys::new(self.identity.clone(), self.wanted.iter().map(|&(hash, ..)| hash).collect())
+        let removals = wanted.iter().map(|&(_, change, copies)| (change, copies.into())).collect();
+        let wanted = WantedKeys::new(identity.clone(), wanted.into_iter().map(|(hash, ..)| hash).collect());
+        Self { identity, changes: changes.clone(), wanted, removals, added }
     }
 
     /// The filter of the keys of some earlier `rows`.
@@ -74,10 +73,8 @@ impl NetChanges {
         let hashes = rows.hashes(self.identity.iter().copied());
         let order = RowOrder::by_columns(&self.changes, rows, self.identity.iter().copied());
         rows.filter(|row| {
-            let first = self.wanted.partition_point(|&(hash, ..)| hash < hashes[row]);
-            let mut candidates = self.wanted[first..].iter().take_while(|(hash, ..)| *hash == hashes[row]);
-            !candidates
-                .any(|(_, change, copies)| order.equal(*change as usize, row) && copies.fetch_sub(1, Relaxed) > 0)
+            let mut candidates = self.removals[self.wanted.positions_of(hashes[row], 0)].iter();
+            !candidates.any(|(change, copies)| order.equal(*change as usize, row) && copies.fetch_sub(1, Relaxed) > 0)
         })
     }
 }

@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::file_store::FileStore;
-use super::key_filter::{KeyFilter, WantedKeys};
+use super::key_filter::KeyFilter;
 use super::net::{KeySpan, NetChanges};
 use super::periods::Periods;
 use super::size::{FILE_BYTES, MIN_ROW_BYTES, RowSizes, estimate};
@@ -150,14 +150,10 @@ impl TableFiles {
         }
         changes.push(latest);
         let table = writer.table.clone();
-        let (wanted, net) = offload(move || {
-            let net = NetChanges::of(&table, &Chunk::concat(&changes));
-            (Arc::new(net.wanted_keys()), Arc::new(net))
-        })
-        .await;
+        let net = Arc::new(offload(move || NetChanges::of(&table, &Chunk::concat(&changes))).await);
 
         let hit = self.files.extract_if(.., |file| file.keys.overlaps(hits));
-        let rewrites = hit.map(|file| writer.remove(file, net.clone(), wanted.clone()).boxed());
+        let rewrites = hit.map(|file| writer.remove(file, net.clone()).boxed());
         let jobs = [writer.write(net.added.clone()).boxed()].into_iter().chain(rewrites).collect();
         self.files.extend(writer.together(jobs).await?.into_iter().flatten());
         Ok(())
@@ -186,9 +182,10 @@ impl TableWriter {
     }
 
     /// Returns the files that hold the rows of `file` that the changes in `net` do not remove.
-    async fn remove(&self, file: RowFile, net: Arc<NetChanges>, wanted: Arc<WantedKeys>) -> Result<Vec<RowFile>> {
+    async fn remove(&self, file: RowFile, net: Arc<NetChanges>) -> Result<Vec<RowFile>> {
+        let changes = net.clone();
         if let Some(filter) = file.filter.clone()
-            && offload(move || filter.rules_out(&wanted)).await
+            && offload(move || filter.rules_out(&changes.wanted)).await
         {
             return Ok(vec![file]);
         }
