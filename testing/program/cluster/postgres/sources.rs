@@ -84,6 +84,15 @@ async fn tables_follow_every_kind_of_change_without_another_snapshot() {
     database.run("UPDATE routes SET hub = 'old'; ALTER TABLE routes ADD driver text; UPDATE routes SET driver = id WHERE id < 9").await;
     database.is_replicated(&engine.sql, "routes", "id hub driver").await;
 
+    database
+        .run("ALTER TABLE visits ADD bay int; UPDATE visits SET bay = 1 WHERE ctid = (SELECT min(ctid) FROM visits)")
+        .await;
+    database.is_replicated(&engine.sql, "visits", "hub note bay").await;
+
+    println!("with a full replica identity, the old row has the large values");
+    database.run("ALTER TABLE manifests REPLICA IDENTITY FULL; UPDATE manifests SET version = 3, id = id + 500").await;
+    all_agree(&engine.sql).await;
+
     println!("the slot moves on while only other tables change");
     database.run("INSERT INTO unpublished SELECT generate_series(1, 1000)").await;
     let wal_end = database.rows("SELECT pg_current_wal_lsn()").await[0][0].as_str().unwrap().to_owned();

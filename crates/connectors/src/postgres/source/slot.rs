@@ -70,23 +70,26 @@ pub(super) async fn check_can_create(control: &mut PostgresConnection, state: &R
     ))
 }
 
-/// Takes the slot from whichever instance is using it, and returns its state, or `None` if it does not exist.
-pub(super) async fn take_over(control: &mut PostgresConnection, slot: &str) -> Result<Option<SlotStatus>> {
+/// Returns the state of a slot, or `None` if it does not exist.
+pub(super) async fn status(control: &mut PostgresConnection, slot: &str) -> Result<Option<SlotStatus>> {
+    let query =
+        format!("SELECT wal_status, confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = {}", literal(slot));
+    let reply = control.query(&query).await?;
+    let Some([wal_status, confirmed]) = reply.rows.first().map(Vec::as_slice) else { return Ok(None) };
+    let confirmed = confirmed.as_deref().map_or(Ok(Lsn(0)), str::parse)?;
+    Ok(Some(SlotStatus { is_invalidated: wal_status.as_deref() == Some("lost"), confirmed }))
+}
+
+/// Ends the connection of whichever instance is using a slot, and waits until the slot is free.
+pub(super) async fn take_over(control: &mut PostgresConnection, slot: &str) -> Result<()> {
     let query = format!(
-        "SELECT pg_terminate_backend(active_pid), wal_status, confirmed_flush_lsn FROM pg_replication_slots \
-         WHERE slot_name = {}",
+        "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = {}",
         literal(slot)
     );
-    loop {
-        match control.query(&query).await?.rows.first().map(Vec::as_slice) {
-            None => return Ok(None),
-            Some([None, wal_status, confirmed]) => {
-                let confirmed = confirmed.as_deref().map_or(Ok(Lsn(0)), str::parse)?;
-                return Ok(Some(SlotStatus { is_invalidated: wal_status.as_deref() == Some("lost"), confirmed }));
-            }
-            Some(_) => sleep(RELEASE_PAUSE).await,
-        }
+    while control.query_value(&query).await?.is_some() {
+        sleep(RELEASE_PAUSE).await;
     }
+    Ok(())
 }
 
 /// Fails unless a slot with this `status` can give every transaction after `lsn`. `wal_end` is where the server's WAL
@@ -128,10 +131,14 @@ pub(super) async fn drop_before(control: &mut PostgresConnection, state: &Replic
     let listing =
         format!("SELECT slot_name FROM pg_replication_slots WHERE starts_with(slot_name, {})", literal(&prefix));
     for slot in control.query(&listing).await?.rows.into_iter().flatten().flatten() {
-        if slot[prefix.len()..].parse().is_ok_and(|its_number: u64| its_number < number)
-            && take_over(control, &slot).await?.is_some()
-        {
-            control.query(&format!("SELECT pg_drop_replication_slot({})", literal(&slot))).await?;
+        if slot[prefix.len()..].parse().is_ok_and(|its_number: u64| its_number < number) {
+            take_over(control, &slot).await?;
+            let name = literal(&slot);
+            control
+                .query(&format!(
+                    "SELECT pg_drop_replication_slot({name}) FROM pg_replication_slots WHERE slot_name = {name}"
+                ))
+                .await?;
         }
     }
     Ok(())

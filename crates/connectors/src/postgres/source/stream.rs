@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::BufMut;
 use deltaflow_catalog::{PostgresInflow, ReplicatedTable};
+use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Result, Table};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -53,25 +54,18 @@ struct StreamProgress {
 impl PostgresSource<'_> {
     /// Applies the slot's transactions from the LSN that the log has, until one cannot be applied.
     pub(super) async fn stream(&self, control: &mut PostgresConnection) -> Result<StreamEnd> {
-        // The slot is taken from any other instance before the log is read, so it cannot have been confirmed any
-        // further.
-        let slot = slot::current(&self.inflow(&self.context.writer.head().await?)?.state);
-        let status = slot::take_over(control, &slot).await?;
-        let head = self.context.writer.head().await?;
+        // The slot is checked before it is taken over, so that a restored copy of this cluster leaves the original
+        // alone.
+        let (head, slot, lsn) = self.resumption_point(control).await?;
         let inflow = self.inflow(&head)?;
-        let offsets = committed_offsets(&head, self.connector.id).and_then(|json| serde_json::from_str(json).ok());
-        let is_current = |offsets: &SlotOffsets| offsets.slot == slot && slot::current(&inflow.state) == slot;
-        let Some(SlotOffsets { lsn, .. }) = offsets.filter(|offsets| inflow.state.is_loaded && is_current(offsets))
-        else {
-            return Err(Error::new(Code::Unavailable, "another instance has begun a later snapshot"));
-        };
-        let lsn: Lsn = lsn.parse()?;
-        slot::check_resumable(&self.connector.name, &slot, status, lsn, slot::wal_end(control).await?)?;
-
+        slot::take_over(control, &slot).await?;
         let mut connection = self.connect(ConnectionMode::Replication).await?;
         let publication = literal(&identifier(&inflow.publication));
         let options = format!("proto_version '1', publication_names {publication}");
         connection.begin_copy(&format!("START_REPLICATION SLOT {slot} LOGICAL {lsn} ({options})")).await?;
+        // It is checked again now that nobody else can move it, because the server silently skips what has been
+        // confirmed. If another instance has committed meanwhile, this one's first commit will be refused.
+        self.resumption_point(control).await?;
 
         let target = |replicated: &ReplicatedTable| {
             Ok(TargetTable { table: required_table(&head.catalog, &replicated.name)?, replicated: replicated.clone() })
@@ -91,6 +85,24 @@ impl PostgresSource<'_> {
             stopping(&stop, self.monitor(control, inflow, progress, &stop)),
         )?;
         Ok(of_committer.or(of_receiver).or(of_monitor).expect("a part stops the others only for a reason"))
+    }
+
+    /// Returns the head of the log, the source's slot, and the LSN that the tables are at. Fails if the slot is lost.
+    async fn resumption_point(&self, control: &mut PostgresConnection) -> Result<(Position, String, Lsn)> {
+        // The slot is read before the log, so another instance cannot have confirmed it past what the log then says.
+        let slot = slot::current(&self.inflow(&self.context.writer.head().await?)?.state);
+        let status = slot::status(control, &slot).await?;
+        let head = self.context.writer.head().await?;
+        let state = &self.inflow(&head)?.state;
+        let offsets = committed_offsets(&head, self.connector.id).and_then(|json| serde_json::from_str(json).ok());
+        let is_current =
+            |offsets: &SlotOffsets| state.is_loaded && offsets.slot == slot && slot::current(state) == slot;
+        let Some(SlotOffsets { lsn, .. }) = offsets.filter(is_current) else {
+            return Err(Error::new(Code::Unavailable, "another instance has begun a later snapshot"));
+        };
+        let lsn: Lsn = lsn.parse()?;
+        slot::check_resumable(&self.connector.name, &slot, status, lsn, slot::wal_end(control).await?)?;
+        Ok((head, slot, lsn))
     }
 
     /// Reads the stream, hands over each whole transaction, and confirms what has been committed.
