@@ -53,3 +53,29 @@ Each snapshot has its own slot, with the snapshot's number in its name. With one
 
 The sink counts the rows that each delete removes, so it notices when somebody else has changed a table. Its position is a row of a table in the same database, which each transaction
 updates on the condition that the row still has this instance's number.
+
+## Measurements
+
+`bench/scripts/postgres.py` ran against a cluster of 12 processes and PostgreSQL 15, all on one machine of 32 cores with their data in memory. The machine was shared, with a load
+average of 77 to 120, so an idle one should do better. Latency runs from just before an upstream commit until a reader sees its effect in the sink's table. Each row is one run of 15 s, with about 290 probes.
+
+| pgbench, transactions a second | row changes a second | p50 ms | p99 ms | worst ms |
+| --- | --- | --- | --- | --- |
+| 994 | 4,000 | 93 | 124 | 135 |
+| 5,011 | 20,000 | 108 | 194 | 210 |
+| 7,886, which was all that pgbench reached | 32,000 | 112 | 227 | 302 |
+
+The snapshot of 2,000,000 accounts was readable 3.3 s after `CREATE SOURCE`. We did not find the source's own limit, because PostgreSQL was slower.
+
+Single transactions that insert rows of four columns and about 100 bytes were sent to `deltaflow serve` on the same machine. A view that counted them never showed part of one.
+
+| `--memory` | rows | applied as | seconds after the commit | peak memory of the process |
+| --- | --- | --- | --- | --- |
+| 1 GiB | 100,000 | one commit | 1.4 | 178 MiB |
+| 1 GiB | 180,000 | a snapshot | 1.4 | 213 MiB |
+| 1 GiB | 3,000,000 | a snapshot | 7.4 | 323 MiB |
+| 4 GiB | 500,000 | one commit | 4.6 | 558 MiB |
+| 4 GiB | 600,000 | a snapshot | 3.4 | 558 MiB |
+
+**A wrong guess.** We expected killing gateways under load to expose a source that confirms too early. A planted bug survived that, because the window is only a tick in each second. It also
+survived a stopped log while PostgreSQL was killed too, since PostgreSQL then forgets recent confirmations. The fault test now has a stage that stops the log and leaves PostgreSQL running.

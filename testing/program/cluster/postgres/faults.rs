@@ -83,6 +83,16 @@ async fn each_transaction_counts_once_and_whole_whatever_is_killed() {
     }
     block_in_place(|| database.server.crash_and_restart());
     carries_on(&database).await;
+
+    // While the log stands still, the source goes on receiving transactions, which it must not confirm. PostgreSQL
+    // stays up, because a crash makes it forget recent confirmations.
+    let sequencers = ["sequencer-0", "sequencer-1"];
+    sequencers.iter().for_each(|sequencer| cluster.signal(sequencer, Signal::STOP));
+    sleep(Duration::from_millis(2500)).await;
+    cluster.kill(&[GATEWAYS, sequencers].concat()).await;
+    cluster.run("up", &[]).await;
+    carries_on(&database).await;
+
     let everyone = Vec::from_iter(cluster.listing().nodes.iter().map(|node| node.name.to_string()));
     cluster.kill(&Vec::from_iter(everyone.iter().map(String::as_str))).await;
     block_in_place(|| database.server.crash_and_restart());

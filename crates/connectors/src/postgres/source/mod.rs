@@ -37,8 +37,8 @@ use crate::report::StatusReporter;
 /// The changes that a source holds may take this fraction of the process's memory. Decoding and committing them takes
 /// about three times as much again.
 const MEMORY_FRACTION: usize = 16;
-/// The changes of one stamp may take at most this much, however much memory there is. It is about 600,000 narrow rows,
-/// which a replica applies in under a second while other input waits.
+/// The changes of one stamp may take at most this much, however much memory there is. It is about 500,000 narrow rows,
+/// and other input waits while a replica applies them.
 const MAX_STAMP_BYTES: usize = 192 << 20;
 
 /// One instance of a source.
