@@ -1,6 +1,6 @@
 //! The health and statistics that a replica's processes report.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -74,6 +74,8 @@ pub(crate) struct HealthReadings {
     pub(crate) checkpoint_failure: Option<String>,
     pub(crate) lag: Option<Duration>,
     pub(crate) backfilling: Vec<(ViewId, u64)>,
+    /// In a leader, the named views that the log did not count as backfilling at the driver's last periodic check.
+    pub(crate) established_views: HashSet<ViewId>,
     /// The latest moment at which the log held nothing that the replica has not completed by now.
     pub(crate) current_as_of: Option<Instant>,
     /// The replica's condition at the driver's last periodic check. Read it through [`Self::condition`].

@@ -46,7 +46,7 @@ pub(crate) use self::trouble::Condition;
 use crate::Host;
 use crate::checkpoint::Incarnation;
 use crate::exchange::ExchangeEndpoint;
-use crate::feed::{Content, Feed, ViewListing};
+use crate::feed::{Content, Feed, ViewFeed, ViewListing};
 use crate::stats::SharedHealth;
 
 /// How many ad-hoc queries a replica runs at once. Further queries wait.
@@ -110,13 +110,17 @@ impl Replica {
     }
 
     /// Why readers would notice if they relied on this replica alone, as the predicate of a sentence.
+    ///
+    /// A new view or a live query counts only once it has its content, since clients may never stop creating them.
     pub(crate) fn why_not_fresh(&self) -> Option<String> {
         let ViewListing { time, views, .. } = self.feed.listing();
         let Some(lag) = self.health.lock().lag else { return Some("is loading its tables or a checkpoint".into()) };
         if let Some(failure) = views.values().find_map(|view| view.failure()) {
             return Some(format!("cannot compute one of its views: {}", failure.message));
         }
-        let running = views.values().filter(|view| view.ending().is_none());
+        let established = self.health.lock().established_views.clone();
+        let counts = |view: &&Arc<ViewFeed>| view.complete().is_some() || established.contains(&view.id());
+        let running = views.values().filter(|view| view.ending().is_none()).filter(counts);
         let lags = Vec::from_iter(running.map(|view| view.complete().map(|complete| time.since(complete))));
         let computed = lags.iter().flatten().count();
         if computed < lags.len() {

@@ -46,7 +46,11 @@ impl Driver {
         let has_only_stragglers = has_only_stragglers(&Vec::from_iter(self.lags().map(|(_, lag)| lag)));
         let has_backfills = self.planner.has_backfills();
         let needs_rest = has_backfills && self.slice_proposer.needs_rest(done, self.writer.latest().time);
+        let is_established = |&view: &ViewId| self.is_named_view(view) && !self.position.catalog.is_backfilling(view);
+        let established_views =
+            self.position.catalog.materialized_views().map(|view| view.id).filter(is_established).collect();
         let mut health = self.health.lock();
+        health.established_views = established_views;
         health.has_backfills = has_backfills;
         self.slice_proposer.should_rest = needs_rest || health.other_needs_rest;
         let condition = &mut health.condition;
