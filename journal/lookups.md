@@ -24,9 +24,45 @@ another database to show one parcel.
 The oracle runs generated lookups beside its views. It found one bug: the window operator's empty output had no columns, which a
 dataflow had never looked at.
 
+**Measured.** All figures are from virtual machines of 8 cores, whose host was shared. The same `pgbench` run gave 26,000 and 83,000
+lookups a second within one minute, so only figures that were taken in turn can be compared. The view has 10 million rows and is read by
+its key, with `pgbench -M prepared` on the same machine. Its index took 1.8 s to build.
+
+Five rounds of 5 s were taken in turn, with 32 clients, and with each server confined to the same four cores:
+
+| | median a second | range |
+| --- | --- | --- |
+| PostgreSQL 15, a table's primary key | 31,500 | 30,000 to 43,000 |
+| DeltaFlow, a view's key | 28,600 | 20,700 to 38,700 |
+| DeltaFlow, a table's primary key | 26,500 | 23,200 to 31,900 |
+
+Next, the same server also ran Marrow's 600 views at 400,000 scans a second. It was built with four async threads, which is the default from 13 cores.
+Marrow's own freshness had a p99 of 548 ms in this run. The aim was 50,000 lookups a second, with a p99 of 5 ms if stale and 150 ms by default. **Both p99s were missed.**
+
+| reads | a second | p50 ms | p99 ms |
+| --- | --- | --- | --- |
+| stale, paced, in pipelines of ten (times are of a whole pipeline) | 50,000 | 1.0 | 14 |
+| stale, 128 clients, unpaced | 68,000 | 1.5 | 6.4 |
+| default, paced | 5,000 | 17 | 206 |
+| default, 3,000 clients, unpaced | 28,000 | 103 | 217 |
+
+A default read waits for the views to reach the head of the log, so its tail follows theirs.
+
+`deltaflow bench --lookups` reads one parcel's scans over HTTP, and checks each answer. Each cluster was on one machine, with the benchmark.
+
+| engine | scans a second | scans held | lookups a second | reads | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 nodes | 50,000 | 2 million | 1,000 | stale | 2 | 20 |
+| 12 nodes | 50,000 | 2 million | 1,000 | default | 6 | 49 |
+| 16 nodes, 3 shards | 50,000 | 2 million | 1,000 | stale | 4 | 49 |
+| one process, in the run above | 400,000 | up to 79 million | 100 | default | 13 | 104 |
+HISTORY
+
 **What is left.**
 
 - A query that reads whole tables is still a dataflow, and in a cluster with shards it still goes through the log.
 - Prepared writes are bound and planned for each execution, as is a query whose `LIMIT` is a parameter.
 - A table's own index on a text key or on several columns serves only equality.
+- A table with a `partition_by` is held by that key in the workers, even if no view needs its rows.
+- An `UPDATE` by key still waits for its commit: 51 ms for one client, in a table of 10 million rows.
 - An index of a view is a second copy of it in each gateway, even if the view's content is sorted in the same order.
