@@ -56,10 +56,12 @@ The figures are those of the second minute, and the answers were right.
 
 | build | VM | p50, p99 and worst, ms | cores | of which operators | state, MB |
 | --- | --- | --- | --- | --- | --- |
-| filters | second | 181, 524, 632 | 5.19 | 4.28 | 7,053 |
-| filters | first | | | 4.19 | |
+| filters | first | 114, 541, 639 | 5.26 | 4.19 | 7,119 |
 | directory and prefetching | first | 86, 364, 442 | 4.23 | 2.58 | 7,953 |
-| directory and prefetching | second | | | 3.26 | |
+| filters | second | 181, 524, 632 | 5.19 | 4.28 | 7,053 |
+| directory and prefetching | second | 124, 521, 653 | 4.50 | 3.26 | 7,978 |
+
+On the second VM the new build's p99 was worse in the first and third minutes: 707 and 656 ms, against 608 and 545.
 
 ## What did not help
 

@@ -175,8 +175,10 @@ impl Stripe {
         let mut starts = vec![0; (1 << bucket_bits) + 1];
         entries.iter().for_each(|entry| starts[(entry >> 32 >> remainder_bits) as usize + 1] += 1);
         (1..starts.len()).for_each(|bucket| starts[bucket] += starts[bucket - 1]);
-        let pack =
-            |&entry: &u64| ((entry >> 32) % (1 << remainder_bits) | u64::from(entry as u32) << remainder_bits) as i64;
+        let pack = |&entry: &u64| {
+            let remainder = (entry >> 32) % (1 << remainder_bits);
+            (remainder | u64::from(entry as u32) << remainder_bits) as i64
+        };
         let packed = PackedWords::new(&Vec::from_iter(entries.iter().map(pack)));
         Self { runs, remainder_bits, starts: PackedWords::new(&starts), entries: packed, len: entries.len() }
     }

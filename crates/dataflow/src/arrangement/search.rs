@@ -19,9 +19,12 @@ pub(super) struct RunSearch<'a> {
     sought_ranks: Vec<KeyRank>,
     /// Room for a pair of a position and a page for each rank.
     scratch: Vec<(u32, u32)>,
-    /// The directory that was last probed, and the sorted pairs of a run and a position that it gave.
-    probed: Option<(Arc<RunDirectory>, Vec<(MemberTag, u32)>)>,
+    /// The directory that was last probed, and the candidates that it gave, in order.
+    probed: Option<(Arc<RunDirectory>, Vec<Candidate>)>,
 }
+
+/// A listed run, and the position of a rank that it may hold.
+type Candidate = (MemberTag, u32);
 
 impl<'a> RunSearch<'a> {
     pub(super) fn new(ranks: &'a [KeyRank]) -> Self {
