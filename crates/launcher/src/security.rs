@@ -21,7 +21,7 @@ pub struct Security {
     /// Allows addresses beyond loopback without --tls or without a token. Only for a network that you trust.
     #[arg(long, env = "DELTAFLOW_INSECURE", value_parser = clap::builder::BoolishValueParser::new())]
     pub insecure: bool,
-    /// Lets web pages from these origins call the HTTP API, such as https://example.com. They still need a token.
+    /// Lets web pages from these origins call the HTTP API, such as `https://example.com`. They still need a token.
     #[arg(long, env = "DELTAFLOW_ALLOW_ORIGINS", value_delimiter = ',', value_name = "ORIGINS", value_parser = origin)]
     #[serde(rename = "allow-origins", skip_serializing_if = "Vec::is_empty")]
     pub allow_origins: Vec<String>,

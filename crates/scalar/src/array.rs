@@ -4,7 +4,7 @@
 //! byte. Bytes that contain a zero have another tag, and follow their length instead.
 //!
 //! Invariant: arrays of words and of texts, which contain no zero, are stored in SQL's order. Other arrays are compared
-//! by their [`sort_key`].
+//! by their `sort_key`.
 
 use deltaflow_model::{Code, Error, Layout, Result, Type, Value, ValueRef};
 
