@@ -32,8 +32,9 @@ async fn the_tutorial_is_true() {
 /// The guide starts its own server, which must give PostgreSQL a password.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_guide_from_postgres_is_true() {
-    let unused = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [upstream, http, pg] = unused.map(|listener| listener.local_addr().unwrap());
+    // The system does not hand out ports this low, so no other test takes one before the guide's servers have started.
+    let mut unused = (28_900..29_000).filter_map(|port| TcpListener::bind(("127.0.0.1", port)).ok()?.local_addr().ok());
+    let [upstream, http, pg] = [(); 3].map(|()| unused.next().unwrap());
     let _postgres = tokio::task::block_in_place(|| {
         let mut postgres = Postgres::serve(upstream.port(), "erp");
         postgres.write_file("pg_hba.conf", "host erp oracle all trust\nhost erp all all scram-sha-256\n");
