@@ -1,4 +1,4 @@
-# Installs what is missing, and only that. Sourced by ./demo and ./test, from the root of the repository.
+# Installs what is missing, and only that. Sourced by ./demo, ./release and ./test, from the root of the repository.
 #
 # System packages are installed on Debian and its relatives, as root or through sudo. Elsewhere they are only named.
 
@@ -87,6 +87,19 @@ need_test_servers() {
     need_s3_server
     need_drivers
     need_kafka
+    need_packaging_tools
+    need_packages curl dnsmasq-base systemd
+    need_tool manifests install_from_pypi kubernetes-validate==1.37.0 check-jsonschema==0.40.0 podman-compose==1.6.0
+}
+
+# Debian has no Helm. Building it takes Go 1.21 or later, which fetches the newer Go that Helm asks for.
+need_packaging_tools() {
+    need_packages binutils buildah ca-certificates dpkg-dev etcd-server
+    PATH=$TOOLS/bin:$PATH
+    ! command -v helm >/dev/null || return 0
+    command -v go >/dev/null || { say "install Helm, or Go to build it with" && return 1; }
+    say "building Helm in $TOOLS"
+    GOBIN=$TOOLS/bin go install helm.sh/helm/v4/cmd/helm@v4.3.2
 }
 
 # Debian has neither, but their jars are all that they are.

@@ -7,3 +7,4 @@ pub mod demo;
 pub mod node;
 pub mod process;
 pub mod serve;
+mod token;

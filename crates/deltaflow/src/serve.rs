@@ -15,7 +15,7 @@ use deltaflow_launcher::{Certificates, Security};
 use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{backup, process};
+use crate::{backup, process, token};
 
 /// The most workers that are started by default. Each worker has a fixed cost for every tick, even an empty one.
 const MAX_DEFAULT_WORKERS: usize = 12;
@@ -36,6 +36,9 @@ pub struct ServeOptions {
     /// The secret that clients must present. Without one, whoever can connect may do anything.
     #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
     pub token: Option<String>,
+    /// A file that holds the token.
+    #[arg(long, env = "DELTAFLOW_TOKEN_FILE", value_name = "FILE", conflicts_with = "token")]
+    pub token_file: Option<PathBuf>,
     /// How many threads maintain the views. With 0 no view is maintained, so that whatever kills the server can be dropped
     /// or purged.
     #[arg(long, value_name = "N", default_value_t = default_workers())]
@@ -64,7 +67,8 @@ pub struct Server {
 }
 
 /// Serves until the operator interrupts, or a part fails.
-pub async fn run(options: ServeOptions) -> anyhow::Result<()> {
+pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
+    options.token = token::given_or_read(options.token, options.token_file.as_deref())?;
     process::keep_files_private();
     let serve = async {
         if let Some(backup) = &options.restore {
@@ -97,6 +101,7 @@ impl ServeOptions {
             http: any_port,
             pg: any_port,
             token: None,
+            token_file: None,
             workers,
             memory: None,
             restore: None,

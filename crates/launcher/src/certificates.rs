@@ -4,6 +4,7 @@
 //! authority.pem   the certificate authority that nodes trust, and that clients may trust
 //! authority.key   the key that signs the other certificates; needed only where they are created
 //! HOST.pem        a host's certificate and key, with which its nodes prove that they belong to the cluster
+//! nodes.pem       optional: a certificate that names many hosts, and stands in for each HOST.pem that is missing
 //! clients.pem     optional: the certificate that gateways present to clients in place of HOST.pem
 //! ```
 //!
@@ -18,10 +19,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use deltaflow_wire::tls::Identity;
 use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::client::verify_server_name;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::server::ParsedCertificate;
 
 use crate::security::is_loopback;
 
 const AUTHORITY: &str = "authority";
+const NODES: &str = "nodes";
 const CLIENTS: &str = "clients";
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
@@ -37,7 +43,8 @@ impl Certificates<'_> {
 
     /// The path of the file that holds a host's certificate and key.
     pub fn of_host(&self, host: &str) -> PathBuf {
-        self.pem(bare(host))
+        let own = self.pem(bare(host));
+        Some(self.pem(NODES)).filter(|shared| !own.exists() && shared.exists()).unwrap_or(own)
     }
 
     /// The path of the certificate that a gateway at `host` presents to its clients.
@@ -71,18 +78,30 @@ impl Certificates<'_> {
 
     /// Makes the host's certificate, unless it has one.
     pub fn certify_host(&self, host: &str) -> Result<()> {
-        ensure!(![AUTHORITY, CLIENTS].contains(&host) && !host.contains('/'), "\"{host}\" can't be a host's name");
+        ensure!(
+            ![AUTHORITY, NODES, CLIENTS].contains(&host) && !host.contains('/'),
+            "\"{host}\" can't be a host's name"
+        );
         // etcd wants a peer's certificate to name the address that it calls from.
         let aliases = if is_loopback(host) { &["localhost", "127.0.0.1", "::1"][..] } else { &[] };
         let names = aliases.iter().copied().filter(|&alias| alias != bare(host));
         let names = Vec::from_iter([bare(host)].into_iter().chain(names).map(String::from));
-        self.certify(&self.of_host(host), names, vec![ServerAuth, ClientAuth])
+        self.certify(&self.pem(bare(host)), names, vec![ServerAuth, ClientAuth])
     }
 
     /// Makes a certificate for all the names by which clients know the gateways. It admits nobody to the cluster.
     pub fn certify_for_clients(&self, names: &[String]) -> Result<()> {
-        ensure!(!self.pem(CLIENTS).try_exists()?, "{} exists; remove it to make another", self.pem(CLIENTS).display());
-        self.certify(&self.pem(CLIENTS), names.to_vec(), vec![ServerAuth])
+        let file = self.pem(CLIENTS);
+        self.certify(&file, names.to_vec(), vec![ServerAuth])?;
+        // The file may be from an earlier call, with other names.
+        let certificate = CertificateDer::from_pem_slice(self.read(&file)?.as_bytes())?;
+        let certificate = ParsedCertificate::try_from(&certificate)?;
+        for name in names {
+            // A wildcard is checked by way of one name that it covers.
+            let is_named = verify_server_name(&certificate, &name.replace('*', "any").try_into()?).is_ok();
+            ensure!(is_named, "{} does not name {name}; remove it to make another", file.display());
+        }
+        Ok(())
     }
 
     fn certify(&self, file: &Path, names: Vec<String>, uses: Vec<ExtendedKeyUsagePurpose>) -> Result<()> {

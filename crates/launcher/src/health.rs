@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use deltaflow_model::ProcessResources;
 use deltaflow_quorum::{ClusterLayout, CurrentLayout, Witnesses};
-use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies};
+use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies, WireError};
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, lookup_host};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::{ClusterConfig, NodeName, NodeRole};
+use crate::{Address, ClusterConfig, NodeName, NodeRole};
 
 /// `Ok` if a node has caught up, or else the reason why it has not.
 pub type CaughtUp = Result<(), String>;
@@ -30,6 +31,8 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 const NO_PROGRESS_HEARD: &str = "it is slow to answer, or still catching up";
 /// A witness answers from memory, so one that takes longer than this to return the layout counts as unavailable.
 const LAYOUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Half of the time that a connection may take, so that a name server which passes this leaves time to connect.
+const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct HealthProtocol;
 
@@ -127,6 +130,32 @@ pub async fn ask_for_resources(config: &ClusterConfig, node: NodeName, limit: Du
 /// Asks whether `node` has caught up, and waits for the answer however long that takes.
 pub async fn ask(config: &ClusterConfig, node: NodeName) -> CaughtUp {
     ask_noting_progress(config, node, &watch::Sender::default()).await
+}
+
+/// Fails only if a restart of `node` would help. A node that is starting, catching up or waiting for others passes.
+pub async fn check_alive(config: &ClusterConfig, node: NodeName) -> Result<(), String> {
+    if node.role == NodeRole::Etcd {
+        let is_left_out = is_left_out_of_etcd(config, node).await;
+        return if is_left_out { Err("the other members have a quorum without it".into()) } else { Ok(()) };
+    }
+    let address = config.address(node).map_err(|error| error.to_string())?;
+    // A silent name server would look like a silent node.
+    let Ok(Ok(_)) = timeout(LOOKUP_TIMEOUT, lookup_host(address.health())).await else { return Ok(()) };
+    // A node that is starting refuses the connection, and one that is configured otherwise refuses the greeting.
+    let client = Client::<HealthProtocol>::new(address.health(), greeting(config, node));
+    match client.call(&HealthRequest::Layout).await {
+        Err(WireError::Silent) => Err("it does not answer".into()),
+        _ => Ok(()),
+    }
+}
+
+/// Whether this etcd member alone fails its check. A member that was unreachable while the others compacted their log
+/// never follows them again.
+pub(crate) async fn is_left_out_of_etcd(config: &ClusterConfig, node: NodeName) -> bool {
+    let fits_the_symptom = async |(number, member): (usize, &Address)| {
+        member.as_etcd_member().check().await.is_err() == (number == node.number)
+    };
+    !join_all(config.etcd.iter().enumerate().map(fits_the_symptom)).await.contains(&false)
 }
 
 /// Waits for a node's answer for at most `limit`, and otherwise fails with how far the node has got.

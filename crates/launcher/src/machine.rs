@@ -1,18 +1,37 @@
 //! The memory, cores and addresses of this machine.
 
+use std::fs;
 use std::net::UdpSocket;
+use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
 
 /// The memory that is assumed if the system does not report it.
 const ASSUMED_MEMORY: ByteSize = ByteSize::gib(8);
 
-/// How much memory the workers may take unless the operator says: half of the machine's, or of the container's.
+/// How much memory the workers may take unless the operator says: half of the machine's, or half of the limit of the
+/// container or service that this process runs in.
 pub fn usual_memory() -> ByteSize {
-    let number = |path, place| std::fs::read_to_string(path).ok()?.split_whitespace().nth(place)?.parse().ok();
-    let machine = number("/proc/meminfo", 1).map_or(ASSUMED_MEMORY, ByteSize::kib);
-    let containers = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
-    ByteSize(containers.into_iter().filter_map(|path| number(path, 0)).fold(machine.0, u64::min) / 2)
+    let number = |file: &Path, place| fs::read_to_string(file).ok()?.split_whitespace().nth(place)?.parse().ok();
+    let machine = number("/proc/meminfo".as_ref(), 1).map_or(ASSUMED_MEMORY, ByteSize::kib);
+    let limits = memory_limit_files(&fs::read_to_string("/proc/self/cgroup").unwrap_or_default());
+    ByteSize(limits.iter().filter_map(|file| number(file, 0)).fold(machine.0, u64::min) / 2)
+}
+
+/// The files that may limit the memory of a process, given the text of its `/proc/self/cgroup`. A limit on any ancestor
+/// of its cgroup applies too, and a container may see its own cgroup as the root.
+fn memory_limit_files(cgroups: &str) -> Vec<PathBuf> {
+    let mut files = Vec::new();
+    for line in cgroups.lines() {
+        let (mount, file, cgroup) = match Vec::from_iter(line.splitn(3, ':'))[..] {
+            [_, "", cgroup] => ("/sys/fs/cgroup", "memory.max", cgroup),
+            [_, "memory", cgroup] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", cgroup),
+            _ => continue,
+        };
+        let ancestors = Path::new(cgroup.trim_start_matches('/')).ancestors();
+        files.extend(ancestors.map(|ancestor| Path::new(mount).join(ancestor).join(file)));
+    }
+    files
 }
 
 /// How many cores this process may use.
@@ -23,4 +42,17 @@ pub fn cores() -> usize {
 /// Whether a node on this machine could listen at `host`.
 pub(crate) fn has_address(host: &str) -> bool {
     UdpSocket::bind(format!("{host}:0")).is_ok()
+}
+
+#[test]
+fn a_memory_limit_is_sought_in_the_cgroup_and_each_ancestor() {
+    let expected = [
+        "/sys/fs/cgroup/memory/pod/memory.limit_in_bytes",
+        "/sys/fs/cgroup/memory/memory.limit_in_bytes",
+        "/sys/fs/cgroup/system.slice/deltaflow.service/memory.max",
+        "/sys/fs/cgroup/system.slice/memory.max",
+        "/sys/fs/cgroup/memory.max",
+    ];
+    let cgroups = "5:cpu:/other\n4:memory:/pod\n0::/system.slice/deltaflow.service\n";
+    assert_eq!(memory_limit_files(cgroups), expected.map(PathBuf::from));
 }

@@ -1,6 +1,7 @@
 //! The names and addresses of nodes.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use clap::ValueEnum;
@@ -69,6 +70,12 @@ impl Address {
     /// The `host:port` at which the node answers health checks.
     pub fn health(&self) -> String {
         format!("{}:{}", self.host, self.port + 2)
+    }
+
+    /// The same ports at another host.
+    pub fn at(&self, ip: IpAddr) -> Self {
+        let host = if ip.is_ipv6() { format!("[{ip}]") } else { ip.to_string() };
+        Self { host, port: self.port }
     }
 
     /// The client and peer addresses of an etcd node at this address.

@@ -12,6 +12,7 @@ mod frames;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod link;
+mod resolve;
 mod server;
 pub mod tls;
 mod transport;

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::timeout;
 use tokio_util::either::Either;
 
+use crate::resolve::resolve;
 use crate::{WireError, tls};
 
 /// The timeout for a TLS handshake. It is generous, since after an outage every node connects to all its peers at once.
@@ -80,7 +81,7 @@ impl Accept for TcpListener {
 
 async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
     let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
-    for address in lookup_host(address).await? {
+    for address in resolve(address).await? {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         // The system may pick the port of a node that is down as the local port, and that node must still be able to
         // bind it.

@@ -18,7 +18,7 @@ pub(crate) const TIMEOUT: Duration = Duration::from_secs(180);
 const PROGRAM: &str = env!("CARGO_BIN_EXE_deltaflow");
 
 /// Limits how many clusters run at once, because a cluster of a dozen processes keeps ten cores busy.
-static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
+pub(crate) static TURNS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| (cores.get() / 10).clamp(1, 3)))
 });
 

@@ -8,31 +8,43 @@ mod layout;
 mod neighbours;
 mod roles;
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{ClusterConfig, NodeName, NodeRole, Security, health};
+use deltaflow_launcher::{Address, ClusterConfig, NodeName, NodeRole, Security, health};
 
 use self::configuration::LiveConfiguration;
 use self::folder::FolderLock;
 use self::roles::NodeProcess;
 use crate::process::{self, ProcessSize};
+use crate::token;
 
 /// The arguments of `deltaflow node`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
     /// The node's role (etcd, store, sequencer, worker or gateway) and its place in that role's list: worker-0.
+    #[arg(env = "DELTAFLOW_NODE")]
     pub node: NodeName,
     /// The folder that holds this node's data. It is made if it is missing.
-    #[arg(long, value_name = "DIR", required_unless_present = "check")]
+    #[arg(long, value_name = "DIR", required_unless_present_any = ["check", "check_alive"])]
     pub data: Option<PathBuf>,
     /// Starts nothing, but asks the running node whether it has caught up, so that the cluster could lose another.
     #[arg(long, conflicts_with = "data")]
     pub check: bool,
+    /// Starts nothing, and fails only if the running node is stuck in a way that a restart would cure.
+    #[arg(long, conflicts_with_all = ["data", "check"])]
+    pub check_alive: bool,
+    /// Listens at this IP address, such as 0.0.0.0 in a container whose name resolves late [default: that of its host].
+    #[arg(long, value_name = "IP")]
+    pub listen: Option<IpAddr>,
     /// For a gateway: the secret that clients must present. Without one, whoever can connect may do anything.
     #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
     pub token: Option<String>,
+    /// A file that holds the token.
+    #[arg(long, env = "DELTAFLOW_TOKEN_FILE", value_name = "FILE", conflicts_with = "token")]
+    pub token_file: Option<PathBuf>,
     /// For etcd, after two or three members have lost their disks: found it anew. Empty all three folders first.
     #[arg(long)]
     pub refound: bool,
@@ -62,6 +74,20 @@ impl NodeOptions {
         ProcessSize::Small { is_crowded: neighbours > 2 * deltaflow_launcher::cores() }
     }
 
+    /// Reads and checks the configuration, and assumes the node's TLS identity. Returns the node's address too.
+    fn configure(&self) -> anyhow::Result<(ClusterConfig, Address)> {
+        let mut cluster_config = self.read_cluster_config()?;
+        cluster_config.security.tls = self.security.tls.clone().or(cluster_config.security.tls);
+        cluster_config.security.insecure |= self.security.insecure;
+        cluster_config.security.allow_origins.extend_from_slice(&self.security.allow_origins);
+        cluster_config.check()?;
+        let address = cluster_config.address(self.node)?.clone();
+        if let Some(certificates) = cluster_config.security.certificates() {
+            certificates.assume_identity(&address.host)?;
+        }
+        Ok((cluster_config, address))
+    }
+
     fn read_cluster_config(&self) -> anyhow::Result<ClusterConfig> {
         self.config.as_deref().map_or_else(|| Ok(self.cluster_config.clone()), ClusterConfig::read)
     }
@@ -69,22 +95,19 @@ impl NodeOptions {
 
 /// Serves until the operator interrupts, or a part fails.
 pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
-    let mut cluster_config = options.read_cluster_config()?;
-    cluster_config.security.tls = options.security.tls.or(cluster_config.security.tls);
-    cluster_config.security.insecure |= options.security.insecure;
-    cluster_config.security.allow_origins.extend(options.security.allow_origins);
-    let NodeOptions { node: name, data, token, refound, config, .. } = options;
-    cluster_config.check()?;
-    let address = cluster_config.address(name)?.clone();
-    if let Some(certificates) = cluster_config.security.certificates() {
-        certificates.assume_identity(&address.host)?;
+    if options.check_alive {
+        return check_alive(&options).await;
     }
+    let (cluster_config, address) = options.configure()?;
+    let NodeOptions { node: name, data, listen, token, token_file, refound, config, .. } = options;
     let Some(data) = data else {
         return health::ask(&cluster_config, name)
             .await
             .map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));
     };
     cluster_config.check_exposure()?;
+    let listen_address = listen.map_or_else(|| address.clone(), |ip| address.at(ip));
+    cluster_config.security.check_node(&listen_address.host)?;
     process::keep_files_private();
     let _lock = FolderLock::acquire(&data, &cluster_config.name, name)?;
     let layout = tokio::select! {
@@ -98,7 +121,7 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     }
 
     let live = LiveConfiguration::start(cluster_config, config, layout);
-    let node = NodeProcess::new(name, address, data, live.clone());
+    let node = NodeProcess::new(name, address, listen_address, data, live.clone());
     let serving = async {
         match name.role {
             NodeRole::Etcd => {
@@ -109,12 +132,24 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
             NodeRole::Store => node.run_store().await,
             NodeRole::Sequencer => node.run_sequencer().await,
             NodeRole::Worker => node.run_worker().await,
-            NodeRole::Gateway => node.run_gateway(token).await,
+            NodeRole::Gateway => node.run_gateway(token::given_or_read(token, token_file.as_deref())?).await,
         }
     };
     tokio::select! {
         outcome = serving => outcome,
         refusal = layout::keep_learning(&live) => Err(refusal),
         outcome = process::interrupted() => outcome,
+    }
+}
+
+async fn check_alive(options: &NodeOptions) -> anyhow::Result<()> {
+    let name = options.node;
+    match options.configure() {
+        Ok((config, _)) => health::check_alive(&config, name).await.map_err(|why| anyhow!("{name} is stuck: {why}")),
+        // Running nodes ignore a mistake in the configuration, but none of them could start again with it.
+        Err(error) => {
+            tracing::warn!("cannot check {name}: {error:#}");
+            Ok(())
+        }
     }
 }

@@ -31,7 +31,10 @@ const PROPOSE_EVERY: Duration = Duration::from_millis(250);
 
 pub(super) struct NodeProcess {
     name: NodeName,
+    /// Where the other nodes reach this one.
     address: Address,
+    /// Where this node listens.
+    listen_address: Address,
     data: PathBuf,
     /// The configuration that the node started with, for the keys that take effect only at a start.
     cluster_config: ClusterConfig,
@@ -41,15 +44,21 @@ pub(super) struct NodeProcess {
 }
 
 impl NodeProcess {
-    pub(super) fn new(name: NodeName, address: Address, data: PathBuf, live: Arc<LiveConfiguration>) -> Self {
-        Self { name, address, data, cluster_config: live.get(), live, witness: OnceLock::new() }
+    pub(super) fn new(
+        name: NodeName,
+        address: Address,
+        listen_address: Address,
+        data: PathBuf,
+        live: Arc<LiveConfiguration>,
+    ) -> Self {
+        Self { name, address, listen_address, data, cluster_config: live.get(), live, witness: OnceLock::new() }
     }
 
     /// Replaces this process with etcd, so that stopping, pausing or monitoring the node acts on etcd itself.
     pub(super) async fn become_etcd(self, refound: bool) -> Result<()> {
         etcd::check_installed()?;
         // If this member is running already, find that out before taking its place and its disk.
-        drop(listen(self.address.first()).await?);
+        drop(listen(self.listen_address.first()).await?);
         let member = Member {
             members: self.etcd_members().await?.iter().map(Address::as_etcd_member).collect(),
             number: self.name.number,
@@ -83,7 +92,7 @@ impl NodeProcess {
         let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
         let store =
             Store::open(Arc::new(disk), self.name.number, self.stores(), self.ticks()).await.map_err(explain)?;
-        tokio::spawn(store.clone().run(listen(self.address.first()).await?, self.cluster()));
+        tokio::spawn(store.clone().run(listen(self.listen_address.first()).await?, self.cluster()));
         let witness = self.start_witness(NodeRole::Store).await?;
         let progress = {
             let store = store.clone();
@@ -119,7 +128,7 @@ impl NodeProcess {
             clock,
             self.name.number as u32,
         ));
-        tokio::spawn(sequencer.link().serve(listen(self.address.first()).await?, self.cluster()));
+        tokio::spawn(sequencer.link().serve(listen(self.listen_address.first()).await?, self.cluster()));
         let check = {
             let sequencer = sequencer.clone();
             move || {
@@ -157,8 +166,8 @@ impl NodeProcess {
     }
 
     pub(super) async fn run_worker(self) -> Result<()> {
-        let control = listen(self.address.first()).await?;
-        let exchange = listen(self.address.second()).await?;
+        let control = listen(self.listen_address.first()).await?;
+        let exchange = listen(self.listen_address.second()).await?;
         let pool = self.cluster_config.pool_of(self.name).expect("a worker is in a pool");
         let index = pool.index_of(self.name).expect("a worker is in its own pool");
         let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(pool.memory));
@@ -179,13 +188,15 @@ impl NodeProcess {
     }
 
     pub(super) async fn run_gateway(self, token: Option<String>) -> Result<()> {
-        self.cluster_config.security.check_gateway(&self.address.host, token.as_deref())?;
+        for address in [&self.address, &self.listen_address] {
+            self.cluster_config.security.check_gateway(&address.host, token.as_deref())?;
+        }
         let tls =
             self.cluster_config.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
-        let http = admit(self.address.first(), tls.clone())
+        let http = admit(self.listen_address.first(), tls.clone())
             .await?
             .allowing_origins(&self.cluster_config.security.allow_origins);
-        let postgres = admit(self.address.second(), tls).await?;
+        let postgres = admit(self.listen_address.second(), tls).await?;
         let writer = Writer::with_sharding(self.live.serving_sharding(), self.log().await?, self.link());
         let neighbours = Box::new(ConfiguredNeighbours(self.live.clone()));
         let replicas = Replicas::remote(self.live.pools(), &self.data, memory_bytes(self.cluster_config.memory));
@@ -210,7 +221,7 @@ impl NodeProcess {
             Arc::new(SystemClock),
         );
         let witness = witness.context("cannot open the witness's ledger")?;
-        tokio::spawn(witness.clone().run(listen(self.address.second()).await?, self.cluster()));
+        tokio::spawn(witness.clone().run(listen(self.listen_address.second()).await?, self.cluster()));
         Ok(Some(self.witness.get_or_init(|| witness).clone()))
     }
 
@@ -247,8 +258,15 @@ impl NodeProcess {
         };
         let witness = self.witness.get().cloned();
         let layout = move || witness.as_ref()?.layout();
-        health::serve(listen(self.address.health()).await?, &self.cluster_config, self.name, check, progress, layout)
-            .await;
+        health::serve(
+            listen(self.listen_address.health()).await?,
+            &self.cluster_config,
+            self.name,
+            check,
+            progress,
+            layout,
+        )
+        .await;
         Ok(())
     }
 

@@ -267,7 +267,7 @@ impl LocalCluster {
                 if name.role == NodeRole::Etcd
                     && let Some(process) = process
                     && !process.is_paused()
-                    && self.is_left_out_of_etcd(name).await
+                    && health::is_left_out_of_etcd(&self.config, name).await
                 {
                     eprintln!("{name} does not follow the other members, so it will join them anew");
                     process.kill().await;
@@ -277,15 +277,6 @@ impl LocalCluster {
             sleep(POLL_EVERY).await;
         }
         Ok(())
-    }
-
-    /// Whether this etcd member alone fails its check. A member that was unreachable while the others compacted their
-    /// log never follows them again.
-    async fn is_left_out_of_etcd(&self, name: NodeName) -> bool {
-        let fits_the_symptom = async |(number, member): (usize, &Address)| {
-            member.as_etcd_member().check().await.is_err() == (number == name.number)
-        };
-        !join_all(self.config.etcd.iter().enumerate().map(fits_the_symptom)).await.contains(&false)
     }
 
     /// The error message for a node that has exited, with the last lines of its output.
