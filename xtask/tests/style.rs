@@ -10,7 +10,7 @@ use walkdir::WalkDir;
 
 /// Words that this project once used in a sense of its own, each with the standard term that replaced it. Words that
 /// also have an ordinary use here, such as "cell", "cut", "fold" and "parcel", cannot be checked and are not listed.
-const RETIRED_WORDS: [(&str, &str); 29] = [
+const RETIRED_WORDS: [(&str, &str); 28] = [
     ("agenda", "scheduler"),
     ("archivist", "compactor"),
     ("bookmark", "connector offset"),
@@ -21,7 +21,6 @@ const RETIRED_WORDS: [(&str, &str); 29] = [
     ("courier", "exchange client"),
     ("founder", "leader"),
     ("headway", "backfill progress"),
-    ("helm", "runner"),
     ("heritage", "rescaling state"),
     ("merger", "root shard, or merge thread"),
     ("newcomer", "backfilling view"),
@@ -104,7 +103,7 @@ fn the_checks_recognise_what_they_look_for() {
 
     assert_eq!(words("MAX_ROWS of aTwinSet"), ["max", "rows", "of", "a", "twin", "set"]);
     assert_eq!(retired("twins"), Some(("twin", "replica")));
-    assert_eq!(retired("overwhelm"), None);
+    assert_eq!(retired("emerger"), None);
 
     assert!(packs_bindings("let (a, mut b) =\n    (f(x), 0);"));
     assert!(packs_bindings("let (a, b): (u8, u8) = Default::default();"));

@@ -12,7 +12,7 @@ use std::{io, thread};
 use tokio::sync::watch;
 
 /// The outcome of a lookup, once it has one.
-type LookupOutcome = Option<Result<Vec<SocketAddr>, String>>;
+type Resolution = Option<Result<Vec<SocketAddr>, String>>;
 
 /// The socket addresses that `address`, which is `HOST:PORT`, stands for now.
 pub(crate) async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
@@ -34,7 +34,7 @@ async fn resolve_with(
 fn join_or_start(
     address: &str,
     look_up: impl FnOnce(&str) -> io::Result<Vec<SocketAddr>> + Send + 'static,
-) -> io::Result<watch::Receiver<LookupOutcome>> {
+) -> io::Result<watch::Receiver<Resolution>> {
     let mut lookups = in_progress();
     if let Some(lookup) = lookups.get(address) {
         return Ok(lookup.clone());
@@ -50,8 +50,8 @@ fn join_or_start(
     Ok(lookup)
 }
 
-fn in_progress() -> MutexGuard<'static, BTreeMap<String, watch::Receiver<LookupOutcome>>> {
-    static LOOKUPS: Mutex<BTreeMap<String, watch::Receiver<LookupOutcome>>> = Mutex::new(BTreeMap::new());
+fn in_progress() -> MutexGuard<'static, BTreeMap<String, watch::Receiver<Resolution>>> {
+    static LOOKUPS: Mutex<BTreeMap<String, watch::Receiver<Resolution>>> = Mutex::new(BTreeMap::new());
     LOOKUPS.lock().expect("nothing panics while holding this lock")
 }
 
