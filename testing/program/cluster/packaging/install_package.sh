@@ -1,5 +1,5 @@
 # Installs the Debian package $1 on an overlay of this machine's files, which is mounted under the empty folder $2.
-# Runs its service as the unit describes it, and then upgrades and purges it. Run this in namespaces of its own.
+# Runs its services as their units describe them, and reinstalls and purges it. Run this in namespaces of its own.
 set -euxo pipefail
 if [ $# = 2 ]; then
     mount -t tmpfs overlay "$2"
@@ -14,24 +14,36 @@ if [ $# = 2 ]; then
     exec chroot "$2/root" bash /run/install_package.sh
 fi
 
-unit=/lib/systemd/system/deltaflow.service
-setting() { sed -n "s/^$1=//p" $unit; }
-query() { PGPASSWORD=$(cat /etc/deltaflow/token) psql -XAtq postgres://deltaflow@127.0.0.1:7432 -c "$1"; }
+units=/lib/systemd/system
+port=7432
+processes=()
+query() { PGPASSWORD=$(cat /etc/deltaflow/token) psql -XAtq "postgres://deltaflow@127.0.0.1:$port" -c "$1"; }
+setting() { sed -n "s/%i/$instance/g; s/^$1=//p" "$units/$unit.service"; }
 start() {
+    local unit=$1 instance=${2:-}
     install -d -o "$(setting User)" -m "$(setting StateDirectoryMode)" "/var/lib/$(setting StateDirectory)"
-    setpriv --reuid "$(setting User)" --regid "$(setting User)" --init-groups env -i "$(setting Environment)" \
+    setpriv --reuid "$(setting User)" --regid "$(setting User)" --init-groups env -i PATH=/usr/bin "$(setting Environment)" \
         sh -ac ". $(setting EnvironmentFile) && exec $(setting ExecStart)" &
-    server=$!
-    until query 'SELECT 1'; do kill -0 $server && sleep 0.1; done
+    processes+=($!)
 }
-stop() { kill $server && wait $server; }
+wait_until_ready() {
+    until curl --fail --silent --noproxy '*' http://127.0.0.1:7070/readyz; do
+        kill -0 "${processes[-1]}"
+        sleep 0.1
+    done
+}
+stop() {
+    kill "${processes[-1]}"
+    wait "${processes[-1]}"
+}
 
 dpkg --install /run/deltaflow.deb
-[ -z "$(systemd-analyze verify --recursive-errors=no $unit /lib/systemd/system/deltaflow-node@store-0.service 2>&1)" ]
+[ -z "$(systemd-analyze verify --recursive-errors=no $units/deltaflow{,-node@store-0}.service 2>&1)" ]
 [ "$(stat -c '%a %U:%G' /etc/deltaflow/token)" = '640 root:deltaflow' ]
 [ "$(readelf --sections /usr/bin/deltaflow | grep -cE 'symtab|debug_info')" = 0 ]
 
-start
+start deltaflow
+wait_until_ready
 query 'CREATE TABLE scans (hub int)'
 query 'CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM scans'
 query 'INSERT INTO scans VALUES (1), (2), (3)'
@@ -41,9 +53,21 @@ stop
 token=$(cat /etc/deltaflow/token)
 dpkg --install /run/deltaflow.deb
 [ "$(cat /etc/deltaflow/token)" = "$token" ]
-start
+start deltaflow
+wait_until_ready
 [ "$(query 'SELECT * FROM total')" = 3 ]
 stop
+
+# The example's cluster is moved to loopback, where it needs no certificates.
+sed 's/10\.0\.0\./127.0.0./g; /^\[security\]/,$d' /usr/share/doc/deltaflow/examples/cluster.toml >/etc/deltaflow/cluster.toml
+for node in {etcd,store}-{0,1,2} {sequencer,worker,gateway}-0; do start deltaflow-node@ "$node"; done
+wait_until_ready
+port=7071
+query 'CREATE TABLE scans (hub int)'
+query 'INSERT INTO scans VALUES (7)'
+[ "$(query 'SELECT * FROM scans')" = 7 ]
+kill "${processes[@]: -9}"
+rm /etc/deltaflow/cluster.toml
 
 dpkg --purge deltaflow
 [ ! -e /usr/bin/deltaflow ]

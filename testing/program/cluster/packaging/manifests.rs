@@ -34,6 +34,13 @@ impl RenderedChart {
         Self { objects }
     }
 
+    /// Renders the chart with other values, and keeps its Secrets, as `helm upgrade` does.
+    pub(super) fn upgraded(&self, values: &Value, folder: &Path) -> Self {
+        let is_secret = |object: &Value| object["kind"] == "Secret";
+        let others = Self::new(values, folder).objects.into_iter().filter(|object| !is_secret(object));
+        Self { objects: self.objects.iter().filter(|object| is_secret(object)).cloned().chain(others).collect() }
+    }
+
     pub(super) fn helm(verb: &str, values: &Value, folder: &Path) -> Command {
         fs::write(folder.join("values.json"), values.to_string()).unwrap();
         let mut helm = Command::new("helm");
@@ -44,7 +51,7 @@ impl RenderedChart {
         helm
     }
 
-    /// The container of each pod, by the name of its node.
+    /// The container of each pod, by the name of its node. Volumes that exist in `folder` are brought up to date.
     pub(super) fn containers(&self, folder: &Path) -> BTreeMap<String, Container> {
         let sets = self.objects.iter().filter(|object| object["kind"] == "StatefulSet");
         let pods = sets.flat_map(|set| (0..set["spec"]["replicas"].as_u64().unwrap()).map(move |it| (set, it)));
@@ -113,7 +120,10 @@ impl RenderedChart {
                 files = list(items).map(|item| (text(&item["path"]), files[&text(&item["key"])].clone())).collect();
             }
         }
-        files.iter().for_each(|(name, content)| fs::write(folder.join(name), content).unwrap());
+        for (name, content) in files {
+            let draft = folder.join("draft");
+            fs::write(&draft, content).and_then(|()| fs::rename(draft, folder.join(name))).unwrap();
+        }
         folder
     }
 

@@ -128,8 +128,9 @@ async fn the_charts_pods_carry_on_while_they_are_replaced_at_other_addresses() {
     let _turn = TURNS.acquire().await.unwrap();
     let mut containers = Containers::new();
     let addresses = GATEWAYS.map(|number| containers.network.address(number));
-    let values = json!({"tls": {"extraAddresses": addresses}, "config": {"threads": 2, "memory": "1 GiB"}});
-    let pods = RenderedChart::new(&values, containers.folder()).containers(containers.folder());
+    let mut values = json!({"tls": {"extraAddresses": addresses}, "config": {"threads": 2, "memory": "1 GiB"}});
+    let chart = RenderedChart::new(&values, containers.folder());
+    let pods = chart.containers(containers.folder());
     let token = fs::read_to_string(mounted(&pods["gateway-0"], "/etc/deltaflow/token").join("token")).unwrap();
     let load = start(&mut containers, &pods, &token).await;
 
@@ -150,6 +151,14 @@ async fn the_charts_pods_carry_on_while_they_are_replaced_at_other_addresses() {
         containers.start(name, pods[name].clone(), number);
     }
     load.carries_on().await;
+    containers.network.publish_names();
+    containers.wait_until_ready().await;
+
+    // A store is added, as the manual says.
+    values["store"] = json!({"replicas": 4});
+    values["config"]["layout-version"] = 1.into();
+    let grown = chart.upgraded(&values, containers.folder()).containers(containers.folder());
+    containers.start("store-3", grown["store-3"].clone(), 104);
     containers.network.publish_names();
     containers.wait_until_ready().await;
 
@@ -178,7 +187,7 @@ async fn the_chart_can_use_an_existing_etcd_and_bucket() {
     let mut containers = Containers::new();
     let etcd = Server::etcd_at(&containers.network.own_address()).await;
     let s3 = Server::s3_at(&containers.network.own_address(), "parcels").await;
-    let values = json!({
+    let mut values = json!({
         "etcdUrls": [etcd.url()],
         "bucket": {"url": "s3://parcels/log", "existingSecret": "aws"},
         "token": {"existingSecret": "token"},
@@ -193,6 +202,21 @@ async fn the_chart_can_use_an_existing_etcd_and_bucket() {
     let pods = chart.containers(containers.folder());
     assert_eq!(pods.len(), 7);
     let load = start(&mut containers, &pods, TOKEN).await;
+
+    // A worker is added, drained and removed, as the manual says.
+    for (replicas, draining) in [(3, 0), (3, 1), (2, 0)] {
+        values["worker"] = json!({"replicas": replicas});
+        values["config"]["draining"] = draining.into();
+        let pods = chart.upgraded(&values, containers.folder()).containers(containers.folder());
+        if replicas == 2 {
+            containers.signal("worker-2", Signal::TERM);
+            containers.remove("worker-2").await;
+        } else if draining == 0 {
+            containers.start("worker-2", pods["worker-2"].clone(), 100);
+            containers.network.publish_names();
+        }
+        containers.wait_until_ready().await;
+    }
     containers.signal("sequencer-0", Signal::KILL);
     load.carries_on().await;
     load.finish().await;
