@@ -294,13 +294,43 @@ paths:
     get:
       tags: [inspect]
       operationId: getNodes
-      summary: Whether each other node has caught up
+      summary: Whether each node answers and has caught up, and what it uses of its machine
       responses:
         "200":
-          description: The list is empty for a single server.
+          description: A single server lists only itself.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Nodes" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/history:
+    get:
+      tags: [inspect]
+      operationId: getHistory
+      summary: The last hour of freshness, input and memory
+      responses:
+        "200":
+          description: It is merged from all gateways that answer, and has no points for times when none was running.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/History" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Trouble" }
+
+  /v1/tables:
+    get:
+      tags: [inspect]
+      operationId: getTables
+      summary: Each table's size, rate of change and settings
+      responses:
+        "200":
+          description: The figures are estimates, and are null if no worker answers.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Tables" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Trouble" }
@@ -606,6 +636,7 @@ components:
               kind: { enum: [table, view, materialized view] }
               columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
               sql: { type: string }
+              reads: { type: array, items: { type: string }, description: The tables and views that the query names. }
               order:
                 type: array
                 items:
@@ -631,6 +662,9 @@ components:
       required: [time, views, connectors, operators, shards]
       properties:
         time: { $ref: "#/components/schemas/Time" }
+        gateways: { type: array, items: { type: string }, description: The address of each gateway. }
+        log_silence_ms: { type: integer, description: How long ago this gateway last saw the log advance. }
+        wait: { type: [string, "null"], description: The nodes that clients are waiting for. }
         views:
           type: array
           items:
@@ -638,6 +672,8 @@ components:
             properties:
               name: { type: string }
               complete: { type: [integer, "null"], format: int64 }
+              is_suspended: { type: boolean }
+              is_broken: { type: boolean, description: Whether a row causes an error in the view. }
               changes_per_s: { type: integer }
               absorbed_rows: { type: [integer, "null"], description: The progress of a backfill in rows. }
               backfill_percent: { type: [integer, "null"], description: The share of its input that a backfill has read. }
@@ -651,6 +687,16 @@ components:
               name: { type: string }
               kind: { type: string, enum: [source, sink] }
               is_stalled: { type: boolean, description: Whether the connector is neither running nor paused. }
+              system: { type: string, enum: [kafka, postgres] }
+              relations: { type: array, items: { type: string }, description: The tables that it writes or the views that it reads. }
+              status: { type: string, enum: [starting, snapshotting, running, failing, paused] }
+              lag_records: { type: [integer, "null"] }
+              lag_bytes: { type: [integer, "null"] }
+              lag_ms: { type: [integer, "null"] }
+              gateway: { type: [string, "null"], description: The address of the gateway that runs it. }
+              address: { type: [string, "null"], description: Only for administrators. }
+              resource: { type: [string, "null"], description: The topic or the database. Only for administrators. }
+              error: { type: [string, "null"], description: Only for administrators. }
         operators:
           type: object
           description: By id.
@@ -666,6 +712,7 @@ components:
               properties:
                 name: { type: string }
                 is_up: { type: boolean }
+                is_in_order: { type: boolean, description: Whether it has caught up and can save checkpoints. }
                 replica: { type: [string, "null"], description: The node that leads its replica. }
                 lag_ms: { type: [integer, "null"] }
                 checkpoint_age_ms: { type: [integer, "null"] }
@@ -676,7 +723,48 @@ components:
       type: array
       items:
         type: object
-        properties: { name: { type: string }, trouble: { type: [string, "null"] } }
+        properties:
+          name: { type: string }
+          role: { type: string }
+          host: { type: string }
+          state: { type: string, enum: [up, down, unresponsive] }
+          trouble: { type: [string, "null"], description: "Why it has not caught up. For workers, see /v1/status." }
+          usage:
+            type: [object, "null"]
+            properties:
+              cpu_s: { type: number }
+              memory_bytes: { type: integer }
+              disk_bytes: { type: integer }
+              free_disk_bytes: { type: integer }
+              is_disk_full: { type: boolean }
+              certificate_expires: { type: [integer, "null"], format: int64, description: In milliseconds since the Unix epoch. }
+    History:
+      type: object
+      required: [step_ms, points]
+      properties:
+        step_ms: { type: integer }
+        points:
+          type: array
+          items:
+            type: object
+            properties:
+              time: { type: integer, format: int64, description: "The start of the step, by the gateways' clocks." }
+              freshness_ms: { type: integer, description: The greatest age of any running view's answer. }
+              rows: { type: integer, description: The rows that were accepted during the step. }
+              memory_bytes: { type: integer, description: The resident memory of all nodes but etcd. }
+    Tables:
+      type: array
+      items:
+        type: object
+        properties:
+          name: { type: string }
+          rows: { type: [integer, "null"] }
+          changes_per_minute: { type: [integer, "null"] }
+          key: { type: array, items: { type: string } }
+          is_append_only: { type: boolean }
+          event_time: { type: [string, "null"] }
+          lateness_ms: { type: [integer, "null"] }
+          retention_ms: { type: [integer, "null"] }
     Input:
       type: object
       properties:

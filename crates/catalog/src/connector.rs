@@ -155,6 +155,14 @@ impl Connector {
         }
     }
 
+    /// The name of the kind of system that the connector talks to.
+    pub fn system(&self) -> &'static str {
+        match self.flow {
+            Flow::KafkaSource(_) | Flow::KafkaSink(_) => "kafka",
+            Flow::PostgresSource(_) | Flow::PostgresSink(_) => "postgres",
+        }
+    }
+
     /// The names of the tables that a source copies rows into, or of the views that a sink reads.
     pub fn relations(&self) -> Vec<&str> {
         match &self.flow {

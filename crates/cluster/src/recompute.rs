@@ -23,14 +23,24 @@ const MAX_BYTES: usize = 4 * MEMORY_BYTES;
 const STEPS_IN_FLIGHT: u64 = 4;
 
 /// Computes the content of a materialized view of `catalog` at `time`, a tick no earlier than the start of `replay`.
-pub async fn recompute(mut replay: Replay, catalog: Arc<Catalog>, view: ViewId, time: CommitTime) -> Result<Content> {
+/// `report` is told how many rows have been loaded so far.
+pub async fn recompute(
+    mut replay: Replay,
+    catalog: Arc<Catalog>,
+    view: ViewId,
+    time: CommitTime,
+    report: impl Fn(u64),
+) -> Result<Content> {
     let planned = catalog.clone();
     let Migration { graph, tables, views, .. } = blocking(move || Planner::alone(&planned, view)).await;
     let mut run = Recomputation::start();
     // Load the tables first, with no view installed.
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
     run.send(Command::Install { graph: graph.clone(), tables: tables.clone(), views: Vec::new() });
+    let mut loaded_rows = 0;
     while let Some(batches) = replay.next(time, &catalog).await? {
+        loaded_rows += batches.iter().map(|(_, _, rows)| rows.len() as u64).sum::<u64>();
+        report(loaded_rows);
         let fit = |(id, op, rows): Write| (id, op, catalog.table(id).expect("it was asked for").fit(rows));
         run.load(batches.into_iter().map(fit).collect()).await?;
     }

@@ -1,6 +1,6 @@
 //! The status of each connector. It is read from the log, so every gateway reports the same.
 
-use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Flow};
+use deltaflow_catalog::{Catalog, Connector, ConnectorKind};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Field, Value};
 
@@ -17,7 +17,8 @@ pub struct ConnectorStatus {
     pub lag_bytes: Option<u64>,
     /// How far a sink trails the log.
     pub lag_ms: Option<u64>,
-    gateway: Option<String>,
+    /// The address of the gateway that runs the connector.
+    pub gateway: Option<String>,
     report: ConnectorReport,
 }
 
@@ -38,6 +39,16 @@ impl ConnectorStatus {
         Self { state, lag_records, lag_bytes, lag_ms, gateway, report }
     }
 
+    /// The connector's state in a word, such as `running`.
+    pub fn state_name(&self) -> String {
+        format!("{:?}", self.state).to_lowercase()
+    }
+
+    /// The last error, unless the connector has made progress since.
+    pub fn error(&self) -> Option<&str> {
+        self.report.error.as_deref()
+    }
+
     /// Whether the connector should be running and is not.
     pub fn is_stalled(&self) -> bool {
         !matches!(self.state, ConnectorState::Snapshotting | ConnectorState::Running | ConnectorState::Paused)
@@ -50,12 +61,9 @@ pub fn list(head: &Position, catalog: &Catalog, kind: ConnectorKind, fields: &[F
     let number = |number: Option<u64>| number.map_or(Value::Null, |number| Value::Word(number as i64));
     let row = |connector: &Connector| {
         let status = ConnectorStatus::of(connector, head);
-        let system = match connector.flow {
-            Flow::KafkaSource(_) | Flow::KafkaSink(_) => "kafka",
-            Flow::PostgresSource(_) | Flow::PostgresSink(_) => "postgres",
-        };
+        let system = connector.system();
         let relations = connector.relations().join(", ");
-        let state = format!("{:?}", status.state).to_lowercase();
+        let state = status.state_name();
         let described =
             [&*connector.name, system, &relations, &connector.endpoint.addresses, &connector.resource, &state];
         let mut row = Vec::from(described.map(Value::from));
@@ -66,7 +74,7 @@ pub fn list(head: &Position, catalog: &Catalog, kind: ConnectorKind, fields: &[F
             }
             ConnectorKind::Sink => row.extend([status.lag_ms, status.report.delivered.map(|time| time.0)].map(number)),
         }
-        row.extend([status.gateway.as_deref(), status.report.error.as_deref()].map(text));
+        row.extend([status.gateway.as_deref(), status.error()].map(text));
         (row, 1)
     };
     let layouts = Vec::from_iter(fields.iter().map(|field| field.ty.layout()));

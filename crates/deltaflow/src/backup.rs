@@ -10,6 +10,7 @@ use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobName, BlobStore, Clock, Inventory, Log};
 use deltaflow_model::{Code, CommitTime, Error};
 use deltaflow_quorum::Bucket;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::process::{explain, keep_files_private};
 
@@ -63,13 +64,19 @@ pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock) -> Resul
 
 async fn attempt(client: &ApiClient, backups: &dyn BlobStore) -> Result<(CommitTime, u64)> {
     let gone = |what: &str| Error::new(Code::HistoryGone, format!("the engine no longer has {what}"));
+    let style = ProgressStyle::with_template("{wide_bar} {pos} of {len} files, {eta} left")?;
+    let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
     let inventory = client.fetch("/v1/backup").await?.ok_or_else(|| gone("the snapshot"))?;
     let inventory: Inventory = serde_json::from_slice(&inventory)?;
+    let report = |copied: usize, total: usize| {
+        bar.set_length(total as u64);
+        bar.set_position(copied as u64);
+    };
     let fetch = async |blob: &BlobName| {
         let bytes = client.fetch(&format!("/v1/backup/blob?name={blob}&tick={}", inventory.tick)).await?;
         anyhow::Ok(bytes.ok_or_else(|| gone(blob.as_str()))?)
     };
-    Ok((inventory.time, inventory.save(backups, fetch).await?))
+    Ok((inventory.time, inventory.save(backups, fetch, report).await?))
 }
 
 async fn open(place: &str) -> Result<Box<dyn BlobStore>> {

@@ -8,3 +8,4 @@ pub mod node;
 pub mod process;
 pub mod serve;
 mod token;
+mod usage;

@@ -2,19 +2,21 @@
 
 use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_cluster::{Host, Replicas};
-use deltaflow_gateway::{Gateway, Listener, Tls};
-use deltaflow_launcher::{Certificates, Security};
+use deltaflow_cluster::{Host, LOCAL_NODE, Replicas};
+use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Neighbours, NodeProbe, Tls};
+use deltaflow_launcher::{CertificateWatch, Certificates, Security, USUAL_VALIDITY};
 use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer};
+use deltaflow_model::NodeLiveness;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::usage::UsageMeter;
 use crate::{backup, process, token};
 
 /// The most workers that are started by default. Each worker has a fixed cost for every tick, even an empty one.
@@ -109,14 +111,14 @@ impl ServeOptions {
         }
     }
 
-    fn listen(&self, address: SocketAddr) -> anyhow::Result<Listener> {
+    fn listen(&self, address: SocketAddr, meter: &UsageMeter) -> anyhow::Result<Listener> {
         self.security.check_gateway(&address.ip().to_string(), self.token.as_deref())?;
         let host = if address.ip().is_unspecified() { "localhost".into() } else { address.ip().to_string() };
         let tls = self.security.certificates().map(|certificates| {
             if !certificates.for_clients(&host).exists() {
-                certificates.create_authority().and_then(|()| certificates.certify_host(&host))?;
+                certificates.create_authority().and_then(|()| certificates.certify_host(&host, USUAL_VALIDITY))?;
             }
-            load_tls(&certificates, &host)
+            watched_tls(&certificates, &host, meter)
         });
         Listener::bind(address, tls.transpose()?).with_context(|| format!("cannot listen on {address}"))
     }
@@ -127,15 +129,20 @@ impl Server {
     /// be called within a tokio runtime.
     pub fn start(options: &ServeOptions, clock: Arc<dyn Clock>) -> anyhow::Result<Self> {
         let log = Log::open(&options.data).map_err(process::explain)?;
-        let http = options.listen(options.http)?.allowing_origins(&options.security.allow_origins);
-        let pg = options.listen(options.pg)?;
+        let alone = NoNeighbours::new(&options.data);
+        let http = options.listen(options.http, &alone.0)?.allowing_origins(&options.security.allow_origins);
+        let pg = options.listen(options.pg, &alone.0)?;
 
         let budget_bytes = memory_bytes(options.memory);
         let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, log.clone(), clock, 0);
         let host = Host::new(log.clone(), sequencer.link(), &options.data, budget_bytes);
         let replicas = Replicas::local(host, options.workers);
-        let gateway =
-            Gateway::new(Writer::start(log, sequencer.link()), replicas.clone(), options.token.as_deref(), None);
+        let gateway = Gateway::new(
+            Writer::start(log, sequencer.link()),
+            replicas.clone(),
+            options.token.as_deref(),
+            alone.place(&options.data),
+        );
         Ok(Self {
             http: http.address()?,
             pg: pg.address()?,
@@ -168,8 +175,57 @@ impl Server {
     }
 }
 
-/// Loads the certificate and key that a gateway at `host` presents to its clients.
-pub(crate) fn load_tls(certificates: &Certificates<'_>, host: &str) -> anyhow::Result<Tls> {
+/// The surroundings of a gateway whose process is the whole engine.
+pub struct NoNeighbours(UsageMeter);
+
+impl NoNeighbours {
+    /// Describes a process that keeps everything in `data`.
+    pub fn new(data: &Path) -> Self {
+        Self(UsageMeter::new(data.into()))
+    }
+
+    /// The place of the process's only gateway.
+    pub fn place(self, data: &Path) -> GatewayPlace<'_> {
+        GatewayPlace { name: LOCAL_NODE.into(), number: 0, data, neighbours: Box::new(self) }
+    }
+}
+
+#[async_trait::async_trait]
+impl Neighbours for NoNeighbours {
+    fn gateways(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    async fn check_nodes(&self) -> Vec<(String, Result<(), String>)> {
+        Vec::new()
+    }
+
+    async fn probe_nodes(&self) -> Vec<NodeProbe> {
+        let liveness = NodeLiveness::Up(self.0.measure());
+        vec![NodeProbe { name: LOCAL_NODE.into(), role: "server".into(), host: "localhost".into(), liveness }]
+    }
+
+    async fn ask_other_gateways(&self, _request: &str) -> Vec<(String, Option<String>)> {
+        Vec::new()
+    }
+}
+
+/// Loads the certificate that a gateway at `host` presents to its clients, and loads it again whenever its file changes,
+/// for as long as `meter` exists.
+pub(crate) fn watched_tls(certificates: &Certificates<'_>, host: &str, meter: &UsageMeter) -> anyhow::Result<Tls> {
+    let tls = load_tls(certificates, host)?;
+    let files = {
+        let host = host.to_owned();
+        move |folder: &Certificates<'_>| vec![folder.for_clients(&host)]
+    };
+    let host = host.to_owned();
+    let shared = tls.clone();
+    let reload = move |folder: &Certificates<'_>| load_tls(folder, &host).map(|new| shared.replace_by(&new));
+    meter.hold(CertificateWatch::start(certificates, files, reload)?);
+    Ok(tls)
+}
+
+fn load_tls(certificates: &Certificates<'_>, host: &str) -> anyhow::Result<Tls> {
     let file = certificates.for_clients(host);
     let tls = std::fs::read(&file).map_err(Into::into).and_then(|pem| Tls::from_pem(&pem));
     tls.map_err(|why| anyhow::anyhow!("cannot find a certificate and its key in {}: {why}", file.display()))

@@ -1,5 +1,7 @@
 //! The progress of the views that are backfilling, for `SHOW BACKFILLS` and `GET /v1/status`.
 
+use std::fmt;
+
 use deltaflow_catalog::Catalog;
 use deltaflow_cluster::{BackfillStats, ProcessStats};
 use deltaflow_model::{Chunk, Layout, Value, ViewId};
@@ -28,6 +30,16 @@ impl BackfillReport {
             percent: scans.clone().map(|stats| (100.0 * stats.share_read()) as u64).min(),
             seconds_left: scans.filter_map(BackfillStats::time_left).max().map(|left| left.as_secs_f64().ceil() as u64),
         }
+    }
+}
+
+impl fmt::Display for BackfillReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.percent {
+            Some(percent) => write!(f, "{percent}%")?,
+            None => write!(f, "{} rows", self.rows.unwrap_or(0))?,
+        }
+        self.seconds_left.map_or(Ok(()), |left| write!(f, ", about {left} s left"))
     }
 }
 

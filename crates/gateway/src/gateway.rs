@@ -1,19 +1,22 @@
 //! The state that all connections of a gateway share.
 
 use std::ops::Deref;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use deltaflow_cluster::{LOCAL_NODE, Replicas, no_replica};
+use deltaflow_cluster::{Replicas, no_replica};
 use deltaflow_connectors::RowCounters;
 use deltaflow_log::Writer;
-use deltaflow_model::{Code, Error, ProcessResources, Result};
+use deltaflow_model::{Code, Error, NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
+use crate::monitoring::ClusterMonitor;
+use crate::operations::{AuditLog, SessionRegistry};
 use crate::read::ANSWER_BUDGET_BYTES;
 use crate::recent_heads::RecentHeads;
 
@@ -29,6 +32,8 @@ pub struct Gateway(Arc<Parts>);
 /// The contents of a [`Gateway`]. They are behind one `Arc`, since each request clones the gateway several times, on
 /// threads that would contend for every reference count.
 pub struct Parts {
+    /// The name of this node.
+    pub(crate) name: String,
     pub(crate) writer: Writer,
     pub(crate) replicas: Replicas,
     pub(crate) authenticator: Authenticator,
@@ -41,7 +46,22 @@ pub struct Parts {
     pub(crate) live_queries: LiveQueries,
     /// Held by the one `VERIFY` that may run at a time.
     pub(crate) verifying: tokio::sync::Mutex<()>,
-    pub(crate) neighbours: Option<Box<dyn Neighbours>>,
+    pub(crate) sessions: SessionRegistry,
+    pub(crate) audit: Arc<AuditLog>,
+    pub(crate) monitor: ClusterMonitor,
+    pub(crate) neighbours: Box<dyn Neighbours>,
+}
+
+/// Where a gateway is in its cluster.
+pub struct GatewayPlace<'a> {
+    /// The name of the gateway's node.
+    pub name: String,
+    /// The gateway's position in the list of gateways.
+    pub number: usize,
+    /// The node's data folder, in which the audit log is kept.
+    pub data: &'a Path,
+    /// The way to the cluster's other nodes.
+    pub neighbours: Box<dyn Neighbours>,
 }
 
 /// The other nodes of a cluster. A gateway uses this only to describe the cluster to its clients.
@@ -54,8 +74,29 @@ pub trait Neighbours: Send + Sync {
     /// not.
     async fn check_nodes(&self) -> Vec<(String, Result<(), String>)>;
 
-    /// Returns the name of each node that answers, this one included, with the resources that it has used.
-    async fn resources(&self) -> Vec<(String, ProcessResources)>;
+    /// Finds out whether each node answers, this one included. Unlike a check, a probe costs a node almost nothing.
+    async fn probe_nodes(&self) -> Vec<NodeProbe>;
+
+    /// Returns the name of each other gateway, with what [`Gateway::answer_peer`] returned there, if it did in time.
+    async fn ask_other_gateways(&self, request: &str) -> Vec<(String, Option<String>)>;
+}
+
+/// What a probe has found out about one node.
+pub struct NodeProbe {
+    /// The node's name, such as `store-1`.
+    pub name: String,
+    /// The node's role, such as `store`.
+    pub role: String,
+    /// The name or the address of the node's machine.
+    pub host: String,
+    /// Whether the node answers.
+    pub liveness: NodeLiveness,
+}
+
+impl NodeProbe {
+    pub(crate) fn usage(&self) -> Option<&NodeUsage> {
+        if let NodeLiveness::Up(usage) = &self.liveness { usage.as_ref() } else { None }
+    }
 }
 
 /// The counts behind this gateway's metrics.
@@ -80,7 +121,7 @@ impl Gateway {
         writer: Writer,
         replicas: Replicas,
         token: Option<&str>,
-        neighbours: Option<Box<dyn Neighbours>>,
+        GatewayPlace { name, number, data, neighbours }: GatewayPlace<'_>,
     ) -> Self {
         Self(Arc::new(Parts {
             writer,
@@ -93,24 +134,12 @@ impl Gateway {
             intake: IntakeStats::default(),
             live_queries: LiveQueries::default(),
             verifying: tokio::sync::Mutex::default(),
+            sessions: SessionRegistry::new(number),
+            audit: AuditLog::new(&name, &data.join("audit")),
+            monitor: ClusterMonitor::default(),
+            name,
             neighbours,
         }))
-    }
-
-    /// See [`Neighbours::check_nodes`].
-    pub(crate) async fn check_nodes(&self) -> Vec<(String, Result<(), String>)> {
-        match &self.neighbours {
-            Some(neighbours) => neighbours.check_nodes().await,
-            None => Vec::new(),
-        }
-    }
-
-    /// Returns the resources that each process of the engine has used, by the name of its node.
-    pub(crate) async fn resources(&self) -> Vec<(String, ProcessResources)> {
-        match &self.neighbours {
-            Some(neighbours) => neighbours.resources().await,
-            None => Vec::from_iter(ProcessResources::measure().map(|resources| (LOCAL_NODE.into(), resources))),
-        }
     }
 
     /// Succeeds if the gateway could take input and answer reads now, and otherwise returns the reason.

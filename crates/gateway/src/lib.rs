@@ -7,8 +7,8 @@
 //!            └─ follow ◀─────────────── replicas
 //! ```
 //!
-//! Invariant: a gateway keeps no durable state. Any gateway can serve any client, and a gateway that cannot reach the
-//! log refuses a request instead of answering from stale information.
+//! Invariant: a gateway keeps no durable state but its audit log. Any gateway can serve any client, and a gateway that
+//! cannot reach the log refuses a request instead of answering from stale information.
 
 mod access;
 mod backfills;
@@ -23,7 +23,9 @@ mod listener;
 mod listing;
 mod live;
 mod lookup;
+mod monitoring;
 mod offload;
+mod operations;
 mod page;
 mod postgres;
 mod read;
@@ -35,6 +37,6 @@ mod tls;
 mod unauthenticated;
 mod verify;
 
-pub use gateway::{Gateway, Neighbours};
+pub use gateway::{Gateway, GatewayPlace, Neighbours, NodeProbe};
 pub use listener::Listener;
 pub use tls::Tls;

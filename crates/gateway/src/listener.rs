@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -72,7 +72,10 @@ impl Listener {
     }
 
     /// Gives each connection a task of its own. `converse` drops the [`UnauthenticatedConnection`] once it knows who the client is.
-    pub(crate) async fn serve<F>(self, converse: impl Fn(TcpStream, UnauthenticatedConnection) -> F) -> Infallible
+    pub(crate) async fn serve<F>(
+        self,
+        converse: impl Fn(TcpStream, IpAddr, UnauthenticatedConnection) -> F,
+    ) -> Infallible
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -86,7 +89,7 @@ impl Listener {
                     Ok((stream, peer)) => {
                         tune(&stream).unwrap_or_else(|error| tracing::debug!(%error, "cannot tune a connection"));
                         let (unauthenticated, evicted) = unauthenticated.admit(peer.ip()).await;
-                        let conversation = converse(stream, unauthenticated);
+                        let conversation = converse(stream, peer.ip(), unauthenticated);
                         connections.spawn(evicted.run_until_cancelled_owned(conversation).map(move |_| drop(connection_permit)));
                     }
                     Err(error) => {

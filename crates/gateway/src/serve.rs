@@ -24,6 +24,8 @@ impl Gateway {
             postgres,
             deltaflow_connectors::serve(context, address),
             self.watch_access(),
+            self.keep_monitoring(),
+            self.audit.keep_recording_repeats(),
             self.keep_declared_indexes(),
             self.tend_live_queries(),
             self.keep_plans_current()

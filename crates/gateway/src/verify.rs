@@ -6,12 +6,13 @@ use deltaflow_catalog::{Item, View};
 use deltaflow_cluster::{ChangeSet, recompute, unreadable};
 use deltaflow_log::Position;
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, Field, Result, Value, ValueRef, ViewId, diffs};
+use deltaflow_model::{Chunk, CommitTime, Field, Result, Value, ValueRef, ViewId, diffs};
 use deltaflow_scalar::text;
 use deltaflow_sql::Statement;
 
 use crate::Gateway;
 use crate::offload::offload;
+use crate::operations::SessionActivity;
 use crate::read::Answer;
 
 const MAX_EXAMPLES: usize = 20;
@@ -19,17 +20,28 @@ const MAX_EXAMPLES: usize = 20;
 impl Gateway {
     /// Verifies one view, and returns one row with the time, the expected number of rows, the number of differences and
     /// some examples.
-    pub(crate) async fn verify(&self, head: Position, id: ViewId) -> Result<Answer> {
+    pub(crate) async fn verify(&self, head: Position, id: ViewId, session: &SessionActivity) -> Result<Answer> {
         let view = head.catalog.view(id).expect("it was just bound").clone();
+        session.report_progress("waiting for another VERIFY at this gateway".into());
         let _alone = self.verifying.lock().await;
+        session.report_progress("reading the view".into());
         let names = head.catalog.tables_under(&view.relation);
         let tables = names.iter().filter_map(|name| head.catalog.get(name).and_then(Item::as_table));
-        let replay = self.writer.replay(tables.map(|table| table.id).collect()).await?;
+        let tables = Vec::from_iter(tables.map(|table| table.id));
+        let statistics = self.replicas.statistics(tables.clone(), CommitTime::default()).await;
+        let held_rows: u64 = tables.iter().filter_map(|table| statistics.get(table)).map(|table| table.rows).sum();
+        let replay = self.writer.replay(tables).await?;
         let at_least = self.writer.head().await?.time;
         let held =
             self.replicas.while_live(async { self.replicas.view(id, head.time).await?.read(at_least).await }).await?;
         let time = held.time;
-        let expected = recompute(replay, head.catalog, id, held.time).await?;
+        let report = |loaded_rows: u64| {
+            session.report_progress(format!(
+                "recomputing: loaded {loaded_rows} of about {} rows",
+                held_rows.max(loaded_rows)
+            ));
+        };
+        let expected = recompute(replay, head.catalog, id, held.time, report).await?;
 
         let store = self.replicas.row_store().clone();
         let compare = move || {
@@ -73,7 +85,7 @@ fn examples(view: &View, ChangeSet { rows, errors }: &ChangeSet) -> String {
 mod tests {
     use deltaflow_catalog::{Catalog, Edit};
     use deltaflow_cluster::{Content, RowStore};
-    use deltaflow_model::{Code, CommitTime, Error, Layout};
+    use deltaflow_model::{Code, Error, Layout};
 
     use super::*;
 

@@ -1,4 +1,4 @@
-//! A folder of TLS certificates, and the creation of those that are missing.
+//! A folder of TLS certificates, the creation of those that are missing, and the renewal of those that expire.
 //!
 //! ```text
 //! authority.pem   the certificate authority that nodes trust, and that clients may trust
@@ -8,27 +8,41 @@
 //! clients.pem     optional: the certificate that gateways present to clients in place of HOST.pem
 //! ```
 //!
-//! Invariant: a file appears atomically, only its owner can read a key, and no file is ever replaced.
+//! Invariant: a file appears atomically, and only its owner can read a key. A file is replaced only by a renewal, which
+//! leaves alone the authority and whatever another authority has signed.
 
 use std::fs;
 use std::io::{ErrorKind, Write};
+use std::net::IpAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use deltaflow_wire::tls::Identity;
-use rcgen::ExtendedKeyUsagePurpose::{self, ClientAuth, ServerAuth};
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use rustls::client::verify_server_name;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::server::ParsedCertificate;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::ext::pkix::name::GeneralName;
 
 use crate::security::is_loopback;
 
 const AUTHORITY: &str = "authority";
 const NODES: &str = "nodes";
 const CLIENTS: &str = "clients";
+/// How long a certificate is valid, unless the operator says otherwise.
+pub const USUAL_VALIDITY: Duration = Duration::from_hours(365 * 24);
+/// The authority outlives many renewals, since replacing it takes a restart of etcd.
+const AUTHORITY_VALIDITY: Duration = Duration::from_hours(20 * 365 * 24);
+/// A certificate is valid from this long before it is made, so that a machine whose clock is behind accepts it.
+const BACKDATING: Duration = Duration::from_hours(24);
+const AUTHORITY_NAME: &str = "DeltaFlow cluster authority";
 const SECRET: u32 = 0o600;
 const PUBLIC: u32 = 0o644;
 
@@ -71,13 +85,13 @@ impl Certificates<'_> {
             // Clients need the authority's certificate, whoever runs them.
             fs::set_permissions(self.0, fs::Permissions::from_mode(0o755))?;
         }
-        self.write(&self.authority_key(), SECRET, &new_key()?.serialize_pem())?;
+        self.create(&self.authority_key(), SECRET, &new_key()?.serialize_pem())?;
         let key = KeyPair::from_pem(&self.read(&self.authority_key())?)?;
-        self.write(&self.authority(), PUBLIC, &authority().self_signed(&key)?.pem())
+        self.create(&self.authority(), PUBLIC, &authority().self_signed(&key)?.pem())
     }
 
     /// Makes the host's certificate, unless it has one.
-    pub fn certify_host(&self, host: &str) -> Result<()> {
+    pub fn certify_host(&self, host: &str, validity: Duration) -> Result<()> {
         ensure!(
             ![AUTHORITY, NODES, CLIENTS].contains(&host) && !host.contains('/'),
             "\"{host}\" can't be a host's name"
@@ -86,13 +100,13 @@ impl Certificates<'_> {
         let aliases = if is_loopback(host) { &["localhost", "127.0.0.1", "::1"][..] } else { &[] };
         let names = aliases.iter().copied().filter(|&alias| alias != bare(host));
         let names = Vec::from_iter([bare(host)].into_iter().chain(names).map(String::from));
-        self.certify(&self.pem(bare(host)), names, vec![ServerAuth, ClientAuth])
+        self.certify(&self.pem(bare(host)), names, validity)
     }
 
     /// Makes a certificate for all the names by which clients know the gateways. It admits nobody to the cluster.
-    pub fn certify_for_clients(&self, names: &[String]) -> Result<()> {
+    pub fn certify_for_clients(&self, names: &[String], validity: Duration) -> Result<()> {
         let file = self.pem(CLIENTS);
-        self.certify(&file, names.to_vec(), vec![ServerAuth])?;
+        self.certify(&file, names.to_vec(), validity)?;
         // The file may be from an earlier call, with other names.
         let certificate = CertificateDer::from_pem_slice(self.read(&file)?.as_bytes())?;
         let certificate = ParsedCertificate::try_from(&certificate)?;
@@ -104,19 +118,66 @@ impl Certificates<'_> {
         Ok(())
     }
 
-    fn certify(&self, file: &Path, names: Vec<String>, uses: Vec<ExtendedKeyUsagePurpose>) -> Result<()> {
+    /// Gives each certificate that this authority has signed a new key and this `validity`. Returns their files.
+    pub fn renew_all(&self, validity: Duration) -> Result<Vec<PathBuf>> {
+        self.renew(|_| Some(validity))
+    }
+
+    /// Renews the certificates that have a third of their validity left, for as long again. It does nothing where the
+    /// authority's key is missing.
+    pub(crate) fn renew_due(&self) -> Result<()> {
+        let if_due = |certificate: &Certificate| {
+            let period = certificate.tbs_certificate().validity();
+            let expiry = period.not_after.to_system_time();
+            let validity = expiry.duration_since(period.not_before.to_system_time() + BACKDATING).ok()?;
+            (SystemTime::now() + validity / 3 > expiry).then_some(validity)
+        };
+        if self.authority_key().exists() {
+            self.renew(if_due)?;
+        }
+        Ok(())
+    }
+
+    /// Renews each of this authority's certificates for which `validity_for` returns a validity.
+    fn renew(&self, validity_for: impl Fn(&Certificate) -> Option<Duration>) -> Result<Vec<PathBuf>> {
+        let mut renewed = Vec::new();
+        for entry in fs::read_dir(self.0)? {
+            let file = entry?.path();
+            if file.extension().is_none_or(|extension| extension != "pem") || file == self.authority() {
+                continue;
+            }
+            let Some(old) = parse(&fs::read(&file).unwrap_or_default()).into_iter().next() else { continue };
+            let is_ours = old.tbs_certificate().issuer().to_string() == format!("CN={AUTHORITY_NAME}");
+            if let Some(validity) = validity_for(&old).filter(|_| is_ours)
+                && let Some(names) = names_in(&old)
+            {
+                self.draft(SECRET, &self.sign(&file, names, validity)?)?.persist(&file)?;
+                renewed.push(file);
+            }
+        }
+        Ok(renewed)
+    }
+
+    fn certify(&self, file: &Path, names: Vec<String>, validity: Duration) -> Result<()> {
         if file.try_exists()? {
             return Ok(());
         }
-        let signer = self.read(&self.authority_key()).with_context(|| format!("{} is missing", file.display()))?;
+        self.create(file, SECRET, &self.sign(file, names, validity)?)
+    }
+
+    /// Makes the content of `file`: a certificate for these `names`, and its new key.
+    fn sign(&self, file: &Path, names: Vec<String>, validity: Duration) -> Result<String> {
+        let signer = self.read(&self.authority_key()).with_context(|| format!("cannot make {}", file.display()))?;
         let issuer = Issuer::new(authority(), KeyPair::from_pem(&signer)?);
         let mut certificate = CertificateParams::new(names.clone())?;
         certificate.distinguished_name.push(DnType::CommonName, &names[0]);
         certificate.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        certificate.extended_key_usages = uses;
+        certificate.extended_key_usages =
+            if file == self.pem(CLIENTS) { vec![ServerAuth] } else { vec![ServerAuth, ClientAuth] };
+        set_validity(&mut certificate, validity);
         certificate.use_authority_key_identifier_extension = true;
         let key = new_key()?;
-        self.write(file, SECRET, &(certificate.signed_by(&key, &issuer)?.pem() + &key.serialize_pem()))
+        Ok(certificate.signed_by(&key, &issuer)?.pem() + &key.serialize_pem())
     }
 
     fn read(&self, file: &Path) -> Result<String> {
@@ -126,15 +187,20 @@ impl Certificates<'_> {
     }
 
     /// Creates `file` atomically. If two processes create it at once, the first one's content stays.
-    fn write(&self, file: &Path, mode: u32, text: &str) -> Result<()> {
+    fn create(&self, file: &Path, mode: u32, text: &str) -> Result<()> {
+        match self.draft(mode, text)?.persist_noclobber(file) {
+            Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error.into()),
+            _ => Ok(fs::File::open(self.0)?.sync_all()?),
+        }
+    }
+
+    /// Writes a temporary file, which is ready to be renamed.
+    fn draft(&self, mode: u32, text: &str) -> Result<tempfile::NamedTempFile> {
         let mut draft = tempfile::NamedTempFile::new_in(self.0)?;
         draft.write_all(text.as_bytes())?;
         draft.as_file().set_permissions(fs::Permissions::from_mode(mode))?;
         draft.as_file().sync_all()?;
-        match draft.persist_noclobber(file) {
-            Err(failure) if failure.error.kind() != ErrorKind::AlreadyExists => Err(failure.error.into()),
-            _ => Ok(fs::File::open(self.0)?.sync_all()?),
-        }
+        Ok(draft)
     }
 
     fn authority_key(&self) -> PathBuf {
@@ -148,10 +214,43 @@ impl Certificates<'_> {
 
 fn authority() -> CertificateParams {
     let mut authority = CertificateParams::default();
-    authority.distinguished_name.push(DnType::CommonName, "DeltaFlow cluster authority");
+    authority.distinguished_name.push(DnType::CommonName, AUTHORITY_NAME);
+    set_validity(&mut authority, AUTHORITY_VALIDITY);
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     authority
+}
+
+fn set_validity(certificate: &mut CertificateParams, validity: Duration) {
+    let now = SystemTime::now();
+    certificate.not_before = (now - BACKDATING).into();
+    certificate.not_after = (now + validity).into();
+}
+
+/// When the first of the certificates in `pem` expires.
+pub(crate) fn earliest_expiry(pem: &[u8]) -> Option<SystemTime> {
+    parse(pem).iter().map(|certificate| certificate.tbs_certificate().validity().not_after.to_system_time()).min()
+}
+
+fn parse(pem: &[u8]) -> Vec<Certificate> {
+    CertificateDer::pem_slice_iter(pem)
+        .map_while(Result::ok)
+        .filter_map(|der| Certificate::from_der(&der).ok())
+        .collect()
+}
+
+/// The host names and addresses for which a certificate is valid, if it has any.
+fn names_in(certificate: &Certificate) -> Option<Vec<String>> {
+    let (_, SubjectAltName(names)) = certificate.tbs_certificate().get_extension().ok()??;
+    let written = |name: &GeneralName| match name {
+        GeneralName::DnsName(name) => Some(name.to_string()),
+        GeneralName::IpAddress(bytes) => {
+            let version_4 = <[u8; 4]>::try_from(bytes.as_bytes()).map(IpAddr::from);
+            Some(version_4.or_else(|_| <[u8; 16]>::try_from(bytes.as_bytes()).map(IpAddr::from)).ok()?.to_string())
+        }
+        _ => None,
+    };
+    Some(Vec::from_iter(names.iter().filter_map(written))).filter(|names| !names.is_empty())
 }
 
 /// Generates a P-256 key. The default curve makes handshakes slower, and after an outage every node does them at once.

@@ -3,18 +3,19 @@
 //! The answer is computed anew for each request, since a node that was paused or cut off does not know that it is
 //! behind.
 
+use std::io::ErrorKind;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_model::ProcessResources;
+use deltaflow_model::{NodeLiveness, NodeUsage};
 use deltaflow_quorum::{ClusterLayout, CurrentLayout, Witnesses};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol, Replies, WireError};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all, ready};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::net::{TcpListener, lookup_host};
+use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -25,6 +26,19 @@ pub type CaughtUp = Result<(), String>;
 
 /// Says how far a node has got, while its check is still running.
 pub type DescribeProgress = Box<dyn Fn() -> String + Send + Sync>;
+
+/// Answers another gateway's question.
+pub type AnswerPeer = Box<dyn Fn(String) -> BoxFuture<'static, Option<String>> + Send + Sync>;
+
+/// What a node can tell about itself, besides whether it has caught up.
+pub struct NodeReports {
+    /// Says how far the node has got, if its role can.
+    pub progress: Option<DescribeProgress>,
+    /// Measures the node's use of its machine.
+    pub usage: Box<dyn Fn() -> Option<NodeUsage> + Send + Sync>,
+    /// Answers other gateways, if the node is a gateway.
+    pub peer: Option<AnswerPeer>,
+}
 
 /// Short enough that the caller with the shortest timeout, a gateway that waits 2 s, has received a progress report.
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
@@ -37,7 +51,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 struct HealthProtocol;
 
 impl Protocol for HealthProtocol {
-    const FORMAT: Format = Format::new("health protocol", 5);
+    const FORMAT: Format = Format::new("health protocol", 6);
     type Request = HealthRequest;
     type Response = HealthResponse;
 }
@@ -46,7 +60,9 @@ impl Protocol for HealthProtocol {
 enum HealthRequest {
     CaughtUp,
     Layout,
-    Resources,
+    Usage,
+    /// A question from one gateway to another, which only the gateways understand.
+    Peer(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,7 +72,8 @@ enum HealthResponse {
     Layout(Option<Box<ClusterLayout>>),
     /// How far the node has got. Any number of these may come before the answer.
     Progress(String),
-    Resources(Option<ProcessResources>),
+    Usage(Option<NodeUsage>),
+    Peer(Option<String>),
 }
 
 /// Serves the health protocol for `node` until dropped, answering with the results of `check` and `layout`.
@@ -67,7 +84,7 @@ pub async fn serve<F>(
     config: &ClusterConfig,
     node: NodeName,
     check: impl Fn() -> F + Send + Sync + 'static,
-    progress: Option<DescribeProgress>,
+    NodeReports { progress, usage, peer }: NodeReports,
     layout: impl Fn() -> Option<ClusterLayout> + Send + Sync + 'static,
 ) where
     F: Future<Output = CaughtUp> + Send + 'static,
@@ -75,11 +92,13 @@ pub async fn serve<F>(
     let progress = Arc::new(progress);
     let answer = move |request, replies: Replies<HealthProtocol>| {
         let response = match request {
-            HealthRequest::CaughtUp => check().map(HealthResponse::CaughtUp).left_future(),
-            HealthRequest::Layout => std::future::ready(HealthResponse::Layout(layout().map(Box::new))).right_future(),
-            HealthRequest::Resources => {
-                std::future::ready(HealthResponse::Resources(ProcessResources::measure())).right_future()
-            }
+            HealthRequest::CaughtUp => check().map(HealthResponse::CaughtUp).boxed(),
+            HealthRequest::Layout => ready(HealthResponse::Layout(layout().map(Box::new))).boxed(),
+            HealthRequest::Usage => ready(HealthResponse::Usage(usage())).boxed(),
+            HealthRequest::Peer(question) => match &peer {
+                Some(answer) => answer(question).map(HealthResponse::Peer).boxed(),
+                None => ready(HealthResponse::Peer(None)).boxed(),
+            },
         };
         let progress = progress.clone();
         async move {
@@ -116,13 +135,34 @@ pub async fn ask_for_layout(config: &ClusterConfig) -> Option<ClusterLayout> {
     latest
 }
 
-/// The resources that `node` has used, if it answers within `limit`. An etcd member does not report them.
-pub async fn ask_for_resources(config: &ClusterConfig, node: NodeName, limit: Duration) -> Option<ProcessResources> {
-    if node.role == NodeRole::Etcd {
-        return None;
-    }
-    match timeout(limit, call(config, node, HealthRequest::Resources, drop)).await {
-        Ok(Ok(HealthResponse::Resources(resources))) => resources,
+/// Finds out whether `node` answers within `limit`, and what it has used of its machine.
+pub async fn probe(config: &ClusterConfig, node: NodeName, limit: Duration) -> NodeLiveness {
+    let Ok(address) = config.address(node) else { return NodeLiveness::Down };
+    let probing = async {
+        let port = if node.role == NodeRole::Etcd {
+            if address.as_etcd_member().answers().await {
+                return NodeLiveness::Up(None);
+            }
+            address.first()
+        } else {
+            if let Ok(HealthResponse::Usage(usage)) = call(config, node, HealthRequest::Usage, drop).await {
+                return NodeLiveness::Up(usage);
+            }
+            address.health()
+        };
+        // The system accepts connections for a paused process, and refuses them for one that is gone.
+        match TcpStream::connect(port).await {
+            Err(error) if error.kind() == ErrorKind::ConnectionRefused => NodeLiveness::Down,
+            _ => NodeLiveness::Unresponsive,
+        }
+    };
+    timeout(limit, probing).await.unwrap_or(NodeLiveness::Unresponsive)
+}
+
+/// Puts a `question` to a gateway, and returns its answer if it gives one within `limit`.
+pub async fn ask_gateway(config: &ClusterConfig, gateway: NodeName, question: &str, limit: Duration) -> Option<String> {
+    match timeout(limit, call(config, gateway, HealthRequest::Peer(question.into()), drop)).await {
+        Ok(Ok(HealthResponse::Peer(answer))) => answer,
         _ => None,
     }
 }

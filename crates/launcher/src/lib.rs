@@ -5,6 +5,7 @@
 //!
 //! Invariant: nothing that keeps data safe happens here, since nodes may be run without a launcher.
 
+mod certificate_watch;
 mod certificates;
 mod config;
 pub mod health;
@@ -21,7 +22,8 @@ mod shape;
 mod sizing;
 mod status;
 
-pub use certificates::Certificates;
+pub use certificate_watch::CertificateWatch;
+pub use certificates::{Certificates, USUAL_VALIDITY};
 pub use config::{ClusterConfig, WITNESS_FOLDER, layout_on_disk};
 pub use listing::{ClusterListing, ListedNode};
 pub use local::LocalCluster;

@@ -125,4 +125,5 @@ codes! {
     CheckViolation "check_violation" "23514",
     UndefinedSchema "invalid_schema_name" "3F000",
     DuplicateSchema "duplicate_schema" "42P06",
+    SessionEnded "session_ended" "57P01",
 }

@@ -20,6 +20,38 @@ pub struct ProcessResources {
     pub disk_written_bytes: u64,
 }
 
+/// What a node has used of its machine, and how long its certificates last.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct NodeUsage {
+    /// What the node's process has used.
+    pub process: ProcessResources,
+    /// The size of the file system that holds the node's data folder.
+    pub disk_bytes: u64,
+    /// The space that is left there.
+    pub free_disk_bytes: u64,
+    /// When the first of the certificates that the node has loaded expires, in seconds since the Unix epoch.
+    pub certificate_expiry_s: Option<u64>,
+}
+
+/// Whether a node answers, which says nothing of whether it has caught up.
+#[derive(Clone, Copy, Debug)]
+pub enum NodeLiveness {
+    /// It answers. An etcd member does not report its usage.
+    Up(Option<NodeUsage>),
+    /// Its machine refuses connections to it, so its process is not running.
+    Down,
+    /// It does not answer in time, so it is paused, overloaded or cut off, or its machine is off.
+    Unresponsive,
+}
+
+impl NodeUsage {
+    /// Whether the disk has too little room for a large batch.
+    pub fn is_disk_full(&self) -> bool {
+        const MIN_FREE_BYTES: u64 = 16 << 20;
+        self.disk_bytes > 0 && self.free_disk_bytes < MIN_FREE_BYTES
+    }
+}
+
 impl ProcessResources {
     /// Measures this process. Returns `None` on a system without `/proc`.
     pub fn measure() -> Option<Self> {

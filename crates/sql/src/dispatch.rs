@@ -110,6 +110,7 @@ impl Syntax {
             | Syntax::ReplanView(_) => None,
             Syntax::Purge { table, condition } => binder.purge(table, condition).map(|_| None)?,
             Syntax::ListConnectors(kind) => Some(show::connector_fields(*kind)),
+            Syntax::Operate(command) => command.fields(),
             Syntax::ListBackfills => Some(show::backfill_fields()),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
             Syntax::Session(Control::Show(name)) => one_line(name),
@@ -200,6 +201,7 @@ impl Syntax {
             &Syntax::ListConnectors(kind) => {
                 Ok(Statement::ListConnectors { kind, fields: show::connector_fields(kind) })
             }
+            &Syntax::Operate(command) => Ok(Statement::Operate(command)),
             Syntax::ListBackfills => Ok(Statement::ListBackfills(show::backfill_fields())),
             Syntax::List(listing) => select(show::list(catalog, listing)?, false),
             Syntax::Session(session) => Ok(Statement::Session(session.clone())),

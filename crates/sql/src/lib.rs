@@ -14,6 +14,7 @@ mod dispatch;
 mod errors;
 mod live_query;
 mod names;
+mod operator_command;
 mod parse;
 mod settings;
 mod show;
@@ -25,6 +26,7 @@ mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
 pub use live_query::bind_live_query;
+pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
 pub use parse::{Parsed, parse};
 pub use settings::{MAX_STALENESS, Settings, parse_staleness};
 pub use statement::{Control, Description, Issue, SelectSource, Statement, Subscribed};

@@ -4,7 +4,7 @@ use deltaflow_catalog::{ConnectorKind, Edit};
 use deltaflow_ir::Relation;
 use deltaflow_model::{Chunk, CommitTime, Field, SortKey, Type, ViewId};
 
-use crate::{CopyIn, Spelling, WriteStatement};
+use crate::{CopyIn, OperatorCommand, Spelling, WriteStatement};
 
 /// A bound statement, which the gateway carries out.
 #[derive(Debug)]
@@ -72,6 +72,8 @@ pub enum Statement {
     },
     /// `SHOW BACKFILLS`, with the columns of its result.
     ListBackfills(Vec<Field>),
+    /// A statement about all sessions, or about the audit log.
+    Operate(OperatorCommand),
     /// A statement about the session or its transaction.
     Session(Control),
 }

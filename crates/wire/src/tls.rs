@@ -5,22 +5,24 @@
 //! authority.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, RwLock};
 
+pub use rustls::ClientConfig;
 use rustls::client::Resumption;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{RootCertStore, ServerConfig};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-static IDENTITY: OnceLock<Identity> = OnceLock::new();
+static IDENTITY: RwLock<Option<Identity>> = RwLock::new(None);
 
 /// A host's certificate and key, and the authority that it trusts.
+#[derive(Clone)]
 pub struct Identity {
     caller: Arc<ClientConfig>,
     callee: Arc<ServerConfig>,
@@ -53,29 +55,33 @@ impl Identity {
         Ok(Self { caller: caller.into(), callee: callee.into() })
     }
 
-    /// Makes this the identity of the whole process, unless it already has one. Being global, it covers every link.
+    /// Makes this the identity of the whole process for all links that open from now on. Links that are open stay open.
     pub fn assume(self) {
-        IDENTITY.get_or_init(|| self);
+        *IDENTITY.write().expect("nothing panics under this lock") = Some(self);
+    }
+
+    fn current() -> Option<Self> {
+        IDENTITY.read().expect("nothing panics under this lock").clone()
     }
 }
 
 /// The client configuration of this process's identity, if it has one, for other protocols such as etcd's.
-pub fn caller_config() -> Option<ClientConfig> {
-    IDENTITY.get().map(|identity| ClientConfig::clone(&identity.caller))
+pub fn caller_config() -> Option<Arc<ClientConfig>> {
+    Identity::current().map(|identity| identity.caller)
 }
 
 /// Secures an outgoing connection. The other end must prove that it is the host in `address`. There is no timeout.
 pub async fn call<S: AsyncRead + AsyncWrite + Unpin>(stream: S, address: &str) -> io::Result<Secured<S>> {
-    let Some(identity) = IDENTITY.get() else { return Ok(Either::Left(stream)) };
+    let Some(identity) = Identity::current() else { return Ok(Either::Left(stream)) };
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
     let host = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    let handshake = Box::pin(TlsConnector::from(identity.caller.clone()).connect(host, stream));
+    let handshake = Box::pin(TlsConnector::from(identity.caller).connect(host, stream));
     Ok(Either::Right(Box::new(handshake.await?.into())))
 }
 
 /// Secures an incoming connection. The other end must prove that it is one of the cluster's hosts. There is no timeout.
 pub async fn answer<S: AsyncRead + AsyncWrite + Unpin>(stream: S) -> io::Result<Secured<S>> {
-    let Some(identity) = IDENTITY.get() else { return Ok(Either::Left(stream)) };
-    let handshake = Box::pin(TlsAcceptor::from(identity.callee.clone()).accept(stream));
+    let Some(identity) = Identity::current() else { return Ok(Either::Left(stream)) };
+    let handshake = Box::pin(TlsAcceptor::from(identity.callee).accept(stream));
     Ok(Either::Right(Box::new(handshake.await?.into())))
 }

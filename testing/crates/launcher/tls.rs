@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::thread;
 
-use deltaflow_launcher::Certificates;
+use deltaflow_launcher::{Certificates, USUAL_VALIDITY};
 use deltaflow_wire::{Duplex, tls};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -15,7 +15,7 @@ async fn both_ends_write_at_once_and_only_to_the_host_that_was_meant() {
     let folder = tempfile::TempDir::new().unwrap();
     let certificates = Certificates(folder.path());
     certificates.create_authority().unwrap();
-    certificates.certify_host("127.0.0.1").unwrap();
+    certificates.certify_host("127.0.0.1", USUAL_VALIDITY).unwrap();
     certificates.assume_identity("127.0.0.1").unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let connect = async |meant: &str| {

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deltaflow::serve::NoNeighbours;
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
@@ -159,7 +160,12 @@ async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token
     let replicas = Replicas::local(Host::new(log.clone(), sequencer.link(), data.path(), 1 << 30), 1);
     let severable = Log { ticks: Arc::new(Severable(log.ticks.clone(), cut.subscribe())), ..log.clone() };
     let [near, far] = [log, severable].map(|log| {
-        let gateway = Gateway::new(Writer::start(log, sequencer.link()), replicas.clone(), Some("sesame"), None);
+        let gateway = Gateway::new(
+            Writer::start(log, sequencer.link()),
+            replicas.clone(),
+            Some("sesame"),
+            NoNeighbours::new(data.path()).place(data.path()),
+        );
         let [http, pg] = [(); 2].map(|()| Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap());
         let client = Client::new(http.address().unwrap());
         tokio::spawn(gateway.serve(http, pg));

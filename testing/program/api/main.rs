@@ -11,6 +11,7 @@ mod live;
 mod lookups;
 mod many_clients;
 mod openings;
+mod operations;
 mod planning;
 mod postgres;
 mod restart;

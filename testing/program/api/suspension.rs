@@ -1,5 +1,6 @@
 //! Views that fail: each is stopped with a reason, harms no other, shows in the metrics, and can be resumed.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
@@ -74,7 +75,7 @@ async fn an_overflow_suspends_its_views_and_no_others_and_a_restart_does_not_rep
     let (_child, client) = serve().await;
     load(&client, 8, 1).await;
     assert_eq!(client.rows("TABLE bystander").await, json!([[65_537]]));
-    assert_eq!(gauged(&client, "view_suspended").await, views.map(|(name, _)| name));
+    assert_eq!(gauged(&client, "view_suspended").await, Vec::from_iter(BTreeSet::from(views.map(|(name, _)| name))));
 
     client.csv("t?op=delete", &format!("hub,n\n{}", "7,2000000000\n".repeat(65_534))).await.expect(200);
     client.sql("ALTER MATERIALIZED VIEW counted RESUME").await.expect(200);

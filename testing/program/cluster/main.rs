@@ -12,6 +12,7 @@ mod kafka;
 mod layout;
 mod load;
 mod lookups;
+mod operations;
 mod packaging;
 mod poison;
 mod postgres;

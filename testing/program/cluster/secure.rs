@@ -1,12 +1,14 @@
 //! Tests that a secured cluster refuses every peer and client that cannot authenticate itself.
 
 use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use deltaflow_launcher::{Certificates, NodeRole};
+use deltaflow_launcher::{Certificates, NodeRole, USUAL_VALIDITY};
 use reqwest::Client;
 use tempfile::TempDir;
 use tokio::process::Command;
 
+use crate::engine::until;
 use crate::load::Load;
 use crate::rig::{Cluster, deltaflow};
 
@@ -25,8 +27,8 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
     }
 
     Certificates(&theirs).create_authority().unwrap();
-    Certificates(&theirs).certify_host("127.0.0.2").unwrap();
-    Certificates(&ours).certify_for_clients(&["127.0.0.2".into()]).unwrap();
+    Certificates(&theirs).certify_host("127.0.0.2", USUAL_VALIDITY).unwrap();
+    Certificates(&ours).certify_for_clients(&["127.0.0.2".into()], USUAL_VALIDITY).unwrap();
     let member = ours.join("127.0.0.2.pem");
     let impostors = [theirs.join("127.0.0.2.pem"), ours.join("clients.pem")];
     let config = cluster.config();
@@ -48,6 +50,39 @@ async fn with_tls_the_cluster_carries_on_and_strangers_get_in_at_no_port() {
     load.finish().await;
     cluster.run("status", &[]).await;
     assert!(!cluster.log("gateway-0").contains("sesame"));
+}
+
+#[tokio::test]
+async fn a_cluster_outlives_its_certificates_without_a_restart() {
+    const VALIDITY: Duration = Duration::from_secs(15);
+    let folder = TempDir::new().unwrap();
+    let certificates = Certificates(folder.path());
+    let cluster = Cluster::up(&format!("--nodes 12 --tls {} --token sesame", folder.path().display()), &[]).await;
+    let load = Load::start(&cluster).await;
+    let gateway = cluster.listing().http[0].clone();
+    // Each call makes a new connection to the gateway, and has it make new ones to every other node, etcd included.
+    let expiries = async || {
+        let mut curl = Command::new("curl");
+        curl.args(["-sS", "--noproxy", "*", "-H", "Authorization: Bearer sesame", "--cacert"])
+            .arg(certificates.authority());
+        let output = curl.arg(format!("https://{gateway}/v1/nodes")).output().await.unwrap();
+        let nodes: Vec<serde_json::Value> = serde_json::from_slice(&output.stdout).ok()?;
+        let expiries = nodes.iter().filter_map(|node| node["usage"]["certificate_expires"].as_u64());
+        let expiries = Vec::from_iter(expiries.map(|ms| UNIX_EPOCH + Duration::from_millis(ms)));
+        nodes.iter().all(|node| node["state"] == "up").then_some(expiries)
+    };
+
+    // The nodes load the short-lived files, and then renew them by themselves, since the authority's key is there.
+    certificates.renew_all(VALIDITY).unwrap();
+    let first_expiry = SystemTime::now() + VALIDITY;
+    let are_short = |expiries: &Vec<SystemTime>| expiries.iter().all(|&expiry| expiry <= SystemTime::now() + VALIDITY);
+    until("every node has a short-lived certificate", async || expiries().await.filter(are_short)).await;
+    tokio::time::sleep(first_expiry.duration_since(SystemTime::now()).unwrap_or_default()).await;
+    let are_renewed =
+        |expiries: &Vec<SystemTime>| expiries.len() == 9 && expiries.iter().all(|&expiry| expiry > first_expiry);
+    until("every node has renewed its certificate", async || expiries().await.filter(are_renewed)).await;
+    load.carries_on().await;
+    load.finish().await;
 }
 
 #[tokio::test]

@@ -13,7 +13,9 @@ use std::path::PathBuf;
 
 use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{Address, ClusterConfig, NodeName, NodeRole, Security, health};
+use deltaflow_launcher::{
+    Address, CertificateWatch, Certificates, ClusterConfig, NodeName, NodeRole, Security, health,
+};
 
 use self::configuration::LiveConfiguration;
 use self::folder::FolderLock;
@@ -100,6 +102,7 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     }
     let (cluster_config, address) = options.configure()?;
     let NodeOptions { node: name, data, listen, token, token_file, refound, config, .. } = options;
+    let identity = cluster_config.security.certificates().map(|it| watch_identity(&it, &address.host)).transpose()?;
     let Some(data) = data else {
         return health::ask(&cluster_config, name)
             .await
@@ -121,7 +124,7 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     }
 
     let live = LiveConfiguration::start(cluster_config, config, layout);
-    let node = NodeProcess::new(name, address, listen_address, data, live.clone());
+    let node = NodeProcess::new(name, address, listen_address, data, live.clone(), identity);
     let serving = async {
         match name.role {
             NodeRole::Etcd => {
@@ -152,4 +155,11 @@ async fn check_alive(options: &NodeOptions) -> anyhow::Result<()> {
             Ok(())
         }
     }
+}
+
+/// Has this process use the certificate of `host` on its links to other nodes, and load it again when it changes.
+fn watch_identity(certificates: &Certificates<'_>, host: &str) -> anyhow::Result<CertificateWatch> {
+    let files = vec![certificates.authority(), certificates.of_host(host)];
+    let host = host.to_owned();
+    CertificateWatch::start(certificates, move |_| files.clone(), move |folder| folder.assume_identity(&host))
 }

@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use deltaflow_cluster::{ClusterWorker, Host, Listeners, Replicas};
-use deltaflow_gateway::{Gateway, Listener, Tls};
-use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress};
-use deltaflow_launcher::{Address, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER};
+use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Tls};
+use deltaflow_launcher::health::{self, CaughtUp, DescribeProgress, NodeReports};
+use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, NodeRole, WITNESS_FOLDER};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
 use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
+use futures::FutureExt;
 use tokio::net::{TcpListener, lookup_host};
 use tokio::sync::watch;
 
@@ -23,7 +24,8 @@ use super::configuration::LiveConfiguration;
 use super::neighbours::ConfiguredNeighbours;
 use crate::backup;
 use crate::process::explain;
-use crate::serve::{load_tls, memory_bytes};
+use crate::serve::{memory_bytes, watched_tls};
+use crate::usage::UsageMeter;
 
 const RESTORE_POLL: Duration = Duration::from_millis(250);
 /// How often a sequencer checks that a change of the layout could be made.
@@ -41,6 +43,9 @@ pub(super) struct NodeProcess {
     live: Arc<LiveConfiguration>,
     /// This node's witness, if it has one and that has started.
     witness: OnceLock<Arc<Witness>>,
+    /// This node's gateway, if it is one and that has started.
+    gateway: OnceLock<Gateway>,
+    meter: Arc<UsageMeter>,
 }
 
 impl NodeProcess {
@@ -50,8 +55,21 @@ impl NodeProcess {
         listen_address: Address,
         data: PathBuf,
         live: Arc<LiveConfiguration>,
+        identity: Option<CertificateWatch>,
     ) -> Self {
-        Self { name, address, listen_address, data, cluster_config: live.get(), live, witness: OnceLock::new() }
+        let meter = Arc::new(UsageMeter::new(data.clone()));
+        identity.into_iter().for_each(|watch| meter.hold(watch));
+        Self {
+            name,
+            address,
+            listen_address,
+            data,
+            cluster_config: live.get(),
+            live,
+            witness: OnceLock::new(),
+            gateway: OnceLock::new(),
+            meter,
+        }
     }
 
     /// Replaces this process with etcd, so that stopping, pausing or monitoring the node acts on etcd itself.
@@ -191,16 +209,23 @@ impl NodeProcess {
         for address in [&self.address, &self.listen_address] {
             self.cluster_config.security.check_gateway(&address.host, token.as_deref())?;
         }
-        let tls =
-            self.cluster_config.security.certificates().map(|it| load_tls(&it, &self.address.host)).transpose()?;
+        let tls = self
+            .cluster_config
+            .security
+            .certificates()
+            .map(|it| watched_tls(&it, &self.address.host, &self.meter))
+            .transpose()?;
         let http = admit(self.listen_address.first(), tls.clone())
             .await?
             .allowing_origins(&self.cluster_config.security.allow_origins);
         let postgres = admit(self.listen_address.second(), tls).await?;
         let writer = Writer::with_sharding(self.live.serving_sharding(), self.log().await?, self.link());
-        let neighbours = Box::new(ConfiguredNeighbours(self.live.clone()));
+        let neighbours = Box::new(ConfiguredNeighbours { live: self.live.clone(), own_name: self.name });
+        let place =
+            GatewayPlace { name: self.name.to_string(), number: self.name.number, data: &self.data, neighbours };
         let replicas = Replicas::remote(self.live.pools(), &self.data, memory_bytes(self.cluster_config.memory));
-        let gateway = Gateway::new(writer, replicas, token.as_deref(), Some(neighbours));
+        let gateway = Gateway::new(writer, replicas, token.as_deref(), place);
+        self.gateway.get_or_init(|| gateway.clone());
         tokio::spawn(gateway.clone().serve(http, postgres));
         let check = move || {
             let gateway = gateway.clone();
@@ -258,12 +283,20 @@ impl NodeProcess {
         };
         let witness = self.witness.get().cloned();
         let layout = move || witness.as_ref()?.layout();
+        let meter = self.meter.clone();
+        let peer = self.gateway.get().cloned().map(|gateway| -> health::AnswerPeer {
+            Box::new(move |question| {
+                let gateway = gateway.clone();
+                async move { gateway.answer_peer(&question).await }.boxed()
+            })
+        });
+        let reports = NodeReports { progress, usage: Box::new(move || meter.measure()), peer };
         health::serve(
             listen(self.listen_address.health()).await?,
             &self.cluster_config,
             self.name,
             check,
-            progress,
+            reports,
             layout,
         )
         .await;

@@ -74,6 +74,12 @@ impl Gateway {
         })
     }
 
+    /// Returns the name that a refused client gave, if a token has it. Any other text might be a secret in the wrong place.
+    pub(crate) fn known_token<'a>(&self, claimed: Option<&'a str>) -> Option<&'a str> {
+        claimed
+            .filter(|&name| name == secret::OWNER || self.writer.latest().catalog.access().tokens().contains_key(name))
+    }
+
     /// Returns the head of the log, and the caller's rights at that position or later.
     pub(crate) async fn head_for(&self, caller: &Principal) -> Result<(Position, Rights)> {
         Ok((self.writer.head().await?, self.rights(caller)?))
@@ -115,7 +121,7 @@ impl Gateway {
     }
 }
 
-fn unauthorized() -> Error {
+pub(crate) fn unauthorized() -> Error {
     Error::new(Code::Unauthorized, "the token is missing, wrong or revoked")
         .with_hint("Send the header \"Authorization: Bearer TOKEN\".")
 }

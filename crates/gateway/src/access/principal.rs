@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{ADMIN, AccessToken};
 
+use super::secret::OWNER;
+
 /// The identity that a client has proved.
 #[derive(Clone)]
 pub(crate) enum Principal {
@@ -16,6 +18,24 @@ pub(crate) enum Principal {
 }
 
 impl Principal {
+    /// The name of the principal's token, if it has shown one.
+    pub(crate) fn token_name(&self) -> Option<&str> {
+        match self {
+            Self::Anyone => None,
+            Self::Owner => Some(OWNER),
+            Self::Holder(token) => Some(&token.name),
+        }
+    }
+
+    /// The name of the role whose rights the principal's token has.
+    pub(crate) fn role_name(&self) -> Option<&str> {
+        match self {
+            Self::Anyone => None,
+            Self::Owner => Some(ADMIN),
+            Self::Holder(token) => Some(&token.role),
+        }
+    }
+
     /// Returns the principal's token if a role's limits apply to it.
     pub(crate) fn limited(&self) -> Option<&AccessToken> {
         match self {

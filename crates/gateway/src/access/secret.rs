@@ -47,7 +47,18 @@ pub(crate) fn scram(name: &str, verifier: Option<&Verifier>) -> ScramSecret {
     ScramSecret::Verifier { salt: salt(name), iterations: SCRAM_ITERATIONS, stored_key, server_key }
 }
 
-pub(super) fn name(token: &[u8]) -> Option<&str> {
+/// Returns `text` without the secret of any token that is written in it, as happens when one is mistaken for its name.
+pub(crate) fn redacted(text: &str) -> String {
+    let without_secret = |(place, piece): (usize, &str)| match piece.split_at_checked(2 * SECRET_BYTES) {
+        Some((secret, rest)) if place > 0 && secret.bytes().all(|digit| digit.is_ascii_hexdigit()) => {
+            format!("...{rest}")
+        }
+        _ => piece.into(),
+    };
+    text.split('~').enumerate().map(without_secret).join("~")
+}
+
+pub(crate) fn name(token: &[u8]) -> Option<&str> {
     Some(str::from_utf8(token).ok()?.split_once('~')?.0)
 }
 

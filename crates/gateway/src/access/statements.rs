@@ -6,7 +6,7 @@
 use deltaflow_catalog::{Catalog, Privilege};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Result, ViewId};
-use deltaflow_sql::{SelectSource, Statement, Subscribed, Verb, WriteStatement};
+use deltaflow_sql::{OperatorCommand, SelectSource, Statement, Subscribed, Verb, WriteStatement};
 
 use super::Rights;
 
@@ -31,6 +31,9 @@ impl Rights {
                 privileges(*verb).iter().try_for_each(|&privilege| self.check(privilege, &table.name))?;
                 self.check_source(source, catalog)
             }
+            Statement::Operate(OperatorCommand::ListAudit { .. }) => self.check_admin(),
+            // Other roles reach only the sessions of their own token.
+            Statement::Operate(OperatorCommand::ListSessions | OperatorCommand::Cancel { .. }) => Ok(()),
             Statement::ListConnectors { .. } | Statement::ListBackfills(_) => self.check_admin(),
             // `EXPLAIN` is for administrators, because a plan shows the operators that it shares with other views.
             Statement::Explain { .. } | Statement::Verify(_) | Statement::Define { .. } | Statement::Issue(_) => {

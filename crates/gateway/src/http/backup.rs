@@ -3,10 +3,11 @@
 //! Invariant: nothing is remembered between calls, so each call may go to any gateway. The engine never writes to a
 //! location that a client names, and needs no credentials for one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use bytes::Bytes;
 use deltaflow_log::{BlobName, Inventory, TickIndex};
 use deltaflow_model::{Code, Error};
@@ -15,6 +16,7 @@ use serde::Deserialize;
 use super::extract::Options;
 use super::failure::HttpFailure;
 use crate::Gateway;
+use crate::operations::SessionActivity;
 
 /// How long a backup waits for a log snapshot. Compaction makes one every ten seconds, unless the log is overloaded.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(40);
@@ -26,7 +28,11 @@ pub(super) struct BlobOptions {
     tick: TickIndex,
 }
 
-pub(super) async fn inventory(State(gateway): State<Gateway>) -> Result<Json<Inventory>, HttpFailure> {
+pub(super) async fn inventory(
+    State(gateway): State<Gateway>,
+    session: Extension<Arc<SessionActivity>>,
+) -> Result<Json<Inventory>, HttpFailure> {
+    gateway.audit.action(&session, "backup");
     let head = gateway.writer.head().await?;
     let log = gateway.writer.log();
     let behind = |_| Error::new(Code::Unavailable, "the log has not been compacted lately").with_hint("Try again.");

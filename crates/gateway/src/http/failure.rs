@@ -40,7 +40,9 @@ impl HttpFailure {
     /// valid.
     pub(super) fn of_view(error: Error) -> Self {
         match Self::from(error) {
-            Self { status: StatusCode::BAD_REQUEST, error, .. } if error.code != Code::BadRequest => {
+            Self { status: StatusCode::BAD_REQUEST, error, .. }
+                if !matches!(error.code, Code::BadRequest | Code::Cancelled) =>
+            {
                 Self::new(StatusCode::CONFLICT, error)
             }
             failure => failure,
@@ -81,9 +83,13 @@ impl From<PathRejection> for HttpFailure {
 }
 
 impl IntoResponse for HttpFailure {
+    /// An error that lists no rows is also put in the extensions, for the connection to audit or explain.
     fn into_response(self) -> Response {
         let error = ErrorJson { rows: self.rows.iter().map(RefusalJson::from).collect(), ..(&self.error).into() };
         let mut response = (self.status, Json(ErrorEnvelope { error })).into_response();
+        if self.rows.is_empty() {
+            response.extensions_mut().insert(self.error);
+        }
         let (name, value) = match self.status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),

@@ -3,12 +3,13 @@
 //! Invariant: a path that is not listed here is for administrators alone. A handler that is open to other roles gets
 //! the [`Principal`] among the request's extensions, and checks the names that it is asked for.
 
-use std::net::{Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::Query;
 use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
+use axum::response::{IntoResponse, Response};
 use deltaflow_catalog::AccessToken;
 use deltaflow_model::{Code, Error, Result};
 use parking_lot::Mutex;
@@ -16,9 +17,11 @@ use serde::Deserialize;
 use tokio::time::sleep;
 
 use super::console;
+use super::failure::HttpFailure;
 use super::origins::{self, AllowedOrigins};
 use crate::Gateway;
-use crate::access::{ConnectionPermit, Principal, SignedToken};
+use crate::access::{ConnectionPermit, Principal, SignedToken, secret};
+use crate::operations::{ClientProtocol, OpenSession};
 use crate::unauthenticated::UnauthenticatedConnection;
 
 /// How long a connection is kept for a client that has shown no token.
@@ -29,6 +32,7 @@ const REVOCATION_GRACE: Duration = Duration::from_secs(1);
 /// The authentication state of one HTTP connection.
 pub(super) struct ConnectionGuard {
     gateway: Gateway,
+    pub(super) session: OpenSession,
     origins: AllowedOrigins,
     /// The connection's slot among the unauthenticated connections, held until the client has shown a token.
     unauthenticated: Mutex<Option<UnauthenticatedConnection>>,
@@ -55,13 +59,42 @@ enum Audience {
 }
 
 impl ConnectionGuard {
-    pub(super) fn new(gateway: Gateway, origins: AllowedOrigins, unauthenticated: UnauthenticatedConnection) -> Self {
+    pub(super) fn new(
+        gateway: Gateway,
+        origins: AllowedOrigins,
+        address: IpAddr,
+        unauthenticated: UnauthenticatedConnection,
+    ) -> Self {
         let unauthenticated = Mutex::new((!gateway.is_open()).then_some(unauthenticated));
-        Self { gateway, origins, unauthenticated, connection_permit: Mutex::default() }
+        let session = gateway.open_session(ClientProtocol::Http, address);
+        Self { gateway, session, origins, unauthenticated, connection_permit: Mutex::default() }
     }
 
-    /// Authenticates a request, and checks that the caller may use its path.
+    /// Authenticates a request, and checks that the caller may use its path. A refusal is audited.
     pub(super) async fn admit(&self, method: &Method, uri: &Uri, headers: &HeaderMap) -> Result<RequestCredentials> {
+        let admitted = self.check(method, uri, headers).await;
+        if let Some(refusal) = admitted.as_ref().err().filter(|error| error.code != Code::Unavailable) {
+            self.gateway.audit.refusal(&self.session, self.gateway.known_token(secret::name(bearer(headers))), refusal);
+        }
+        admitted
+    }
+
+    /// Audits a handler's response if it is a refusal, and names the nodes that it waited for if it is a failure. The
+    /// holder of a signed token is told nothing about the cluster.
+    pub(super) fn review(&self, mut response: Response, is_signed: bool) -> Response {
+        let Some(error) = response.extensions_mut().remove::<Error>() else { return response };
+        self.gateway.audit.failure(&self.session, &error);
+        let explained = self.gateway.monitor.explain(error.clone());
+        let is_public = self.is_unauthenticated() || is_signed;
+        if is_public || explained == error {
+            response
+        } else {
+            HttpFailure::new(response.status(), explained).into_response()
+        }
+    }
+
+    async fn check(&self, method: &Method, uri: &Uri, headers: &HeaderMap) -> Result<RequestCredentials> {
+        let application = headers.get(header::USER_AGENT).and_then(|agent| agent.to_str().ok());
         let gateway = &self.gateway;
         let audience = audience(method, uri.path());
         if let Audience::Public = audience {
@@ -71,6 +104,7 @@ impl ConnectionGuard {
             let signed = gateway.check_signed(&text).await?;
             self.count_against(&signed.signer).map_err(super::live::concealed)?;
             *self.unauthenticated.lock() = None;
+            self.session.log_in(&signed.principal(), application);
             return Ok(RequestCredentials::Signed(signed));
         }
         let caller = gateway.identify(bearer(headers)).await?;
@@ -80,6 +114,7 @@ impl ConnectionGuard {
             Principal::Holder(token) => self.count_against(token)?,
         }
         *self.unauthenticated.lock() = None;
+        self.session.log_in(&caller, application);
         match audience {
             Audience::Public | Audience::Roles => {}
             Audience::Monitors => gateway.rights(&caller)?.check_monitor()?,
@@ -142,7 +177,7 @@ fn audience(method: &Method, path: &str) -> Audience {
             Audience::Roles
         }
         _ if is_one_name(path.strip_prefix("/v1/views/")) => Audience::Roles,
-        "/metrics" | "/v1/status" | "/v1/nodes" => Audience::Monitors,
+        "/metrics" | "/v1/status" | "/v1/nodes" | "/v1/history" => Audience::Monitors,
         _ => Audience::Admins,
     }
 }

@@ -104,6 +104,7 @@ pub(super) async fn accept(
     };
     let outcome = async {
         let upload = Upload::receive(&gateway, &caller, &name, options, request).await?;
+        let _timer = gateway.monitor.latencies.batches.start_timer();
         upload.deliver(&gateway, &caller, &name).await
     };
     let outcome = outcome.await;

@@ -1,7 +1,7 @@
 //! `GET /metrics`, in Prometheus's text format.
 
 use std::collections::BTreeMap;
-use std::fmt::{Display, Write};
+use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,35 +12,50 @@ use deltaflow_catalog::{Catalog, View};
 use deltaflow_cluster::{NodeStats, ProcessStats, WorkerStats};
 use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::{Clock, Position, SystemClock};
-use deltaflow_model::ProcessResources;
+use deltaflow_model::NodeUsage;
+use prometheus::core::Collector;
+use prometheus::{CounterVec, GaugeVec, Opts, TextEncoder};
 
-use crate::Gateway;
+use crate::{Gateway, NodeProbe};
 
 /// The most worker nodes for which operator metrics are reported node by node.
 const MAX_NODES_BY_OPERATOR: usize = 32;
 
 pub(super) async fn report(State(gateway): State<Gateway>) -> impl IntoResponse {
     let mut page = MetricsPage::default();
-    let (processes, used) = tokio::join!(gateway.replicas.stats(), gateway.resources());
-    resources(&mut page, &used);
+    let (processes, probes, checks) =
+        tokio::join!(gateway.replicas.stats(), gateway.neighbours.probe_nodes(), gateway.neighbours.check_nodes());
+    resources(&mut page, &probes);
     workers(&mut page, &processes);
     operators(&mut page, &processes);
     replicas(&mut page, &processes, &gateway.writer.latest().catalog);
     views(&mut page, &gateway);
-    nodes(&mut page, &gateway, &processes).await;
+    nodes(&mut page, &gateway, &processes, checks);
     clients(&mut page, &gateway);
     connectors(&mut page, &gateway.writer.latest());
-    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0)
+    gateway.monitor.latencies.collectors().into_iter().for_each(|histogram| page.encode(histogram));
+    // The library spells infinity as Rust does. Prometheus accepts that, but other readers know only its own spelling.
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], page.0.replace(" inf\n", " +Inf\n"))
 }
 
-fn resources(page: &mut MetricsPage, used: &[(String, ProcessResources)]) {
-    let mut family = |name, help, value: fn(&ProcessResources) -> f64| {
-        page.family(name, help, used.iter().map(|(node, resources)| (labels([("node", node)]), value(resources))));
+fn resources(page: &mut MetricsPage, probes: &[NodeProbe]) {
+    let mut family = |name, help, value: fn(&NodeUsage) -> Option<f64>| {
+        let sample = |probe: &NodeProbe| Some((labels([("node", &probe.name)]), value(probe.usage()?)?));
+        page.family(name, help, probes.iter().filter_map(sample));
     };
-    family("process_cpu_seconds_total", "CPU time that a node has used.", |it| it.cpu_seconds);
-    family("process_resident_bytes", "Memory that a node occupies.", |it| it.resident_bytes as f64);
-    family("process_disk_read_bytes_total", "What a node has read from storage.", |it| it.disk_read_bytes as f64);
-    family("process_disk_written_bytes_total", "What it has written to storage.", |it| it.disk_written_bytes as f64);
+    family("process_cpu_seconds_total", "CPU time that a node has used.", |it| Some(it.process.cpu_seconds));
+    family("process_resident_bytes", "Memory that a node occupies.", |it| Some(it.process.resident_bytes as f64));
+    family("process_disk_read_bytes_total", "What a node has read from storage.", |it| {
+        Some(it.process.disk_read_bytes as f64)
+    });
+    family("process_disk_written_bytes_total", "What it has written to storage.", |it| {
+        Some(it.process.disk_written_bytes as f64)
+    });
+    family("disk_size_bytes", "The size of the file system that holds a node's data.", |it| Some(it.disk_bytes as f64));
+    family("disk_free_bytes", "The space that is left there.", |it| Some(it.free_disk_bytes as f64));
+    family("certificate_expiry_timestamp_seconds", "When the first of a node's certificates expires.", |it| {
+        Some(it.certificate_expiry_s? as f64)
+    });
 }
 
 fn workers(page: &mut MetricsPage, processes: &[ProcessStats]) {
@@ -104,14 +119,14 @@ fn replicas(page: &mut MetricsPage, processes: &[ProcessStats], catalog: &Catalo
 }
 
 fn views(page: &mut MetricsPage, gateway: &Gateway) {
-    let Position { time, catalog, .. } = gateway.writer.latest();
+    let latest = gateway.writer.latest();
+    let catalog = &latest.catalog;
     let feeds = catalog.materialized_views().map(|view| (view, gateway.replicas.view_if_heard(view.id)));
     let (stopped, running): (Vec<_>, Vec<_>) = feeds.partition(|(view, feed)| {
         catalog.suspension(view.id).is_some() || feed.as_ref().is_some_and(|feed| feed.ending().is_some())
     });
-    let slowest = running.iter().filter_map(|(_, feed)| feed.as_ref()?.complete()).min();
-    let lag = slowest.map_or(0.0, |complete| time.since(complete).as_secs_f64());
-    page.family("slowest_view_lag_seconds", "The most that a running view trails the log.", [(String::new(), lag)]);
+    let lag = gateway.slowest_view_lag(&latest).as_secs_f64();
+    page.family("slowest_view_lag_seconds", "The most that a running view trails the log.", [(Vec::new(), lag)]);
 
     let sample = |(view, _): &(&Arc<View>, _)| (labels([("view", &view.name)]), 1.0);
     let broken = running.iter().filter(|(_, feed)| feed.as_ref().is_some_and(|feed| feed.is_broken()));
@@ -123,8 +138,13 @@ fn views(page: &mut MetricsPage, gateway: &Gateway) {
     page.family("view_stopped", help, stopped.iter().map(sample));
 }
 
-async fn nodes(page: &mut MetricsPage, gateway: &Gateway, processes: &[ProcessStats]) {
-    let others = gateway.check_nodes().await.into_iter().map(|(name, health)| (name, health.is_ok()));
+fn nodes(
+    page: &mut MetricsPage,
+    gateway: &Gateway,
+    processes: &[ProcessStats],
+    checks: Vec<(String, Result<(), String>)>,
+) {
+    let others = checks.into_iter().map(|(name, health)| (name, health.is_ok()));
     let workers = gateway.replicas.shards().into_iter().flatten().map(|name| {
         let is_in_order = processes.iter().any(|process| process.node == name && process.is_in_order);
         (name, is_in_order)
@@ -135,13 +155,19 @@ async fn nodes(page: &mut MetricsPage, gateway: &Gateway, processes: &[ProcessSt
 
 fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     let counters = &gateway.counters;
-    let mut single = |name, help, value: u64| page.family(name, help, [(String::new(), value as f64)]);
+    let mut single = |name, help, value: u64| page.family(name, help, [(Vec::new(), value as f64)]);
     single("rows_accepted_total", "Rows of batches that were applied.", counters.rows.accepted.load(Relaxed));
     single("rows_refused_total", "Rows refused one by one.", counters.rows.refused.load(Relaxed));
     single("batches_deferred_total", "Batches answered with 429.", counters.batches_deferred.load(Relaxed));
     single("in_flight_bytes", "Input that this gateway holds.", gateway.budget.spent_bytes() as u64);
     single("lookups_total", "Reads that were answered from indexes.", counters.lookups.load(Relaxed));
     single("queries_total", "Reads that ran as dataflows.", counters.queries.load(Relaxed));
+    single("sessions", "Open connections, by either protocol.", gateway.sessions.count() as u64);
+    single(
+        "refusals_total",
+        "Wrong tokens, and acts that a role does not allow.",
+        gateway.audit.refusal_count.load(Relaxed),
+    );
     single("subscribers", "Open subscriptions.", counters.subscribers.load(Relaxed));
     let (live_queries, live_query_bytes) = gateway.live_queries.usage();
     single("live_queries", "Different queries that are maintained for subscribers.", live_queries as u64);
@@ -150,7 +176,7 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
     single("subscription_bytes_total", "Bytes sent to subscribers.", counters.subscription_bytes.load(Relaxed));
     single("commit_time_milliseconds", "The latest time read from the log.", gateway.writer.latest().time.0);
     let ahead = SystemClock.now().map_or(0.0, |now| now.since(gateway.writer.latest().time).as_secs_f64());
-    page.family("clock_ahead_seconds", "How far this machine's clock is ahead of that time.", [(String::new(), ahead)]);
+    page.family("clock_ahead_seconds", "How far this machine's clock is ahead of that time.", [(Vec::new(), ahead)]);
 }
 
 fn connectors(page: &mut MetricsPage, position: &Position) {
@@ -168,23 +194,44 @@ fn connectors(page: &mut MetricsPage, position: &Position) {
     page.family("connector_stalled", "A source or sink that is neither running nor paused.", stalled);
 }
 
+/// The text of the page. Most of its figures belong to other nodes, so their metrics are made anew for each request.
 #[derive(Default)]
 struct MetricsPage(String);
 
+/// The name and the value of each label of a sample.
+type MetricLabels = Vec<(&'static str, String)>;
+
 impl MetricsPage {
-    /// Writes one Prometheus metric family. By Prometheus's convention, a name that ends in `_total` is a counter.
-    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, f64)>) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        _ = writeln!(self.0, "# HELP deltaflow_{name} {help}\n# TYPE deltaflow_{name} {kind}");
-        for (labels, value) in samples {
-            let value: &dyn Display = if value == f64::INFINITY { &"+Inf" } else { &value };
-            _ = writeln!(self.0, "deltaflow_{name}{labels} {value}");
+    /// Writes one metric family. By Prometheus's convention, a name that ends in `_total` is a counter.
+    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (MetricLabels, f64)>) {
+        const VALID: &str = "the names are valid";
+        let is_counter = name.ends_with("_total");
+        let mut samples = samples.into_iter().peekable();
+        let Some((first, _)) = samples.peek() else {
+            // The library leaves out a family without samples, but the page also serves as the list of all metrics.
+            let kind = if is_counter { "counter" } else { "gauge" };
+            self.0 += &format!("# HELP deltaflow_{name} {help}\n# TYPE deltaflow_{name} {kind}\n");
+            return;
+        };
+        let names = Vec::from_iter(first.iter().map(|&(name, _)| name));
+        let options = Opts::new(name, help).namespace("deltaflow");
+        let samples = samples.map(|(labels, value)| (Vec::from_iter(labels.into_iter().map(|(_, it)| it)), value));
+        if is_counter {
+            let family = CounterVec::new(options, &names).expect(VALID);
+            samples.for_each(|(labels, value)| family.with_label_values(&labels).inc_by(value));
+            self.encode(&family);
+        } else {
+            let family = GaugeVec::new(options, &names).expect(VALID);
+            samples.for_each(|(labels, value)| family.with_label_values(&labels).set(value));
+            self.encode(&family);
         }
+    }
+
+    fn encode(&mut self, family: &dyn Collector) {
+        TextEncoder.encode_utf8(&family.collect(), &mut self.0).expect("the family has a name and samples");
     }
 }
 
-fn labels<const N: usize>(pairs: [(&str, &dyn Display); N]) -> String {
-    let escape = |value: String| value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-    let pairs = pairs.map(|(name, value)| format!("{name}=\"{}\"", escape(value.to_string())));
-    format!("{{{}}}", pairs.join(","))
+fn labels<const N: usize>(pairs: [(&'static str, &dyn Display); N]) -> MetricLabels {
+    pairs.map(|(name, value)| (name, value.to_string())).into()
 }

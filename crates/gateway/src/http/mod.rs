@@ -40,12 +40,14 @@ use self::failure::HttpFailure;
 use self::guard::{ConnectionGuard, RequestCredentials};
 pub(crate) use self::origins::AllowedOrigins;
 use crate::listener::is_near_connection_limit;
+use crate::operations::SessionPhase;
 use crate::{Gateway, Listener};
 
 /// The OpenAPI description of this API. A test checks that it matches the routes below.
 const DESCRIPTION: &str = include_str!("../../../../docs/reference/openapi.yaml");
 /// How long a connection may be idle between one request and the next.
 const MAX_IDLE: Duration = Duration::from_mins(10);
+const SUBSCRIBE_PATH: &str = "/v1/subscribe";
 const MAX_HANDSHAKE: Duration = Duration::from_secs(15);
 /// The most bytes for the first line of a request and its headers. A subscription's list of views may take 60 kB of
 /// that.
@@ -54,12 +56,12 @@ const MAX_HEADER_BYTES: usize = 72 << 10;
 /// Serves HTTP on `listener` until the future is dropped.
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let router = TowerToHyperService::new(router(gateway.clone()));
-    let acceptor = listener.tls.as_ref().map(|tls| tls.acceptor("http/1.1"));
+    let tls = listener.tls.clone();
     let origins = listener.origins.clone();
-    let welcome = |stream, unauthenticated| {
-        let acceptor = acceptor.clone();
+    let welcome = |stream, address, unauthenticated| {
+        let acceptor = tls.as_ref().map(|tls| tls.current().for_http.clone());
         let router = router.clone();
-        let guard = ConnectionGuard::new(gateway.clone(), origins.clone(), unauthenticated);
+        let guard = ConnectionGuard::new(gateway.clone(), origins.clone(), address, unauthenticated);
         async move {
             let conversation = async {
                 let Some(acceptor) = acceptor else { return converse(stream, &guard, &router).await };
@@ -73,6 +75,7 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
                 biased;
                 outcome = conversation => outcome.unwrap_or_else(|error| tracing::debug!(%error, "an HTTP connection broke")),
                 () = guard.must_close() => {}
+                () = guard.session.ended.cancelled() => {}
             }
         }
     };
@@ -108,7 +111,15 @@ async fn respond(
                 RequestCredentials::Proved(caller) => drop(request.extensions_mut().insert(caller)),
                 RequestCredentials::Signed(signed) => drop(request.extensions_mut().insert(Arc::new(signed))),
             }
-            router.call(request).await?
+            // The address of a signed subscription is a credential, so it is not listed.
+            let uri = if is_signed { Uri::from_static(SUBSCRIBE_PATH) } else { request.uri().clone() };
+            let is_subscription = uri.path() == SUBSCRIBE_PATH;
+            guard.session.begin_request(request.method().clone(), uri);
+            request.extensions_mut().insert(guard.session.activity());
+            let response = router.call(request).await?;
+            let is_streaming = is_subscription && response.status().is_success();
+            guard.session.enter(if is_streaming { SessionPhase::Subscribed } else { SessionPhase::Idle });
+            guard.review(response, is_signed)
         }
         Err(refusal) => {
             body::discard(request.map(Body::new)).await;

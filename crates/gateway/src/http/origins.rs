@@ -41,5 +41,5 @@ pub(super) fn authority(origin: &HeaderValue) -> Option<&str> {
 /// Whether this `host:port` is one of the cluster's own gateways.
 pub(super) fn is_a_gateway(gateway: &Gateway, address: &str) -> bool {
     let address = address.strip_prefix("localhost:").map_or_else(|| address.into(), |port| format!("127.0.0.1:{port}"));
-    gateway.neighbours.iter().any(|neighbours| neighbours.gateways().contains(&address))
+    gateway.neighbours.gateways().contains(&address)
 }

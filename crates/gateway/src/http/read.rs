@@ -1,5 +1,6 @@
 //! `GET /v1/views/NAME` and `GET /v1/tables/NAME/rows`: reads with filters, an order, a limit and paging.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -16,6 +17,7 @@ use super::extract::{Name, Options};
 use super::failure::HttpFailure;
 use crate::Gateway;
 use crate::access::{Principal, Rights};
+use crate::operations::SessionActivity;
 use crate::page::{PageCursor, PageQuery, PageRequest, RowsPage};
 use crate::read::{Freshness, declared};
 
@@ -39,9 +41,11 @@ struct ReadOptions {
 pub(super) async fn view(
     gateway: State<Gateway>,
     caller: Extension<Principal>,
+    session: Extension<Arc<SessionActivity>>,
     name: Name,
     options: Options<Vec<(String, String)>>,
 ) -> Result<Response, HttpFailure> {
+    let _timer = gateway.monitor.latencies.reads.start_timer();
     let Path(name) = name?;
     let options = ReadOptions::parse(options?, true)?;
     loop {
@@ -49,10 +53,12 @@ pub(super) async fn view(
         rights.check(Privilege::Select, &name)?;
         let view = head.catalog.require_materialized_view(&name)?;
         let page = if options.request.is_everything() {
-            gateway.read_view(&head, view, freshness, options.as_of).await.map(|answer| RowsPage { answer, next: None })
+            let read = gateway.read_view(&head, view, freshness, options.as_of);
+            gateway.interruptible(&caller, &session, None, read).await.map(|answer| RowsPage { answer, next: None })
         } else {
             let query = PageQuery::of_view(view, &options.request)?;
-            gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of).await
+            let read = gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of);
+            gateway.interruptible(&caller, &session, None, read).await
         };
         match page {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
@@ -64,9 +70,11 @@ pub(super) async fn view(
 pub(super) async fn table(
     gateway: State<Gateway>,
     caller: Extension<Principal>,
+    session: Extension<Arc<SessionActivity>>,
     name: Name,
     options: Options<Vec<(String, String)>>,
 ) -> Result<Response, HttpFailure> {
+    let _timer = gateway.monitor.latencies.reads.start_timer();
     let Path(name) = name?;
     let options = ReadOptions::parse(options?, false)?;
     let (head, freshness, rights) = options.position(&gateway, &caller).await?;
@@ -74,7 +82,8 @@ pub(super) async fn table(
     let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
     let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
     let query = PageQuery::of_table(table, &options.request)?;
-    let page = gateway.read_page_of_table(&caller, &head, query, freshness).await?;
+    let read = gateway.read_page_of_table(&caller, &head, query, freshness);
+    let page = gateway.interruptible(&caller, &session, None, read).await?;
     options.respond(&gateway, &caller, page).await
 }
 

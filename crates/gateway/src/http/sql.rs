@@ -1,5 +1,7 @@
 //! `POST /v1/sql`: runs a script in a session of its own, and responds with the result of its last statement.
 
+use std::sync::Arc;
+
 use axum::Extension;
 use axum::extract::{Query, Request, State};
 use axum::response::Response;
@@ -12,6 +14,7 @@ use super::failure::HttpFailure;
 use super::{answer, body};
 use crate::Gateway;
 use crate::access::Principal;
+use crate::operations::SessionActivity;
 use crate::read::Answer;
 use crate::session::{self, Block, Settings, SqlSession, StatementOutcome};
 
@@ -25,6 +28,7 @@ pub(super) struct SqlOptions {
 pub(super) async fn run(
     State(gateway): State<Gateway>,
     Extension(caller): Extension<Principal>,
+    Extension(activity): Extension<Arc<SessionActivity>>,
     options: Options<SqlOptions>,
     request: Request,
 ) -> Result<Response, HttpFailure> {
@@ -40,7 +44,7 @@ pub(super) async fn run(
     let script = body::read(request, session::MAX_SCRIPT_BYTES, &mut allowance).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
-    let mut session = SqlSession::new(gateway, caller, Settings::default());
+    let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);
     let answer = run_script(script, &mut session).await.map_err(HttpFailure::of_statement)?;
     let notices = (!session.notices.is_empty()).then(|| ("notices", serde_json::json!(session.notices)));
     Ok(answer::respond(answer, notices, options.bigint, None).await?)

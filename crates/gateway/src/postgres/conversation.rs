@@ -9,17 +9,23 @@ use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as
 use super::connection::Connection;
 use super::rows::Formats;
 use super::socket::{Stop, error_info, receive};
+use crate::operations::SessionPhase;
 use crate::session::{Block, MAX_SCRIPT_BYTES};
 
 impl Connection {
-    /// Serves the client until it leaves or its token is revoked. Whatever it has not committed by then is rolled back.
+    /// Serves the client until it leaves, its token is revoked or its session is ended. Whatever it has not committed by
+    /// then is rolled back.
     pub(super) async fn run(mut self) -> PgWireResult<()> {
-        let revoked = tokio::select! {
+        let activity = self.session.activity.clone();
+        let ending = tokio::select! {
             biased;
             revoked = self.gateway.revocation(&self.session.caller) => revoked,
+            () = activity.ended.cancelled() => {
+                Error::new(Code::SessionEnded, "terminating connection due to administrator command")
+            }
             outcome = self.converse() => return outcome,
         };
-        Ok(self.socket.send(Backend::ErrorResponse(error_info("FATAL", revoked).into())).await?)
+        Ok(self.socket.send(Backend::ErrorResponse(error_info("FATAL", ending).into())).await?)
     }
 
     async fn converse(&mut self) -> PgWireResult<()> {
@@ -49,7 +55,7 @@ impl Connection {
 
     async fn handle(&mut self, message: Frontend) -> Result<(), Stop> {
         // A cancellation that came while we were idle was meant for an earlier statement.
-        self.session.cancelled.send_replace(false);
+        self.session.activity.cancelled.send_replace(false);
         match message {
             Frontend::Query(query) => self.simple_query(query.query).await,
             Frontend::Parse(parse) => self.prepare(parse).await,
@@ -83,6 +89,8 @@ impl Connection {
 
     async fn refuse(&mut self, error: Error) -> PgWireResult<()> {
         self.session.fail();
+        self.gateway.audit.failure(&self.session.activity, &error);
+        let error = self.gateway.monitor.explain(error);
         Ok(self.socket.send(Backend::ErrorResponse(error_info("ERROR", error).into())).await?)
     }
 
@@ -92,6 +100,8 @@ impl Connection {
             Block::Open => TransactionStatus::Transaction,
             Block::Failed => TransactionStatus::Error,
         };
+        let is_outside = self.session.block() == Block::Outside;
+        self.session.activity.enter(if is_outside { SessionPhase::Idle } else { SessionPhase::IdleInTransaction });
         if self.session.block() != Block::Open {
             self.portals.clear();
         }

@@ -24,11 +24,11 @@ use crate::{Gateway, Listener};
 
 /// Serves the PostgreSQL protocol on `listener` until the future is dropped.
 pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
-    let login = Arc::new(LoginService::new(gateway, listener.tls.as_ref()));
-    let converse = |stream, unauthenticated| {
+    let login = Arc::new(LoginService::new(gateway, listener.tls.clone()));
+    let converse = |stream, address, unauthenticated| {
         let login = login.clone();
         async move {
-            if let Err(error) = login.converse(stream, unauthenticated).await {
+            if let Err(error) = login.converse(stream, address, unauthenticated).await {
                 tracing::debug!(%error, "a PostgreSQL connection broke");
             }
         }

@@ -2,6 +2,7 @@
 //! statement.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,44 +16,46 @@ use pgwire::api::auth::sasl::scram::{ScramAuth, ScramSecret};
 use pgwire::api::auth::{self, AuthSource, LoginInfo, Password, ServerParameterProvider, StartupHandler};
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::startup::SecretKey;
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
-use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
 use super::socket::{PostgresSocket, error_info, receive};
-use crate::access::{Principal, secret};
+use crate::access::{Principal, secret, unauthorized};
+use crate::operations::{ClientProtocol, OpenSession};
 use crate::session::{Settings, SqlSession};
 use crate::unauthenticated::UnauthenticatedConnection;
 use crate::{Gateway, Tls};
 
 const MAX_STARTUP: Duration = Duration::from_secs(15);
 const MAX_STARTUP_BYTES: usize = 16 << 10;
+/// The start of the SQLSTATE of every failure to authenticate.
+const AUTHORIZATION_CLASS: &str = "28";
 
 /// The state that all connections of one PostgreSQL listener need while they start.
 pub(super) struct LoginService {
     gateway: Gateway,
-    acceptor: Option<TlsAcceptor>,
-    certificate: Option<Arc<[u8]>>,
-    keys: Arc<RandomPidSecretKeyGenerator>,
+    tls: Option<Tls>,
     /// The cancellation flag of each session, by its process id and secret key.
     cancellers: Mutex<HashMap<(i32, Bytes), watch::Sender<bool>>>,
 }
 
 impl LoginService {
-    pub(super) fn new(gateway: Gateway, tls: Option<&Tls>) -> Self {
-        let (acceptor, certificate) = tls.map(|tls| (tls.acceptor("postgresql"), tls.pem.clone())).unzip();
-        Self { gateway, acceptor, certificate, keys: Arc::default(), cancellers: Mutex::default() }
+    pub(super) fn new(gateway: Gateway, tls: Option<Tls>) -> Self {
+        Self { gateway, tls, cancellers: Mutex::default() }
     }
 
     /// Authenticates a new connection, and then serves it until it ends.
     pub(super) async fn converse(
         &self,
         stream: TcpStream,
+        address: IpAddr,
         unauthenticated: UnauthenticatedConnection,
     ) -> PgWireResult<()> {
-        let Ok(admitted) = tokio::time::timeout(MAX_STARTUP, self.admit(stream)).await else { return Ok(()) };
+        let listed = self.gateway.open_session(ClientProtocol::Postgres, address);
+        let Ok(admitted) = tokio::time::timeout(MAX_STARTUP, self.admit(stream, &listed)).await else { return Ok(()) };
         let Some((mut socket, caller)) = admitted? else { return Ok(()) };
         drop(unauthenticated);
         let _connection_permit = match &caller {
@@ -66,11 +69,13 @@ impl LoginService {
                 {
                     Ok(connection_permit) => Some(connection_permit),
                     Err(why) => {
+                        self.gateway.audit.refusal(&listed, caller.token_name(), &why);
                         return Ok(socket.send(Backend::ErrorResponse(error_info("FATAL", why).into())).await?);
                     }
                 }
             }
         };
+        listed.log_in(&caller, socket.metadata().get("application_name").map(String::as_str));
         let mut settings = Settings::default();
         if let Some(name) = socket.metadata().get("application_name") {
             // A name that is too long is ignored, since it is no reason to refuse the client.
@@ -82,10 +87,10 @@ impl LoginService {
         for (name, value) in options.filter_map(|option| option.trim_start_matches("-c").split_once('=')) {
             settings.set(&name.trim_start_matches('-').to_lowercase(), Some(value)).ok();
         }
-        let session = SqlSession::new(self.gateway.clone(), caller, settings);
+        let session = SqlSession::new(self.gateway.clone(), caller, settings, listed.activity());
         let (pid, secret) = socket.pid_and_secret_key();
         let key = (pid, secret.to_bytes());
-        self.cancellers.lock().insert(key.clone(), session.cancelled.clone());
+        self.cancellers.lock().insert(key.clone(), listed.cancelled.clone());
         let outcome = Connection::new(socket, self.gateway.clone(), session).run().await;
         self.cancellers.lock().remove(&key);
         outcome
@@ -93,16 +98,23 @@ impl LoginService {
 
     /// Negotiates TLS and authenticates the client. Returns `None` if the client was refused, or only came to cancel a
     /// statement.
-    async fn admit(&self, stream: TcpStream) -> PgWireResult<Option<(PostgresSocket, Principal)>> {
-        let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, self.acceptor.clone()).await? else {
+    async fn admit(
+        &self,
+        stream: TcpStream,
+        listed: &OpenSession,
+    ) -> PgWireResult<Option<(PostgresSocket, Principal)>> {
+        let certificate = self.tls.as_ref().map(Tls::current);
+        let acceptor = certificate.as_ref().map(|certificate| certificate.for_postgres.clone());
+        let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, acceptor).await? else {
             return Ok(None);
         };
         let claim = Arc::new(LoginClaim { gateway: self.gateway.clone(), caller: Mutex::default() });
         let mut scram = ScramAuth::new(claim.clone());
-        self.certificate.iter().try_for_each(|pem| scram.configure_certificate(pem))?;
+        certificate.iter().try_for_each(|certificate| scram.configure_certificate(&certificate.pem))?;
+        let keys = Arc::new(SessionKeys(listed.id));
         let scram = (!self.gateway.is_open()).then(|| {
             let handler = SASLAuthStartupHandler::new(Arc::new(Reported));
-            handler.with_pid_secret_key_generator(self.keys.clone()).with_scram(scram)
+            handler.with_pid_secret_key_generator(keys.clone()).with_scram(scram)
         });
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
             let Some(message) = receive(&mut socket, MAX_STARTUP_BYTES).await? else { return Ok(None) };
@@ -112,8 +124,13 @@ impl LoginService {
                 }
                 return Ok(None);
             }
-            if let Err(error) = self.authenticate(scram.as_ref(), &mut socket, message).await {
+            if let Err(error) = self.authenticate(scram.as_ref(), &keys, &mut socket, message).await {
                 let mut info = ErrorInfo::from(error);
+                // The client's own message names the user, which might be a secret in the wrong place.
+                if info.code.starts_with(AUTHORIZATION_CLASS) {
+                    let claimed = self.gateway.known_token(socket.metadata().get("user").map(String::as_str));
+                    self.gateway.audit.refusal(listed, claimed, &unauthorized());
+                }
                 info.severity = "FATAL".into();
                 socket.send(Backend::ErrorResponse(info.into())).await?;
                 return Ok(None);
@@ -126,11 +143,12 @@ impl LoginService {
     async fn authenticate(
         &self,
         scram: Option<&SASLAuthStartupHandler<Reported>>,
+        keys: &SessionKeys,
         socket: &mut PostgresSocket,
         message: Frontend,
     ) -> PgWireResult<()> {
         match (scram, message) {
-            _ if self.acceptor.is_some() && !socket.is_secure() => {
+            _ if self.tls.is_some() && !socket.is_secure() => {
                 let error = Error::new(Code::Unauthorized, "this server speaks only over TLS");
                 Err(fatal(error.with_hint("Connect with sslmode=verify-full.")))
             }
@@ -140,12 +158,21 @@ impl LoginService {
             (None, Frontend::Startup(startup)) => {
                 auth::protocol_negotiation(socket, &startup).await?;
                 auth::save_startup_parameters_to_metadata(socket, &startup);
-                let (pid, secret) = self.keys.generate(socket);
+                let (pid, secret) = keys.generate(socket);
                 socket.set_pid_and_secret_key(pid, secret);
                 auth::finish_authentication(socket, &Reported).await
             }
             _ => Err(fatal(Error::new(Code::BadRequest, "a message came before the connection was set up"))),
         }
+    }
+}
+
+/// Tells a client its session's id as the process id, with a random key for cancelling its statements.
+struct SessionKeys(u32);
+
+impl PidSecretKeyGenerator for SessionKeys {
+    fn generate(&self, client: &dyn ClientInfo) -> (i32, SecretKey) {
+        (self.0.cast_signed(), RandomPidSecretKeyGenerator::default().generate(client).1)
     }
 }
 

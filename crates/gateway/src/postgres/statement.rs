@@ -1,5 +1,8 @@
 //! Runs one statement and sends its result, for both the simple and the extended protocol.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use deltaflow_model::{Field, Result};
 use futures::{FutureExt, SinkExt};
 use pgwire::error::ErrorInfo;
@@ -16,12 +19,14 @@ use crate::session::{SqlNotice, StatementCall, StatementOutcome};
 
 /// The SQLSTATE of a notice.
 const SUCCESSFUL_COMPLETION: &str = "00000";
+/// How often a statement that is still running says why.
+const NOTICE_EVERY: Duration = Duration::from_secs(4);
 
 impl Connection {
     /// Runs one statement, including the data of a `COPY FROM`. A request commits before its last statement is
     /// answered, so that a client is never told "UPDATE 1" and then that the commit failed.
     pub(super) async fn run_call(&mut self, call: &StatementCall, is_last: bool) -> Result<StatementOutcome, Stop> {
-        let outcome = if is_last { self.session.execute_last(call).await? } else { self.session.execute(call).await? };
+        let outcome = self.execute_with_notices(call, is_last).await?;
         for SqlNotice { message, hint } in std::mem::take(&mut self.session.notices) {
             let mut info = ErrorInfo::new("NOTICE".into(), SUCCESSFUL_COMPLETION.into(), message);
             info.hint = Some(hint.into());
@@ -33,6 +38,26 @@ impl Connection {
             self.session.finish().await?;
         }
         Ok(StatementOutcome::Done(format!("COPY {count}")))
+    }
+
+    /// Executes a statement. While it takes long, the client is told how far it has got, or which nodes it is waiting for.
+    async fn execute_with_notices(&mut self, call: &StatementCall, is_last: bool) -> Result<StatementOutcome, Stop> {
+        let Self { session, socket, gateway, .. } = self;
+        let activity = session.activity.clone();
+        let mut running =
+            pin!(async { if is_last { session.execute_last(call).await } else { session.execute(call).await } });
+        let mut told = None;
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(NOTICE_EVERY, &mut running).await {
+                return Ok(outcome?);
+            }
+            let progress = gateway.monitor.describe_wait().or_else(|| activity.progress());
+            if let Some(message) = progress.clone().filter(|_| progress != told) {
+                let info = ErrorInfo::new("NOTICE".into(), SUCCESSFUL_COMPLETION.into(), message);
+                socket.send(Backend::NoticeResponse(info.into())).await?;
+                told = progress;
+            }
+        }
     }
 
     /// Sends the whole response to a statement, unless it has rows. For rows it returns a cursor, since the client may

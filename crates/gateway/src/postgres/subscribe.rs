@@ -17,6 +17,7 @@ use super::rows::Formats;
 use super::socket::Stop;
 use crate::follow::{LineEncoding, SharedAs, ViewFollower, start_again};
 use crate::live::LiveRequest;
+use crate::operations::SessionPhase;
 use crate::session::{Subscribe, SubscribeTarget};
 
 /// The first columns of every subscription. The view's own columns follow them, or [`MIXED`] if there are several
@@ -92,6 +93,7 @@ impl Connection {
         max_rows: Option<usize>,
     ) -> Result<(), Stop> {
         let Following { follower, unsent, copy } = following;
+        self.session.activity.enter(SessionPhase::Subscribed);
         let mut wanted = max_rows.filter(|_| !*copy);
         // One timeout covers the whole call. It is checked only between pieces, so that no message is cut in half.
         let mut interrupted = std::pin::pin!(self.session.interruptible(std::future::pending()));

@@ -29,7 +29,13 @@ impl SqlSession {
     /// Commits the transaction, and leaves it empty whether or not that succeeds. If the statements had to run again,
     /// returns the new outcome of the last one that read rows.
     pub(super) async fn commit(&mut self) -> Result<Option<StatementOutcome>> {
+        let definitions = self.transaction.definitions();
+        let texts = definitions.iter().map(|call| &**call.parsed.excerpt());
+        let audited = (!definitions.is_empty()).then(|| self.gateway.audit.definitions(&self.activity, texts));
         let outcome = self.persist().await;
+        if let Some(audited) = audited {
+            audited.settle(&outcome);
+        }
         self.transaction.discard();
         outcome
     }
@@ -67,7 +73,7 @@ impl SqlSession {
             let edits = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view)))).chain(plans).collect();
             if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
                 let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };
-                self.interruptible(shadow_views.catch_up()).await?;
+                self.interruptible(shadow_views.catch_up(&self.activity)).await?;
                 self.transaction.shadow_views = Some(shadow_views);
                 break;
             }

@@ -27,6 +27,7 @@ use deltaflow_catalog::{Edit, Item, Privilege};
 use deltaflow_log::Position;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, Value};
 use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, Subscribed, WriteStatement};
+use prometheus::HistogramTimer;
 
 use self::transaction::Step;
 use crate::live::QueryText;
@@ -41,18 +42,21 @@ impl SqlSession {
     /// Executes one statement. After an error from here, or from anywhere else in the client's request, call
     /// [`Self::fail`].
     pub(crate) async fn execute(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
+        let _timer = self.begin(call)?;
         self.perform(call, true).await
     }
 
     /// Executes a statement whose outcome the client will never see, so that a commit may run it again with another
     /// outcome.
     pub(crate) async fn execute_unseen(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
+        let _timer = self.begin(call)?;
         self.perform(call, false).await
     }
 
     /// Executes the last statement of a request, and [finishes](Self::finish) the request before returning the outcome.
     /// A `COPY FROM` is left unfinished, since its rows are yet to come.
     pub(crate) async fn execute_last(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
+        let _timer = self.begin(call)?;
         let steps = self.transaction.steps.len();
         let outcome = self.perform(call, self.block != Block::Outside).await?;
         if let StatementOutcome::CopyIn(_) = outcome {
@@ -65,6 +69,12 @@ impl SqlSession {
             answer.time = answer.time.max(self.time());
         }
         Ok(outcome)
+    }
+
+    /// Lists the statement as the session's work, and measures how long it takes until the timer is dropped.
+    fn begin(&self, call: &StatementCall) -> Result<HistogramTimer> {
+        self.activity.begin_statement(call.parsed.excerpt().clone());
+        Ok(self.gateway.monitor.latencies.statements.start_timer())
     }
 
     /// Executes one statement. `is_told` says whether the client sees this outcome before the commit.
@@ -122,7 +132,7 @@ impl SqlSession {
             }
             Statement::Verify(view) => {
                 let head = self.committed_head("verify")?;
-                self.interruptible(self.gateway.verify(head, view)).await.map(StatementOutcome::Rows)
+                self.interruptible(self.gateway.verify(head, view, &self.activity)).await.map(StatementOutcome::Rows)
             }
             Statement::CopyIn(copy) => Ok(StatementOutcome::CopyIn(copy)),
             Statement::Subscribe { to, after, copy } => {
@@ -133,6 +143,11 @@ impl SqlSession {
                 let head = self.transaction.head();
                 let rows = deltaflow_connectors::list(head, self.transaction.catalog(), kind, &fields);
                 Ok(StatementOutcome::Rows(Answer { time: head.time, fields, rows: rows.into() }))
+            }
+            Statement::Operate(command) => {
+                let (outcome, notice) = self.gateway.operate(&self.activity, command, self.time()).await?;
+                self.notices.extend(notice);
+                Ok(outcome)
             }
             Statement::ListBackfills(fields) => {
                 let catalog = self.transaction.catalog().clone();

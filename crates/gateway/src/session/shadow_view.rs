@@ -14,11 +14,14 @@ use deltaflow_cluster::no_replica;
 use deltaflow_model::{Result, ViewId};
 
 use crate::Gateway;
+use crate::backfills::BackfillReport;
+use crate::operations::SessionActivity;
 
 /// A view that reaches the head of the log within this time counts as caught up.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(200);
 /// How many times we wait for the views to reach the head of the log. A view that is still slow then is used as it is.
 const MAX_CATCH_UP_ATTEMPTS: usize = 20;
+const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 /// The shadow views of one transaction. Dropping this drops any that the transaction has not taken over.
 pub(super) struct ShadowViews {
@@ -33,7 +36,25 @@ impl ShadowViews {
         drop_edits(&self.views, catalog)
     }
 
-    pub(super) async fn catch_up(&self) -> Result<()> {
+    /// Waits until the shadow views have caught up, and meanwhile reports how far they have got.
+    pub(super) async fn catch_up(&self, session: &SessionActivity) -> Result<()> {
+        let reporting = async {
+            loop {
+                tokio::time::sleep(REPORT_EVERY).await;
+                let processes = self.gateway.replicas.stats().await;
+                let reports = self.views.iter().map(|&view| BackfillReport::of(view, &processes));
+                if let Some(slowest) = reports.max_by_key(|report| (report.seconds_left, report.rows)) {
+                    session.report_progress(format!("backfilling the replacement: {slowest}"));
+                }
+            }
+        };
+        tokio::select! {
+            outcome = self.reach_head() => outcome,
+            never = reporting => never,
+        }
+    }
+
+    async fn reach_head(&self) -> Result<()> {
         for _ in 0..MAX_CATCH_UP_ATTEMPTS {
             let head = self.gateway.writer.head().await?;
             let began = Instant::now();

@@ -7,12 +7,12 @@ use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result, Value, ViewId};
 use deltaflow_sql::{CopyIn, Settings, Spelling};
 use serde::Serialize;
-use tokio::sync::watch;
 
 use super::transaction::Transaction;
 use crate::Gateway;
 use crate::access::Principal;
 use crate::live::QueryText;
+use crate::operations::SessionActivity;
 use crate::read::{Answer, Freshness};
 
 /// One client's SQL session: its open transaction, its settings and its savepoints.
@@ -32,8 +32,8 @@ pub(crate) struct SqlSession {
     pub(super) seen: CommitTime,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
-    /// Set to cancel the statement that is running.
-    pub cancelled: watch::Sender<bool>,
+    /// The session's entry in the gateway's list, through which its statements are shown and cancelled.
+    pub activity: Arc<SessionActivity>,
 }
 
 /// A warning about a statement that has succeeded.
@@ -105,7 +105,7 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
 }
 
 impl SqlSession {
-    pub(crate) fn new(gateway: Gateway, caller: Principal, settings: Settings) -> Self {
+    pub(crate) fn new(gateway: Gateway, caller: Principal, settings: Settings, activity: Arc<SessionActivity>) -> Self {
         Self {
             transaction: Transaction::new(&gateway, &caller),
             gateway,
@@ -117,7 +117,7 @@ impl SqlSession {
             savepoints: Vec::new(),
             seen: CommitTime::default(),
             notices: Vec::new(),
-            cancelled: watch::Sender::new(false),
+            activity,
         }
     }
 
@@ -144,20 +144,7 @@ impl SqlSession {
     where
         F: Future<Output = Result<T>>,
     {
-        let mut cancelled = self.cancelled.subscribe();
-        let timeout = self.settings.statement_timeout();
-        let revoked = self.gateway.revocation(&self.caller);
-        let cancel = |why| Err(Error::new(Code::Cancelled, format!("canceling statement due to {why}")));
-        async move {
-            let expiry = tokio::time::sleep(timeout.unwrap_or_default());
-            tokio::select! {
-                biased;
-                Ok(_) = cancelled.wait_for(|&cancelled| cancelled) => cancel("user request"),
-                outcome = read => outcome,
-                error = revoked => Err(error),
-                () = expiry, if timeout.is_some() => cancel("statement timeout"),
-            }
-        }
+        self.gateway.interruptible(&self.caller, &self.activity, self.settings.statement_timeout(), read)
     }
 
     pub(super) fn view(&self, id: ViewId) -> Arc<View> {

@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{AccessEdit, CatalogChange, Edit};
-use deltaflow_model::{Chunk, Code, Error, Layout, Result, Value};
+use deltaflow_catalog::{AccessEdit, AccessToken, CatalogChange, Edit};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Layout, Result, Value};
 use deltaflow_sql::Issue;
 
 use super::call::StatementCall;
@@ -29,14 +29,21 @@ impl SqlSession {
             (Arc::new(token), ([Value::from(name.as_str()), Value::from(text.as_str())], 1))
         };
         let (tokens, rows): (Vec<_>, Vec<_>) = offload(move || names.iter().map(mint).unzip()).await;
+        let audited = self.gateway.audit.definitions(&self.activity, [&**call.parsed.excerpt()]);
+        let committed = self.commit_tokens(call, tokens).await;
+        audited.settle(&committed);
+        let rows = Chunk::from_rows(&[Layout::Bytes; 2], rows);
+        Ok(Answer { time: committed?, fields: Issue::fields(), rows: rows.into() })
+    }
+
+    async fn commit_tokens(&mut self, call: &StatementCall, tokens: Vec<Arc<AccessToken>>) -> Result<CommitTime> {
         loop {
             // Bind the statement again, since a name may have been taken or the caller's own token revoked meanwhile.
             self.bind(call).await?;
             let edits = vec![Edit::Access(AccessEdit::Issue(tokens.clone()))];
             let change = CatalogChange { version: self.transaction.catalog().version(), edits };
             if let Some(after) = self.gateway.writer.change_catalog(change).await? {
-                let rows = Chunk::from_rows(&[Layout::Bytes; 2], rows);
-                return Ok(Answer { time: after.time, fields: Issue::fields(), rows: rows.into() });
+                return Ok(after.time);
             }
         }
     }

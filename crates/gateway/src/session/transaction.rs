@@ -110,6 +110,10 @@ impl Transaction {
         &self.catalog
     }
 
+    pub(super) fn definitions(&self) -> &[StatementCall] {
+        &self.definitions
+    }
+
     pub(super) fn edits(&self) -> &[Edit] {
         &self.edits
     }

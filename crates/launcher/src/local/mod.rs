@@ -241,7 +241,8 @@ impl LocalCluster {
         let Some(certificates) = self.config.security.certificates() else { return Ok(()) };
         let hosts = self.config.nodes().map(|(_, address)| &address.host).unique();
         let here = Vec::from_iter(hosts.filter(|host| self.is_here(host)));
-        here.iter().try_for_each(|host| certificates.certify_host(host))?;
+        here.iter().try_for_each(|host| certificates.certify_host(host, crate::USUAL_VALIDITY))?;
+        certificates.renew_due()?;
         here.first().map_or(Ok(()), |host| certificates.assume_identity(host))
     }
 

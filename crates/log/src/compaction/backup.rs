@@ -26,6 +26,7 @@ use crate::{BlobName, BlobStore, Clock, Log, Position, TickIndex};
 /// The folder of backup records. Each record is a manifest, named for its time.
 const RECORDS: &str = "backups";
 const BLOBS_AT_ONCE: usize = 4;
+const REPORT_EVERY: Duration = Duration::from_secs(5);
 const POLL_EVERY: Duration = Duration::from_millis(250);
 
 /// The blobs that make up one snapshot of the log.
@@ -90,7 +91,16 @@ impl Log {
             retry_while_unavailable(|| self.blobs.put(&blob, bytes.clone())).await
         };
         let blobs = saved.contents().cloned().collect_vec();
-        stream::iter(blobs).map(copy).buffered(BLOBS_AT_ONCE).try_collect::<()>().await?;
+        let total = blobs.len();
+        let mut copies = stream::iter(blobs).map(copy).buffered(BLOBS_AT_ONCE);
+        let mut reported_at = tokio::time::Instant::now();
+        for copied in 1..=total {
+            copies.try_next().await?;
+            if reported_at.elapsed() >= REPORT_EVERY {
+                tracing::info!("restoring: copied {copied} of {total} files");
+                reported_at = tokio::time::Instant::now();
+            }
+        }
 
         let now = loop {
             match clock.now() {
@@ -129,10 +139,13 @@ impl Log {
 
 impl Inventory {
     /// Copies what `backups` lacks, and then records the backup. Returns the number of bytes copied.
+    ///
+    /// `report` is told how many blobs have been copied, and how many are to be.
     pub async fn save<E: From<Error>>(
         &self,
         backups: &dyn BlobStore,
         fetch: impl AsyncFn(&BlobName) -> Result<Bytes, E>,
+        report: impl Fn(usize, usize),
     ) -> Result<u64, E> {
         let held = BTreeSet::from_iter([backups.list(SNAPSHOTS).await?, backups.list(TABLES).await?].concat());
         let checked = async |blob: &BlobName| {
@@ -144,8 +157,13 @@ impl Inventory {
             Ok::<_, E>(backups.put(blob, bytes.clone()).await.map(|()| bytes.len() as u64)?)
         };
         let manifest = checked(&self.manifest).await?;
-        let copies = stream::iter(self.blobs.iter().filter(|blob| !held.contains(blob))).map(copy);
-        let sizes: Vec<u64> = copies.buffer_unordered(BLOBS_AT_ONCE).try_collect().await?;
+        let missing = self.blobs.iter().filter(|blob| !held.contains(blob)).collect_vec();
+        let mut copies = stream::iter(missing.iter().copied()).map(copy).buffer_unordered(BLOBS_AT_ONCE);
+        let mut sizes = Vec::new();
+        while let Some(size) = copies.try_next().await? {
+            sizes.push(size);
+            report(sizes.len(), missing.len());
+        }
         let record = BlobName::new(&format!("{RECORDS}/{}", self.time), MANIFEST_EXTENSION, &manifest);
         backups.put(&record, manifest).await?;
         Ok(sizes.into_iter().sum())

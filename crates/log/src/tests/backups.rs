@@ -16,7 +16,9 @@ impl Server {
 
     async fn save(&self, inventory: &Inventory, backups: &Memory) -> Result<u64> {
         let gone = || Error::new(Code::HistoryGone, "gone");
-        inventory.save(backups, async |blob: &BlobName| self.log.blobs.get(blob).await?.ok_or_else(gone)).await
+        inventory
+            .save(backups, async |blob: &BlobName| self.log.blobs.get(blob).await?.ok_or_else(gone), |_, _| {})
+            .await
     }
 
     async fn restored_from(backups: &Memory) -> (Memory, Self) {

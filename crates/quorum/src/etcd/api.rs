@@ -2,11 +2,15 @@
 //!
 //! Keys and values travel as base64, 64-bit numbers as strings, and a field that has its default value is left out.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use deltaflow_model::Result;
+use deltaflow_wire::tls::ClientConfig;
+use parking_lot::Mutex;
 use reqwest::header::{HOST, HeaderValue};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
@@ -33,31 +37,47 @@ impl dyn Endpoint {
 }
 
 pub(super) fn endpoint_at(url: &str) -> Box<dyn Endpoint> {
+    let identity = deltaflow_wire::tls::caller_config();
+    let client = Mutex::new((http_client(url, identity.as_deref()), identity));
+    Box::new(Http { url: url.trim_end_matches('/').into(), client })
+}
+
+fn http_client(url: &str, identity: Option<&ClientConfig>) -> reqwest::Client {
     let mut http = reqwest::Client::builder().no_proxy();
     if !url.starts_with("https:") {
         // Loading the system's certificates is slow, and fails on a machine that has none.
         http = http
             .tls_certs_only([])
             .default_headers([(HOST, HeaderValue::from_static(PLAIN_HOST))].into_iter().collect());
-    } else if let Some(identity) = deltaflow_wire::tls::caller_config() {
-        http = http.tls_backend_preconfigured(identity);
+    } else if let Some(identity) = identity {
+        http = http.tls_backend_preconfigured(identity.clone());
     }
-    Box::new(Http {
-        url: url.trim_end_matches('/').into(),
-        http: http.build().expect("the system's certificates load"),
-    })
+    http.build().expect("the system's certificates load")
 }
 
 struct Http {
     url: String,
-    http: reqwest::Client,
+    /// The client, and the identity that it presents.
+    client: Mutex<(reqwest::Client, Option<Arc<ClientConfig>>)>,
+}
+
+impl Http {
+    /// Returns the client, which is made anew if the process has loaded another certificate.
+    fn client(&self) -> reqwest::Client {
+        let identity = deltaflow_wire::tls::caller_config();
+        let mut client = self.client.lock();
+        if client.1.as_ref().map(Arc::as_ptr) != identity.as_ref().map(Arc::as_ptr) {
+            *client = (http_client(&self.url, identity.as_deref()), identity);
+        }
+        client.0.clone()
+    }
 }
 
 #[async_trait]
 impl Endpoint for Http {
     async fn post(&self, method: &str, request: &Value) -> Result<Value> {
         let fail = |why: &dyn std::fmt::Display| unavailable(format!("etcd at {}: {why}", self.url));
-        let sending = self.http.post(format!("{}/v3/{method}", self.url)).json(request).send();
+        let sending = self.client().post(format!("{}/v3/{method}", self.url)).json(request).send();
         let response = sending.await.map_err(|error| fail(&error.without_url()))?;
         if !response.status().is_success() {
             return Err(fail(&response.text().await.unwrap_or_default()));

@@ -85,6 +85,11 @@ impl MemberAddress {
         self.call::<IgnoredAny>("kv/range", json!({"key": base64("/deltaflow")})).await.map(drop)
     }
 
+    /// Whether the member answers at all, which it does without a quorum too.
+    pub async fn answers(&self) -> bool {
+        self.call::<IgnoredAny>("maintenance/status", json!({})).await.is_ok()
+    }
+
     async fn call<T: DeserializeOwned>(&self, method: &str, request: Value) -> Result<T> {
         let endpoint = endpoint_at(&client_url(&self.client));
         let answer = timeout(CALL_TIMEOUT, endpoint.call(method, &request)).await;

@@ -5,20 +5,23 @@ use std::sync::Arc;
 use deltaflow_catalog::{Catalog, Edit, Purge};
 use deltaflow_model::{Code, Error, Result, ViewId};
 
-use crate::Statement;
+use crate::{OperatorCommand, SESSION_IDS, Statement};
 
 /// Puts a purge in the log. The statement reads no rows, so it cannot report how many it removes.
 pub(crate) fn purge(purge: Purge) -> Statement {
     Statement::Define { tag: "PURGE", edits: vec![Edit::Purge(Arc::new(purge))] }
 }
 
-/// Withdraws an ad-hoc query from the log, or stops a live query.
+/// Withdraws an ad-hoc query from the log, stops a live query, or cancels the statement of the session with this id.
 pub(crate) fn cancel_query(catalog: &Catalog, id: ViewId) -> Result<Statement> {
     if catalog.live_queries().contains_key(&id) {
         let stop = Edit::Suspend { view: id, reason: "an administrator has cancelled it".into() };
         return Ok(Statement::Define { tag: "CANCEL QUERY", edits: vec![stop] });
     }
     if !catalog.ad_hoc_queries().contains_key(&id) {
+        if let Some(session) = u32::try_from(id.0).ok().filter(|id| SESSION_IDS.contains(id)) {
+            return Ok(Statement::Operate(OperatorCommand::Cancel { session, ends_session: false }));
+        }
         return Err(Error::new(Code::UndefinedObject, format!("query {} is not in the log", id.0))
             .with_hint("It may have ended. SHOW QUERIES lists those that have not."));
     }

@@ -7,11 +7,15 @@ mod access;
 mod connector;
 mod copy;
 mod dialect;
+mod excerpt;
 mod objects;
+mod operator_command;
 mod respell;
 mod session;
 mod stack;
 mod unsupported;
+
+use std::sync::Arc;
 
 use deltaflow_catalog::ConnectorKind;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
@@ -25,10 +29,11 @@ pub(crate) use self::access::{AccessSyntax, GrantSyntax, Limit, Targets};
 pub(crate) use self::connector::{Action, ConnectorOptionValue, ConnectorStatement, ExternalSystem};
 pub(crate) use self::copy::{CopySyntax, Subject};
 use self::dialect::{MeteredDialect, TOKEN_UNITS, text_bytes};
+use self::excerpt::ScriptCursor;
 pub(crate) use self::objects::{DropList, NameChange, ObjectSyntax};
 use self::stack::StackSize;
 use crate::errors::too_deep;
-use crate::{Control, budget};
+use crate::{Control, OperatorCommand, budget};
 
 /// How deeply the parser may recurse.
 const MAX_NESTING: usize = 500;
@@ -39,6 +44,7 @@ pub struct Parsed {
     stack: StackSize,
     /// The total length of the statement's tokens, which decides its budget for binding.
     text_bytes: usize,
+    excerpt: Arc<str>,
 }
 
 #[derive(Debug)]
@@ -74,6 +80,7 @@ pub(crate) enum Syntax {
     ListConnectors(ConnectorKind),
     /// `SHOW BACKFILLS`.
     ListBackfills,
+    Operate(OperatorCommand),
     Copy(CopySyntax),
     Verify(ast::ObjectName),
     /// `PURGE FROM table WHERE condition`.
@@ -114,8 +121,9 @@ pub fn parse(script: &str) -> Result<Vec<Parsed>> {
     let mut tokens = tokens.map_err(|error| syntax_error(error.into()))?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let statements = tokens.split(|token| token.token == Token::SemiColon);
+    let mut cursor = ScriptCursor::new(script);
     budget::for_parsing(tokens.len() * TOKEN_UNITS + script.len(), || {
-        statements.filter(|tokens| !tokens.is_empty()).map(parse_one).collect()
+        statements.filter(|tokens| !tokens.is_empty()).map(|tokens| parse_one(tokens, cursor.excerpt(tokens))).collect()
     })
 }
 
@@ -154,13 +162,18 @@ impl Parsed {
         match &**statement {
             ast::Statement::CreateTable(ast::CreateTable { query: Some(query), .. }) => {
                 let syntax = self.stack.run(|| Syntax::Standard(Box::new(ast::Statement::Query(query.clone()))));
-                Ok(Some(Self { syntax, ..*self }))
+                Ok(Some(Self { syntax, excerpt: self.excerpt.clone(), ..*self }))
             }
             ast::Statement::AlterTable(alter) if alter.operations.iter().any(crate::define::checks_rows) => {
                 Ok(parse(&format!("SELECT * FROM {} FOR SHARE", alter.name))?.pop())
             }
             _ => Ok(None),
         }
+    }
+
+    /// The statement as it was written, or its first few kilobytes.
+    pub fn excerpt(&self) -> &Arc<str> {
+        &self.excerpt
     }
 
     /// Whether the statement binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
@@ -199,7 +212,7 @@ impl Drop for Parsed {
     }
 }
 
-fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
+fn parse_one(tokens: &[TokenWithSpan], excerpt: Arc<str>) -> Result<Parsed> {
     let written = tokens;
     let is_final = matches!(tokens, [create, .., emit, last] if keyword(&create.token) == Keyword::CREATE && is_word(&emit.token, "emit") && is_word(&last.token, "final"));
     let tokens = respell::respelled(&tokens[..tokens.len() - if is_final { 2 } else { 0 }]);
@@ -209,7 +222,7 @@ fn parse_one(tokens: &[TokenWithSpan]) -> Result<Parsed> {
         let lacking = (error.code == Code::Syntax).then(|| unsupported::lacking_clause(written)).flatten();
         lacking.map_or(error, crate::errors::unsupported)
     })?;
-    Ok(Parsed { syntax, stack, text_bytes })
+    Ok(Parsed { syntax, stack, text_bytes, excerpt })
 }
 
 fn syntax_of(tokens: Vec<TokenWithSpan>, is_final: bool) -> Result<Syntax> {
@@ -264,6 +277,8 @@ fn own_statement(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserError>
         Ok(Syntax::Access(access))
     } else if let Some(syntax) = connector::parse(parser)? {
         Ok(syntax)
+    } else if let Some(command) = operator_command::parse(parser)? {
+        Ok(Syntax::Operate(command))
     } else if take_words(parser, &["show", "backfills"]) {
         Ok(Syntax::ListBackfills)
     } else if let Some(listing) = listing(parser)? {

@@ -21,7 +21,8 @@ pub(super) async fn definitions(
 ) -> Result<Json<Value>, HttpFailure> {
     let (head, rights) = gateway.head_for(&caller).await?;
     let catalog = rights.visible(&head.catalog);
-    Ok(Json(json!({ "version": catalog.version(), "items": Vec::from_iter(catalog.items().map(definition)) })))
+    let items = Vec::from_iter(catalog.items().map(|item| definition(item, &catalog)));
+    Ok(Json(json!({ "version": catalog.version(), "items": items })))
 }
 
 pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>, HttpFailure> {
@@ -30,7 +31,7 @@ pub(super) async fn plans(State(gateway): State<Gateway>) -> Result<Json<Value>,
     Ok(Json(offload_if(true, move || plan(&catalog, sharding)).await))
 }
 
-fn definition(item: &Item) -> Value {
+fn definition(item: &Item, catalog: &Catalog) -> Value {
     let column = |field: &Field| json!({ "name": field.name, "type": outward(field.ty).to_string() });
     let name = item.name();
     let columns = Vec::from_iter(item.fields().iter().map(column));
@@ -40,7 +41,8 @@ fn definition(item: &Item) -> Value {
     };
     let order = Vec::from_iter(view.order.iter().take_while(|key| key.column < columns.len()));
     let kind = if view.materialized { "materialized view" } else { "view" };
-    json!({ "id": view.id, "name": name, "kind": kind, "columns": columns, "sql": view.sql, "order": order })
+    let reads = Vec::from_iter(view.dependencies.iter().filter(|name| catalog.get(name).is_some()));
+    json!({ "id": view.id, "name": name, "kind": kind, "columns": columns, "sql": view.sql, "order": order, "reads": reads })
 }
 
 fn plan(catalog: &Catalog, sharding: Sharding) -> Value {

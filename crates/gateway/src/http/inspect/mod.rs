@@ -18,12 +18,14 @@ pub(super) fn routes() -> Router<Gateway> {
         .route("/v1/catalog", get(catalog::definitions))
         .route("/v1/plans", get(catalog::plans))
         .route("/v1/status", get(status::computation))
-        .route("/v1/nodes", get(status::other_nodes))
+        .route("/v1/nodes", get(status::nodes))
+        .route("/v1/history", get(status::history))
+        .route("/v1/tables", get(status::tables))
         .route("/v1/input", get(status::input))
 }
 
 async fn head(State(gateway): State<Gateway>) -> Result<Json<Value>, HttpFailure> {
     let head = gateway.writer.head().await?;
-    let gateways = gateway.neighbours.as_ref().map(|neighbours| neighbours.gateways()).unwrap_or_default();
+    let gateways = gateway.neighbours.gateways();
     Ok(Json(json!({ "time": head.time, "catalog_version": head.catalog.version(), "gateways": gateways })))
 }

@@ -1,21 +1,24 @@
-//! `GET /v1/status`, `/v1/nodes` and `/v1/input`: the current state of views, nodes and input. None of them asks the
-//! log, so they work during an outage too.
+//! `GET /v1/status`, `/v1/nodes`, `/v1/history`, `/v1/tables` and `/v1/input`: the state of views, nodes and input.
+//! None of them asks the log, so they work during an outage too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use deltaflow_catalog::{Connector, View};
 use deltaflow_cluster::{ProcessStats, WorkerStats};
 use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::Position;
-use deltaflow_model::Code;
+use deltaflow_model::{Code, CommitTime, NodeLiveness, Table};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use crate::Gateway;
+use crate::access::Principal;
 use crate::backfills::BackfillReport;
+use crate::monitoring::{HISTORY_STEP, HistoryPoint};
+use crate::operations::PeerRequest;
+use crate::{Gateway, NodeProbe};
 
 #[derive(Default, Serialize)]
 struct OperatorCost {
@@ -25,7 +28,7 @@ struct OperatorCost {
     spilled_bytes: usize,
 }
 
-pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
+pub(super) async fn computation(State(gateway): State<Gateway>, caller: Extension<Principal>) -> Json<Value> {
     let processes = gateway.replicas.stats().await;
     let mut operators = BTreeMap::<_, OperatorCost>::new();
     for node in processes.iter().flat_map(|process| &process.workers).flat_map(|worker| &worker.nodes) {
@@ -39,15 +42,69 @@ pub(super) async fn computation(State(gateway): State<Gateway>) -> Json<Value> {
     let shards = Vec::from_iter(gateway.replicas.shards().iter().map(|names| shard(names, &processes)));
     let latest = gateway.writer.latest();
     let views = Vec::from_iter(latest.catalog.materialized_views().map(|it| view(&gateway, &latest, it, &processes)));
-    let connectors = Vec::from_iter(latest.catalog.connectors().map(|it| connector(it, &latest)));
-    Json(
-        json!({ "time": latest.time, "views": views, "connectors": connectors, "operators": operators, "shards": shards }),
-    )
+    let is_admin = gateway.rights(&caller).is_ok_and(|rights| rights.check_admin().is_ok());
+    let connectors = Vec::from_iter(latest.catalog.connectors().map(|it| connector(it, &latest, is_admin)));
+    Json(json!({
+        "time": latest.time,
+        "gateways": gateway.neighbours.gateways(),
+        "log_silence_ms": millis(gateway.monitor.delays().log_silence),
+        "wait": gateway.monitor.describe_wait(),
+        "views": views,
+        "connectors": connectors,
+        "operators": operators,
+        "shards": shards,
+    }))
 }
 
-pub(super) async fn other_nodes(State(gateway): State<Gateway>) -> Json<Value> {
-    let node = |(name, health): (String, Result<(), String>)| json!({ "name": name, "trouble": health.err() });
-    Json(gateway.check_nodes().await.into_iter().map(node).collect())
+pub(super) async fn nodes(State(gateway): State<Gateway>) -> Json<Value> {
+    let (probes, checks) = tokio::join!(gateway.neighbours.probe_nodes(), gateway.neighbours.check_nodes());
+    let checks = BTreeMap::from_iter(checks);
+    let node = |probe: &NodeProbe| {
+        let state = match probe.liveness {
+            NodeLiveness::Up(_) => "up",
+            NodeLiveness::Down => "down",
+            NodeLiveness::Unresponsive => "unresponsive",
+        };
+        let usage = probe.usage().map(|usage| {
+            json!({
+                "cpu_s": usage.process.cpu_seconds,
+                "memory_bytes": usage.process.resident_bytes,
+                "disk_bytes": usage.disk_bytes,
+                "free_disk_bytes": usage.free_disk_bytes,
+                "is_disk_full": usage.is_disk_full(),
+                "certificate_expires": usage.certificate_expiry_s.map(|seconds| 1000 * seconds),
+            })
+        });
+        let trouble = checks.get(&probe.name).and_then(|health| health.as_ref().err());
+        json!({ "name": probe.name, "role": probe.role, "host": probe.host, "state": state, "trouble": trouble, "usage": usage })
+    };
+    Json(probes.iter().map(node).collect())
+}
+
+pub(super) async fn history(State(gateway): State<Gateway>) -> Json<Value> {
+    let histories = gateway.ask_gateways(&PeerRequest::History).await.answers;
+    Json(json!({ "step_ms": millis(HISTORY_STEP), "points": HistoryPoint::merge(histories) }))
+}
+
+pub(super) async fn tables(State(gateway): State<Gateway>) -> Json<Value> {
+    let catalog = gateway.writer.latest().catalog;
+    let ids = catalog.tables().map(|table| table.id).collect();
+    let statistics = gateway.replicas.statistics(ids, CommitTime::default()).await;
+    let table = |table: &Table| {
+        let measured = statistics.get(&table.id);
+        let column = |&at: &usize| &table.fields[at].name;
+        json!({
+            "name": table.name,
+            "rows": measured.map(|it| it.rows),
+            "changes_per_minute": measured.map(|it| it.changes_per_minute),
+            "key": Vec::from_iter(table.key.iter().map(column)),
+            "is_append_only": table.append_only,
+            "event_time": table.event_time.as_ref().map(column),
+            "lateness_ms": table.lateness.map(millis),
+            "retention_ms": table.retention.map(millis),
+        })
+    };
+    Json(catalog.tables().map(|it| table(it)).collect())
 }
 
 pub(super) async fn input(State(gateway): State<Gateway>) -> Json<Value> {
@@ -61,6 +118,8 @@ fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessS
     json!({
         "name": view.name,
         "complete": feed.as_ref().and_then(|feed| feed.complete()),
+        "is_suspended": latest.catalog.suspension(view.id).is_some(),
+        "is_broken": feed.as_ref().is_some_and(|feed| feed.is_broken()),
         "changes_per_s": feed.map_or(0, |feed| feed.changes_per_second()),
         "absorbed_rows": backfill.rows,
         "backfill_percent": backfill.percent,
@@ -69,11 +128,25 @@ fn view(gateway: &Gateway, latest: &Position, view: &View, processes: &[ProcessS
     })
 }
 
-/// Describes a connector. Its error is left out, since that may name brokers and topics, which only administrators may
-/// see.
-fn connector(connector: &Connector, latest: &Position) -> Value {
-    let is_stalled = ConnectorStatus::of(connector, latest).is_stalled();
-    json!({ "name": connector.name, "kind": connector.kind().to_string(), "is_stalled": is_stalled })
+/// Describes a connector. Only administrators are told what it connects to, and its error, which may name brokers and
+/// topics.
+fn connector(connector: &Connector, latest: &Position, is_admin: bool) -> Value {
+    let status = ConnectorStatus::of(connector, latest);
+    json!({
+        "name": connector.name,
+        "kind": connector.kind().to_string(),
+        "system": connector.system(),
+        "relations": connector.relations(),
+        "status": status.state_name(),
+        "is_stalled": status.is_stalled(),
+        "lag_records": status.lag_records,
+        "lag_bytes": status.lag_bytes,
+        "lag_ms": status.lag_ms,
+        "gateway": status.gateway,
+        "address": is_admin.then_some(&connector.endpoint.addresses),
+        "resource": is_admin.then_some(&connector.resource),
+        "error": status.error().filter(|_| is_admin),
+    })
 }
 
 /// Describes the worker nodes of one shard, whose `names` are in order of rank.
@@ -85,6 +158,7 @@ fn shard(names: &[String], processes: &[ProcessStats]) -> Value {
         json!({
             "name": name,
             "is_up": true,
+            "is_in_order": process.is_in_order,
             "replica": leader.map(|leader| &leader.node),
             "lag_ms": process.lag.map(millis),
             "checkpoint_age_ms": process.checkpoint_age.map(millis),

@@ -1,0 +1,35 @@
+//! Measures what this process has used of its machine, for the console and the metrics.
+
+use std::path::PathBuf;
+
+use deltaflow_launcher::CertificateWatch;
+use deltaflow_model::{NodeUsage, ProcessResources};
+use parking_lot::Mutex;
+
+/// Knows a process's data folder, and holds the watches on its certificates.
+pub(crate) struct UsageMeter {
+    data: PathBuf,
+    certificates: Mutex<Vec<CertificateWatch>>,
+}
+
+impl UsageMeter {
+    pub(crate) fn new(data: PathBuf) -> Self {
+        Self { data, certificates: Mutex::default() }
+    }
+
+    /// Keeps `watch` running, and counts its certificates among the process's.
+    pub(crate) fn hold(&self, watch: CertificateWatch) {
+        self.certificates.lock().push(watch);
+    }
+
+    /// Returns `None` on a system that does not report on processes.
+    pub(crate) fn measure(&self) -> Option<NodeUsage> {
+        let disk = rustix::fs::statvfs(&self.data).ok();
+        Some(NodeUsage {
+            process: ProcessResources::measure()?,
+            disk_bytes: disk.as_ref().map_or(0, |disk| disk.f_blocks * disk.f_frsize),
+            free_disk_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+            certificate_expiry_s: self.certificates.lock().iter().map(CertificateWatch::expiry_s).min(),
+        })
+    }
+}

@@ -1,0 +1,116 @@
+//! Watches the cluster from one gateway: keeps an hour's history, measures latencies, and finds out which nodes the
+//! clients are waiting for.
+//!
+//! Invariant: nothing here asks the log, so it all goes on working during an outage.
+
+mod history;
+mod latencies;
+mod waits;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use deltaflow_log::Position;
+use deltaflow_model::{CommitTime, NodeUsage};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use self::history::History;
+pub(crate) use self::history::{HISTORY_STEP, HistoryPoint};
+pub(crate) use self::latencies::Latencies;
+use crate::operations::wall_clock_ms;
+use crate::{Gateway, NodeProbe};
+
+/// How often freshness is measured. It is the most that the engine aims to be late by, and no multiple of the tick, so
+/// that the samples do not all fall at the same point between two ticks.
+const SAMPLE_EVERY: Duration = Duration::from_millis(237);
+/// Answers that are older than this are late, and clients count as waiting.
+const LATE_AFTER: Duration = Duration::from_secs(1);
+/// The least pause between two rounds of probes, for each node. It keeps a large cluster from being probed constantly.
+const PROBE_PAUSE_PER_NODE: Duration = Duration::from_millis(50);
+
+/// What a gateway has lately observed of its cluster.
+#[derive(Default)]
+pub(crate) struct ClusterMonitor {
+    pub latencies: Latencies,
+    history: Mutex<History>,
+    delays: Mutex<AnswerDelays>,
+    /// The nodes that clients are waiting for, in words, or `None` if answers are on time.
+    awaited: Mutex<Option<String>>,
+    /// Signalled while answers are late, so that the nodes are probed at once.
+    is_late: Notify,
+}
+
+/// The two parts of the age of the oldest answer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AnswerDelays {
+    /// How long ago this gateway last saw the log advance.
+    pub log_silence: Duration,
+    /// The most that a running view trails the log.
+    pub view_lag: Duration,
+}
+
+impl ClusterMonitor {
+    pub(crate) fn history(&self) -> Vec<HistoryPoint> {
+        self.history.lock().points()
+    }
+
+    pub(crate) fn delays(&self) -> AnswerDelays {
+        *self.delays.lock()
+    }
+}
+
+impl Gateway {
+    /// Samples freshness and probes the nodes, until the future is dropped.
+    pub(crate) async fn keep_monitoring(&self) {
+        tokio::join!(self.keep_sampling(), self.keep_probing());
+    }
+
+    /// The most that a running view trails the log at `position`.
+    pub(crate) fn slowest_view_lag(&self, Position { time, catalog, .. }: &Position) -> Duration {
+        let running = catalog.materialized_views().filter(|view| catalog.suspension(view.id).is_none());
+        let feeds = running.filter_map(|view| self.replicas.view_if_heard(view.id));
+        let slowest = feeds.filter(|feed| feed.ending().is_none()).filter_map(|feed| feed.complete()).min();
+        slowest.map_or(Duration::ZERO, |complete| time.since(complete))
+    }
+
+    async fn keep_sampling(&self) {
+        let monitor = &self.monitor;
+        let mut last_tick = CommitTime::default();
+        let mut ticked_at = Instant::now();
+        let mut counted_rows = 0;
+        loop {
+            sleep(SAMPLE_EVERY).await;
+            let latest = self.writer.latest();
+            if latest.time != last_tick {
+                last_tick = latest.time;
+                ticked_at = Instant::now();
+            }
+            let delays = AnswerDelays { log_silence: ticked_at.elapsed(), view_lag: self.slowest_view_lag(&latest) };
+            *monitor.delays.lock() = delays;
+            let age = delays.log_silence + delays.view_lag;
+            monitor.latencies.freshness.observe(age.as_secs_f64());
+            let rows = self.counters.rows.accepted.load(Relaxed);
+            monitor.history.lock().note_sample(wall_clock_ms(), age, rows - counted_rows);
+            counted_rows = rows;
+            if age > LATE_AFTER || !self.replicas.is_ready() {
+                monitor.is_late.notify_one();
+            }
+        }
+    }
+
+    async fn keep_probing(&self) {
+        loop {
+            let probes = self.neighbours.probe_nodes().await;
+            let usages = probes.iter().filter_map(NodeProbe::usage);
+            let resident_bytes = usages.map(|usage: &NodeUsage| usage.process.resident_bytes).sum();
+            self.monitor.history.lock().note_memory(resident_bytes);
+            let awaited = self.find_awaited(&probes).await;
+            let pause = if awaited.is_some() { Duration::ZERO } else { HISTORY_STEP };
+            *self.monitor.awaited.lock() = awaited;
+            sleep(LATE_AFTER.max(PROBE_PAUSE_PER_NODE * probes.len() as u32)).await;
+            tokio::time::timeout(pause, self.monitor.is_late.notified()).await.ok();
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The audit log: who logged in, who was refused, and who changed a definition or stopped another's work.
+//!
+//! Invariant: no record holds a secret, and a client cannot fill the log by repeating itself. A login or a refusal is
+//! recorded at once, and its repeats within the minute are counted and recorded together.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_sql::AuditKind;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::audit_files::AuditFiles;
+use super::sessions::{SessionActivity, shortened};
+use super::wall_clock_ms;
+use crate::access::{Principal, secret};
+
+const COUNT_REPEATS_FOR: Duration = Duration::from_mins(1);
+/// How many different logins, and how many different refusals, are recorded in that time. It lets a large fleet connect
+/// at once. The rest are counted in one record.
+const MAX_DISTINCT_EVENTS: usize = 10_000;
+const SUCCEEDED: &str = "ok";
+
+/// A gateway's audit log.
+pub(crate) struct AuditLog {
+    gateway: String,
+    files: AuditFiles,
+    logins: Mutex<RecentEvents>,
+    refusals: Mutex<RecentEvents>,
+    /// The number of refusals since the gateway started, for its metrics.
+    pub refusal_count: AtomicU64,
+}
+
+/// The events of this minute, each with the number of its repeats that have yet to be recorded.
+type RecentEvents = HashMap<AuditEvent, u64>;
+
+/// One line of the audit log.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AuditRecord {
+    pub time_ms: u64,
+    pub gateway: String,
+    #[serde(flatten)]
+    pub event: AuditEvent,
+    /// How many times the event happened since it was last recorded.
+    pub count: u64,
+}
+
+/// What happened, and who did it.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct AuditEvent {
+    pub kind: String,
+    pub token: Option<String>,
+    pub address: Option<String>,
+    pub protocol: Option<String>,
+    /// `ok`, `unknown`, or the code of an error.
+    pub outcome: String,
+    /// The statement, or the reason for a refusal.
+    pub detail: Option<String>,
+}
+
+/// Definitions whose commit is under way. They are recorded when this is dropped, so that a client cannot keep them out
+/// of the audit log by hanging up.
+pub(crate) struct PendingDefinitions {
+    log: Arc<AuditLog>,
+    events: Vec<AuditEvent>,
+    outcome: &'static str,
+}
+
+impl AuditLog {
+    /// Opens the audit log that is kept in `folder`.
+    pub(crate) fn new(gateway: &str, folder: &Path) -> Arc<Self> {
+        Arc::new(Self {
+            gateway: gateway.into(),
+            files: AuditFiles::start(folder.into()),
+            logins: Mutex::default(),
+            refusals: Mutex::default(),
+            refusal_count: AtomicU64::default(),
+        })
+    }
+
+    /// Records that the session's client has shown a valid token.
+    pub(super) fn login(&self, session: &SessionActivity) {
+        let event = AuditEvent::of(AuditKind::Login, session, None);
+        if event.token.is_some() {
+            self.record_unless_repeated(&self.logins, event);
+        }
+    }
+
+    /// Records that a client was refused. `token` is the name of the token that it showed, or that it claimed to have.
+    pub(crate) fn refusal(&self, session: &SessionActivity, token: Option<&str>, error: &Error) {
+        self.refusal_count.fetch_add(1, Relaxed);
+        let event = AuditEvent::of(AuditKind::Refusal, session, Some(&shortened(&error.message)));
+        let event = AuditEvent { token: token.map(String::from), outcome: error.code.name().into(), ..event };
+        self.record_unless_repeated(&self.refusals, event);
+    }
+
+    /// Records the `error` of a statement or a request, if it means that the caller lacks a right.
+    pub(crate) fn failure(&self, session: &SessionActivity, error: &Error) {
+        let caller = session.caller();
+        // A role is told that whatever it may not see does not exist.
+        let may_be_hidden =
+            error.code == Code::UndefinedTable && caller.as_ref().is_some_and(|it| it.limited().is_some());
+        if may_be_hidden || matches!(error.code, Code::Unauthorized | Code::Forbidden) {
+            self.refusal(session, caller.as_ref().and_then(Principal::token_name), error);
+        }
+    }
+
+    /// Records an act that changes no definition, such as a backup or the ending of a session.
+    pub(crate) fn action(&self, session: &SessionActivity, detail: &str) {
+        self.record(AuditEvent::of(AuditKind::Action, session, Some(detail)), 1);
+    }
+
+    /// Begins the record of the definitions with these `texts`, which are about to be committed.
+    pub(crate) fn definitions<'a>(
+        self: &Arc<Self>,
+        session: &SessionActivity,
+        texts: impl IntoIterator<Item = &'a str>,
+    ) -> PendingDefinitions {
+        let events = texts.into_iter().map(|text| AuditEvent::of(AuditKind::Definition, session, Some(text)));
+        PendingDefinitions { log: self.clone(), events: events.collect(), outcome: "unknown" }
+    }
+
+    /// The latest `limit` records of each of these `kinds`, among which are all repeats so far.
+    pub(super) async fn latest(&self, kinds: Vec<AuditKind>, limit: usize) -> Vec<AuditRecord> {
+        self.record_repeats();
+        self.files.read(kinds, limit).await
+    }
+
+    /// Records the repeats at the end of each minute, until the future is dropped.
+    pub(crate) async fn keep_recording_repeats(&self) {
+        loop {
+            tokio::time::sleep(COUNT_REPEATS_FOR).await;
+            for recent in [&self.logins, &self.refusals] {
+                let ended = std::mem::take(&mut *recent.lock());
+                ended.into_iter().for_each(|(event, repeats)| self.record(event, repeats));
+            }
+        }
+    }
+
+    fn record_repeats(&self) {
+        for recent in [&self.logins, &self.refusals] {
+            for (event, repeats) in recent.lock().iter_mut().filter(|(_, repeats)| **repeats > 0) {
+                self.record(event.clone(), std::mem::take(repeats));
+            }
+        }
+    }
+
+    fn record_unless_repeated(&self, recent: &Mutex<RecentEvents>, mut event: AuditEvent) {
+        let mut recent = recent.lock();
+        if recent.len() >= MAX_DISTINCT_EVENTS && !recent.contains_key(&event) {
+            let detail = Some("too many to record one by one".into());
+            event = AuditEvent { token: None, address: None, protocol: None, detail, ..event };
+        }
+        match recent.get_mut(&event) {
+            Some(repeats) => *repeats += 1,
+            None => {
+                recent.insert(event.clone(), 0);
+                self.record(event, 1);
+            }
+        }
+    }
+
+    fn record(&self, event: AuditEvent, count: u64) {
+        if count > 0 {
+            self.files.append(AuditRecord { time_ms: wall_clock_ms(), gateway: self.gateway.clone(), event, count });
+        }
+    }
+}
+
+impl AuditEvent {
+    fn of(kind: AuditKind, session: &SessionActivity, detail: Option<&str>) -> Self {
+        Self {
+            kind: kind.name().into(),
+            token: session.caller().as_ref().and_then(Principal::token_name).map(String::from),
+            address: Some(session.address.to_string()),
+            protocol: Some(session.protocol.name().into()),
+            outcome: SUCCEEDED.into(),
+            detail: detail.map(secret::redacted),
+        }
+    }
+}
+
+impl PendingDefinitions {
+    /// Records the definitions with the outcome of their commit.
+    pub(crate) fn settle<T>(mut self, outcome: &Result<T>) {
+        match outcome {
+            Ok(_) => self.outcome = SUCCEEDED,
+            // The log may have applied a commit that it did not acknowledge.
+            Err(error) if error.code == Code::Unavailable => {}
+            Err(error) => self.outcome = error.code.name(),
+        }
+    }
+}
+
+impl Drop for PendingDefinitions {
+    fn drop(&mut self) {
+        for event in self.events.drain(..) {
+            self.log.record(AuditEvent { outcome: self.outcome.into(), ..event }, 1);
+        }
+    }
+}

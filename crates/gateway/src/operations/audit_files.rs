@@ -1,0 +1,129 @@
+//! Keeps the audit log in files of JSON lines, and repeats each record in the process's own log.
+//!
+//! Invariant: each kind of record has files of its own, so that a flood of refusals cannot push out a definition. No
+//! client waits for these files.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+
+use deltaflow_sql::AuditKind;
+use tokio::sync::oneshot;
+
+use super::audit::{AuditEvent, AuditRecord};
+
+/// A file of this size replaces the previous one, and a new file is begun. It holds about 200,000 logins.
+const ROTATE_AT_BYTES: u64 = 32 << 20;
+/// How much of a file's end is read for each record that is asked for. Few records are longer.
+const READ_BYTES_PER_RECORD: u64 = 16 << 10;
+/// The most that is read of one file, so that a listing fits in a message between gateways.
+const MAX_READ_BYTES: u64 = 8 << 20;
+
+/// A handle to the thread that owns the files. The thread ends once this is dropped and all records are written.
+pub(super) struct AuditFiles(mpsc::Sender<AuditFileJob>);
+
+enum AuditFileJob {
+    Append(AuditRecord),
+    Read { kinds: Vec<AuditKind>, limit: usize, reply: oneshot::Sender<Vec<AuditRecord>> },
+}
+
+impl AuditFiles {
+    pub(super) fn start(folder: PathBuf) -> Self {
+        let (jobs, queue) = mpsc::channel();
+        let thread = std::thread::Builder::new().name("audit".into());
+        thread.spawn(move || serve(&folder, &queue)).expect("the system lets a new process start a few threads");
+        Self(jobs)
+    }
+
+    pub(super) fn append(&self, record: AuditRecord) {
+        self.0.send(AuditFileJob::Append(record)).ok();
+    }
+
+    /// Reads the latest `limit` records of each kind, after all that have been appended so far are written.
+    pub(super) async fn read(&self, kinds: Vec<AuditKind>, limit: usize) -> Vec<AuditRecord> {
+        let (reply, records) = oneshot::channel();
+        self.0.send(AuditFileJob::Read { kinds, limit, reply }).ok();
+        records.await.unwrap_or_default()
+    }
+}
+
+/// Carries out all jobs that have queued up together, so that their records share one sync.
+fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
+    while let Ok(first) = queue.recv() {
+        let mut lines = BTreeMap::<String, Vec<u8>>::new();
+        let mut reads = Vec::new();
+        for job in [first].into_iter().chain(queue.try_iter()) {
+            match job {
+                AuditFileJob::Append(record) => {
+                    let AuditEvent { kind, token, address, outcome, detail, .. } = &record.event;
+                    tracing::info!(target: "audit", token, address, outcome, count = record.count, detail, "{kind}");
+                    let text = lines.entry(kind.clone()).or_default();
+                    serde_json::to_writer(&mut *text, &record).expect("a record is plain data");
+                    text.push(b'\n');
+                }
+                AuditFileJob::Read { kinds, limit, reply } => reads.push((kinds, limit, reply)),
+            }
+        }
+        for (kind, text) in lines {
+            if let Err(error) = append(folder, &kind, &text) {
+                tracing::warn!("cannot write the audit log in {}: {error}", folder.display());
+            }
+        }
+        for (kinds, limit, reply) in reads {
+            reply.send(kinds.iter().flat_map(|kind| latest(folder, kind.name(), limit)).collect()).ok();
+        }
+    }
+}
+
+fn append(folder: &Path, kind: &str, text: &[u8]) -> io::Result<()> {
+    let [current, previous] = paths(folder, kind);
+    match fs::metadata(&current) {
+        Ok(file) if file.len() >= ROTATE_AT_BYTES => fs::rename(&current, previous)?,
+        Ok(_) => {}
+        // Only the last level is created, so that a data folder that has been removed does not come back.
+        Err(_) => drop(fs::create_dir(folder)),
+    }
+    let mut file = File::options().create(true).append(true).read(true).open(current)?;
+    // A crash or a full disk may have left half a line, which must not swallow the next.
+    let mut last = [b'\n'];
+    if file.seek(SeekFrom::End(-1)).is_ok() {
+        file.read_exact(&mut last)?;
+    }
+    if last != [b'\n'] {
+        file.write_all(b"\n")?;
+    }
+    file.write_all(text)?;
+    file.sync_data()
+}
+
+/// The latest records of one kind, newest first. Whatever is not a whole record is skipped.
+fn latest(folder: &Path, kind: &str, limit: usize) -> Vec<AuditRecord> {
+    let tail_bytes = (limit as u64 * READ_BYTES_PER_RECORD).min(MAX_READ_BYTES);
+    let mut records = Vec::new();
+    for path in paths(folder, kind) {
+        let Ok((text, is_whole)) = tail(&path, tail_bytes) else { continue };
+        let parsed = text.rsplit(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
+        records.extend(parsed.take(limit - records.len()));
+        if !is_whole || records.len() == limit {
+            break;
+        }
+    }
+    records
+}
+
+/// The last `bytes` of a file, and whether they are all of it.
+fn tail(path: &Path, bytes: u64) -> io::Result<(Vec<u8>, bool)> {
+    let mut file = File::open(path)?;
+    let start = file.metadata()?.len().saturating_sub(bytes);
+    file.seek(SeekFrom::Start(start))?;
+    let mut text = Vec::new();
+    file.read_to_end(&mut text)?;
+    Ok((text, start == 0))
+}
+
+/// The current file of a kind of record, and the previous one.
+fn paths(folder: &Path, kind: &str) -> [PathBuf; 2] {
+    [folder.join(format!("{kind}.jsonl")), folder.join(format!("{kind}.previous.jsonl"))]
+}

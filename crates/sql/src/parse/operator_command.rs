@@ -1,0 +1,39 @@
+//! Reads the statements about sessions and the audit log.
+
+use sqlparser::parser::{Parser, ParserError};
+
+use super::take_words;
+use crate::{AuditKind, OperatorCommand};
+
+const USUAL_AUDIT_RECORDS: u64 = 100;
+/// Whoever needs more records than this reads the gateways' files.
+const MAX_AUDIT_RECORDS: u64 = 10_000;
+
+/// Parses an operator's command. Returns `None`, and consumes nothing, if the statement is of another kind.
+pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<OperatorCommand>, ParserError> {
+    Ok(Some(if take_words(parser, &["show", "sessions"]) {
+        OperatorCommand::ListSessions
+    } else if take_words(parser, &["show", "audit", "log"]) {
+        let kind = take_words(parser, &["of"]).then(|| audit_kind(parser)).transpose()?;
+        let limit = if take_words(parser, &["limit"]) { parser.parse_literal_uint()? } else { USUAL_AUDIT_RECORDS };
+        if limit > MAX_AUDIT_RECORDS {
+            return Err(ParserError::ParserError(format!("the limit may be at most {MAX_AUDIT_RECORDS}")));
+        }
+        OperatorCommand::ListAudit { kind, limit: limit as usize }
+    } else if take_words(parser, &["cancel", "session"]) {
+        let written = parser.peek_token();
+        let Ok(session) = parser.parse_literal_uint()?.try_into() else {
+            return parser.expected("the id of a session", written);
+        };
+        OperatorCommand::Cancel { session, ends_session: true }
+    } else {
+        return Ok(None);
+    }))
+}
+
+fn audit_kind(parser: &mut Parser<'_>) -> Result<AuditKind, ParserError> {
+    match AuditKind::ALL.into_iter().find(|kind| take_words(parser, &[&format!("{}s", kind.name())])) {
+        Some(kind) => Ok(kind),
+        None => parser.expected("LOGINS, REFUSALS, DEFINITIONS or ACTIONS", parser.peek_token()),
+    }
+}

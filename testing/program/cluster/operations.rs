@@ -1,0 +1,68 @@
+//! An operator's tools on a cluster: sessions and audit logs across gateways, and the naming of nodes that are at fault.
+
+use rustix::process::Signal;
+use serde_json::Value;
+use tokio_postgres::NoTls;
+
+use crate::engine::until;
+use crate::rig::Cluster;
+
+#[tokio::test]
+async fn one_gateway_sees_and_stops_what_another_serves_and_names_the_nodes_that_it_waits_for() {
+    let cluster = Cluster::up("--nodes 12 --token sesame", &[]).await;
+    let listing = cluster.listing();
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let call = async |request: reqwest::RequestBuilder| -> Value {
+        serde_json::from_str(&request.bearer_auth("sesame").send().await.unwrap().text().await.unwrap()).unwrap()
+    };
+    let sql =
+        async |text: &str| call(http.post(format!("http://{}/v1/sql", listing.http[0])).body(text.to_owned())).await;
+    let get = async |path: &str| call(http.get(format!("http://{}{path}", listing.http[0]))).await;
+    let row_with = |answer: &Value, text: &str| {
+        answer["rows"].as_array()?.iter().find(|row| row.as_array().unwrap().contains(&text.into())).cloned()
+    };
+
+    let (host, port) = listing.pg[1].rsplit_once(':').unwrap();
+    let options = format!("host={host} port={port} user=deltaflow password=sesame");
+    let (client, connection) = tokio_postgres::connect(&options, NoTls).await.unwrap();
+    let connection = tokio::spawn(connection);
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t";
+    client.batch_execute(&format!("CREATE TABLE t (n int); {view}")).await.unwrap();
+    assert_eq!(row_with(&sql("SHOW AUDIT LOG").await, view).unwrap()[1], "gateway-1");
+    let session = row_with(&sql("SHOW SESSIONS").await, "postgres").unwrap();
+    assert_eq!(session[1], "gateway-1");
+    sql(&format!("CANCEL SESSION {}", session[0])).await;
+    assert!(connection.await.unwrap().unwrap_err().as_db_error().unwrap().message().contains("administrator"));
+
+    cluster.signal("worker-0", Signal::STOP);
+    cluster.kill(&["worker-1", "gateway-1"]).await;
+    let notices = sql("SHOW SESSIONS").await["notices"].to_string();
+    assert!(notices.contains("gateway-1"), "{notices}");
+    until("a read names the workers", async || {
+        let detail = sql("TABLE v").await["error"]["detail"].to_string();
+        detail.contains("waiting for worker-0 (not answering), worker-1 (down)").then_some(())
+    })
+    .await;
+
+    // Without the log, the endpoints of the console still answer.
+    cluster.kill(&["sequencer-0", "sequencer-1"]).await;
+    until("the status names the sequencers", async || {
+        (get("/v1/status").await["wait"] == "waiting for sequencer-0 (down), sequencer-1 (down)").then_some(())
+    })
+    .await;
+    let nodes = get("/v1/nodes").await;
+    let state =
+        |name: &str| nodes.as_array().unwrap().iter().find(|node| node["name"] == name).unwrap()["state"].clone();
+    assert_eq!(["worker-0", "worker-1", "etcd-0", "store-0"].map(state), ["unresponsive", "down", "up", "up"]);
+    until("the history shows the outage", async || {
+        let history = get("/v1/history").await;
+        history["points"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|point| point["freshness_ms"].as_u64() > Some(1000))
+            .then_some(())
+    })
+    .await;
+    cluster.signal("worker-0", Signal::CONT);
+}
