@@ -19,8 +19,27 @@ export function span(ms: number) {
   if (ms < 1000) return `${Math.max(0, Math.round(ms))} ms`;
   if (ms < 60_000) return `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s`;
   const minutes = Math.floor(ms / 60_000);
-  return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
+  const hours = Math.floor(minutes / 60);
+  if (hours >= 48) return `${Math.floor(hours / 24)} days`;
+  return [hours && `${hours} h`, minutes % 60 && `${minutes % 60} min`].filter(Boolean).join(" ");
 }
+
+/** Lists the first few names, and counts the rest. */
+export function some(names: string[], most = 4) {
+  return names.slice(0, most).join(", ") + (names.length > most ? ` and ${count(names.length - most)} more` : "");
+}
+
+/** Writes a name, which may begin with a schema, as SQL needs it. */
+export function identifier(name: string) {
+  const quoted = (part: string) => (/^[a-z_][a-z0-9_]*$/.test(part) ? part : `"${part.replaceAll('"', '""')}"`);
+  return name.split(".").map(quoted).join(".");
+}
+
+/** The address of the page that shows the object with this `name`. */
+export const link = (page: string, name: string) => `#${page}/${encodeURIComponent(name)}`;
+
+/** Returns the pixels in one rem. Charts are sized in pixels, and must scale with the screen like the rest of the page. */
+export const rem = () => parseFloat(getComputedStyle(document.documentElement).fontSize);
 
 export const isNumeric = (type: string) => /^(smallint|integer|bigint|real|double|numeric)/.test(type);
 export const isTemporal = (type: string) => /^(timestamp|date)/.test(type);

@@ -5,9 +5,14 @@ import { useEffect, useState } from "preact/hooks";
 import { client } from "./api/client";
 import { usePoll } from "./api/poll";
 import type { Catalog } from "./api/types";
+import { Audit } from "./pages/Audit";
 import { Board, BOARD_VIEWS } from "./pages/Board";
 import { Cluster } from "./pages/Cluster";
+import { Sinks, Sources } from "./pages/Connectors";
+import { Lineage } from "./pages/Lineage";
+import { Sessions } from "./pages/Sessions";
 import { Sql } from "./pages/Sql";
+import { Tables } from "./pages/Tables";
 import { Track } from "./pages/Track";
 import { Views } from "./pages/Views";
 import { Waiting } from "./parts/states";
@@ -15,7 +20,7 @@ import "./style/base.css";
 import "./style/parts.css";
 import "./style/pages.css";
 
-const PAGES = { Board, SQL: Sql, Views, Cluster, Track };
+const PAGES = { Board, SQL: Sql, Views, Tables, Sources, Sinks, Lineage, Cluster, Sessions, Audit, Track };
 /** The pages that need the tables and views of the demo. */
 const DEMO_PAGES = ["Board", "Track"];
 
@@ -32,14 +37,20 @@ function Console() {
   const signIn = (token: string | null) => setToken((client.token = token));
 
   if (head.failure?.status === 401) return <SignIn wasWrong={token !== null} onToken={signIn} />;
+  // Without the log there is no catalog. The Cluster page needs none, and says what is wrong.
+  const isOutage = !catalog && head.failure;
   const Page = PAGES[title];
   return (
     <>
       <nav class="top">
         <span class="brand">DeltaFlow</span>
-        {catalog &&
+        {(catalog || head.failure) &&
           titles.map((each, at) => (
-            <a href={`#${each.toLowerCase()}`} aria-current={each === title && "page"} title={`Press ${at + 1}`}>
+            <a
+              href={`#${each.toLowerCase()}`}
+              aria-current={each === (isOutage ? "Cluster" : title) && "page"}
+              title={at < 9 ? `Press ${at + 1}` : ""}
+            >
               {each}
             </a>
           ))}
@@ -51,7 +62,13 @@ function Console() {
         </button>
         {token && <button onClick={() => signIn(null)}>Sign out</button>}
       </nav>
-      {catalog ? <Page catalog={catalog} chosen={chosen} /> : <Waiting what="Connecting" failure={head.failure} />}
+      {isOutage || title === "Cluster" ? (
+        <Cluster />
+      ) : catalog ? (
+        <Page catalog={catalog} chosen={chosen} />
+      ) : (
+        <Waiting what="Connecting" />
+      )}
     </>
   );
 }

@@ -83,12 +83,12 @@ test("the board, through a backlog, the death of its gateway and a silence", asy
     await picture(page, "sql");
 
     await page.goto(`${origin}/#cluster`);
-    await page.getByText("✓ store-2").waitFor();
+    await page.getByRole("row", { name: "store-2 healthy" }).waitFor();
     await picture(page, "cluster");
     const kill = () =>
       fetch(`${origin}/v1/sql`, { method: "POST", body: "INSERT INTO demo_requests VALUES ('kill', 'worker-1')" });
     await kill();
-    await page.getByText("Down: worker-1.").waitFor();
+    await page.getByText("worker-1 is down").waitFor();
     await picture(page, "cluster-down");
   });
 });

@@ -11,6 +11,10 @@ test("the console, from signing in to a view that falls silent", async (t) => {
   const { child, origin } = await engine(t, PORT, args, { DELTAFLOW_TOKEN: "sesame" });
   const { page, requests } = await browse(t, origin);
   const see = (text) => page.getByText(text).first().waitFor();
+  const sql = (body) =>
+    fetch(`${origin}/v1/sql`, { method: "POST", headers: { Authorization: "Bearer sesame" }, body });
+  const open = (title) => page.locator("nav.top").getByRole("link", { name: title }).click();
+  page.on("dialog", (dialog) => dialog.accept());
   const send = (body, sequence) => {
     const headers = { Authorization: "Bearer sesame", "Content-Type": "text/csv" };
     const identity = { "Deltaflow-Producer": "scanner-7", "Deltaflow-Sequence": sequence };
@@ -82,12 +86,48 @@ test("the console, from signing in to a view that falls silent", async (t) => {
   });
 
   await t.test("all is not well while a source cannot reach its brokers", async () => {
-    const sql = (body) =>
-      fetch(`${origin}/v1/sql`, { method: "POST", headers: { Authorization: "Bearer sesame" }, body });
     await sql("CREATE SOURCE trucks INTO scans FROM KAFKA (brokers = '127.0.0.1:1', topic = 'scans')");
-    await see(/Sources that are not running.*trucks/);
+    await see(/Source trucks is (failing|still starting)/);
+    await open("Lineage");
+    assert.deepEqual(await page.locator(".stage .name").first().textContent(), "trucks");
+    await page.locator(".stage", { hasText: "trucks" }).click();
+    await page.getByRole("button", { name: "Pause" }).click();
+    await see("Source trucks is paused");
+    await open("Cluster");
     await sql("DROP SOURCE trucks");
     await see("All is well");
+  });
+
+  await t.test("a suspended view is explained, and one click resumes it", async () => {
+    await sql("ALTER MATERIALIZED VIEW busiest SUSPEND");
+    await see("View busiest is suspended");
+    await page.getByRole("button", { name: "Resume" }).click();
+    await see("All is well");
+    await page.locator(".trend", { hasText: /Memory of all nodes.*peak [\d.]+ [MG]B/ }).waitFor();
+  });
+
+  await t.test("tables, sessions and the audit log have pages, and a subscriber can be stopped", async () => {
+    await open("Tables");
+    await page.getByRole("link", { name: "scans" }).click();
+    await page.getByRole("row", { name: "parcel bigint" }).waitFor();
+    const subscription = await fetch(`${origin}/v1/subscribe?views=busiest`, {
+      headers: { Authorization: "Bearer sesame" },
+    });
+    const ended = assert.rejects(subscription.text());
+    await open("Sessions");
+    await page
+      .getByRole("row", { name: /subscribed.*views=busiest Cancel/ })
+      .getByRole("button", { name: "End" })
+      .click();
+    await ended;
+    await open("Audit");
+    await page.getByRole("row", { name: /action.*CANCEL SESSION/ }).waitFor();
+    await page.getByRole("button", { name: "Refusals" }).click();
+    await page
+      .getByRole("row", { name: /refusal.*unauthorized/ })
+      .first()
+      .waitFor();
+    await open("Cluster");
   });
 
   await t.test("the theme is remembered", async () => {

@@ -1,7 +1,7 @@
 // The console's client. It learns the gateways from the engine, so the page outlives the gateway that served it.
 
 import { Client } from "deltaflow-client";
-import type { Head } from "./types";
+import type { Head, Status } from "./types";
 
 export { asFailure, Failure } from "deltaflow-client";
 
@@ -38,6 +38,13 @@ class ConsoleClient extends Client {
     }
     this.addresses = head.gateways;
     return head;
+  }
+
+  /** Unlike `head`, this works while the log is down, and so tells a page that opens then where the gateways are. */
+  async status() {
+    const status = await this.get<Status>("/v1/status");
+    this.addresses = status.gateways;
+    return status;
   }
 
   async get<T>(path: string, signal = AbortSignal.timeout(TIMEOUT_MS), origin = this.origin): Promise<T> {

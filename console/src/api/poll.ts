@@ -2,10 +2,11 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { asFailure, client, type Failure } from "./client";
-import type { Input } from "./types";
+import type { Answer, ClusterNode, Input, Status } from "./types";
 
 /** In a large cluster some responses are slow. The console then polls less often, so that it adds little load. */
 const MAX_BUSY = 0.1;
+const LARGE_CLUSTER_NODES = 40;
 const MAX_REST_MS = 20_000;
 /** Rates need two responses, so the second request follows the first after this short delay. */
 const FIRST_REST_MS = 1000;
@@ -19,8 +20,13 @@ export type Polled<T> = {
   failure?: Failure;
 };
 
-/** Polls until the component unmounts. If `everyMs` is `Infinity`, it fetches once for each value of `key`. */
-export function usePoll<T>(ask: () => Promise<T>, everyMs: number, key?: unknown): Polled<T> {
+/**
+ * Polls until the component unmounts. If `everyMs` is `Infinity`, it fetches once for each value of `key`.
+ *
+ * `nodesIn` counts the nodes that a response took asking. In a small cluster a response is slow only because a node is
+ * stuck, which is no time to poll less often.
+ */
+export function usePoll<T>(ask: () => Promise<T>, everyMs: number, key?: unknown, nodesIn = (_: T) => 0): Polled<T> {
   const [polled, setPolled] = useState<Polled<T>>({});
   useEffect(() => {
     let timer = 0;
@@ -35,18 +41,52 @@ export function usePoll<T>(ask: () => Promise<T>, everyMs: number, key?: unknown
         const earlier = recent[0] && { value: recent[0].value, seconds: (at - recent[0].at) / 1000 };
         if (recent.push({ value: latest, at }) > 5) recent.shift();
         setPolled({ latest, earlier });
-        const restMs = earlier ? Math.max(everyMs, Math.min((at - asked) / MAX_BUSY, MAX_REST_MS)) : FIRST_REST_MS;
+        const backoffMs = nodesIn(latest) > LARGE_CLUSTER_NODES ? Math.min((at - asked) / MAX_BUSY, MAX_REST_MS) : 0;
+        const restMs = earlier ? Math.max(everyMs, backoffMs) : FIRST_REST_MS;
         if (everyMs < Infinity) timer = setTimeout(poll, restMs);
       } catch (error) {
         if (isStopped) return;
-        setPolled((old) => ({ ...old, failure: asFailure(error) }));
-        timer = setTimeout(poll, RETRY_MS);
+        const failure = asFailure(error);
+        setPolled((old) => ({ ...old, failure }));
+        // Each request that the role does not allow is a line in the audit log, so it is not repeated.
+        if (failure.status !== 401 && failure.status !== 403) timer = setTimeout(poll, RETRY_MS);
       }
     }
     poll();
     return () => ((isStopped = true), clearTimeout(timer));
   }, [key]);
   return polled;
+}
+
+export function useStatus(): Polled<Status> {
+  return usePoll(
+    () => client.status(),
+    1500,
+    undefined,
+    (status) => status.shards.flat().length,
+  );
+}
+
+export function useNodes(): Polled<ClusterNode[]> {
+  return usePoll(
+    () => client.get<ClusterNode[]>("/v1/nodes"),
+    2500,
+    undefined,
+    (nodes) => nodes.length,
+  );
+}
+
+/** Polls a `SHOW` statement, and returns its rows as objects. */
+export function useListing<T>(statement: string, everyMs: number): Polled<{ rows: T[]; notices: string[] }> {
+  async function ask() {
+    const answer: Answer & { notices?: { message: string }[] } = await client.sql(
+      statement,
+      AbortSignal.timeout(15_000),
+    );
+    const rows = answer.rows.map((row) => Object.fromEntries(answer.columns.map(({ name }, at) => [name, row[at]])));
+    return { rows: rows as T[], notices: answer.notices?.map((notice) => notice.message) ?? [] };
+  }
+  return usePoll(ask, everyMs, statement);
 }
 
 /** Polls the input statistics of every gateway, since each knows only its own. */

@@ -12,6 +12,7 @@ export type Item = {
   kind: "table" | "view" | "materialized view";
   columns: Column[];
   sql?: string;
+  reads?: string[];
   order?: SortKey[];
 };
 export type Catalog = { version: number; items: Item[] };
@@ -28,25 +29,81 @@ export type ViewStatus = {
   absorbed_rows: number | null;
   backfill_percent: number | null;
   backfill_seconds_left: number | null;
+  is_suspended: boolean;
+  is_broken: boolean;
   trouble: string | null;
 };
 export type WorkerNode = {
   name: string;
   is_up: boolean;
+  is_in_order?: boolean;
   replica?: string | null;
   lag_ms?: number | null;
   checkpoint_age_ms?: number | null;
   workers: { busy_s: number; bytes: number }[];
 };
+export type Connector = {
+  name: string;
+  kind: "source" | "sink";
+  system: "kafka" | "postgres";
+  relations: string[];
+  status: "starting" | "snapshotting" | "running" | "failing" | "paused";
+  is_stalled: boolean;
+  lag_records: number | null;
+  lag_bytes: number | null;
+  lag_ms: number | null;
+  gateway: string | null;
+  address: string | null;
+  resource: string | null;
+  error: string | null;
+};
 export type Status = {
   time: number;
+  gateways: string[];
+  log_silence_ms: number;
+  wait: string | null;
   views: ViewStatus[];
-  connectors: { name: string; kind: "source" | "sink"; is_stalled: boolean }[];
+  connectors: Connector[];
   operators: Record<string, { busy_s: number; rows: number; bytes: number; spilled_bytes: number }>;
   shards: WorkerNode[][];
 };
 
-export type OtherNode = { name: string; trouble: string | null };
+export type ClusterNode = {
+  name: string;
+  role: string;
+  host: string;
+  state: "up" | "down" | "unresponsive";
+  trouble: string | null;
+  usage: {
+    cpu_s: number;
+    memory_bytes: number;
+    disk_bytes: number;
+    free_disk_bytes: number;
+    is_disk_full: boolean;
+    certificate_expires: number | null;
+  } | null;
+};
+
+export type HistoryPoint = { time: number; freshness_ms: number; rows: number; memory_bytes: number };
+export type History = { step_ms: number; points: HistoryPoint[] };
+
+export type TableStatus = {
+  name: string;
+  rows: number | null;
+  changes_per_minute: number | null;
+  key: string[];
+  is_append_only: boolean;
+  event_time: string | null;
+  lateness_ms: number | null;
+  retention_ms: number | null;
+};
+
+/** A row of `SHOW SESSIONS`. */
+export type Session = Record<"gateway" | "address" | "protocol" | "state" | "state_ms", string> &
+  Record<"token" | "role" | "application" | "query" | "progress", string | null> & { id: number };
+/** A row of `SHOW AUDIT LOG`. */
+export type AuditRecord = Record<"time" | "gateway" | "kind" | "outcome" | "count", string> &
+  Record<"token" | "address" | "protocol" | "detail", string | null>;
 
 export type Commonest = { column: string; value: string; share: number; values: number };
 export type Refusals = {

@@ -1,57 +1,132 @@
-// The Cluster page, which shows health and any problems. Each shard is one line, so a thousand nodes fit on a screen.
+// The Cluster page, which shows any problems with their remedies, the last hour, and the state of every node.
 
-import { client } from "../api/client";
-import { type Polled, useInputs, usePoll } from "../api/poll";
-import type { Input, OtherNode, Status, WorkerNode } from "../api/types";
-import { bytes, count, percent, plural, roughly, span, sum } from "../format";
-import { Panel, STALE_MS, Tile } from "../parts/figures";
-import { Empty, Waiting } from "../parts/states";
+import { type Polled, useInputs, useNodes, useStatus } from "../api/poll";
+import type { ClusterNode, Status, WorkerNode } from "../api/types";
+import { bytes, count, percent, plural, span, sum } from "../format";
+import { Bar, Panel, STALE_MS } from "../parts/figures";
+import { History } from "../parts/History";
+import { Problems } from "../parts/Problems";
+import { Refused } from "../parts/Refused";
+import { Waiting } from "../parts/states";
+import { isFaulty, LOW_DISK, type Problem, problemsOf } from "./problems";
 
-const MAX_NAMED = 5;
-/** With more shards than this, each shard is shown as a line instead of a card. */
+/** With more shards than this, each shard is shown as a line instead of a card, and only faulty workers are listed. */
 const MAX_CARDS = 3;
 
 /** A worker, and how busy each of its threads is. */
 type Loaded = WorkerNode & { loads: number[] };
 
 export function Cluster() {
-  const status = usePoll(() => client.get<Status>("/v1/status"), 1500);
-  const others = usePoll(() => client.get<OtherNode[]>("/v1/nodes"), 4000).latest ?? [];
+  const status = useStatus();
+  const nodes = useNodes();
   const inputs = useInputs();
-  if (!status.latest || !status.earlier) return <Waiting what="Asking the nodes" failure={status.failure} />;
+  if (!status.latest || !nodes.latest)
+    return <Waiting what="Asking the nodes" failure={status.failure ?? nodes.failure} />;
 
   const shards = withLoads(status);
-  const nodes = shards.flat();
   const loads = shards.flat().flatMap((node) => node.loads);
-  const up = nodes.filter((node) => node.is_up).length + others.filter((node) => !node.trouble).length;
-  const problems = status.failure ? [status.failure.message] : problemsOf(shards, others, status.latest);
+  const problems = status.failure ? [unreachable(status.failure.message)] : problemsOf(status.latest, nodes.latest);
+  const facts = [
+    `${count(nodes.latest.filter((node) => node.state === "up").length)} of ${plural(nodes.latest.length, "node")} up`,
+    plural(status.latest.views.length, "view"),
+    `${bytes(sum(shards.flat().map(bytesOf)))} of state`,
+    `${sum(loads).toFixed(1)} cores at work`,
+    `busiest thread ${percent(Math.min(Math.max(0, ...loads), 1))}`,
+  ];
   return (
     <main class="cluster">
-      <div class={`verdict ${problems.length ? "bad" : "good"}`} role="status">
+      <div class={`verdict ${problems[0]?.tone ?? "good"}`} role="status">
         <span class="dot" />
         <strong>{problems.length ? "Needs attention" : "All is well"}</strong>
-        <span>{problems.join(" ")}</span>
+        <span class="quiet">{facts.join(" · ")}</span>
       </div>
-      <div class="tiles">
-        <Tile label="Healthy nodes">{`${count(up)} of ${count(nodes.length + others.length)}`}</Tile>
-        <Tile label="Rows arriving a second">{roughly(arrivalRate(inputs))}</Tile>
-        <Tile label="Cores at work">{sum(loads).toFixed(1)}</Tile>
-        <Tile label="Busiest thread">{percent(Math.max(0, ...loads))}</Tile>
-        <Tile label="Views' state">{bytes(sum(nodes.map(bytesOf)))}</Tile>
-      </div>
-      <Panel title="Replicas" aside={<span class="quiet">Each block is a thread, filled by how busy it is.</span>}>
-        <div class={`shards ${shards.length > MAX_CARDS ? "dense" : ""}`}>
-          {shards.map((shard, number) => (
-            <Shard nodes={shard} name={shards.length > 1 ? `${number}` : ""} />
-          ))}
+      <Problems problems={problems} />
+      <History />
+      <div class="halves">
+        <Nodes nodes={nodes} shards={shards} />
+        <div class="column">
+          <Panel title="Replicas" aside={<span class="quiet">Each block is a thread, filled by how busy it is.</span>}>
+            <div class={`shards ${shards.length > MAX_CARDS ? "dense" : ""}`}>
+              {shards.map((shard, number) => (
+                <Shard nodes={shard} name={shards.length > 1 ? `${number}` : ""} />
+              ))}
+            </div>
+          </Panel>
+          <Refused refusals={inputs.latest?.flatMap((input) => input.refusals)} />
         </div>
-      </Panel>
-      <div class="column">
-        {others.length > 0 && <Others nodes={others} />}
-        <Refused inputs={inputs.latest} />
       </div>
     </main>
   );
+}
+
+function unreachable(evidence: string): Problem {
+  const advice = "The rest of this page is out of date. Check your own connection, and then that a gateway is running.";
+  return { tone: "bad", title: "No gateway answers", evidence, advice };
+}
+
+function Nodes({ nodes: { latest, earlier }, shards }: { nodes: Polled<ClusterNode[]>; shards: Loaded[][] }) {
+  const before = new Map(earlier?.value.map((node) => [node.name, node.usage?.cpu_s]));
+  const workers = new Map(shards.flat().map((worker) => [worker.name, worker]));
+  const listed = latest!.filter((node) => shards.length <= MAX_CARDS || node.role !== "worker" || isFaulty(node));
+  const line = (node: ClusterNode) => {
+    const { name, host, usage } = node;
+    const [text, tone] = conditionOf(node, workers.get(name));
+    const cpuBefore = before.get(name);
+    const isLow = usage && usage.free_disk_bytes < LOW_DISK * usage.disk_bytes;
+    return (
+      <tr key={name}>
+        <td>{name}</td>
+        <td>
+          <span class={`badge ${tone}`} title={node.trouble ?? ""}>
+            {text}
+          </span>
+        </td>
+        <td class="quiet clipped">{host}</td>
+        <td class="number">
+          {usage && cpuBefore ? (Math.max(usage.cpu_s - cpuBefore, 0) / earlier!.seconds).toFixed(2) : "–"}
+        </td>
+        <td class="number">{usage ? bytes(usage.memory_bytes) : "–"}</td>
+        <td class="gauge narrow">
+          {usage && (
+            <Bar
+              share={1 - usage.free_disk_bytes / usage.disk_bytes}
+              tone={`track ${usage.is_disk_full ? "bad" : isLow ? "warn" : ""}`}
+            />
+          )}
+        </td>
+        <td class="number">{usage ? bytes(usage.free_disk_bytes) : "–"}</td>
+      </tr>
+    );
+  };
+  const unlisted = latest!.length - listed.length;
+  return (
+    <Panel
+      title="Nodes"
+      aside={unlisted > 0 && <span class="quiet">{plural(unlisted, "healthy worker")} not listed</span>}
+    >
+      <table>
+        <thead>
+          <tr>
+            <th>Node</th>
+            <th>State</th>
+            <th>Host</th>
+            <th class="number">Cores</th>
+            <th class="number">Memory</th>
+            <th>Disk</th>
+            <th class="number">Free</th>
+          </tr>
+        </thead>
+        <tbody>{listed.toSorted((a, b) => Number(isFaulty(b)) - Number(isFaulty(a))).map(line)}</tbody>
+      </table>
+    </Panel>
+  );
+}
+
+/** Returns a node's state in a word or two, and its tone. */
+function conditionOf({ state, trouble, usage }: ClusterNode, worker?: WorkerNode) {
+  if (state !== "up") return [state === "down" ? "down" : "not answering", "bad"];
+  if (usage?.is_disk_full) return ["disk full", "bad"];
+  return trouble || (worker && !worker.is_in_order) ? ["not caught up", "warn"] : ["healthy", "good"];
 }
 
 function Shard({ nodes, name }: { nodes: Loaded[]; name: string }) {
@@ -68,7 +143,9 @@ function Shard({ nodes, name }: { nodes: Loaded[]; name: string }) {
               ? `${members[0].name} and ${members.length - 1} more`
               : members.map((node) => node.name).join(", ")}
           </strong>
-          <span class="lag">{!isReplica ? leader : lag_ms == null ? "starting" : span(lag_ms)}</span>
+          <span class="lag">
+            {!isReplica ? (leader === "down" ? "no answer" : leader) : lag_ms == null ? "starting" : span(lag_ms)}
+          </span>
         </header>
         <div class="workers">
           {members.flatMap(({ name, loads }) =>
@@ -94,82 +171,6 @@ function Shard({ nodes, name }: { nodes: Loaded[]; name: string }) {
   );
 }
 
-function Others({ nodes }: { nodes: OtherNode[] }) {
-  const roles = Map.groupBy(nodes, ({ name }) => name.replace(/-\d+$/, ""));
-  return (
-    <Panel title="The log and the gateways">
-      <table>
-        <tbody>
-          {[...roles].map(([role, members]) => (
-            <tr>
-              <td>{role}</td>
-              <td class="chips">
-                {members.map(({ name, trouble }) => (
-                  <span class={`badge ${trouble ? "bad" : "good"}`} title={trouble ?? "caught up"}>
-                    {trouble ? "✕" : "✓"} {name}
-                  </span>
-                ))}
-              </td>
-            </tr>
-          ))}
-        </tbody>
-      </table>
-    </Panel>
-  );
-}
-
-function Refused({ inputs }: { inputs?: Input[] }) {
-  const refusals = inputs?.flatMap((input) => input.refusals).sort((a, b) => b.time - a.time);
-  return (
-    <Panel title="Refused input">
-      {refusals?.length === 0 && <Empty>Nothing has been refused.</Empty>}
-      {refusals?.slice(0, 50).map(({ producer, table, code, batches, message, time }) => (
-        <div class="refusal">
-          <span class="badge warn">{code}</span>
-          <strong class="clipped">{producer ?? "unnamed producer"}</strong>
-          <span class="quiet">{`${count(batches)}× to ${table}, last ${span(client.now() - time)} ago`}</span>
-          <p class="quiet">{message}</p>
-        </div>
-      ))}
-    </Panel>
-  );
-}
-
-function problemsOf(shards: Loaded[][], others: OtherNode[], { views, connectors, time }: Status) {
-  const some = (names: string[], predicate: string) => {
-    const more = names.length > MAX_NAMED ? ` and ${count(names.length - MAX_NAMED)} more` : "";
-    return names.length ? [`${predicate}: ${names.slice(0, MAX_NAMED).join(", ")}${more}.`] : [];
-  };
-  const names = <T extends { name: string }>(all: T[], is: (each: T) => unknown) =>
-    all.filter(is).map(({ name }) => name);
-  const isUpToDate = (node: Loaded) => node.replica === node.name && (node.lag_ms ?? Infinity) <= STALE_MS;
-  const alone = shards.filter((shard) => shard.length > 1 && shard.filter(isUpToDate).length < 2).length;
-  return [
-    ...some(
-      names(shards.flat(), (node) => !node.is_up),
-      "Down",
-    ),
-    ...others.filter(({ trouble }) => trouble).map(({ name, trouble }) => `${name}: ${trouble}.`),
-    ...(alone ? [`${plural(alone, "shard")} without a second replica that could take over.`] : []),
-    ...some(
-      names(views, (view) => view.trouble),
-      "Stopped",
-    ),
-    ...some(
-      names(connectors, ({ kind, is_stalled }) => is_stalled && kind === "source"),
-      "Sources that are not running (SHOW SOURCES says why)",
-    ),
-    ...some(
-      names(connectors, ({ kind, is_stalled }) => is_stalled && kind === "sink"),
-      "Sinks that are not running (SHOW SINKS says why)",
-    ),
-    ...some(
-      names(views, ({ complete }) => complete && time - complete > STALE_MS),
-      "Over a second behind",
-    ),
-  ];
-}
-
 function withLoads({ latest, earlier }: Polled<Status>): Loaded[][] {
   const before = new Map(earlier?.value.shards.flat().map((node) => [node.name, node.workers]));
   const loaded = (node: WorkerNode) => {
@@ -177,14 +178,6 @@ function withLoads({ latest, earlier }: Polled<Status>): Loaded[][] {
     return { ...node, loads: node.workers.map(({ busy_s }, at) => load(busy_s, before.get(node.name)?.[at]?.busy_s)) };
   };
   return latest!.shards.map((shard) => shard.map(loaded));
-}
-
-/** Returns rows per second, or zero if the number of gateways changed between the two polls, which would distort it. */
-function arrivalRate({ latest, earlier }: Polled<Input[]>) {
-  const rows = (inputs: Input[]) => sum(inputs.flatMap((input) => input.tables.map((table) => table.rows)));
-  return latest && earlier?.value.length === latest.length
-    ? Math.max(rows(latest) - rows(earlier.value), 0) / earlier.seconds
-    : 0;
 }
 
 function bytesOf(node: WorkerNode) {

@@ -5,7 +5,7 @@ import { asFailure, client } from "../api/client";
 import type { Answer, Catalog, Item, Problem } from "../api/types";
 import { clock, count, span } from "../format";
 import { Editor } from "../parts/Editor";
-import { Panel } from "../parts/figures";
+import { Find, Panel } from "../parts/figures";
 import { Result, Watch } from "../parts/Result";
 import { Empty, Loading, Trouble } from "../parts/states";
 
@@ -79,10 +79,8 @@ export function Sql({ catalog, chosen }: { catalog: Catalog; chosen?: string }) 
 
 function Schema({ items, chosen }: { items: Item[]; chosen?: string }) {
   const [sought, setSought] = useState("");
-  const found = items.filter(({ name }) => name.includes(sought.toLowerCase()));
-  const search = (
-    <input type="search" placeholder="Find" aria-label="Find" onInput={(e) => setSought(e.currentTarget.value)} />
-  );
+  const found = items.filter(({ name }) => name.includes(sought));
+  const search = <Find onChange={setSought} />;
   const [watchable, others] = [true, false].map((is) =>
     found.filter(({ kind }) => (kind === "materialized view") === is),
   );

@@ -2,21 +2,26 @@
 
 import { useMemo, useState } from "preact/hooks";
 import { client } from "../api/client";
-import { type Polled, useInputs, usePoll } from "../api/poll";
+import { type Polled, useInputs, usePoll, useStatus } from "../api/poll";
 import type { Catalog, Item, Plans, Status, ViewStatus } from "../api/types";
-import { bytes, count, percent, roughly, span, sum } from "../format";
-import { Bar, Panel, STALE_MS, Tile } from "../parts/figures";
+import { bytes, count, link, percent, roughly, span, sum } from "../format";
+import { Bar, Find, Panel, STALE_MS, Tile } from "../parts/figures";
+import { Problems } from "../parts/Problems";
 import { Watch } from "../parts/Result";
-import { Empty, Trouble, Waiting } from "../parts/states";
+import { Empty, Waiting } from "../parts/states";
 import { type Cost, Sharing } from "./costs";
+import { LineageGraph } from "./Lineage";
 import { PlanGraph } from "./PlanGraph";
+import { viewProblems } from "./problems";
+import { backfillProgress, type Standing, viewStanding } from "./standing";
 
 const MAX_LISTED = 100;
+const MAX_BACKFILLS = 8;
 /** A key is hot if it has this share of the rows, and this many times the share of an average key. */
 const HOT_SHARE = 0.05;
 const HOT_TIMES = 4;
 
-type Line = ViewStatus & Cost & { lagMs: number };
+type Line = ViewStatus & Cost & { lagMs: number; standing: Standing };
 const ORDERS: Record<string, (line: Line) => number> = {
   Behind: (line) => line.lagMs,
   "Changes/s": (line) => line.changes_per_s,
@@ -25,7 +30,7 @@ const ORDERS: Record<string, (line: Line) => number> = {
 };
 
 export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }) {
-  const status = usePoll(() => client.get<Status>("/v1/status"), 1500);
+  const status = useStatus();
   const plans = usePoll(() => client.get<Plans>("/v1/plans"), Infinity, catalog.version);
   const sharing = useMemo(() => plans.latest && new Sharing(plans.latest), [plans.latest]);
   if (!status.latest || !status.earlier || !sharing)
@@ -33,12 +38,17 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
 
   const { time, views } = status.latest;
   const lagOf = ({ complete }: ViewStatus) => (complete === null ? Infinity : Math.max(time - complete, 0));
-  const lines = views.map((view) => ({ ...view, ...sharing.share(view.name, status), lagMs: lagOf(view) }));
+  const lines = views.map((view) => ({
+    ...view,
+    ...sharing.share(view.name, status),
+    lagMs: lagOf(view),
+    standing: viewStanding(view, time),
+  }));
   const line = lines.find(({ name }) => name === chosen);
   const item = catalog.items.find(({ name }) => name === chosen);
-  if (line && item) return <Detail line={line} item={item} sharing={sharing} status={status} />;
+  if (line && item) return <Detail line={line} item={item} catalog={catalog} sharing={sharing} status={status} />;
 
-  const behind = lines.filter(({ lagMs }) => lagMs > STALE_MS).length;
+  const behind = lines.filter(({ lagMs, complete, trouble }) => complete && !trouble && lagMs > STALE_MS).length;
   return (
     <main class="views">
       <div class="tiles">
@@ -51,7 +61,11 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
         <Tile label="Cores">{sum(lines.map((line) => line.cores)).toFixed(2)}</Tile>
       </div>
       <Ranking lines={lines} />
-      <HotKeys />
+      <div class="column scrolling">
+        <Problems problems={viewProblems(views)} />
+        <Backfills views={views} />
+        <HotKeys />
+      </div>
     </main>
   );
 }
@@ -59,13 +73,11 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
 function Ranking({ lines }: { lines: Line[] }) {
   const [order, setOrder] = useState("Cores");
   const [sought, setSought] = useState("");
-  const urgency = (line: Line) => Number(line.lagMs > STALE_MS);
-  const found = lines.filter(({ name }) => name.includes(sought.toLowerCase()));
+  const urgency = (line: Line) => Number(line.standing.tone !== "good");
+  const found = lines.filter(({ name }) => name.includes(sought));
   found.sort((a, b) => urgency(b) - urgency(a) || ORDERS[order](b) - ORDERS[order](a) || a.name.localeCompare(b.name));
   const most = Math.max(...found.map(ORDERS[order]).filter(Number.isFinite));
-  const search = (
-    <input type="search" placeholder="Find" aria-label="Find" onInput={(e) => setSought(e.currentTarget.value)} />
-  );
+  const search = <Find onChange={setSought} />;
   return (
     <Panel
       title="Which view is costing us?"
@@ -102,12 +114,12 @@ function Ranking({ lines }: { lines: Line[] }) {
             {found.slice(0, MAX_LISTED).map((line) => (
               <tr key={line.name}>
                 <td>
-                  <a href={`#views/${encodeURIComponent(line.name)}`}>{line.name}</a>
+                  <a href={link("views", line.name)}>{line.name}</a>
                 </td>
                 <td class="gauge">
                   <Bar share={ORDERS[order](line) / most} />
                 </td>
-                <td class={`number ${urgency(line) ? "bad" : ""}`}>{standing(line)}</td>
+                <td class={`number ${line.standing.tone}`}>{line.standing.text}</td>
                 <td class="number">{count(line.changes_per_s)}</td>
                 <td class="number">{bytes(line.bytes)}</td>
                 <td class="number">{line.cores.toFixed(3)}</td>
@@ -117,6 +129,31 @@ function Ranking({ lines }: { lines: Line[] }) {
         </table>
       )}
       {found.length > MAX_LISTED && <Empty>and {count(found.length - MAX_LISTED)} more</Empty>}
+    </Panel>
+  );
+}
+
+function Backfills({ views }: { views: ViewStatus[] }) {
+  const backfills = views.filter(({ complete, trouble }) => complete === null && !trouble);
+  if (!backfills.length) return null;
+  return (
+    <Panel title="Backfilling">
+      {backfills.slice(0, MAX_BACKFILLS).map((view) => (
+        <div class="backfill" key={view.name}>
+          <a class="clipped" href={link("views", view.name)}>
+            {view.name}
+          </a>
+          <span class="quiet">
+            {backfillProgress(view)}
+            {view.backfill_seconds_left !== null && `, about ${span(1000 * view.backfill_seconds_left)} left`}
+          </span>
+          <progress max={100} {...(view.backfill_percent !== null && { value: view.backfill_percent })} />
+        </div>
+      ))}
+      <p class="note quiet">
+        {backfills.length > MAX_BACKFILLS && `There are ${count(backfills.length - MAX_BACKFILLS)} more. `}A new view
+        reads its tables' rows first, and its readers wait until it has. You need do nothing. To stop it, drop the view.
+      </p>
     </Panel>
   );
 }
@@ -154,15 +191,17 @@ function HotKeys() {
   );
 }
 
-function Detail({ line, item, sharing, status }: { line: Line; item: Item; sharing: Sharing; status: Polled<Status> }) {
+type DetailProps = { line: Line; item: Item; catalog: Catalog; sharing: Sharing; status: Polled<Status> };
+
+function Detail({ line, item, catalog, sharing, status }: DetailProps) {
   return (
     <main class="view">
       <h1>
         <a href="#views">Views</a> <span class="quiet">/</span> {line.name}
       </h1>
       <div class="tiles">
-        <Tile label="Behind the log" tone={line.lagMs > STALE_MS ? "bad" : "good"}>
-          {standing(line)}
+        <Tile label="Behind the log" tone={line.standing.tone}>
+          {line.standing.text}
         </Tile>
         <Tile label="Changes a second">{count(line.changes_per_s)}</Tile>
         <Tile label="Its share of memory">{bytes(line.bytes)}</Tile>
@@ -170,17 +209,18 @@ function Detail({ line, item, sharing, status }: { line: Line; item: Item; shari
       </div>
       <div class="column">
         <pre class="panel">{item.sql}</pre>
-        {line.trouble ? <Trouble problem={{ message: line.trouble }} /> : <Watch view={item} />}
+        {line.trouble ? (
+          <Problems problems={viewProblems([line])} />
+        ) : line.complete === null ? (
+          <Backfills views={[line]} />
+        ) : (
+          <Watch view={item} />
+        )}
       </div>
-      {!line.trouble && <PlanGraph view={line.name} sharing={sharing} status={status} />}
+      <div class="column shared">
+        <LineageGraph catalog={catalog} status={status.latest!} focus={line.name} />
+        {!line.trouble && <PlanGraph view={line.name} sharing={sharing} status={status} />}
+      </div>
     </main>
   );
-}
-
-function standing({ trouble, complete, absorbed_rows, backfill_percent, backfill_seconds_left, lagMs }: Line) {
-  if (trouble) return "stopped";
-  if (complete !== null) return span(lagMs);
-  const done = backfill_percent === null ? `${roughly(absorbed_rows ?? 0)} rows` : `${backfill_percent}%`;
-  const left = backfill_seconds_left === null ? "" : `, about ${span(backfill_seconds_left * 1000)} left`;
-  return `backfilling: ${done}${left}`;
 }

@@ -5,7 +5,7 @@ import { useState } from "preact/hooks";
 import { useLive } from "../api/live";
 import type { Column, Item, Row } from "../api/types";
 import { plural } from "../format";
-import { Freshness, isStale, Panel } from "./figures";
+import { Freshness, isStale, Panel, Switch } from "./figures";
 import { RowChart, RowTable, sorted } from "./Rows";
 import { Trouble, Waiting } from "./states";
 
@@ -17,13 +17,7 @@ export function Result({ title, note, columns, rows }: Props) {
     <>
       {note}
       <span class="quiet">{plural(rows.length, "row")}</span>
-      <span class="switch" role="group">
-        {["Table", "Chart"].map((each) => (
-          <button aria-pressed={each === shape} onClick={() => setShape(each)}>
-            {each}
-          </button>
-        ))}
-      </span>
+      <Switch choices={["Table", "Chart"]} chosen={shape} onChange={setShape} />
     </>
   );
   const Shape = shape === "Table" ? RowTable : RowChart;

@@ -4,7 +4,7 @@ import { useEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
 import type { Column, Row, SortKey } from "../api/types";
-import { count, isNumeric, isTemporal, roughly } from "../format";
+import { count, isNumeric, isTemporal, rem, roughly } from "../format";
 import { Empty } from "./states";
 
 const MAX_ROWS = 500;
@@ -131,11 +131,6 @@ function options(
     ],
     series: [labels ? { label: across, value: (_, at) => label(at) } : { label: across }, ...series],
   };
-}
-
-/** Returns the pixels in one rem. Charts are sized in pixels, and must scale with the screen like the rest of the page. */
-function rem() {
-  return parseFloat(getComputedStyle(document.documentElement).fontSize);
 }
 
 function text(value: unknown) {

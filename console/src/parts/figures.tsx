@@ -51,3 +51,39 @@ export function Panel(props: { title: ComponentChildren; aside?: ComponentChildr
     </section>
   );
 }
+
+/** A search box. `onChange` gets its text in lower case. */
+export function Find({ onChange }: { onChange(sought: string): void }) {
+  return (
+    <input
+      type="search"
+      placeholder="Find"
+      aria-label="Find"
+      onInput={(e) => onChange(e.currentTarget.value.toLowerCase())}
+    />
+  );
+}
+
+export function Switch(props: { choices: string[]; chosen: string; onChange(choice: string): void }) {
+  return (
+    <span class="switch" role="group">
+      {props.choices.map((each) => (
+        <button aria-pressed={each === props.chosen} onClick={() => props.onChange(each)}>
+          {each}
+        </button>
+      ))}
+    </span>
+  );
+}
+
+export function Notices({ notices }: { notices: string[] }) {
+  return (
+    <>
+      {notices.map((notice) => (
+        <p class="problem warn" role="status">
+          Note: {notice}.
+        </p>
+      ))}
+    </>
+  );
+}

@@ -14,6 +14,7 @@ use deltaflow_connectors::ConnectorStatus;
 use deltaflow_log::{Clock, Position, SystemClock};
 use deltaflow_model::NodeUsage;
 use prometheus::core::Collector;
+use prometheus::proto::Metric;
 use prometheus::{CounterVec, GaugeVec, Opts, TextEncoder};
 
 use crate::{Gateway, NodeProbe};
@@ -227,8 +228,12 @@ impl MetricsPage {
         }
     }
 
+    /// Writes a family, with its samples in the order of their labels.
     fn encode(&mut self, family: &dyn Collector) {
-        TextEncoder.encode_utf8(&family.collect(), &mut self.0).expect("the family has a name and samples");
+        let mut collected = family.collect();
+        let values = |sample: &Metric| Vec::from_iter(sample.get_label().iter().map(|it| it.value().to_owned()));
+        collected.iter_mut().for_each(|family| family.mut_metric().sort_by_cached_key(values));
+        TextEncoder.encode_utf8(&collected, &mut self.0).expect("the family has a name and samples");
     }
 }
 

@@ -1,0 +1,127 @@
+// The Tables page, which shows what each table holds, how fast it changes, and what feeds and reads it.
+
+import { client } from "../api/client";
+import { useInputs, usePoll, useStatus } from "../api/poll";
+import type { Catalog, Status, TableStatus } from "../api/types";
+import { count, link, roughly, span, sum } from "../format";
+import { Bar, Panel, Tile } from "../parts/figures";
+import { Refused } from "../parts/Refused";
+import { Empty, Waiting } from "../parts/states";
+import { LineageGraph } from "./Lineage";
+
+export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string }) {
+  const polled = usePoll(() => client.get<TableStatus[]>("/v1/tables"), 2000, catalog.version);
+  const status = useStatus();
+  const refusals = useInputs().latest?.flatMap((input) => input.refusals);
+  const tables = polled.latest;
+  if (!tables || !status.latest)
+    return <Waiting what="Asking the workers" failure={polled.failure ?? status.failure} />;
+
+  const table = tables.find(({ name }) => name === chosen);
+  if (table) {
+    const columns = catalog.items.find(({ name }) => name === chosen)?.columns ?? [];
+    return (
+      <main class="detail">
+        <h1>
+          <a href="#tables">Tables</a> <span class="quiet">/</span> {table.name}
+        </h1>
+        <div class="tiles">
+          <Tile label="Rows">{rowsOf(table)}</Tile>
+          <Tile label="Changes a second">{rateOf(table)}</Tile>
+          <Tile label="Rows are kept">{table.retention_ms === null ? "for ever" : span(table.retention_ms)}</Tile>
+          <Tile label="Rows may be late by">{table.lateness_ms === null ? "any time" : span(table.lateness_ms)}</Tile>
+        </div>
+        <div class="column">
+          <Panel title="Columns" aside={table.is_append_only && <span class="badge">append only</span>}>
+            <table>
+              <tbody>
+                {columns.map(({ name, type }) => (
+                  <tr>
+                    <td>{name}</td>
+                    <td class="quiet">{type}</td>
+                    <td class="number">
+                      {table.key.includes(name) && <span class="badge">key</span>}
+                      {table.event_time === name && <span class="badge">event time</span>}
+                    </td>
+                  </tr>
+                ))}
+              </tbody>
+            </table>
+          </Panel>
+          <Refused refusals={refusals?.filter((refusal) => refusal.table === table.name)} />
+        </div>
+        <LineageGraph catalog={catalog} status={status.latest} focus={table.name} />
+      </main>
+    );
+  }
+  return (
+    <main class="views">
+      <div class="tiles">
+        <Tile label="Tables">{count(tables.length)}</Tile>
+        <Tile label="Rows">{roughly(sum(tables.map((table) => table.rows ?? 0)))}</Tile>
+        <Tile label="Changes a second">{roughly(sum(tables.map((table) => table.changes_per_minute ?? 0)) / 60)}</Tile>
+      </div>
+      <TableList tables={tables} catalog={catalog} status={status.latest} />
+      <Refused refusals={refusals} />
+    </main>
+  );
+}
+
+function TableList({ tables, catalog, status }: { tables: TableStatus[]; catalog: Catalog; status: Status }) {
+  const most = Math.max(...tables.map((table) => table.rows ?? 0));
+  const sources = (table: string) =>
+    status.connectors.filter(({ kind, relations }) => kind === "source" && relations.includes(table));
+  return (
+    <Panel title="Tables" aside={<span class="quiet">Rows and rates are the workers' estimates.</span>}>
+      {!tables.length ? (
+        <Empty>
+          There are no tables. <a href="#sql">Make one.</a>
+        </Empty>
+      ) : (
+        <table>
+          <thead>
+            <tr>
+              <th colSpan={2}>Table</th>
+              <th class="number">Rows</th>
+              <th class="number">Changes/s</th>
+              <th class="number">Retention</th>
+              <th class="number">Lateness</th>
+              <th class="number">Views</th>
+              <th>Source</th>
+            </tr>
+          </thead>
+          <tbody>
+            {tables
+              .toSorted((a, b) => (b.rows ?? 0) - (a.rows ?? 0))
+              .map((table) => (
+                <tr key={table.name}>
+                  <td>
+                    <a href={link("tables", table.name)}>{table.name}</a>
+                  </td>
+                  <td class="gauge narrow">
+                    <Bar share={(table.rows ?? 0) / most} />
+                  </td>
+                  <td class="number">{rowsOf(table)}</td>
+                  <td class="number">{rateOf(table)}</td>
+                  <td class="number">{table.retention_ms === null ? "–" : span(table.retention_ms)}</td>
+                  <td class="number">{table.lateness_ms === null ? "–" : span(table.lateness_ms)}</td>
+                  <td class="number">
+                    {count(catalog.items.filter(({ reads }) => reads?.includes(table.name)).length)}
+                  </td>
+                  <td>
+                    {sources(table.name).map(({ name }) => (
+                      <a href={link("sources", name)}>{name} </a>
+                    ))}
+                  </td>
+                </tr>
+              ))}
+          </tbody>
+        </table>
+      )}
+    </Panel>
+  );
+}
+
+const rowsOf = ({ rows }: TableStatus) => (rows === null ? "–" : roughly(rows));
+const rateOf = ({ changes_per_minute: rate }: TableStatus) =>
+  rate === null ? "–" : roughly(Math.round(rate / 6) / 10);

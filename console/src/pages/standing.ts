@@ -1,0 +1,26 @@
+// Says in a few words how a view or a connector is doing.
+
+import type { Connector, ViewStatus } from "../api/types";
+import { roughly, span } from "../format";
+import { STALE_MS } from "../parts/figures";
+import { connectorProblem } from "./problems";
+
+/** `needsAttention` marks a lasting state, as opposed to a lag that comes and goes. */
+export type Standing = { text: string; tone: string; needsAttention?: true };
+
+export function viewStanding(view: ViewStatus, time: number): Standing {
+  if (view.trouble) return { text: view.is_suspended ? "suspended" : "stopped", tone: "bad", needsAttention: true };
+  if (view.is_broken) return { text: "broken by a row", tone: "bad", needsAttention: true };
+  if (view.complete === null) return { text: `backfilling: ${backfillProgress(view)}`, tone: "warn" };
+  const lagMs = time - view.complete;
+  return { text: span(lagMs), tone: lagMs > STALE_MS ? "bad" : "good" };
+}
+
+export function backfillProgress({ absorbed_rows, backfill_percent }: ViewStatus) {
+  return backfill_percent === null ? `${roughly(absorbed_rows ?? 0)} rows` : `${backfill_percent}%`;
+}
+
+export function connectorStanding(connector: Connector): Standing {
+  const tone = connectorProblem(connector)?.tone ?? "good";
+  return { text: connector.status === "running" && tone === "bad" ? "behind" : connector.status, tone };
+}

@@ -1,0 +1,45 @@
+// Shows problems with their remedies, and the buttons that run a statement.
+
+import { useState } from "preact/hooks";
+import { asFailure, client } from "../api/client";
+import { count } from "../format";
+import type { Problem } from "../pages/problems";
+
+const MAX_SHOWN = 6;
+
+export function Problems({ problems }: { problems: Problem[] }) {
+  if (!problems.length) return null;
+  return (
+    <div class="problems">
+      {problems.slice(0, MAX_SHOWN).map(({ tone, title, evidence, advice, command, action, href }) => (
+        <article class={`problem ${tone}`} key={href ?? title}>
+          <header>
+            <strong>{title}</strong>
+            {href && href !== location.hash && <a href={href}>Details</a>}
+            {action && <Act {...action} />}
+          </header>
+          {evidence && <p class="evidence">{evidence}</p>}
+          <p class="quiet">{advice}</p>
+          {command && <code>{command}</code>}
+        </article>
+      ))}
+      {problems.length > MAX_SHOWN && <p class="quiet">and {count(problems.length - MAX_SHOWN)} more</p>}
+    </div>
+  );
+}
+
+/** A button that runs `sql`, once the user has seen and confirmed it. */
+export function Act({ label, sql }: { label: string; sql: string }) {
+  const [isRunning, setRunning] = useState(false);
+  async function run() {
+    if (!confirm(`Run this statement?\n\n${sql}`)) return;
+    setRunning(true);
+    await client.sql(sql).catch((error) => alert(asFailure(error).message));
+    setRunning(false);
+  }
+  return (
+    <button class="small" title={sql} disabled={isRunning} onClick={run}>
+      {label}
+    </button>
+  );
+}
