@@ -5,7 +5,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::*;
-use crate::{PlainTables, Progress};
+use crate::{AppliedTicks, PlainTables, Progress};
 
 const MIB: usize = 1 << 20;
 
@@ -73,7 +73,8 @@ async fn a_table_that_only_grows_has_several_buffers_written_at_once_and_loses_n
     let server = Server::start(stores.log(), RuntimeClock::from(START));
     server.create(Table { append_only: true, ..photos(vec![]) }).await;
     // With two shards, a buffer holds 64 MiB and is written two files at a time.
-    let _second_shard = Progress::start(server.sequencer.link(), 1);
+    let second_shard = Progress::start(server.sequencer.link(), 1);
+    second_shard.applied(AppliedTicks::before(u64::MAX));
     sleep(Duration::from_secs(1)).await;
     for first in (0..220).step_by(10) {
         server.writer.submit(batch(wide_rows(first..first + 10, MIB))).await.unwrap();

@@ -2,7 +2,7 @@
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Type, Value};
-use deltaflow_scalar::{Coercion, Comparison, Expr, array};
+use deltaflow_scalar::{Coercion, Comparison, Expr, array, work};
 use itertools::Itertools;
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
@@ -49,7 +49,9 @@ impl Binder<'_> {
         let element = ty.element().ok_or_else(not_one)?;
         let constants: Vec<BoundOperand> = match self.coerce(list, ty, Coercion::Implicit)?.fold() {
             Expr::Literal(Value::Bytes(list), _) => {
-                array::elements(&list, ty).map(|item| Expr::Literal(item.to_value(), element).into()).collect()
+                // Each constant is moved through several lists on its way into the plan.
+                let items = array::elements(&list, ty).inspect(|_| work::spend(4 * size_of::<BoundOperand>()));
+                items.map(|item| Expr::Literal(item.to_value(), element).into()).collect()
             }
             Expr::Literal(..) => vec![Expr::null(element).into()],
             list => {
