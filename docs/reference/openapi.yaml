@@ -687,7 +687,7 @@ components:
               name: { type: string }
               kind: { type: string, enum: [source, sink] }
               is_stalled: { type: boolean, description: Whether the connector is neither running nor paused. }
-              system: { type: string, enum: [kafka, postgres] }
+              system: { type: string, enum: [kafka, postgres, archive] }
               relations: { type: array, items: { type: string }, description: The tables that it writes or the views that it reads. }
               status: { type: string, enum: [starting, snapshotting, running, failing, paused] }
               lag_records: { type: [integer, "null"] }

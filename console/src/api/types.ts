@@ -45,7 +45,7 @@ export type WorkerNode = {
 export type Connector = {
   name: string;
   kind: "source" | "sink";
-  system: "kafka" | "postgres";
+  system: "kafka" | "postgres" | "archive";
   relations: string[];
   status: "starting" | "snapshotting" | "running" | "failing" | "paused";
   is_stalled: boolean;

@@ -70,6 +70,14 @@ impl Catalog {
         Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table.clone()));
     }
 
+    /// Gives a table its next revision. Plans rely on when rows expire, so the views that read the table start again.
+    pub(crate) fn revise(&mut self, table: &Arc<Table>) {
+        let old = self.table(table.id).expect("it was bound against this catalog");
+        assert!(table.revision == old.revision + 1 && table.placement() == old.placement(), "rows keep their place");
+        Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table.clone()));
+        self.redirect_readers(table.id, table);
+    }
+
     /// Replaces the table that has the same name. Grants, comments and connectors refer to names, so they pass to the
     /// new table.
     pub(crate) fn recreate(&mut self, table: &Arc<Table>) -> Result<()> {

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use deltaflow_ir::Choice;
 use deltaflow_model::{Code, Error, Result, Table, TableId, ViewId};
@@ -215,19 +214,19 @@ impl Catalog {
         self.items().filter_map(Item::as_view).filter(move |view| view.dependencies.contains(name))
     }
 
-    /// The longest lateness among the tables that the view reads, directly or not.
-    pub fn lateness(&self, view: &View) -> Option<Duration> {
-        let mut longest = None;
+    /// The tables that the view reads, directly or not. A table may be listed more than once.
+    pub fn tables_read_by(&self, view: &View) -> Vec<&Arc<Table>> {
+        let mut tables = Vec::new();
         let mut seen = BTreeSet::new();
         let mut names: Vec<&String> = view.dependencies.iter().collect();
         while let Some(name) = names.pop() {
             match self.get(name) {
-                Some(Item::Table(table)) => longest = longest.max(table.lateness),
+                Some(Item::Table(table)) => tables.push(table),
                 Some(Item::View(view)) if seen.insert(view.id) => names.extend(&view.dependencies),
                 _ => {}
             }
         }
-        longest
+        tables
     }
 
     /// If `view` reads a suspended view, a sentence that says so. Such a view cannot run either.

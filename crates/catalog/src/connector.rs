@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{PostgresInflow, split_name};
+use crate::{Archive, PostgresInflow, split_name};
 
 /// A connector's permanent id. A connector that is dropped and created again gets a new id, and so new offsets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,6 +41,8 @@ pub enum Flow {
     PostgresSource(PostgresInflow),
     /// From views into the tables of a schema.
     PostgresSink(PostgresOutflow),
+    /// From the sealed windows of a view into a table of our own.
+    Archive(Archive),
 }
 
 /// The direction of a [`Flow`].
@@ -151,7 +153,7 @@ impl Connector {
     pub fn kind(&self) -> ConnectorKind {
         match self.flow {
             Flow::KafkaSource(_) | Flow::PostgresSource(_) => ConnectorKind::Source,
-            Flow::KafkaSink(_) | Flow::PostgresSink(_) => ConnectorKind::Sink,
+            Flow::KafkaSink(_) | Flow::PostgresSink(_) | Flow::Archive(_) => ConnectorKind::Sink,
         }
     }
 
@@ -160,6 +162,7 @@ impl Connector {
         match self.flow {
             Flow::KafkaSource(_) | Flow::KafkaSink(_) => "kafka",
             Flow::PostgresSource(_) | Flow::PostgresSink(_) => "postgres",
+            Flow::Archive(_) => "archive",
         }
     }
 
@@ -170,6 +173,7 @@ impl Connector {
             Flow::KafkaSink(outflow) => vec![&outflow.view],
             Flow::PostgresSource(inflow) => inflow.state.tables.iter().map(|table| &*table.name).collect(),
             Flow::PostgresSink(outflow) => outflow.views.iter().map(String::as_str).collect(),
+            Flow::Archive(archive) => vec![&archive.view],
         }
     }
 
@@ -179,13 +183,18 @@ impl Connector {
             Flow::KafkaSource(Inflow { refused, .. }) | Flow::PostgresSource(PostgresInflow { refused, .. }) => {
                 Some(refused)
             }
-            Flow::KafkaSink(_) | Flow::PostgresSink(_) => None,
+            Flow::KafkaSink(_) | Flow::PostgresSink(_) | Flow::Archive(_) => None,
         }
     }
 
     /// The names of all the tables and views that the connector needs.
     pub fn dependencies(&self) -> Vec<&str> {
-        self.relations().into_iter().chain(self.refused()).chain(self.staging_tables()).collect()
+        let mut names = self.relations();
+        names.extend(self.refused().into_iter().chain(self.staging_tables()));
+        if let Flow::Archive(Archive { table, progress, union, windows, .. }) = &self.flow {
+            names.extend([table, progress, union].into_iter().chain(&windows.tables).map(String::as_str));
+        }
+        names
     }
 
     /// Whether the two are the same connector with the same settings, whatever a source has recorded about its tables.

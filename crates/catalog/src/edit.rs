@@ -5,10 +5,13 @@
 use std::sync::Arc;
 
 use deltaflow_ir::{Choice, Slice};
-use deltaflow_model::{Code, Error, Result, Table, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessEdit, AdHocQuery, Build, Catalog, Connector, DeclaredIndex, Item, LiveQuery, NameEdit, Purge, View};
+use crate::{
+    AccessEdit, AdHocQuery, Archive, Build, Catalog, Connector, DeclaredIndex, Flow, Item, LiveQuery, NameEdit, Purge,
+    View,
+};
 
 /// Edits that take effect together, in order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +84,8 @@ pub enum Edit {
     },
     /// Changes schemas, types, comments or names.
     Names(NameEdit),
-    /// Gives the table that has this table's id these defaults and constraints. Nothing else in it may change.
+    /// Gives the table that has this table's id these defaults, constraints, lateness and earliness. Nothing else in it
+    /// may change.
     SetRules(Arc<Table>),
     /// Replaces the table of the same name with this empty one, whose id must be [`Catalog::next_id`] and whose columns
     /// must have the same types. The views that depend on it get new ids, as if each had been replaced by itself.
@@ -105,6 +109,9 @@ pub enum Edit {
     AddLiveQuery(Arc<LiveQuery>),
     /// Drops the live query whose view has this id, if it still exists.
     DropLiveQuery(ViewId),
+    /// Gives the table that has this table's id its next revision, with another retention or event time column. The views
+    /// that depend on it get new ids, as if each had been replaced by itself.
+    Revise(Arc<Table>),
 }
 
 impl CatalogChange {
@@ -137,6 +144,23 @@ impl Catalog {
         );
         *self = Self { version: self.version + u64::from(!keeps_version), first_draft_id: next.next_id, ..next };
         Ok(())
+    }
+
+    /// Fills in the `time` of the tick that has committed the last change, wherever that change left it open.
+    pub fn record_commit_time(&mut self, time: CommitTime) {
+        let altered = Vec::from_iter(self.tables().filter(|table| table.limits_since() == CommitTime::END).cloned());
+        for mut table in altered {
+            Arc::make_mut(&mut table).former_limits.last_mut().expect("it has been altered").until = time;
+            Arc::make_mut(&mut self.items).insert(table.id.0, Item::Table(table));
+        }
+        let created = Vec::from_iter(self.archives().filter(|(_, archive)| archive.since == CommitTime::END));
+        let dated = |(connector, archive): (&Arc<Connector>, &Archive)| {
+            let flow = Flow::Archive(Archive { since: time, ..archive.clone() });
+            (connector.name.clone(), Arc::new(Connector { flow, ..Connector::clone(connector) }))
+        };
+        for (name, connector) in Vec::from_iter(created.into_iter().map(dated)) {
+            Arc::make_mut(&mut self.connectors).insert(name, connector);
+        }
     }
 
     /// Applies one edit and keeps the version, so that a script's later statements can be bound against a draft.
@@ -175,6 +199,7 @@ impl Catalog {
             Edit::SwapIn { name, staging } => self.swap_in(name, staging)?,
             Edit::Names(edit) => self.edit_names(edit)?,
             Edit::SetRules(table) => self.set_rules(table),
+            Edit::Revise(table) => self.revise(table),
             Edit::Recreate(table) => self.recreate(table)?,
             Edit::CreateIndex(index) => _ = Arc::make_mut(&mut self.indexes).insert(index.name.clone(), index.clone()),
             Edit::DropIndex(name) => drop(Arc::make_mut(&mut self.indexes).remove(name)),

@@ -65,6 +65,11 @@ impl View {
         format!("{}{SHADOW_INFIX}{})", self.name, self.id.0)
     }
 
+    /// Whether the query ends in `EMIT FINAL`.
+    pub fn is_final(&self) -> bool {
+        self.sql.ends_with(" EMIT FINAL")
+    }
+
     /// Whether this is a shadow view, which exists only to backfill the replacement for another view.
     pub fn is_shadow(&self) -> bool {
         self.name.ends_with(&format!("{SHADOW_INFIX}{})", self.id.0))

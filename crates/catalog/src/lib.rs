@@ -7,6 +7,7 @@
 
 mod access;
 mod alter;
+mod archive;
 mod catalog;
 mod connector;
 mod edit;
@@ -20,6 +21,7 @@ mod replan;
 mod replication;
 
 pub use access::{ADMIN, Access, AccessEdit, AccessToken, Limits, MONITOR, Privilege, Role, Verifier};
+pub use archive::{Archive, ArchivedWindows};
 pub use catalog::{Build, Catalog};
 pub use connector::{
     Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Envelope, Flow, Inflow, Outflow, PostgresOutflow,

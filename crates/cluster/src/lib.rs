@@ -34,7 +34,7 @@ pub use host::Host;
 pub use placement::{ClusterWorker, LeaderActions, Listeners, SlotAssignment, Slots};
 pub use protocol::{WorkerAddress, WorkerStatus};
 pub use reading::{no_replica, unreadable};
-pub use recompute::recompute;
+pub use recompute::{recompute, recompute_windows};
 pub use replicas::{LOCAL_NODE, Replicas};
 pub use stats::ProcessStats;
 pub use topology::Topology;

@@ -1,16 +1,19 @@
-//! Recomputes a view from the log on a separate engine, so that its maintained content can be verified.
+//! Recomputes a view from the log on a separate engine, so that its maintained content can be verified, or so that an
+//! archive can get windows that the view has lost.
 //!
 //! Invariant: the recomputation uses no arrangement, checkpoint or change from any replica. It computes the view once
 //! from whole tables, whereas the replicas have maintained it incrementally. Only the plan is the same.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::Catalog;
-use deltaflow_dataflow::{ChangeSet, Command, Engine, EngineReport, MemoryBudget, Opening, Shape};
+use deltaflow_dataflow::{ChangeSet, Command, Engine, EngineReport, MemoryBudget, Opening, RowSorter, RowStore, Shape};
 use deltaflow_log::{Replay, Write};
-use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_model::{Code, CommitTime, Diff, Error, EventTime, Result, Table, ViewId};
 use deltaflow_plan::{Migration, Planner};
+use itertools::Itertools;
 use tokio::sync::mpsc;
 
 use crate::Content;
@@ -55,6 +58,59 @@ pub async fn recompute(
             return Ok(Content { time, rows, errors });
         }
     }
+}
+
+/// Computes the windows of an archive's `view` that start in this range, at `time`. Expiry is ignored, so this relies on
+/// the log having kept those windows' rows. The rows are not stored, so the memory needed follows the view's own state.
+/// The result may have parts of windows outside the range.
+pub async fn recompute_windows(
+    mut replay: Replay,
+    catalog: Arc<Catalog>,
+    view: ViewId,
+    (starts, size): (Range<EventTime>, Duration),
+    time: CommitTime,
+    store: RowStore,
+) -> Result<Content> {
+    let planned = catalog.clone();
+    let streamed = |table: &Table| {
+        // Former limits are no part of a node's id, apart from the first lateness and earliness, which this keeps.
+        Table { is_streamed: true, name: table.name.clone(), ..table.anonymous() }
+    };
+    let Migration { graph, tables, views, .. } = blocking(move || Planner::alone_over(&planned, view, streamed)).await;
+    let mut run = Recomputation::start();
+    run.send(Command::Tick { time: run.sent, batches: Vec::new() });
+    let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
+    run.send(Command::Install { graph, tables, views });
+
+    // Feed it the rows of those windows, at times that are too early for any to expire, and add up the view's changes.
+    let needed = starts.start.0..starts.end.saturating_add(size).0;
+    let mut sum: Option<RowSorter> = None;
+    let mut errors: Vec<(Diff, Error)> = Vec::new();
+    let mut has_more = true;
+    let mut complete = None;
+    while has_more || complete < Some(run.sent) {
+        if has_more && complete.is_some_and(|complete: CommitTime| run.sent.0 < complete.0 + STEPS_IN_FLIGHT) {
+            let batches = replay.next(time, &catalog).await?;
+            has_more = batches.is_some();
+            let select = |(id, op, rows): Write| {
+                let table = catalog.table(id).expect("it was asked for");
+                let times = rows.column(table.event_time.expect("windows are by event time")).words();
+                (id, op, table.fit(rows.filter(|row| needed.contains(&times[row]))))
+            };
+            run.sent = run.sent.next();
+            run.send(Command::Tick { time: run.sent, batches: batches.into_iter().flatten().map(select).collect() });
+        } else if let EngineReport::Completed { time, views, .. } = run.next_report().await? {
+            complete = Some(time);
+            for (_, changes) in views {
+                sum.get_or_insert_with(|| RowSorter::new(&store, changes.rows.chunk())).push_set(&changes.rows, false);
+                errors.extend(changes.errors);
+            }
+        }
+    }
+    let sum = sum.expect("a view's first report is its content");
+    let errors = errors.into_iter().map(|(diff, error)| (error, diff)).into_grouping_map().sum();
+    let errors = errors.into_iter().filter(|&(_, diff)| diff != 0).map(|(error, diff)| (diff, error)).collect();
+    Ok(Content { time, rows: blocking(move || sum.finish()).await, errors })
 }
 
 /// A single-threaded engine, and how far it has got in loading the tables.

@@ -4,9 +4,10 @@
 //! ```text
 //!  other system ──▶ source ── rows, refused records and offsets, at one stamp ──▶ log
 //!  other system ◀── sink ◀─── changes and complete times, in one transaction ─── replicas
+//!           log ◀── archive ◀── sealed windows ────────────────────────────────── replicas
 //! ```
 //!
-//! The top-level modules are common to all connectors. Each external system has a folder: `kafka` and `postgres`.
+//! Apart from `archive`, the top-level modules are common to all connectors. Each external system has a folder: `kafka` and `postgres`.
 //!
 //! Invariant: the lease only avoids duplicate work, and correctness never depends on it. The log fences two instances
 //! of a source, and the external system fences two instances of a sink. So after any error an instance is dropped, and
@@ -15,6 +16,7 @@
 // A few of the common parts are used only by the Kafka connectors.
 #![cfg_attr(not(feature = "kafka"), allow(dead_code))]
 
+mod archive;
 mod context;
 #[cfg(feature = "kafka")]
 mod kafka;

@@ -1,5 +1,5 @@
-//! Commits a source's rows together with its offsets, and finds the committed offsets in the log. Their format is the
-//! source's own, but it is always JSON.
+//! Commits the rows of a source or an archive together with its offsets, and finds the committed offsets in the log. Their format is the
+//! connector's own, but it is always JSON.
 //!
 //! Invariant: each commit is the next revision of one connector record, so an instance that another has overtaken
 //! commits nothing.
@@ -27,7 +27,7 @@ pub(crate) struct SourceCommitter<'a> {
 impl<'a> SourceCommitter<'a> {
     /// Prepares to commit what follows the offsets that `source` has at `position`.
     pub(crate) fn at(context: &'a ConnectorContext, source: ConnectorId, position: &Position) -> Self {
-        let id = offsets_id(source);
+        let id = ConnectorRecordId::offsets(source);
         Self { context, id, revision: position.connector_records.revision(id) }
     }
 
@@ -53,13 +53,8 @@ impl<'a> SourceCommitter<'a> {
     }
 }
 
-/// The id of the log record that holds the offsets of `source`. Number 0 is the connector's lease.
-fn offsets_id(source: ConnectorId) -> ConnectorRecordId {
-    ConnectorRecordId(source, 1)
-}
-
 /// The offsets that `source` had committed at `position`, or `None` if it has committed none yet.
 pub(crate) fn committed_offsets(position: &Position, source: ConnectorId) -> Option<&str> {
-    let (record, _) = position.connector_records.get(offsets_id(source))?;
+    let (record, _) = position.connector_records.get(ConnectorRecordId::offsets(source))?;
     Some(str::from_utf8(&record.note).expect("a source writes its offsets as text"))
 }

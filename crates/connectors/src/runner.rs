@@ -14,8 +14,8 @@ use crate::context::ConnectorContext;
 #[cfg(feature = "kafka")]
 use crate::kafka;
 use crate::lease::LeaseCandidate;
-use crate::postgres;
 use crate::report::StatusReporter;
+use crate::{archive, postgres};
 
 /// How often the catalog is checked for connectors that were created, changed or dropped.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -85,6 +85,7 @@ async fn run_instance(
             let message = "this program was built without the feature \"kafka\" of deltaflow-connectors";
             Err(deltaflow_model::Error::new(deltaflow_model::Code::Unavailable, message))
         }
+        Flow::Archive(settings) => archive::run(context, connector, settings, reporter).await,
         Flow::PostgresSource(_) => postgres::source::run(context, connector, reporter).await,
         Flow::PostgresSink(outflow) => postgres::sink::run(context, connector, outflow, reporter).await,
     }

@@ -6,6 +6,8 @@
 use std::sync::mpsc;
 use std::thread;
 
+use deltaflow_cluster::unreadable;
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, Error, Result};
 use tokio::sync::oneshot;
 
@@ -44,4 +46,10 @@ impl<T: 'static> DedicatedThread<T> {
 
 fn no_thread(why: impl ToString) -> Error {
     Error::new(Code::Unavailable, format!("there is no thread for the connector's client: {}", why.to_string()))
+}
+
+/// Runs work that takes long, or that reads rows from the disk, off the async threads.
+pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    let outcome = tokio::task::spawn_blocking(|| contain(work)).await;
+    outcome.unwrap_or_else(|failure| Err(failure.to_string())).map_err(unreadable)
 }

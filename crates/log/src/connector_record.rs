@@ -28,6 +28,13 @@ pub struct ConnectorRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ConnectorRecordId(pub ConnectorId, pub u8);
 
+impl ConnectorRecordId {
+    /// The record that says how far a source or an archive has got. Number 0 is the connector's lease.
+    pub fn offsets(connector: ConnectorId) -> Self {
+        Self(connector, 1)
+    }
+}
+
 /// The latest revision of each connector record. It is cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ConnectorRecords(Arc<BTreeMap<ConnectorRecordId, (Arc<ConnectorRecord>, Duration)>>);

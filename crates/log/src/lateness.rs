@@ -4,16 +4,9 @@
 //! admitted within [`ADMISSION_WINDOW`] or be judged again. So `judged_at < stamp <= judged_at + ADMISSION_WINDOW`, and
 //! both bounds in `docs/guides/time.md` follow. No gateway's clock and no other row affects the decision.
 
-use std::time::Duration;
-
 pub(crate) use deltaflow_model::ADMISSION_WINDOW;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Table};
 use deltaflow_scalar::text::print_rfc3339;
-
-/// No row with an event time at or before this is accepted after `complete`, into a table with this `lateness`.
-pub fn sealed(complete: CommitTime, lateness: Duration) -> EventTime {
-    complete.as_event_time().saturating_sub(lateness).saturating_sub(ADMISSION_WINDOW)
-}
 
 /// The event times that a table accepts at one moment.
 pub(crate) struct Cutoffs<'a> {
@@ -26,10 +19,8 @@ impl<'a> Cutoffs<'a> {
     /// The cutoffs for rows that are judged at `judged_at`. Both err towards accepting, wherever in the admission
     /// window the stamp falls.
     pub(crate) fn new(table: &'a Table, judged_at: CommitTime) -> Self {
-        let first = judged_at.as_event_time();
-        let last = judged_at.saturating_add(ADMISSION_WINDOW).as_event_time();
-        let oldest = table.lateness.map_or(EventTime(i64::MIN), |lateness| first.saturating_sub(lateness));
-        let newest = table.earliness.map_or(EventTime(i64::MAX), |earliness| last.saturating_add(earliness));
+        let oldest = table.oldest_accepted(judged_at).unwrap_or(EventTime(i64::MIN));
+        let newest = table.newest_accepted(judged_at).unwrap_or(EventTime(i64::MAX));
         Self { table, oldest, newest }
     }
 
@@ -46,8 +37,8 @@ impl<'a> Cutoffs<'a> {
 
     /// How many of the rows are accepted, but are already beyond the table's retention at their `stamp`.
     pub(crate) fn count_expired(&self, rows: &Chunk, stamp: CommitTime) -> usize {
-        let Some((column, retention)) = self.table.event_time.zip(self.table.retention) else { return 0 };
-        let expired = self.oldest..=stamp.as_event_time().saturating_sub(retention);
+        let Some((column, through)) = self.table.event_time.zip(self.table.expired_through(stamp)) else { return 0 };
+        let expired = self.oldest..=through;
         rows.column(column).words().iter().filter(|&&time| expired.contains(&EventTime(time))).count()
     }
 

@@ -39,13 +39,13 @@ mod sequencer;
 mod share;
 mod tasks;
 mod tick_store;
+mod watermark;
 mod writer;
 
 pub use blob_store::{BlobName, BlobStore};
 pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
-pub use lateness::sealed;
 pub use link::SequencerLink;
 pub use log::Log;
 pub use plain::PlainTables;
@@ -57,6 +57,7 @@ pub use segment::{Origin, Shares, Write};
 pub use sequencer::{Sequencer, TICK};
 pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
+pub use watermark::Watermark;
 pub use writer::{Batch, Divert, Reading, Receipt, Refusal, TableLease, Writer};
 
 #[cfg(test)]

@@ -57,9 +57,8 @@ impl PlainTables {
         let mut rows = self.rows.clone();
         rows.retain(|(id, _), (row, _)| {
             position.catalog.table(*id).is_some_and(|table| {
-                table.event_time.zip(table.retention).is_none_or(|(column, retention)| {
-                    row[column] > Value::Word(position.time.as_event_time().saturating_sub(retention).0)
-                })
+                let expired = table.event_time.zip(table.expired_through(position.time));
+                expired.is_none_or(|(column, through)| row[column] > Value::Word(through.0))
             })
         });
         Self { rows }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange};
-use deltaflow_model::CommitTime;
+use deltaflow_catalog::{Archive, Catalog, CatalogChange, ConnectorId};
+use deltaflow_model::{CommitTime, EventTime, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
 use crate::segment::Write;
-use crate::{ConnectorRecords, TickIndex};
+use crate::{ConnectorRecordId, ConnectorRecords, TickIndex};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
 const MAX_GAP: Duration = Duration::from_millis(250);
@@ -30,6 +30,24 @@ pub struct Position {
 }
 
 impl Position {
+    /// The start of the first window that the `archive`, which has the id `connector`, has yet to store.
+    pub fn next_window(&self, connector: ConnectorId, archive: &Archive) -> EventTime {
+        match self.connector_records.get(ConnectorRecordId::offsets(connector)) {
+            Some((record, _)) => {
+                EventTime(String::from_utf8_lossy(&record.note).parse().expect("an archive's offset is a number"))
+            }
+            None => archive.first_window(&self.catalog),
+        }
+    }
+
+    /// The rows of `table` with this event time or an earlier one may leave the log. They have expired, and every archive
+    /// has stored their windows.
+    pub(crate) fn discardable_through(&self, table: &Table) -> Option<EventTime> {
+        let archives = self.catalog.archives().filter(|(_, archive)| archive.windows.tables.contains(&table.name));
+        let archived = archives.map(|(connector, archive)| self.next_window(connector.id, archive).0.saturating_sub(1));
+        Some(archived.map(EventTime).fold(table.expired_through(self.time)?, Ord::min))
+    }
+
     /// Widens rows to their table's current columns. The table may have gained a column since the rows were packed.
     pub(crate) fn fit(&self, (table, op, rows): Write) -> Write {
         (table, op, self.catalog.table(table).expect("only a table that exists is written to").fit(rows))
@@ -48,7 +66,9 @@ impl Position {
         self.time = entry.time;
         entry.connector_records.iter().for_each(|record| self.connector_records.put_record(record, self.running));
         if let Some(change) = change {
-            Arc::make_mut(&mut self.catalog).apply(change).expect("a change is tried before it is admitted");
+            let catalog = Arc::make_mut(&mut self.catalog);
+            catalog.apply(change).expect("a change is tried before it is admitted");
+            catalog.record_commit_time(entry.time);
             self.connector_records.forget_orphans(&self.catalog);
         }
     }

@@ -159,7 +159,11 @@ impl Header {
             SegmentPayload::Change(change) | SegmentPayload::Mixed { change, .. } => {
                 change.version == catalog.version()
             }
-            _ => self.tables().iter().all(|&table| catalog.table(table).is_some()),
+            // Rows that were judged by limits that have been altered since must be judged again.
+            _ => self
+                .tables()
+                .iter()
+                .all(|&id| catalog.table(id).is_some_and(|table| table.limits_since() <= self.judged_at)),
         };
         fits && self.judged_at < time && time <= self.admit_by()
     }

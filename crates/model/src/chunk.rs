@@ -124,6 +124,13 @@ impl Chunk {
         self.with_diffs(self.diffs().iter().map(|diff| diff.wrapping_neg()).collect())
     }
 
+    /// The rows that have a positive diff, each repeated that many times with a diff of 1, as a batch lists them.
+    pub fn listed(&self) -> Self {
+        let copies = |(row, &diff): (u32, &Diff)| std::iter::repeat_n(row, diff.max(0) as usize);
+        let listing: Vec<u32> = self.positions().zip(self.diffs()).flat_map(copies).collect();
+        Self::new(self.gather_columns(&listing), vec![1; listing.len()])
+    }
+
     /// The rows at `rows`, in that order.
     pub fn gather(&self, rows: &[u32]) -> Self {
         Self { columns: self.gather_columns(rows), diffs: self.diffs.gather(rows) }

@@ -126,4 +126,5 @@ codes! {
     UndefinedSchema "invalid_schema_name" "3F000",
     DuplicateSchema "duplicate_schema" "42P06",
     SessionEnded "session_ended" "57P01",
+    Raised "raise_exception" "P0001",
 }

@@ -19,6 +19,7 @@ mod size;
 mod strings;
 mod table;
 mod time;
+mod time_limits;
 mod types;
 mod value;
 
@@ -35,6 +36,7 @@ pub use size::{NARROW_ROW_BYTES, ranges_within, weight};
 pub use strings::Strings;
 pub use table::{Op, StoredExpr, Table, TableId, ViewId};
 pub use time::{ADMISSION_WINDOW, CommitTime, EventTime, round_time};
+pub use time_limits::{LATENESS_GRACE, TimeLimits};
 pub use types::{Element, Field, Layout, Type};
 pub use value::{Value, ValueRef, float_to_word, word_to_float};
 

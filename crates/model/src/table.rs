@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Code, Column, Error, Field, Layout, Type, ValueRef, round_time};
+use crate::{Chunk, Code, Column, Error, Field, Layout, TimeLimits, Type, ValueRef, round_time};
 
 /// The permanent id of a table. A table that is dropped and created again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,6 +36,14 @@ pub struct Table {
     pub earliness: Option<Duration>,
     /// At time T the table holds only rows with `event_time > T - retention`.
     pub retention: Option<Duration>,
+    /// The values that those three options had before each alteration, oldest first.
+    pub former_limits: Vec<TimeLimits>,
+    /// How many times the event time column or the retention has been altered. Workers store each revision anew.
+    pub revision: u32,
+    /// Whether the table's node passes its rows on without storing them. This is set only for an engine that has all its
+    /// views before its first row, and whose time is too early for any row to expire.
+    #[serde(skip)]
+    pub is_streamed: bool,
     /// A hint: rows that agree on these columns belong on one worker.
     pub partition_by: Vec<usize>,
     /// A hint: the table is small, so every worker may hold all of it.
@@ -91,6 +99,9 @@ impl Table {
             lateness: None,
             earliness: None,
             retention: None,
+            former_limits: Vec::new(),
+            revision: 0,
+            is_streamed: false,
             partition_by: Vec::new(),
             replicated: false,
             is_selective: false,
@@ -101,13 +112,18 @@ impl Table {
         }
     }
 
-    /// The definition without its names, defaults and constraints, which apply before a row reaches the log. Plans are
-    /// identified by this, so that changing those changes no plan.
+    /// The definition without its names, defaults and constraints, and with the lateness and earliness that it was
+    /// created with. All of those apply before a row reaches the log. Plans are identified by this, so that changing
+    /// those changes no plan.
     pub fn anonymous(&self) -> Self {
         let fields = self.fields.iter().map(|field| Field { name: String::new(), ..*field }).collect();
+        let TimeLimits { lateness, earliness, .. } = self.former_limits.first().copied().unwrap_or(self.limits());
         Self {
             name: String::new(),
             fields,
+            lateness,
+            earliness,
+            former_limits: Vec::new(),
             defaults: BTreeMap::new(),
             checks: BTreeMap::new(),
             key: self.key.clone(),
@@ -171,6 +187,11 @@ impl Table {
         let identity = if self.key.is_empty() { (0..self.fields.len()).collect() } else { self.key.clone() };
         let hint_is_usable = !self.partition_by.is_empty() && self.partition_by.iter().all(|c| identity.contains(c));
         if hint_is_usable { self.partition_by.clone() } else { identity }
+    }
+
+    /// Orders the definitions that one table has had, as far as they are stored differently.
+    pub fn version(&self) -> (u32, usize) {
+        (self.revision, self.fields.len())
     }
 
     /// Whether rows only ever leave by expiring.

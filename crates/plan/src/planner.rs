@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{Choice, Graph, Node, NodeId, Operator, Relation, Selection, Statistics, TableIndex, ViewPlan};
-use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::failures;
@@ -34,7 +34,7 @@ pub struct Planner {
 pub struct Migration {
     /// Every node that `tables`, `indexes` and `views` need.
     pub graph: Graph,
-    /// The nodes of the tables that are new, or that have gained columns.
+    /// The nodes of the tables that are new, or that have a new version.
     pub tables: Vec<NodeId>,
     /// All the indexes of tables that there are from now on, each with its node, or `None` if they have not changed.
     pub indexes: Option<BTreeMap<TableIndex, NodeId>>,
@@ -54,14 +54,14 @@ impl Planner {
                 || catalog.ad_hoc_queries().contains_key(&view)
         };
 
-        // Add a node for each table that is new or has gained columns.
+        // Add a node for each table that is new or has a new version.
         let mut tables = Vec::new();
-        let mut has_widened = false;
+        let mut has_altered = false;
         for table in catalog.stored_tables() {
-            let known = self.tables.get(&table.id).map(|&node| self.graph.layouts(node).len());
-            if known != Some(table.fields.len()) {
+            let known = self.tables.get(&table.id).map(|&node| self.graph.node(node));
+            if !matches!(known, Some(Node::Table(known)) if known.version() == table.version()) {
                 tables.push(self.graph.add(Node::Table((**table).clone())));
-                has_widened |= self.tables.insert(table.id, tables[tables.len() - 1]).is_some();
+                has_altered |= self.tables.insert(table.id, tables[tables.len() - 1]).is_some();
             }
         }
 
@@ -88,7 +88,7 @@ impl Planner {
         let dropped_tables: Vec<_> =
             self.tables.extract_if(.., |&id, _| catalog.table(id).is_none()).map(|(id, _)| id).collect();
         let dropped_views: Vec<_> = self.plans.extract_if(.., |&id, _| !is_live(id)).map(|(id, _)| id).collect();
-        if has_widened || have_indexes_changed || !(dropped_tables.is_empty() && dropped_views.is_empty()) {
+        if has_altered || have_indexes_changed || !(dropped_tables.is_empty() && dropped_views.is_empty()) {
             let stored = self.tables.values().chain(self.indexes.values()).copied();
             self.graph.retain(stored.chain(self.plans.values().flat_map(ViewPlan::nodes)));
         }
@@ -120,11 +120,17 @@ impl Planner {
 
     /// The migration that installs one view, with its usual plan, and the tables that it reads in an empty engine.
     pub fn alone(catalog: &Catalog, view: ViewId) -> Migration {
+        Self::alone_over(catalog, view, Table::clone)
+    }
+
+    /// Like [`Self::alone`], with each table as `adapt` returns it. That must not change the id of the table's node.
+    pub fn alone_over(catalog: &Catalog, view: ViewId, adapt: impl Fn(&Table) -> Table) -> Migration {
+        // The tables come first, since the view's own copies of them may lack their former limits.
         let mut planner = Self::default();
-        planner.add_views(catalog, [view].into_iter());
         let names = catalog.tables_under(&catalog.view(view).expect("the view exists").relation);
         let tables = catalog.stored_tables().filter(|table| names.contains(&table.name));
-        let tables = tables.map(|table| planner.graph.add(Node::Table((**table).clone()))).collect();
+        let tables = tables.map(|table| planner.graph.add(Node::Table(adapt(table)))).collect();
+        planner.add_views(catalog, [view].into_iter());
         planner.installation(tables, vec![view])
     }
 

@@ -126,11 +126,11 @@ impl Syntax {
         settings: &Settings,
         catalog: &Catalog,
         parameters: &[(Value, Type)],
-        now: CommitTime,
+        time: CommitTime,
     ) -> Result<Statement> {
         let mut binder = Binder::new(catalog, QueryParameters::Given(parameters));
         binder.settings = Some(settings);
-        let now = Expr::Literal(now.as_event_time().0.into(), Type::TimestampTz);
+        let now = Expr::Literal(time.as_event_time().0.into(), Type::TimestampTz);
         let select = |query: Query, locks| {
             Ok(Statement::Select { source: SelectSource::of(&query, catalog, &now)?, fields: query.fields, locks })
         };
@@ -195,7 +195,7 @@ impl Syntax {
                 verbose: *verbose,
                 analyze: *analyze,
             }),
-            Syntax::Object(object) => define::object(catalog, object),
+            Syntax::Object(object) => define::object(catalog, object, time),
             Syntax::Access(access) => define::access(catalog, access),
             Syntax::Connector(statement) => define::connector(catalog, statement),
             &Syntax::ListConnectors(kind) => {

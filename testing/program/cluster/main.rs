@@ -2,6 +2,7 @@
 //!
 //! Each test ends by checking that every acknowledged batch counts exactly once.
 
+mod archives;
 mod backups;
 mod changes;
 mod clients;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::Catalog;
 use deltaflow_cluster::WorkerStatus;
-use deltaflow_log::{PlainTables, Position, Receipt, Tick, Write, sealed};
+use deltaflow_log::{PlainTables, Position, Receipt, Tick, Write};
 use deltaflow_model::{Code, CommitTime, EventTime};
 use tokio::time::sleep;
 
@@ -104,11 +104,11 @@ pub(crate) fn a_replica_does_without(cluster: &Cluster, machine: &Machine) -> bo
 }
 
 fn stamp_scans(tick: &Tick, stamps: &mut BTreeMap<i64, CommitTime>) {
-    let seal = sealed(CommitTime(tick.position.time.0 - 1), LATENESS);
+    let seal = tick.position.catalog.table(SCANS).and_then(|scans| scans.sealed(CommitTime(tick.position.time.0 - 1)));
     for (.., rows) in tick.batches.iter().filter(|(table, ..)| *table == SCANS) {
         for (&id, &at) in rows.column(0).words().iter().zip(rows.column(1).words()) {
             assert_eq!(stamps.insert(id, tick.position.time), None, "scan {id} was applied twice");
-            assert!(EventTime(at) > seal, "scan {id} broke a seal");
+            assert!(seal.is_some_and(|seal| EventTime(at) > seal), "scan {id} broke a seal");
         }
     }
 }

@@ -72,9 +72,13 @@ impl PhysicalOperator for TableOperator {
             Some(rows) if !self.table.append_only => add_and_remove(rows, &sent),
             _ => sent,
         };
-        if let Some((expiry, schedule)) = &mut self.expiries {
-            // A row that has expired by now cannot be replaced, and a row that arrives already expired is never
-            // inserted.
+        // A row that has expired by now cannot be replaced, and a row that arrives already expired is never inserted.
+        // The log's files may still hold rows that expired under a former retention.
+        if let Some((column, through)) = self.table.event_time.zip(self.table.formerly_expired_through()) {
+            let times = changes.column(column).words();
+            changes = changes.filter(|row| times[row] > through.0);
+        }
+        if let Some((expiry, schedule)) = self.expiries.as_mut().filter(|_| !self.table.is_streamed) {
             changes = expiry.unexpired(&changes, now);
             schedule.add(now, &changes.negate(), expiry.of_each(&changes).map(|time| time.0 as i64).collect());
         }

@@ -1,6 +1,6 @@
-//! Lets a table gain columns, while the views that were planned before go on as if it had not.
+//! Lets a table gain columns or get another retention, while the views that were planned before go on as if it had not.
 //!
-//! A node is identified by what it computes, so the wider table is a new node. It starts from the rows of the old node,
+//! A node is identified by what it computes, so the altered table is a new node. It starts from the rows of the old node,
 //! and receives the table's batches from then on. The old node stays for as long as any view reads it, and is fed the
 //! new node's changes. It cannot be fed the batches, since only the whole of a row says whether a delete matches it.
 //!
@@ -47,14 +47,14 @@ impl Worker {
         Some(rows)
     }
 
-    /// Connects a table's new node, which reads from `sent`. Returns whether it is the widest version of the table, and
+    /// Connects a table's new node, which reads from `sent`. Returns whether it is the latest version of the table, and
     /// so the one that batches go to.
     pub(super) fn feed_table(&mut self, node: NodeId, sent: Rc<Outlet>) -> bool {
         let id = self.table_of(node).id;
-        let width = self.table_of(node).fields.len();
+        let version = self.table_of(node).version();
         match self.tables.get(&id) {
-            Some(&(widest, _)) if self.table_of(widest).fields.len() > width => {
-                self.relay(widest, node, sent);
+            Some(&(latest, _)) if self.table_of(latest).version() > version => {
+                self.relay(latest, node, sent);
                 return false;
             }
             Some((former, its_sent)) => self.relay(node, *former, Rc::clone(its_sent)),

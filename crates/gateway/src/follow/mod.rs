@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deltaflow_catalog::View;
 use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, Update, ViewFeed, unreadable};
-use deltaflow_log::Position;
+use deltaflow_log::{Position, Watermark};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use tokio::sync::watch;
@@ -61,8 +61,7 @@ pub(crate) struct ViewFollower {
     subscription: Option<FeedSubscription>,
     /// The position in a query's answer, if that is what is followed. It is then the only view, and there are no feeds.
     live: Option<Box<LiveCursor>>,
-    /// The largest lateness of any view, from which `sealed` is computed.
-    lateness: Option<Duration>,
+    watermark: Watermark,
     /// The lines of the current step that have yet to be sent. They cover a few seconds at most, and their rows are
     /// shared with the feed.
     due: VecDeque<Line>,
@@ -122,13 +121,14 @@ impl ViewFollower {
         };
         let position = subscription.as_ref().map_or(head.time, FeedSubscription::position);
         let opening = (0..views.len()).map(Line::Content).chain([Line::Complete(position)]);
+        let watermark = watermark_after(gateway, &head, &views, after).await?;
         gateway.counters.subscribers.fetch_add(1, Relaxed);
         Ok(Self {
             gateway: gateway.clone(),
             caller: caller.clone(),
             access_changes,
             encoding,
-            lateness: views.iter().filter_map(|view| head.catalog.lateness(view)).max(),
+            watermark,
             due: if after.is_none() { opening.collect() } else { VecDeque::new() },
             unfinished: None,
             ending: None,
@@ -155,18 +155,20 @@ impl ViewFollower {
         let mut access_changes = gateway.access_changes();
         access_changes.mark_changed();
         let (cursor, content) = Box::pin(LiveCursor::open(gateway, caller, head, request, after)).await?;
+        let views = vec![cursor.view().clone()];
+        let watermark = watermark_after(gateway, head, &views, after).await?;
         gateway.counters.subscribers.fetch_add(1, Relaxed);
         let mut follower = Self {
             gateway: gateway.clone(),
             caller: caller.clone(),
             access_changes,
             encoding,
-            lateness: cursor.lateness(),
+            watermark,
             due: VecDeque::new(),
             unfinished: None,
             ending: None,
             position: cursor.position(),
-            views: vec![cursor.view().clone()],
+            views,
             origins: Vec::new(),
             feeds: Vec::new(),
             subscription: None,
@@ -243,7 +245,7 @@ impl ViewFollower {
                 }
                 Line::Update(view, update) => self.update(view, update).await?,
                 Line::Live { time, changes, is_content } => self.begin_long_line(0, time, *changes, is_content).await?,
-                Line::Complete(time) => self.complete(time),
+                Line::Complete(time) => self.complete(time).await?,
             };
             bytes += line.len();
             lines.push(line);
@@ -274,8 +276,11 @@ impl ViewFollower {
     async fn step(&mut self) -> Result<()> {
         debug_assert!(self.due.is_empty(), "the previous step must have been sent");
         if let Some(cursor) = &mut self.live {
+            let before = cursor.view().clone();
             let step = cursor.next().await?;
-            self.lateness = cursor.lateness();
+            if !Arc::ptr_eq(&before, cursor.view()) {
+                self.watermark.add(&self.gateway.writer.latest().catalog, &[cursor.view().clone()]);
+            }
             self.queue_live(step, false);
             return Ok(());
         }
@@ -315,12 +320,7 @@ impl ViewFollower {
         loop {
             let head;
             (head, self.views) = successors(&self.gateway, &self.views, &self.origins, ending).await?;
-            // A time that has been declared sealed must stay sealed, so the new views may not accept later rows.
-            let lateness = self.views.iter().filter_map(|view| head.catalog.lateness(view)).max();
-            if self.lateness.is_some() && lateness > self.lateness {
-                return Err(start_again("a view has been replaced by one that takes later rows".into()));
-            }
-            self.lateness = self.lateness.max(lateness);
+            self.watermark.add(&head.catalog, &self.views);
             let step = async {
                 self.feeds = feeds_of(&self.gateway, &self.views, &head).await?;
                 let widths = self.views.iter().map(|view| view.fields.len());
@@ -395,12 +395,27 @@ impl ViewFollower {
         offload_if(is_slow, || contain(write)).await.map_err(unreadable)
     }
 
-    fn complete(&self, time: CommitTime) -> Bytes {
-        let sealed = self.lateness.map(|lateness| deltaflow_log::sealed(time, lateness).0.div_euclid(1000));
+    async fn complete(&mut self, time: CommitTime) -> Result<Bytes> {
+        let sealed = self.watermark.at(time).await?;
         let mut out = Vec::with_capacity(LINE_BYTES);
         self.encoding.complete(time, sealed, &mut out);
-        out.into()
+        Ok(out.into())
     }
+}
+
+/// The watermark of `views`, which goes on from what a subscriber that resumes `after` a time was told then.
+async fn watermark_after(
+    gateway: &Gateway,
+    head: &Position,
+    views: &[Arc<View>],
+    after: Option<CommitTime>,
+) -> Result<Watermark> {
+    let mut watermark = Watermark::new(&gateway.writer);
+    watermark.add(&head.catalog, views);
+    if let Some(after) = after {
+        watermark.at(after).await?;
+    }
+    Ok(watermark)
 }
 
 impl Drop for ViewFollower {

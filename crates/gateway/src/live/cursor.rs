@@ -61,7 +61,6 @@ pub(crate) struct LiveCursor {
 struct LiveSource {
     /// The query as this subscriber wrote it. Its columns may have other names than those of the router's.
     view: Arc<View>,
-    lateness: Option<Duration>,
     router: Arc<LiveRouter>,
     answer: Arc<LiveAnswer>,
 }
@@ -118,11 +117,6 @@ impl LiveCursor {
         &self.source.view
     }
 
-    /// The largest lateness of the tables that the query reads.
-    pub(crate) fn lateness(&self) -> Option<Duration> {
-        self.source.lateness
-    }
-
     /// The last time that was declared complete.
     pub(crate) fn position(&self) -> CommitTime {
         self.position
@@ -177,13 +171,11 @@ impl LiveCursor {
             LiveSource::open(&self.gateway, &self.caller, head, &self.text, query, &self.values).await?;
         let outward = |field: &Field| (field.name.clone(), field.ty);
         let has_same_columns = source.view.fields.iter().map(outward).eq(self.source.view.fields.iter().map(outward));
-        // A time that has been declared sealed must stay sealed, so the new query may not accept later rows.
-        let takes_later_rows = self.source.lateness.is_some() && source.lateness > self.source.lateness;
-        if !has_same_columns || takes_later_rows || source.view.dependencies != self.source.view.dependencies {
+        if !has_same_columns || source.view.dependencies != self.source.view.dependencies {
             return Err(start_again("what the query reads has been replaced by something different".into()));
         }
         assert!(time > self.position, "a live query begins after the one that it follows has ended");
-        self.source = LiveSource { lateness: source.lateness.max(self.source.lateness), ..source };
+        self.source = source;
         self.examined = time;
         let mut difference = self.read(None, time)?;
         difference.extend(before.into_iter().map(|change| AnswerChange { diff: -change.diff, ..change }));
@@ -236,8 +228,7 @@ impl LiveCursor {
 impl LiveSource {
     fn new(gateway: &Gateway, head: &Position, bound: &LiveQuery, values: &[Value]) -> Option<Self> {
         let router = gateway.live_router(head.catalog.live_query_like(bound)?, head.time);
-        let lateness = head.catalog.lateness(&bound.view);
-        Some(Self { view: bound.view.clone(), lateness, answer: router.answer(values), router })
+        Some(Self { view: bound.view.clone(), answer: router.answer(values), router })
     }
 
     /// Has the answer maintained, and returns a complete time at which it is, no earlier than `head`.

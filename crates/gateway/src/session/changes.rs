@@ -108,8 +108,8 @@ impl TransactionChanges {
         let mut writes = Vec::new();
         for (name, Pending { table, .. }) in &self.tables {
             let net = self.net(name).expect("it is one of ours");
-            writes.push((table.id, Op::Delete, as_deletes(table, &listed(&net.negate()))));
-            writes.push((table.id, Op::Upsert, listed(&net)));
+            writes.push((table.id, Op::Delete, as_deletes(table, &net.negate().listed())));
+            writes.push((table.id, Op::Upsert, net.listed()));
         }
         writes.retain(|(.., rows)| !rows.is_empty());
         writes
@@ -121,7 +121,7 @@ pub(crate) fn too_large() -> Error {
     Error::new(Code::TooLarge, message).with_hint("Commit more often, or send a large file with `deltaflow load`.")
 }
 
-/// Finds the same table in a later catalog, where it may have more columns, and its enums more labels. Rows that were
+/// Finds the same table in a later catalog, where it may have more columns or other limits, and its enums more labels. Rows that were
 /// checked against `table` are valid for the result.
 pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>> {
     let old = table.storage();
@@ -134,14 +134,14 @@ pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>>
                 }
                 (these, those) => these == those,
             });
-        let Table { id, fields, partition_by, precisions, .. } = new.clone();
+        let Table { id, fields, partition_by, precisions, event_time, retention, revision, .. } = new.clone();
         has_labels
             && later
                 .checks
                 .iter()
                 .all(|(name, check)| table.checks.get(name).is_some_and(|known| known.sql == check.sql))
             && fields.starts_with(&old.fields)
-            && new == Table { id, fields, partition_by, precisions, ..old.clone() }
+            && new == Table { id, fields, partition_by, precisions, event_time, retention, revision, ..old.clone() }
     };
     catalog.get(&table.name).and_then(Item::as_table).filter(is_same).cloned().ok_or_else(|| {
         Error::new(
@@ -149,13 +149,6 @@ pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>>
             format!("table \"{}\" was dropped or redefined during this transaction", table.name),
         )
     })
-}
-
-/// Returns the rows that have a positive diff, each repeated that many times.
-fn listed(rows: &Chunk) -> Chunk {
-    let copies = |(row, &diff): (u32, &i64)| std::iter::repeat_n(row, diff.max(0) as usize);
-    let listing: Vec<u32> = rows.positions().zip(rows.diffs()).flat_map(copies).collect();
-    Chunk::new(rows.gather_columns(&listing), vec![1; listing.len()])
 }
 
 /// Sets every column outside the key to null, if the table has a key. Such a delete has no event time, and so cannot be

@@ -45,9 +45,12 @@ impl Overlay<'_> {
         let committed = &transaction.head().catalog;
         match part.operator() {
             Operator::Table(shape) => match (committed.table(shape.id), transaction.changes.net(&shape.name)) {
-                (Some(stored), None) if stored.fields.len() >= part.width() => part.clone(),
+                (Some(stored), None) if stored.fields.len() >= part.width() && stored.revision >= shape.revision => {
+                    part.clone()
+                }
                 (stored, net) => {
-                    // A view may be older than some of the table's columns, and some may not be committed.
+                    // A view may be older than some of the table's columns, and some may not be committed. Nor
+                    // may a new retention, which must not reach the workers until it is.
                     let table = transaction.catalog().table(shape.id).expect("it was just bound");
                     let none = Chunk::empty(&table.layouts());
                     let old = stored.map_or(constant(table, &none), |stored| {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Edit};
+use deltaflow_catalog::{Catalog, Connector, ConnectorKind, Edit, Flow};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -171,9 +171,10 @@ impl Inventory {
 }
 
 /// The catalog for a log that starts over. Its sinks are paused, or a trial restore would write to the production
-/// topics.
+/// topics. Archives carry on, since they write only to the log itself.
 fn restarted(catalog: &Catalog) -> Result<Catalog> {
     let sinks = catalog.connectors().filter(|connector| connector.kind() == ConnectorKind::Sink);
+    let sinks = sinks.filter(|sink| !matches!(sink.flow, Flow::Archive(_)));
     let pauses = sinks.map(|sink| Edit::Connect(Arc::new(Connector { paused: true, ..Connector::clone(sink) })));
     let mut edits = pauses.chain(catalog.ad_hoc_queries().keys().map(|&id| Edit::EndQuery(id)));
     let mut catalog = catalog.clone();

@@ -14,10 +14,10 @@ use crate::Position;
 pub(super) fn script(tables: &BTreeMap<TableId, TableFiles>, position: &Position) -> String {
     let view = |table: &Table| {
         let files = tables.get(&table.id)?.parquet().map(|blob| format!("\n  '{blob}'")).join(",");
-        let unexpired = table.event_time.zip(table.retention).map(|(column, retention)| {
-            let expired_through = position.time.as_event_time().saturating_sub(retention).0;
-            format!(" WHERE epoch_us({}) > {expired_through}", quote(&table.fields[column].name))
-        });
+        let unexpired = table
+            .event_time
+            .zip(table.expired_through(position.time))
+            .map(|(column, through)| format!(" WHERE epoch_us({}) > {}", quote(&table.fields[column].name), through.0));
         let name = quote(&table.name);
         let filter = unexpired.unwrap_or_default();
         (!files.is_empty()).then(|| {

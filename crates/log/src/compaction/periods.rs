@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deltaflow_model::{Chunk, CommitTime, EventTime, Table};
+use deltaflow_model::{Chunk, EventTime, Table};
 
 use super::size::RowSizes;
+use crate::Position;
 
 /// A table's retention is divided into this many periods, and no file holds rows from two.
 const PERIODS: u32 = 16;
@@ -16,24 +17,36 @@ const MIN_PERIOD: Duration = Duration::from_secs(5);
 pub(super) struct Periods {
     column: Option<usize>,
     length_micros: i64,
-    expired_through: EventTime,
+    discardable_through: EventTime,
     /// The last period, which all rows dated further ahead share. Otherwise a batch of absurd dates could make a file
     /// of each row.
     last: i64,
 }
 
 impl Periods {
-    pub(super) fn new(table: &Table, now: CommitTime) -> Self {
-        let now = now.as_event_time();
+    /// The periods of `table`, which is as the catalog has it at `position`.
+    pub(super) fn new(table: &Table, position: &Position) -> Self {
+        let now = position.time.as_event_time();
         let retention = table.retention.unwrap_or(Duration::MAX);
         let length_micros = EventTime(0).saturating_add((retention / PERIODS).max(MIN_PERIOD)).0;
-        let column = table.event_time.filter(|_| table.retention.is_some());
-        Self { column, length_micros, expired_through: now.saturating_sub(retention), last: now.0 / length_micros + 2 }
+        let discardable = position.discardable_through(table);
+        let column = table.event_time.filter(|_| discardable.is_some());
+        Self {
+            column,
+            length_micros,
+            discardable_through: discardable.unwrap_or(EventTime(i64::MIN)),
+            last: now.0 / length_micros + 2,
+        }
     }
 
-    /// The period of a row with this event time, or `None` if the row has expired.
+    /// The period of a row with this event time, or `None` if the row has expired and no archive needs it.
     pub(super) fn of(self, time: EventTime) -> Option<i64> {
-        (time > self.expired_through).then(|| time.0.div_euclid(self.length_micros).min(self.last))
+        (time > self.discardable_through).then(|| time.0.div_euclid(self.length_micros).min(self.last))
+    }
+
+    /// Whether a file with this [`newest`](Self::newest) time was written before its table had a retention.
+    pub(super) fn is_undivided(self, newest: EventTime) -> bool {
+        self.column.is_some() && newest.0 == i64::MAX
     }
 
     pub(super) fn newest(self, rows: &Chunk) -> EventTime {

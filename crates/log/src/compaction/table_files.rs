@@ -26,6 +26,9 @@ use crate::tasks::offload;
 /// every size here, it is an [`estimate`].
 const SMALL_FILE_BYTES: usize = 100_000 * MIN_ROW_BYTES;
 const SMALL_FILES_MERGED: usize = 8;
+/// How many files are divided into periods at a time, when a table has been given a retention. That is a few million
+/// rows, which delays a snapshot by about a second.
+const FILES_DIVIDED_AT_ONCE: usize = 4;
 const _: () = assert!(SMALL_FILES_MERGED * SMALL_FILE_BYTES <= FILE_BYTES, "small files merge into one");
 /// Changes are deferred if applying them would rewrite more than this many bytes for each byte of changes.
 const MAX_WRITE_AMPLIFICATION: usize = 4;
@@ -116,6 +119,7 @@ impl TableFiles {
                 self.deferred.push(ChangeFile { blob, rows, bytes, hits, generation });
             }
         }
+        self.divide_some_files(&writer).await?;
         self.merge_small_files(&writer).await.map(|()| self)
     }
 
@@ -156,6 +160,17 @@ impl TableFiles {
         let rewrites = hit.map(|file| writer.remove(file, net.clone()).boxed());
         let jobs = [writer.write(net.added.clone()).boxed()].into_iter().chain(rewrites).collect();
         self.files.extend(writer.together(jobs).await?.into_iter().flatten());
+        Ok(())
+    }
+
+    /// Rewrites a few of the files that are older than the table's retention, so that they can expire by periods too.
+    async fn divide_some_files(&mut self, writer: &TableWriter) -> Result<()> {
+        let undivided = self.files.extract_if(.., |file| writer.periods.is_undivided(file.newest));
+        for file in Vec::from_iter(undivided.take(FILES_DIVIDED_AT_ONCE)) {
+            let rows = writer.read(&file.blob).await?;
+            self.files.extend(writer.write(rows).await?);
+            writer.file_store.discard(&file.blob).await;
+        }
         Ok(())
     }
 

@@ -162,7 +162,11 @@ impl Tables {
     }
 
     fn writer(&self, table: &Arc<Table>, position: &Position) -> TableWriter {
-        let periods = Periods::new(table, position.time.max(self.horizon.time));
+        // What may be discarded is decided by the latest time, limits and archives that are known.
+        let periods = match self.horizon.catalog.table(table.id).filter(|_| position.next < self.horizon.next) {
+            Some(later) => Periods::new(later, &self.horizon),
+            None => Periods::new(table, position),
+        };
         TableWriter {
             table: table.clone(),
             periods,

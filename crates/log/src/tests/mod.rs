@@ -1,6 +1,7 @@
 //! The log's tests, and what they share: one table, `scans (id bigint, at timestamptz)`, and short ways to fill it.
 
 mod admission;
+mod altered_limits;
 mod backups;
 mod compaction;
 mod compaction_leases;

@@ -117,11 +117,11 @@ impl Writer {
             origin.map(|origin| Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin });
         let request =
             Request::Rows { writes: vec![(id, op, rows.clone())], origin, all_or_nothing: false, guard: None };
-        let Outcome::Applied { stamp, duplicate, .. } = self.ask(request).await? else {
+        let Outcome::Applied { stamp, duplicate, position } = self.ask(request).await? else {
             unreachable!("rows with no guard are never outdated")
         };
 
-        let cutoffs = Cutoffs::new(&table, stamp.judged_at);
+        let cutoffs = Cutoffs::new(as_judged(&table, &position), stamp.judged_at);
         let untimely: Vec<(usize, Error)> = cutoffs.refusals(&rows).collect();
         let expired = if op == Op::Delete { 0 } else { cutoffs.count_expired(&rows, stamp.time) };
         let accepted = rows.len() - untimely.len();
@@ -209,8 +209,8 @@ impl Writer {
             tables.push(self.table(*id, rows).await?);
         }
         let request = Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard };
-        let Outcome::Applied { stamp, .. } = self.ask(request).await? else { return Ok(None) };
-        check_in_time(&tables, &writes, stamp.judged_at).map(|()| Some(stamp.time))
+        let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
+        check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(stamp.time))
     }
 
     async fn attempt(&self, request: Request) -> Result<Option<Position>> {
@@ -228,10 +228,18 @@ impl Writer {
 }
 
 /// Fails if any row was late or early as of `judged_at`. `tables` has one for each write.
-fn check_in_time(tables: &[Arc<Table>], writes: &[Write], judged_at: CommitTime) -> Result<()> {
+fn check_in_time(tables: &[Arc<Table>], writes: &[Write], judged_at: CommitTime, after: &Position) -> Result<()> {
     let mut writes = tables.iter().zip(writes);
-    let refusal = writes.find_map(|(table, (.., rows))| Cutoffs::new(table, judged_at).refusals(rows).next());
+    let refusal =
+        writes.find_map(|(table, (.., rows))| Cutoffs::new(as_judged(table, after), judged_at).refusals(rows).next());
     refusal.map_or(Ok(()), |(_, error)| Err(error))
+}
+
+/// A definition of `table` that has the limits by which a request was judged. They may have been altered since `table`
+/// was looked up, but not later than the position `after` the request.
+fn as_judged<'a>(table: &'a Table, after: &'a Position) -> &'a Table {
+    let later = after.catalog.table(table.id).filter(|later| later.former_limits.len() > table.former_limits.len());
+    later.map_or(table, |later| later)
 }
 
 /// Merges two lists of refusals into one, by index in the request. `untimely` is indexed among the well-formed rows

@@ -69,7 +69,7 @@ impl Writer {
         let request = Request::Mixed { change: Arc::new(change), writes: writes.clone(), guard };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
         lease.iter_mut().for_each(|lease| lease.claim = None);
-        check_in_time(&tables, &writes, stamp.judged_at).map(|()| Some(position))
+        check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(position))
     }
 
     /// Takes a lease on `tables` for at most `length`, after any earlier leases on them have ended. When this returns,

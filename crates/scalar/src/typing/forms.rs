@@ -357,6 +357,7 @@ fn jsonb(forms: &mut Forms) {
     }
     forms.call("#-, jsonb_delete_path", &[Jsonb, texts()], Jsonb, Function::Json(RemovePath));
     forms.call("||, jsonb_concat", &[Jsonb, Jsonb], Jsonb, Function::Json(Merge));
+    forms.call("raise_error", &[Text], Bool, Function::Raise(Code::Raised));
     forms.call("jsonb_pretty", &[Jsonb], Text, Function::Json(Pretty));
 }
 

@@ -41,7 +41,7 @@ mod write;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltaflow_catalog::Catalog;
+use deltaflow_catalog::{ArchivedWindows, Catalog};
 use deltaflow_ir::Aggregate;
 use deltaflow_model::{Result, Type, Value, ViewId};
 use deltaflow_scalar::Expr;
@@ -86,6 +86,8 @@ pub(crate) struct Binder<'a> {
     subqueries: BTreeMap<Variable, Subquery>,
     /// Whether the outermost query ends in an `EMIT FINAL` that is yet to be applied.
     emits_final: bool,
+    /// The windows that `EMIT FINAL` was applied to, if they are of a kind that can be archived.
+    pub final_windows: Option<ArchivedWindows>,
     depth: usize,
     /// The number of expression nodes copied so far for operands that are needed twice, as in `BETWEEN`.
     parts_copied: usize,
@@ -168,6 +170,7 @@ impl<'a> Binder<'a> {
             parameter_variables: 0,
             subqueries: BTreeMap::new(),
             emits_final: false,
+            final_windows: None,
             depth: 0,
             parts_copied: 0,
             marks_rows: false,

@@ -122,7 +122,7 @@ impl Binder<'_> {
             rows = self.filter(rows, predicate)?;
         }
         if self.levels.len() == 1 && std::mem::take(&mut self.emits_final) {
-            rows = self.only_final(rows, !windows.is_empty())?;
+            rows = self.only_final(rows, &finish.outputs, !windows.is_empty())?;
         }
         input_order = input_order.through_windows(&mut windows);
         rows = self.with_windows(rows, windows)?;

@@ -7,8 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::ArchivedWindows;
 use deltaflow_ir::Operator;
-use deltaflow_model::{ADMISSION_WINDOW, Code, Error, Result, Table, Type};
+use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, Result, Table, Type, Value};
 use deltaflow_scalar::{Coercion, Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -31,7 +32,9 @@ pub(super) struct TimeWindows {
     bounds: [Expr; 2],
     /// The source table, if the windows are over its event time.
     table: Option<Arc<Table>>,
-    /// The size and the gap, in microseconds. For a session, `size` is the minimum size. A fixed window has a gap of 0.
+    /// The slide, the size and the gap, in microseconds. For a session, `size` is the minimum size. A fixed window has a
+    /// gap of 0.
+    slide: i64,
     size: i64,
     gap: i64,
     /// Whether the join condition equates both bounds with those of an earlier item of `FROM`.
@@ -70,7 +73,8 @@ impl Binder<'_> {
         }
         let table = match query.relation.operator() {
             Operator::Table(table) if table.event_time == Variable::of(&time).and_then(|time| rows.position(time)) => {
-                Some(table.clone())
+                // A plain view's copy of the table has the limits from when that view was created.
+                self.catalog.table(table.id).cloned()
             }
             _ => None,
         };
@@ -88,7 +92,7 @@ impl Binder<'_> {
         };
         let bounds = variables.map(|variable| variable.read(time.ty()));
         let added = names.into_iter().zip(bounds.clone()).map(|(name, expr)| ScopeColumn { name: name.into(), expr });
-        self.level().time_windows.push(TimeWindows { bounds, table, size, gap, is_tied: false });
+        self.level().time_windows.push(TimeWindows { bounds, table, slide, size, gap, is_tied: false });
         let name = scope.ranges[0].name.clone();
         Ok((rows, Scope::of(Some(name), scope.columns.into_iter().chain(added).collect(), Vec::new())))
     }
@@ -122,7 +126,12 @@ impl Binder<'_> {
     }
 
     /// Keeps the rows whose window is sealed and has not yet lost any row to the table's retention.
-    pub(super) fn only_final(&mut self, rows: LogicalRows, has_window_functions: bool) -> Result<LogicalRows> {
+    pub(super) fn only_final(
+        &mut self,
+        rows: LogicalRows,
+        outputs: &[ScopeColumn],
+        has_window_functions: bool,
+    ) -> Result<LogicalRows> {
         let sources = std::mem::take(&mut self.level().time_windows);
         let Some((TimeWindows { bounds, .. }, joined)) = sources.split_first() else { return Err(not_by_event_time()) };
         // Joined windows have the same bounds, so they are final once they are final in every table.
@@ -135,6 +144,19 @@ impl Binder<'_> {
                 "It mixes windows, by a window function or by not grouping by window_start and window_end.",
             ));
         }
+        let start_column = outputs.iter().position(|output| output.expr == bounds[0]);
+        let span = |micros: i64| Duration::from_micros(micros.unsigned_abs());
+        self.final_windows =
+            start_column.filter(|_| sources.iter().all(|source| source.gap == 0)).map(|start_column| ArchivedWindows {
+                tables: sources
+                    .iter()
+                    .filter_map(|source| Some(source.table.as_ref()?.name.clone()))
+                    .unique()
+                    .collect(),
+                start_column,
+                slide: span(sources[0].slide),
+                size: span(sources[0].size),
+            });
         Ok(rows.filter(Expr::and(terms.into_iter().flatten().unique())))
     }
 
@@ -158,6 +180,11 @@ impl TimeWindows {
         if table.lateness.is_none() || !table.only_grows() {
             return Err(could_change("Its table must be append_only, with a lateness and no primary key."));
         }
+        if table.limits_since() == CommitTime::END {
+            return Err(
+                could_change("This transaction has altered its table's limits.").with_hint("Commit that first.")
+            );
+        }
         let micros = |span: Duration| span.as_micros().min(MAX_WINDOW_MICROS as u128) as i64;
         let wait = micros(longest_lateness + ADMISSION_WINDOW);
         let mut terms = vec![Expr::Now.compare(Comparison::Ge, later(end, wait)?)];
@@ -166,6 +193,10 @@ impl TimeWindows {
                 return Err(outlived());
             }
             terms.push(Expr::Now.compare(Comparison::Lt, later(start, retention - self.gap)?));
+        }
+        if let Some(expired) = table.formerly_expired_through() {
+            let last_incomplete = Expr::Literal(Value::Word(expired.0.saturating_add(self.gap)), start.ty());
+            terms.push(start.clone().compare(Comparison::Gt, last_incomplete));
         }
         Ok(terms)
     }

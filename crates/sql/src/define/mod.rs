@@ -2,6 +2,7 @@
 
 mod access;
 mod alter;
+mod archive;
 mod connector;
 mod drop;
 mod index;
@@ -11,6 +12,7 @@ mod recovery;
 mod replace;
 mod suspension;
 mod table;
+mod time_limits;
 mod view;
 
 use deltaflow_catalog::{Catalog, Edit, Item, split_name};

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Commented, Edit, Item, NameEdit, PUBLIC, full_name, split_name};
-use deltaflow_model::{Code, EnumType, Error, Result, Table, TableId};
+use deltaflow_model::{Code, CommitTime, EnumType, Error, Result, Table, TableId};
 use deltaflow_scalar::postgres::TYPES;
 use sqlparser::ast::ObjectName;
 
 use super::drop::drop_all;
+use super::time_limits::alter_limits;
 use super::{check_not_system, invalid};
 use crate::errors::{refuse_any, syntax};
 use crate::parse::{DropList, NameChange, ObjectSyntax};
@@ -17,7 +18,7 @@ use crate::{Statement, names, system, types};
 /// The longest comment. Every node holds all comments in memory, and a page of documentation takes a few kilobytes.
 const MAX_COMMENT_BYTES: usize = 16 << 10;
 
-pub(crate) fn object(catalog: &Catalog, syntax: &ObjectSyntax) -> Result<Statement> {
+pub(crate) fn object(catalog: &Catalog, syntax: &ObjectSyntax, now: CommitTime) -> Result<Statement> {
     let one = |edit: Option<NameEdit>| Vec::from_iter(edit.map(Edit::Names));
     let (tag, edits) = match syntax {
         ObjectSyntax::CreateSchema { name, if_not_exists } => {
@@ -56,6 +57,10 @@ pub(crate) fn object(catalog: &Catalog, syntax: &ObjectSyntax) -> Result<Stateme
                 ),
             }
         }
+        ObjectSyntax::AlterOptions { name, if_exists, set, reset } => match names::table(catalog, name) {
+            Err(error) if *if_exists && error.code == Code::UndefinedTable => ("ALTER TABLE", Vec::new()),
+            table => ("ALTER TABLE", alter_limits(catalog, table?, set, reset, now)?),
+        },
         ObjectSyntax::Truncate(tables) => ("TRUNCATE TABLE", truncate(catalog, tables)?),
         // A materialized view is always current.
         ObjectSyntax::Refresh(name) => {

@@ -24,10 +24,15 @@ pub(super) fn apply(table: &mut Table, options: &CreateTableOptions) -> Result<(
         CreateTableOptions::With(options) => options.iter().map(name_and_text).try_collect()?,
         other => return Err(unsupported(other)),
     };
+    set(table, &options)
+}
+
+/// Gives the table these options, which are names and the texts of their values, and checks the result.
+pub(super) fn set(table: &mut Table, options: &[(String, String)]) -> Result<()> {
     if let Some(name) = options.iter().map(|(name, _)| name).duplicates().next() {
         return Err(invalid(format!("option \"{name}\" specified more than once")));
     }
-    for (name, text) in &options {
+    for (name, text) in options {
         match &**name {
             "append_only" => table.append_only = flag(name, text)?,
             "replicated" => table.replicated = flag(name, text)?,
@@ -56,7 +61,7 @@ pub(super) fn apply(table: &mut Table, options: &CreateTableOptions) -> Result<(
     }
 }
 
-fn name_and_text(option: &SqlOption) -> Result<(String, String)> {
+pub(super) fn name_and_text(option: &SqlOption) -> Result<(String, String)> {
     Ok(match option {
         SqlOption::Ident(name) => (names::folded(name), "true".into()),
         SqlOption::KeyValue { key, value } => (names::folded(key), text_of(value)),

@@ -10,6 +10,7 @@ use deltaflow_catalog::{Catalog, Edit, Item, View};
 use deltaflow_model::{Code, Error, Result};
 use sqlparser::ast::{CreateView, Ident, ViewColumnDef};
 
+use super::archive::check_replacement;
 use super::invalid;
 use super::view::{bind_query, bind_view};
 use crate::parse::with_view_syntax;
@@ -35,6 +36,7 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
     let name = view.name.clone();
     let mut draft = catalog.clone();
     edits.iter().try_for_each(|edit| draft.edit(edit))?;
+    check_replacement(&draft, &view)?;
     edits.push(Edit::Replace(Arc::new(view)));
     for dependent in dependents {
         draft.edit(&edits[edits.len() - 1])?;
@@ -44,6 +46,7 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
                 .with_detail(format!("View \"{}\" would fail: {error}.", dependent.name))
                 .with_hint("Keep the columns that it reads, or drop it first.")
         })?;
+        check_replacement(&draft, &view)?;
         edits.push(Edit::Replace(Arc::new(view)));
     }
     Ok(edits)

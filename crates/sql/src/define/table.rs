@@ -51,7 +51,7 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
 }
 
 /// The column that holds a column of a query's result. A scale that was only inferred would round later values.
-fn copied(field: Field) -> Result<Field> {
+pub(super) fn copied(field: Field) -> Result<Field> {
     let is_storable = field.ty != Type::Int2Vector && field.ty.element().unwrap_or(field.ty) != Type::Record;
     refuse_any(&[(!is_storable, &format!("a column of type {}", field.ty))])?;
     let is_numeric = matches!(field.ty.element().unwrap_or(field.ty), Type::Numeric(_));

@@ -41,6 +41,7 @@ pub(crate) enum Action {
 pub(crate) enum ExternalSystem {
     Kafka,
     Postgres,
+    Archive,
 }
 
 #[derive(Debug)]
@@ -62,7 +63,9 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Syntax>, ParserErr
             };
             expect_words(parser, &[far])?;
             let system = system(parser)?;
-            (name, Action::Create { if_not_exists, relations, system, options: options(parser)? })
+            let is_bare = matches!(system, ExternalSystem::Archive) && parser.peek_token_ref().token != Token::LParen;
+            let options = if is_bare { Vec::new() } else { options(parser)? };
+            (name, Action::Create { if_not_exists, relations, system, options })
         } else if take_words(parser, &["alter", noun]) {
             (parser.parse_object_name(false)?, alteration(parser)?)
         } else if take_words(parser, &["drop", noun]) {
@@ -83,8 +86,10 @@ fn system(parser: &mut Parser<'_>) -> Result<ExternalSystem, ParserError> {
         Ok(ExternalSystem::Kafka)
     } else if take_words(parser, &["postgres"]) || take_words(parser, &["postgresql"]) {
         Ok(ExternalSystem::Postgres)
+    } else if take_words(parser, &["archive"]) {
+        Ok(ExternalSystem::Archive)
     } else {
-        expected(parser, "KAFKA or POSTGRES")
+        expected(parser, "KAFKA, POSTGRES or ARCHIVE")
     }
 }
 

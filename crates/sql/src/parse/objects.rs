@@ -1,6 +1,6 @@
-//! Parses the statements about schemas, enum types, comments and names, and `TRUNCATE`.
+//! Parses the statements about schemas, enum types, comments, names and the options of tables, and `TRUNCATE`.
 
-use sqlparser::ast::ObjectName;
+use sqlparser::ast::{ObjectName, SqlOption};
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
@@ -41,6 +41,13 @@ pub(crate) enum ObjectSyntax {
         if_exists: bool,
         change: NameChange,
     },
+    /// `ALTER TABLE ... SET (...)` or `RESET (...)`. One of the two lists is empty.
+    AlterOptions {
+        name: ObjectName,
+        if_exists: bool,
+        set: Vec<SqlOption>,
+        reset: Vec<String>,
+    },
     Truncate(Vec<ObjectName>),
     /// `REFRESH MATERIALIZED VIEW`.
     Refresh(ObjectName),
@@ -75,7 +82,7 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<ObjectSyntax>, Par
     } else if take_words(parser, &["alter", "type"]) {
         add_label(parser)?
     } else if take_words(parser, &["alter"]) {
-        rename(parser)?
+        alter_relation(parser)?
     } else if take_words(parser, &["comment", "on"]) {
         comment(parser)?
     } else if take_words(parser, &["truncate"]) {
@@ -124,11 +131,20 @@ fn add_label(parser: &mut Parser<'_>) -> Result<Option<ObjectSyntax>, ParserErro
     Ok(Some(ObjectSyntax::AddLabel { name, label, if_not_exists, neighbour }))
 }
 
-fn rename(parser: &mut Parser<'_>) -> Result<Option<ObjectSyntax>, ParserError> {
+fn alter_relation(parser: &mut Parser<'_>) -> Result<Option<ObjectSyntax>, ParserError> {
     let Some(kind) = take_one_of(parser, &RELATIONS) else { return Ok(None) };
     let if_exists = take_words(parser, &["if", "exists"]);
     take_words(parser, &["only"]);
     let name = parser.parse_object_name(false)?;
+    let has_list = parser.peek_nth_token_ref(1).token == Token::LParen;
+    if kind == "table" && has_list && is_word(&parser.peek_token_ref().token, "set") {
+        let set = parser.parse_options(Keyword::SET)?;
+        return Ok(Some(ObjectSyntax::AlterOptions { name, if_exists, set, reset: Vec::new() }));
+    } else if kind == "table" && take_words(parser, &["reset", "("]) {
+        let reset = parser.parse_comma_separated(word)?;
+        parser.expect_token(&Token::RParen)?;
+        return Ok(Some(ObjectSyntax::AlterOptions { name, if_exists, set: Vec::new(), reset }));
+    }
     let change = if take_words(parser, &["rename", "to"]) {
         NameChange::Name(word(parser)?)
     } else if take_words(parser, &["set", "schema"]) {

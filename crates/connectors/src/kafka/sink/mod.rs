@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, Outflow, SinkFormat};
 use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, ViewFeed};
+use deltaflow_log::Watermark;
 use deltaflow_model::{Code, CommitTime, Error, Result};
 
 use self::progress::SinkProgress;
@@ -35,6 +36,7 @@ struct KafkaSink<'a> {
     connector: &'a Connector,
     feed: Arc<ViewFeed>,
     encoder: Arc<Encoder>,
+    watermark: Watermark,
     topic_producer: DedicatedThread<TopicProducer>,
 }
 
@@ -64,8 +66,10 @@ pub(crate) async fn run(
     }
     let view = head.catalog.require_materialized_view(&outflow.view)?;
     let feed = context.replicas.while_live(context.replicas.view(view.id, head.time)).await?;
-    let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key, head.catalog.lateness(view))?);
-    let sink = KafkaSink { context, connector: sink, feed, encoder, topic_producer };
+    let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key)?);
+    let mut watermark = Watermark::new(&context.writer);
+    watermark.add(&head.catalog, std::slice::from_ref(view));
+    let mut sink = KafkaSink { context, connector: sink, feed, encoder, watermark, topic_producer };
 
     // Resume from the topic's marks if the view's history allows it, and otherwise send the difference.
     let (subscription, mark) = match sink.resume(&progress).await? {
@@ -106,7 +110,7 @@ impl KafkaSink<'_> {
     ///
     /// If the topic's changes add up to its `last` mark, only the difference is sent. Otherwise the transaction holds a
     /// reset and the whole content.
-    async fn reconcile(&self, last: Option<KafkaMark>) -> Result<(FeedSubscription, KafkaMark)> {
+    async fn reconcile(&mut self, last: Option<KafkaMark>) -> Result<(FeedSubscription, KafkaMark)> {
         let held = match last {
             Some(last) => {
                 tracing::info!(
@@ -125,8 +129,9 @@ impl KafkaSink<'_> {
         let time = subscription.position();
         let encoder = self.encoder.clone();
         let content = self.content(time).await?;
+        let sealed = self.watermark.at(time).await?;
         let deliver = move |topic_producer: &mut TopicProducer| {
-            let mark = encoder.mark(time, records::checksum(encoder.encode(&content)));
+            let mark = KafkaMark::new(time, sealed, records::checksum(encoder.encode(&content)));
             let Some(held) = held else {
                 let changes = encoder.encode(&content).map(|change| (time, change));
                 return topic_producer
@@ -141,7 +146,7 @@ impl KafkaSink<'_> {
     /// Delivers the changes after `mark` until an error occurs. It leaves out those that `progress` says the topic
     /// already had when this instance started.
     async fn follow(
-        &self,
+        &mut self,
         mut subscription: FeedSubscription,
         mut mark: KafkaMark,
         progress: SinkProgress,
@@ -165,6 +170,7 @@ impl KafkaSink<'_> {
             }
             let encoder = self.encoder.clone();
             let progress = progress.clone();
+            let sealed = self.watermark.at(advance.complete).await?;
             let deliver = move |topic_producer: &mut TopicProducer| {
                 let encode = || {
                     let updates = advance.updates.iter().map(|(_, update)| update);
@@ -177,7 +183,7 @@ impl KafkaSink<'_> {
                     false => records::checksum(kept.iter().map(|(_, change)| change)),
                 };
                 let checksum = mark.checksum.wrapping_add(sum);
-                let mark = encoder.mark(advance.complete, checksum);
+                let mark = KafkaMark::new(advance.complete, sealed, checksum);
                 let changes = kept.into_iter().chain(is_large.then(encode).into_iter().flatten());
                 topic_producer.deliver(SinkTransaction { resets: false, changes, mark }, &progress)
             };

@@ -10,7 +10,6 @@
 
 use std::borrow::Borrow;
 use std::sync::Arc;
-use std::time::Duration;
 
 use deltaflow_catalog::View;
 use deltaflow_cluster::ChangeSet;
@@ -63,7 +62,6 @@ pub(super) enum ParsedRecord {
 pub(super) struct Encoder {
     view: Arc<View>,
     key: Vec<usize>,
-    lateness: Option<Duration>,
 }
 
 /// The sum of a topic's changes since its last reset. Its partitions may be added in any interleaving.
@@ -74,8 +72,8 @@ pub(super) struct TopicSum {
 }
 
 impl Encoder {
-    pub(super) fn new(view: Arc<View>, key: &[String], lateness: Option<Duration>) -> Result<Self> {
-        Ok(Self { key: key_columns(&view, key)?, view, lateness })
+    pub(super) fn new(view: Arc<View>, key: &[String]) -> Result<Self> {
+        Ok(Self { key: key_columns(&view, key)?, view })
     }
 
     /// Encodes changes with the retractions first, so that a consumer that keeps one row for each key is left with the
@@ -103,10 +101,12 @@ impl Encoder {
         };
         of_sign(-1).chain(of_sign(1)).chain(changes.errors.clone().into_iter().map(of_error))
     }
+}
 
-    pub(super) fn mark(&self, complete: CommitTime, checksum: u64) -> KafkaMark {
-        let sealed = self.lateness.map(|lateness| deltaflow_log::sealed(complete, lateness).0.div_euclid(1000));
-        KafkaMark { complete, sealed, partitions: 0, checksum }
+impl KafkaMark {
+    /// A mark whose number of partitions is filled in when it is sent.
+    pub(super) fn new(complete: CommitTime, sealed: Option<i64>, checksum: u64) -> Self {
+        Self { complete, sealed, partitions: 0, checksum }
     }
 }
 

@@ -15,7 +15,7 @@ use deltaflow_model::{Code, Error, Result, Table};
 use itertools::Itertools;
 use sqlparser::ast::Ident;
 
-use super::invalid;
+use super::{archive, invalid};
 use crate::parse::{Action, ConnectorOptionValue, ConnectorStatement, ExternalSystem};
 use crate::{Statement, names};
 
@@ -36,6 +36,13 @@ pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Re
         (Action::Create { if_not_exists: true, .. }, Some(_)) => Vec::new(),
         (Action::Create { .. }, Some(other)) => {
             return Err(Error::new(Code::DuplicateTable, format!("{} \"{name}\" already exists", other.kind())));
+        }
+        (Action::Create { relations, system: ExternalSystem::Archive, options, .. }, None)
+            if let (ConnectorKind::Sink, [view]) = (kind, &relations[..]) =>
+        {
+            let view = names::relation(catalog, view)?;
+            check_view(catalog, &view, &[])?;
+            archive::create(catalog, name, catalog.require_materialized_view(&view)?, options)?
         }
         (Action::Create { relations, system, options, .. }, None) => {
             let relations = relations.iter().map(|name| names::relation(catalog, name)).collect::<Result<_>>()?;
@@ -85,6 +92,7 @@ fn create(
         Flow::PostgresSource(inflow) => provide_for_refusals(catalog, &inflow.refused, POSTGRES_ORIGIN_COLUMNS)?,
         Flow::KafkaSink(outflow) => check_view(catalog, &outflow.view, &outflow.key).map(|()| Vec::new())?,
         Flow::PostgresSink(outflow) => check_postgres_outflow(catalog, outflow).map(|()| Vec::new())?,
+        Flow::Archive(_) => unreachable!("an archive has no default settings"),
     };
     connector.id.0 += edits.len() as u64;
     edits.push(connect(catalog, connector)?);
@@ -110,6 +118,9 @@ fn default_flow(kind: ConnectorKind, system: ExternalSystem, name: &str, relatio
         }
         (ExternalSystem::Postgres, ConnectorKind::Sink, [_, ..]) => {
             Flow::PostgresSink(PostgresOutflow { views: relations, schema: "public".into() })
+        }
+        (ExternalSystem::Archive, ..) => {
+            return Err(invalid("an archive is a sink, and needs FROM and the name of one view"));
         }
         (ExternalSystem::Kafka, ConnectorKind::Source, _) => {
             return Err(invalid("a Kafka source needs INTO and the name of one table"));

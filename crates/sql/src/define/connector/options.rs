@@ -37,6 +37,10 @@ const EPOCH_UNITS: [(&str, u32); 4] =
 const MAX_TOPIC_BYTES: usize = 249;
 
 pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOptionValue)]) -> Result<()> {
+    if let Flow::Archive(archive) = &connector.flow {
+        return Err(invalid("an archive has no option that can be altered")
+            .with_hint(format!("Its retention is that of table \"{}\", which ALTER TABLE can set.", archive.table)));
+    }
     let mut alterable = endpoint_options(&connector.flow).to_vec();
     if let Flow::KafkaSource(_) = connector.flow {
         alterable.push("epoch_unit");
@@ -172,6 +176,7 @@ fn own_options(flow: &Flow) -> &'static [&'static str] {
         Flow::KafkaSink(_) => &["topic", "format", "key"],
         Flow::PostgresSource(_) => &["database", "publication", "refused"],
         Flow::PostgresSink(_) => &["database", "schema"],
+        Flow::Archive(_) => &[],
     }
 }
 
@@ -180,6 +185,7 @@ fn endpoint_options(flow: &Flow) -> &'static [&'static str] {
     match flow {
         Flow::KafkaSource(_) | Flow::KafkaSink(_) => &OF_BROKERS,
         Flow::PostgresSource(_) | Flow::PostgresSink(_) => &OF_SERVER,
+        Flow::Archive(_) => &[],
     }
 }
 

@@ -1,0 +1,94 @@
+//! A table's limits may be altered while rows are on their way, and an archive keeps expired rows in the log's files.
+
+use deltaflow_catalog::{Archive, ArchivedWindows, Connector, ConnectorId, Flow};
+use deltaflow_model::EventTime;
+use tokio::time::sleep;
+
+use super::*;
+use crate::{ConnectorRecord, ConnectorRecordId};
+
+impl Server {
+    /// Alters the limits of `scans`, as the binder would.
+    async fn alter(&self, alter: impl FnOnce(&mut Table)) {
+        let old = self.writer.head().await.unwrap().catalog.table(SCANS).unwrap().clone();
+        let mut table = Table::clone(&old);
+        table.former_limits.push(old.limits());
+        alter(&mut table);
+        table.revision += u32::from(table.retention != old.retention);
+        self.edit(if table.revision > old.revision { Edit::Revise } else { Edit::SetRules }(Arc::new(table))).await;
+    }
+
+    /// The ids in the files of a snapshot that is later than all that has been written.
+    async fn ids_in_files(&self) -> Vec<i64> {
+        sleep(Duration::from_secs(30)).await;
+        let mut base = self.log.latest_base(&[SCANS]).await.unwrap();
+        let mut ids: Vec<i64> = Vec::new();
+        while let Some((.., rows)) = base.next().await.unwrap() {
+            ids.extend(rows.column(0).words());
+        }
+        ids.sort_unstable();
+        ids
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_races_an_alteration_breaks_no_seal_and_is_answered_alike_when_resent() {
+    let mut outcomes = Vec::new();
+    for delay_ms in 0..60 {
+        let server = Server::with(Table { lateness: None, ..scans() }).await;
+        let old = || numbered(1, rows([(1, START.saturating_sub(2 * LATENESS)), (2, START)]));
+        let alter = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            server.alter(|table| table.lateness = Some(LATENESS)).await;
+        };
+        let send = async {
+            sleep(Duration::from_millis(30)).await;
+            server.writer.submit(old()).await.unwrap()
+        };
+        let ((), receipt) = tokio::join!(alter, send);
+        let altered_at = server.writer.head().await.unwrap().catalog.table(SCANS).unwrap().limits_since();
+        assert_eq!(server.ids().await.unwrap(), if receipt.time > altered_at { vec![2] } else { vec![1, 2] });
+        assert_eq!(receipt.accepted, if receipt.time > altered_at { 1 } else { 2 });
+
+        server.alter(|table| table.lateness = Some(Duration::ZERO)).await;
+        let again = server.writer.submit(old()).await.unwrap();
+        assert_eq!(again, crate::Receipt { duplicate: true, ..receipt });
+        outcomes.push(again.accepted);
+    }
+    assert!(outcomes.contains(&1) && outcomes.contains(&2), "the batch was always on one side of the alteration");
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_from_before_a_retention_expire_too() {
+    let server = Server::with(Table { lateness: None, ..scans() }).await;
+    server.writer.submit(batch(rows([(1, START.saturating_sub(Duration::from_hours(2))), (2, START)]))).await.unwrap();
+    assert_eq!(server.ids_in_files().await, [1, 2]);
+    server.alter(|table| table.retention = Some(Duration::from_secs(90))).await;
+    assert_eq!(server.ids_in_files().await, [2]);
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(server.ids_in_files().await, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_rows_stay_in_the_files_until_their_windows_are_archived() {
+    let minute = Duration::from_secs(60);
+    let server = Server::with(Table { retention: Some(minute), ..scans() }).await;
+    let windows = ArchivedWindows { tables: vec!["scans".into()], start_column: 0, slide: minute, size: minute };
+    let [view, table, progress, union] = ["v", "t", "p", "u"].map(String::from);
+    let flow = Flow::Archive(Archive { view, table, progress, union, windows, since: CommitTime::END });
+    let id = ConnectorId(1);
+    let sink =
+        Connector { id, name: "a".into(), resource: "t".into(), endpoint: Default::default(), flow, paused: false };
+    server.edit(Edit::Connect(Arc::new(sink))).await;
+    server.writer.submit(batch(rows([(1, START), (2, START.saturating_add(minute))]))).await.unwrap();
+    sleep(3 * minute).await;
+    assert_eq!(server.ids_in_files().await, [1, 2]);
+
+    let EventTime(next_window) = START.saturating_add(minute).as_event_time();
+    let offset =
+        ConnectorRecord { id: ConnectorRecordId::offsets(id), revision: 1, note: next_window.to_string().into() };
+    server.writer.put_record(offset).await.unwrap().unwrap();
+    assert_eq!(server.ids_in_files().await, [2]);
+    server.edit(Edit::Disconnect("a".into())).await;
+    assert_eq!(server.ids_in_files().await, [0; 0]);
+}

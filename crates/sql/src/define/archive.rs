@@ -1,0 +1,194 @@
+//! `CREATE SINK ... INTO ARCHIVE`, and the checks that keep an archive possible while what it reads is altered.
+//!
+//! The sink `totals` comes with three relations. `totals_archive` holds the windows that have been archived, and
+//! `totals_progress` says which is next. The plain view `totals` takes each window from the archive or from the live view,
+//! by that progress. Both tables change at one stamp, so at every time it has each window once. See `journal/archives.md`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_catalog::{
+    Archive, ArchivedWindows, Catalog, Connector, ConnectorEndpoint, ConnectorId, Edit, Flow, Item, View, full_name,
+    split_name,
+};
+use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, Field, Result, Table, TableId, Type};
+use itertools::Itertools;
+use sqlparser::ast::Ident;
+
+use super::replace::replace;
+use super::table::copied;
+use super::view::bind_view;
+use super::{check_not_system, invalid, options};
+use crate::bind::{Binder, QueryParameters};
+use crate::parse::{ConnectorOptionValue, with_view_syntax};
+
+/// How long a sealed window must at least stay whole in its view, so that the sink can move to another gateway meanwhile.
+const MIN_SLACK: Duration = Duration::from_secs(10);
+
+/// The edits that create the archive called `name` of `view`, with its tables and its view.
+pub(super) fn create(
+    catalog: &Catalog,
+    name: String,
+    view: &View,
+    options: &[(String, ConnectorOptionValue)],
+) -> Result<Vec<Edit>> {
+    let windows = windows_of(catalog, view)?;
+    let [table, progress, union] =
+        ["_archive", "_progress", ""].map(|suffix| full_name(split_name(&view.name).0, &format!("{name}{suffix}")));
+    for name in [&table, &progress, &union] {
+        check_not_system(name)?;
+        if catalog.get(name).is_some() {
+            return Err(Error::new(Code::DuplicateTable, format!("relation \"{name}\" already exists"))
+                .with_hint("The sink creates a relation of that name. Give the sink another name."));
+        }
+    }
+    let archive = Archive { view: view.name.clone(), table, progress, union, windows, since: CommitTime::END };
+    check_slack(catalog, &archive)?;
+
+    let mut draft = catalog.clone();
+    let mut edits = Vec::new();
+    let mut add = |draft: &mut Catalog, edit: Edit| draft.edit(&edit).map(|()| edits.push(edit));
+    let table = archive_table(&draft, &archive, view, options)?;
+    add(&mut draft, Edit::Create(Item::Table(Arc::new(table))))?;
+    let progress = progress_table(&draft, &archive, view);
+    add(&mut draft, Edit::Create(Item::Table(Arc::new(progress))))?;
+    let union = union_view(&draft, &name, &archive)?;
+    add(&mut draft, Edit::Create(Item::View(Arc::new(union))))?;
+    let connector = Connector {
+        id: ConnectorId(draft.next_id()),
+        name,
+        resource: archive.table.clone(),
+        endpoint: ConnectorEndpoint::default(),
+        flow: Flow::Archive(archive),
+        paused: false,
+    };
+    edits.push(Edit::Connect(Arc::new(connector)));
+    Ok(edits)
+}
+
+/// Checks the archives of `table`, whose limits the `draft` has altered. If the table `is_revised`, it returns the edits
+/// that write its new retention into their views.
+pub(super) fn follow_limits(mut draft: Catalog, table: &String, is_revised: bool) -> Result<Vec<Edit>> {
+    let mut edits = Vec::new();
+    for (sink, archive) in draft.clone().archives().filter(|(_, archive)| archive.windows.tables.contains(table)) {
+        check_slack(&draft, archive)?;
+        if is_revised {
+            let replacements = replace(&draft, union_view(&draft, &sink.name, archive)?)?;
+            replacements.iter().try_for_each(|edit| draft.edit(edit))?;
+            edits.extend(replacements);
+        }
+    }
+    Ok(edits)
+}
+
+/// Fails if `view`, which is about to replace the view of its name in `catalog`, has an archive that could not go on.
+pub(super) fn check_replacement(catalog: &Catalog, view: &View) -> Result<()> {
+    for (sink, archive) in catalog.archives().filter(|(_, archive)| archive.view == view.name) {
+        let columns = |fields: &[Field]| Vec::from_iter(fields.iter().map(|field| (field.name.clone(), field.ty)));
+        let old = catalog.get(&view.name).expect("it is being replaced");
+        if columns(old.fields()) != columns(&view.fields) || windows_of(catalog, view)? != archive.windows {
+            let message = format!("cannot replace \"{}\" because sink \"{}\" archives it", view.name, sink.name);
+            return Err(
+                Error::new(Code::DependentObjects, message).with_hint("Keep its columns, its windows and its tables.")
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The windows of a view. Fails unless each of them stops changing once it is sealed, as `EMIT FINAL` requires too.
+fn windows_of(catalog: &Catalog, view: &View) -> Result<ArchivedWindows> {
+    let refusal = format!("cannot archive \"{}\", since its windows might change after they are sealed", view.name);
+    if view.is_final() {
+        return Err(invalid(format!("cannot archive \"{}\", which has EMIT FINAL", view.name))
+            .with_hint("Leave that out. The archive waits for each window to be sealed by itself."));
+    }
+    let known = catalog.known_to(view);
+    with_view_syntax(&view.sql, true, |syntax, _| {
+        let mut binder = Binder::new(&known, QueryParameters::Given(&[]));
+        binder.final_query(&syntax.query).map_err(|error| match error.code {
+            Code::InvalidDefinition => Error { message: refusal, ..error },
+            _ => error,
+        })?;
+        binder.final_windows.ok_or_else(|| {
+            invalid(format!("cannot archive \"{}\"", view.name))
+                .with_hint("Select window_start, of TUMBLE or HOP. Sessions cannot be archived.")
+        })
+    })
+}
+
+/// Fails unless each window stays whole for long enough after it is sealed.
+fn check_slack(catalog: &Catalog, archive: &Archive) -> Result<()> {
+    let tables = || archive.windows.tables_in(catalog);
+    let lateness: Option<Vec<Duration>> = tables().map(|table| table.lateness).collect();
+    let Some(lateness) = lateness.into_iter().flatten().max() else {
+        return Err(invalid(format!("the archive of \"{}\" needs its tables to have a lateness", archive.view)));
+    };
+    let needed = lateness + ADMISSION_WINDOW + archive.windows.size + MIN_SLACK;
+    match tables().find(|table| table.retention.is_some_and(|retention| retention < needed)) {
+        Some(table) => {
+            Err(invalid(format!("the retention of \"{}\" is too short to archive \"{}\"", table.name, archive.view))
+                .with_hint(format!(
+                    "It must outlast the lateness and a window together, by at least {} seconds.",
+                    (ADMISSION_WINDOW + MIN_SLACK).as_secs()
+                )))
+        }
+        None => Ok(()),
+    }
+}
+
+fn archive_table(
+    catalog: &Catalog,
+    archive: &Archive,
+    view: &View,
+    given: &[(String, ConnectorOptionValue)],
+) -> Result<Table> {
+    let fields = view.fields.iter().cloned().map(copied).try_collect()?;
+    let mut table = Table::new(TableId(catalog.next_id()), &archive.table, fields);
+    table.event_time = Some(archive.windows.start_column);
+    table.fields[archive.windows.start_column].nullable = false;
+    let option =
+        |(name, value): &(String, ConnectorOptionValue)| match value {
+            ConnectorOptionValue::Text(text) if name == "retention" => Ok((name.clone(), text.clone())),
+            _ => Err(invalid(format!("unrecognized option \"{name}\""))
+                .with_hint("The only option is retention = 'interval'.")),
+        };
+    options::set(&mut table, &given.iter().map(option).try_collect::<_, Vec<_>, _>()?).map(|()| table)
+}
+
+/// The table whose row has the start of the next window, and the time at which that window begins to expire.
+fn progress_table(catalog: &Catalog, archive: &Archive, view: &View) -> Table {
+    let start = view.fields[archive.windows.start_column].ty;
+    let columns = [("view", Type::Text, false), ("next_window", start, false), ("deadline", Type::TimestampTz, true)];
+    let fields = columns.map(|(name, ty, nullable)| Field { name: name.into(), ty, nullable });
+    Table { key: vec![0], replicated: true, ..Table::new(TableId(catalog.next_id()), &archive.progress, fields.into()) }
+}
+
+/// The view of all windows. While the next window has lost rows in the live view, reading it is an error and not a gap.
+///
+/// The deadline in the progress table is too late if the retention has been shortened since the sink last ran, so the
+/// query has the retention too. That also leaves out a partial first window, until the sink has first run.
+fn union_view(catalog: &Catalog, sink: &str, archive: &Archive) -> Result<View> {
+    let quoted = |name: &str| Ident::with_quote('"', name).to_string();
+    let [live, table, progress] = [&archive.view, &archive.table, &archive.progress]
+        .map(|name| <[&str; 2]>::from(split_name(name)).map(quoted).join("."));
+    let fields = catalog.get(&archive.view).expect("what a sink reads exists").fields();
+    let columns = fields.iter().map(|field| quoted(&field.name)).join(", ");
+    let start = quoted(&fields[archive.windows.start_column].name);
+    let retention = archive.windows.tables_in(catalog).filter_map(|table| table.retention).min();
+    let has_expired = |start: &str| {
+        retention
+            .map_or("false".into(), |span| format!("{start} + INTERVAL '{} microseconds' <= now()", span.as_micros()))
+    };
+    let complaint =
+        format!("sink \"{sink}\" is behind, and has yet to archive the window that starts at ").replace('\'', "''");
+    let sql = format!(
+        "SELECT * FROM (SELECT {columns} FROM {table} UNION ALL SELECT {columns} FROM {live} WHERE NOT ({}) \
+           AND {start} >= (SELECT coalesce(max(next_window), '0001-01-01') FROM {progress})) AS windows \
+         WHERE NOT EXISTS (SELECT FROM {progress} \
+           WHERE CASE WHEN deadline <= now() OR {} THEN raise_error('{complaint}' || next_window) END)",
+        has_expired(&start),
+        has_expired("next_window"),
+    );
+    with_view_syntax(&sql, false, |syntax, _| bind_view(catalog, &archive.union, &syntax, false))
+}

@@ -1,0 +1,125 @@
+//! `ALTER TABLE ... SET (...)` and `RESET (...)`, which alter a table's lateness, earliness and retention.
+//!
+//! The table keeps its former limits, so its own cutoffs never go back. What is refused here is an alteration that would
+//! break a promise of something that reads the table. See `journal/altering-lateness-and-retention.md`.
+
+use std::sync::Arc;
+
+use deltaflow_catalog::{Catalog, Edit, Flow, View};
+use deltaflow_ir::Operator;
+use deltaflow_model::{Code, CommitTime, Error, Result, Table};
+use itertools::Itertools;
+use sqlparser::ast::SqlOption;
+
+use super::{archive, invalid, options};
+use crate::errors::unsupported;
+
+const ALTERABLE: [&str; 4] = ["earliness", "event_time", "lateness", "retention"];
+
+/// The edits that give the table `old` the options in `set`, and take away those in `reset`.
+pub(super) fn alter_limits(
+    catalog: &Catalog,
+    old: &Table,
+    set: &[SqlOption],
+    reset: &[String],
+    now: CommitTime,
+) -> Result<Vec<Edit>> {
+    let table = altered(old, &set.iter().map(options::name_and_text).try_collect::<_, Vec<_>, _>()?, reset)?;
+    if table == *old {
+        return Ok(Vec::new());
+    }
+    check_writers(catalog, &table)?;
+    check_final_views(catalog, old, &table)?;
+    check_sealed_holds(catalog, old, &table, now)?;
+
+    // A transaction that alters the limits twice supersedes only those that were committed.
+    let mut table = table;
+    if old.limits_since() < CommitTime::END {
+        table.former_limits.push(old.limits());
+    }
+    let is_revised = (table.event_time, table.retention) != (old.event_time, old.retention);
+    table.revision += u32::from(is_revised);
+    let edit = if is_revised { Edit::Revise } else { Edit::SetRules }(Arc::new(table));
+    let mut draft = catalog.clone();
+    draft.edit(&edit)?;
+    Ok([vec![edit], archive::follow_limits(draft, &old.name, is_revised)?].concat())
+}
+
+fn altered(old: &Table, set: &[(String, String)], reset: &[String]) -> Result<Table> {
+    if let Some(name) = set.iter().map(|(name, _)| name).chain(reset).find(|name| !ALTERABLE.contains(&name.as_str())) {
+        return Err(unsupported(format_args!("altering the option \"{name}\""))
+            .with_hint(format!("Those that can be altered are {}.", ALTERABLE.join(", "))));
+    }
+    let mut table = old.clone();
+    for name in reset {
+        match &**name {
+            "lateness" => table.lateness = None,
+            "earliness" => table.earliness = None,
+            "retention" => table.retention = None,
+            _ => table.event_time = None,
+        }
+    }
+    options::set(&mut table, set)?;
+    if old.event_time.is_some() && table.event_time != old.event_time {
+        return Err(unsupported("changing the event_time of a table that has one"));
+    } else if table.fields != old.fields {
+        return Err(
+            invalid("the event_time column must be NOT NULL").with_hint("First use ALTER COLUMN ... SET NOT NULL.")
+        );
+    }
+    Ok(table)
+}
+
+/// Fails if a connector that has nowhere to put a refused row would have one.
+fn check_writers(catalog: &Catalog, table: &Table) -> Result<()> {
+    catalog.check_not_replicated(&table.name)?;
+    let needs_every_row = |flow: &Flow| matches!(flow, Flow::Archive(archive) if archive.table == table.name);
+    let writer = catalog.connectors().find(|it| it.refused() == Some(&table.name) || needs_every_row(&it.flow));
+    match writer.filter(|_| table.lateness.is_some() || table.earliness.is_some()) {
+        Some(it) => {
+            Err(invalid(format!("table \"{}\" must take every row of the {} \"{}\"", table.name, it.kind(), it.name)))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Fails if a view with `EMIT FINAL`, whose plan has the limits that it was created with, could show a window that changes.
+fn check_final_views(catalog: &Catalog, old: &Table, table: &Table) -> Result<()> {
+    let takes_later_rows = table.lateness.is_none() || table.lateness > old.lateness;
+    let reads_table = |view: &View| {
+        view.relation.parts().iter().any(|part| matches!(part.operator(), Operator::Table(read) if read.id == old.id))
+    };
+    let mut affected = catalog.materialized_views().filter(|view| view.is_final() && reads_table(view));
+    match affected.next().filter(|_| takes_later_rows || table.retention != old.retention) {
+        Some(view) => {
+            let message = format!("cannot alter \"{}\" because view \"{}\" relies on its limits", old.name, view.name);
+            Err(Error::new(Code::DependentObjects, message)
+                .with_detail(
+                    "With EMIT FINAL, a longer lateness or another retention could change a window that is shown.",
+                )
+                .with_hint("Drop the view, alter the table, and create the view again."))
+        }
+        None => Ok(()),
+    }
+}
+
+/// Fails if a table's first lateness would move back the sealed time that a view has from its other tables.
+fn check_sealed_holds(catalog: &Catalog, old: &Table, table: &Table, now: CommitTime) -> Result<()> {
+    let Some(lateness) = table.lateness else { return Ok(()) };
+    if old.oldest_accepted(now).is_some() {
+        return Ok(());
+    }
+    let cutoff = now.as_event_time().saturating_sub(lateness);
+    for view in catalog.materialized_views() {
+        let tables = catalog.tables_read_by(view);
+        let sealing = tables.iter().filter_map(|other| Some((other.oldest_accepted(now)?, &other.name))).min();
+        if let Some((_, other)) = sealing.filter(|&(sealed, _)| sealed > cutoff)
+            && tables.iter().any(|read| read.id == old.id)
+        {
+            return Err(invalid(format!("that lateness would move back the sealed time of view \"{}\"", view.name))
+                .with_detail(format!("The view also reads \"{other}\", which accepts only more recent rows."))
+                .with_hint("Start with that table's lateness, and then raise it. Or drop the view first."));
+        }
+    }
+    Ok(())
+}
