@@ -102,3 +102,40 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "The clock of a is ahead of commit time" }
+  - name: After five minutes a sink sticks, a disk fills, a certificate nears its end, and someone guesses tokens
+    interval: 15s
+    input_series:
+      - { series: 'deltaflow_sink_lag_seconds{connector="boards"}', values: 1x20 16+15x40 }
+      - { series: 'deltaflow_disk_size_bytes{node="store-1"}', values: 100x61 }
+      - { series: 'deltaflow_disk_free_bytes{node="store-1"}', values: 50x20 5x40 }
+      - { series: 'deltaflow_certificate_expiry_timestamp_seconds{node="store-1"}', values: 1209900x61 }
+      - { series: deltaflow_refusals_total, values: 0+1x20 100+100x40 }
+    alert_rule_test:
+      - alertname: SinkBehind
+        eval_time: 4m
+      - alertname: SinkBehind
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, connector: boards }
+            exp_annotations: { summary: "boards is over a minute behind" }
+      - alertname: DiskFilling
+        eval_time: 4m
+      - alertname: DiskFilling
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: store-1 }
+            exp_annotations: { summary: "store-1 has less than a tenth of its disk free" }
+      - alertname: CertificateExpiring
+        eval_time: 4m
+      - alertname: CertificateExpiring
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: store-1 }
+            exp_annotations: { summary: "A certificate of store-1 expires within two weeks" }
+      - alertname: AccessRefused
+        eval_time: 4m
+      - alertname: AccessRefused
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Tokens or rights have been refused more than once a second for five minutes" }

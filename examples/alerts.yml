@@ -70,3 +70,22 @@ groups:
         for: 5m # A replaced worker with 9 GB of state took two minutes to save its first checkpoint.
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.node }} has no checkpoint to restart from" }
+      - alert: SinkBehind
+        expr: max by (connector) (deltaflow_sink_lag_seconds) > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.connector }} is over a minute behind" }
+      - alert: DiskFilling
+        expr: min by (node) (deltaflow_disk_free_bytes / deltaflow_disk_size_bytes) < 0.1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.node }} has less than a tenth of its disk free" }
+      - alert: CertificateExpiring
+        expr: min by (node) (deltaflow_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "A certificate of {{ $labels.node }} expires within two weeks" }
+      - alert: AccessRefused
+        expr: sum(rate(deltaflow_refusals_total[1m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Tokens or rights have been refused more than once a second for five minutes" }

@@ -35,6 +35,17 @@ export function identifier(name: string) {
   return name.split(".").map(quoted).join(".");
 }
 
+/** Starts each clause of a query's outermost level on a line of its own. */
+export function byClause(sql: string) {
+  let depth = 0;
+  const marks =
+    /'[^']*'|"[^"]*"|[()]| (?=(?<!DISTINCT )FROM |WHERE |GROUP BY |HAVING |ORDER BY |LIMIT |UNION |EMIT FINAL|(?:LEFT |RIGHT |FULL |CROSS |(?<!(?:LEFT|RIGHT|FULL|CROSS|OUTER|INNER) ))JOIN )/g;
+  return sql.replace(marks, (mark) => {
+    depth += Number(mark === "(") - Number(mark === ")");
+    return mark === " " && depth === 0 ? "\n" : mark;
+  });
+}
+
 /** The address of the page that shows the object with this `name`. */
 export const link = (page: string, name: string) => `#${page}/${encodeURIComponent(name)}`;
 

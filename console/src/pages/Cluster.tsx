@@ -8,7 +8,7 @@ import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
 import { Refused } from "../parts/Refused";
 import { Waiting } from "../parts/states";
-import { isFaulty, LOW_DISK, type Problem, problemsOf } from "./problems";
+import { isDiskLow, isFaulty, type Problem, problemsOf } from "./problems";
 
 /** With more shards than this, each shard is shown as a line instead of a card, and only faulty workers are listed. */
 const MAX_CARDS = 3;
@@ -72,7 +72,6 @@ function Nodes({ nodes: { latest, earlier }, shards }: { nodes: Polled<ClusterNo
     const { name, host, usage } = node;
     const [text, tone] = conditionOf(node, workers.get(name));
     const cpuBefore = before.get(name);
-    const isLow = usage && usage.free_disk_bytes < LOW_DISK * usage.disk_bytes;
     return (
       <tr key={name}>
         <td>{name}</td>
@@ -90,7 +89,7 @@ function Nodes({ nodes: { latest, earlier }, shards }: { nodes: Polled<ClusterNo
           {usage && (
             <Bar
               share={1 - usage.free_disk_bytes / usage.disk_bytes}
-              tone={`track ${usage.is_disk_full ? "bad" : isLow ? "warn" : ""}`}
+              tone={`track ${usage.is_disk_full ? "bad" : isDiskLow(node) ? "warn" : ""}`}
             />
           )}
         </td>

@@ -1,6 +1,7 @@
 // Draws how rows flow from sources, through tables and views, to sinks.
 
 import { Graph, layout } from "@dagrejs/dagre";
+import type { ComponentChildren } from "preact";
 import { useMemo } from "preact/hooks";
 import { useStatus } from "../api/poll";
 import type { Catalog, Status } from "../api/types";
@@ -12,9 +13,9 @@ import { connectorStanding, type Standing, viewStanding } from "./standing";
 const WIDTH = 200;
 const HEIGHT = 46;
 const UNITS_PER_REM = 13;
-/** From this many, views that read the same things and that nothing reads are drawn as one box. */
-const MIN_GROUP = 4;
-const MAX_LETTERS = 24;
+/** A graph with more stages than this is unreadable, so its healthy views that nothing reads are drawn as one box. */
+const MAX_STAGES = 16;
+const MAX_LETTERS = 22;
 
 type Kind = "source" | "table" | "view" | "sink";
 /** A box in the graph. Connectors have names of their own, so their ids begin with their kind. */
@@ -33,13 +34,29 @@ export function Lineage({ catalog, chosen }: { catalog: Catalog; chosen?: string
   if (!status.latest) return <Waiting what="Asking the workers" failure={status.failure} />;
   return (
     <main class="single">
-      <LineageGraph catalog={catalog} status={status.latest} focus={chosen} />
+      <LineageGraph catalog={catalog} status={status.latest} focus={chosen}>
+        <select
+          aria-label="Show the lineage of"
+          value={chosen}
+          onChange={(e) => (location.hash = link("lineage", e.currentTarget.value))}
+        >
+          <option value="">Everything</option>
+          {catalog.items
+            .map(({ name }) => name)
+            .sort()
+            .map((name) => (
+              <option>{name}</option>
+            ))}
+        </select>
+      </LineageGraph>
     </main>
   );
 }
 
+type GraphProps = { catalog: Catalog; status: Status; focus?: string; children?: ComponentChildren };
+
 /** With a `focus`, only what that stage depends on and what depends on it are drawn. */
-export function LineageGraph({ catalog, status, focus }: { catalog: Catalog; status: Status; focus?: string }) {
+export function LineageGraph({ catalog, status, focus, children }: GraphProps) {
   const all = stagesOf(catalog, status);
   const stages = grouped(focus ? relatives(all, focus) : all, focus);
   const graph = useMemo(() => lay(stages), [JSON.stringify(stages.map(({ id, inputs }) => [id, inputs]))]);
@@ -92,7 +109,15 @@ export function LineageGraph({ catalog, status, focus }: { catalog: Catalog; sta
     <span class={`key ${kind}`}>{kind}</span>
   ));
   return (
-    <Panel title="Lineage" aside={legend}>
+    <Panel
+      title="Lineage"
+      aside={
+        <>
+          {legend}
+          {children}
+        </>
+      }
+    >
       {!stages.length ? (
         <Empty>There are no tables yet.</Empty>
       ) : (
@@ -169,20 +194,23 @@ function relatives(stages: Stage[], focus: string): Stage[] {
   return stages.filter(({ id }) => isKept(id)).map((stage) => ({ ...stage, inputs: stage.inputs.filter(isKept) }));
 }
 
-/** Replaces each large set of healthy views that have the same inputs and no readers by one stage. */
 function grouped(stages: Stage[], focus?: string): Stage[] {
   const read = new Set(stages.flatMap((stage) => stage.inputs));
-  const mayGroup = ({ id, kind, standing }: Stage) =>
+  const isMinor = ({ id, kind, standing }: Stage) =>
     kind === "view" && !read.has(id) && id !== focus && !standing?.needsAttention;
-  const groups = Map.groupBy(stages, (stage) => (mayGroup(stage) ? `views of ${stage.inputs}` : stage.id));
-  return [...groups].flatMap(([id, members]): Stage[] => {
-    if (members.length < MIN_GROUP) return members;
-    const late = members.filter(({ standing }) => standing?.tone === "bad").length;
-    const standing = late
-      ? { text: `${count(late)} are late`, tone: "bad" }
-      : { text: `such as ${members[0].name.slice(0, MAX_LETTERS - 4)}`, tone: "" };
-    return [{ ...members[0], id, name: `${count(members.length)} views`, standing, href: "#views", isGroup: true }];
-  });
+  const minor = stages.filter(isMinor);
+  if (stages.length <= MAX_STAGES || minor.length < 2) return stages;
+  const late = minor.filter(({ standing }) => standing?.tone === "bad").length;
+  const group: Stage = {
+    id: "the other views",
+    kind: "view",
+    name: `${count(minor.length)} more views`,
+    inputs: [...new Set(minor.flatMap((stage) => stage.inputs))],
+    standing: late ? { text: `${count(late)} are late`, tone: "bad" } : { text: "that nothing else reads", tone: "" },
+    href: "#views",
+    isGroup: true,
+  };
+  return [...stages.filter((stage) => !isMinor(stage)), group];
 }
 
 function lay(stages: Stage[]) {

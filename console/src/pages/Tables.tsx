@@ -5,6 +5,7 @@ import { useInputs, usePoll, useStatus } from "../api/poll";
 import type { Catalog, Status, TableStatus } from "../api/types";
 import { count, link, roughly, span, sum } from "../format";
 import { Bar, Panel, Tile } from "../parts/figures";
+import { History } from "../parts/History";
 import { Refused } from "../parts/Refused";
 import { Empty, Waiting } from "../parts/states";
 import { LineageGraph } from "./Lineage";
@@ -31,26 +32,24 @@ export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string 
           <Tile label="Rows are kept">{table.retention_ms === null ? "for ever" : span(table.retention_ms)}</Tile>
           <Tile label="Rows may be late by">{table.lateness_ms === null ? "any time" : span(table.lateness_ms)}</Tile>
         </div>
-        <div class="column">
-          <Panel title="Columns" aside={table.is_append_only && <span class="badge">append only</span>}>
-            <table>
-              <tbody>
-                {columns.map(({ name, type }) => (
-                  <tr>
-                    <td>{name}</td>
-                    <td class="quiet">{type}</td>
-                    <td class="number">
-                      {table.key.includes(name) && <span class="badge">key</span>}
-                      {table.event_time === name && <span class="badge">event time</span>}
-                    </td>
-                  </tr>
-                ))}
-              </tbody>
-            </table>
-          </Panel>
-          <Refused refusals={refusals?.filter((refusal) => refusal.table === table.name)} />
-        </div>
         <LineageGraph catalog={catalog} status={status.latest} focus={table.name} />
+        <Panel title="Columns" aside={table.is_append_only && <span class="badge">append only</span>}>
+          <table>
+            <tbody>
+              {columns.map(({ name, type }) => (
+                <tr>
+                  <td>{name}</td>
+                  <td class="quiet">{type}</td>
+                  <td class="number">
+                    {table.key.includes(name) && <span class="badge">key</span>}
+                    {table.event_time === name && <span class="badge">event time</span>}
+                  </td>
+                </tr>
+              ))}
+            </tbody>
+          </table>
+        </Panel>
+        <Refused refusals={refusals?.filter((refusal) => refusal.table === table.name)} />
       </main>
     );
   }
@@ -62,7 +61,10 @@ export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string 
         <Tile label="Changes a second">{roughly(sum(tables.map((table) => table.changes_per_minute ?? 0)) / 60)}</Tile>
       </div>
       <TableList tables={tables} catalog={catalog} status={status.latest} />
-      <Refused refusals={refusals} />
+      <div class="column">
+        <History only={["input"]} />
+        <Refused refusals={refusals} />
+      </div>
     </main>
   );
 }

@@ -4,8 +4,9 @@ import { useMemo, useState } from "preact/hooks";
 import { client } from "../api/client";
 import { type Polled, useInputs, usePoll, useStatus } from "../api/poll";
 import type { Catalog, Item, Plans, Status, ViewStatus } from "../api/types";
-import { bytes, count, link, percent, roughly, span, sum } from "../format";
+import { byClause, bytes, count, link, percent, roughly, span, sum } from "../format";
 import { Bar, Find, Panel, STALE_MS, Tile } from "../parts/figures";
+import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
 import { Watch } from "../parts/Result";
 import { Empty, Waiting } from "../parts/states";
@@ -65,6 +66,7 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
         <Problems problems={viewProblems(views)} />
         <Backfills views={views} />
         <HotKeys />
+        <History only={["freshness", "memory"]} />
       </div>
     </main>
   );
@@ -195,7 +197,7 @@ type DetailProps = { line: Line; item: Item; catalog: Catalog; sharing: Sharing;
 
 function Detail({ line, item, catalog, sharing, status }: DetailProps) {
   return (
-    <main class="view">
+    <main class="detail">
       <h1>
         <a href="#views">Views</a> <span class="quiet">/</span> {line.name}
       </h1>
@@ -207,8 +209,9 @@ function Detail({ line, item, catalog, sharing, status }: DetailProps) {
         <Tile label="Its share of memory">{bytes(line.bytes)}</Tile>
         <Tile label="Its share of cores">{line.cores.toFixed(3)}</Tile>
       </div>
+      <LineageGraph catalog={catalog} status={status.latest!} focus={line.name} />
       <div class="column">
-        <pre class="panel">{item.sql}</pre>
+        <pre class="panel">{byClause(item.sql ?? "")}</pre>
         {line.trouble ? (
           <Problems problems={viewProblems([line])} />
         ) : line.complete === null ? (
@@ -217,10 +220,7 @@ function Detail({ line, item, catalog, sharing, status }: DetailProps) {
           <Watch view={item} />
         )}
       </div>
-      <div class="column shared">
-        <LineageGraph catalog={catalog} status={status.latest!} focus={line.name} />
-        {!line.trouble && <PlanGraph view={line.name} sharing={sharing} status={status} />}
-      </div>
+      {!line.trouble && <PlanGraph view={line.name} sharing={sharing} status={status} />}
     </main>
   );
 }

@@ -21,8 +21,9 @@ export type Problem = {
   href?: string;
 };
 
-/** A disk with less than this share free is about to fill. */
-export const LOW_DISK = 0.1;
+/** A disk is nearly full if what is free is less than both this share of it and this many bytes. */
+const LOW_DISK_SHARE = 0.1;
+const LOW_DISK_BYTES = 5e9;
 /** A sink reports its progress every few seconds, so a smaller lag than this means nothing. */
 const SINK_BEHIND_MS = 15_000;
 const CERTIFICATE_WARNING_MS = 14 * 24 * 3600 * 1000;
@@ -61,6 +62,9 @@ export function problemsOf(status: Status, nodes: ClusterNode[]): Problem[] {
 }
 
 export const isFaulty = ({ state, usage }: ClusterNode) => state !== "up" || Boolean(usage?.is_disk_full);
+
+export const isDiskLow = ({ usage }: ClusterNode) =>
+  usage && (usage.is_disk_full || usage.free_disk_bytes < Math.min(LOW_DISK_SHARE * usage.disk_bytes, LOW_DISK_BYTES));
 
 export function viewProblems(views: ViewStatus[]): Problem[] {
   return views.flatMap(({ name, trouble, is_suspended, is_broken }): Problem[] => {
@@ -133,9 +137,7 @@ function absentNodes(nodes: ClusterNode[]): Problem[] {
 }
 
 function disks(nodes: ClusterNode[]): Problem[] {
-  const low = nodes.filter(
-    ({ usage }) => (usage && usage.free_disk_bytes < LOW_DISK * usage.disk_bytes) || usage?.is_disk_full,
-  );
+  const low = nodes.filter(isDiskLow);
   // Nodes that share a machine and a size of disk almost surely share the disk.
   return [...Map.groupBy(low, ({ host, usage }) => `${host} ${usage!.disk_bytes}`).values()].map((sharers) => {
     const { host, role, usage } = sharers[0];

@@ -11,7 +11,7 @@ import { STALE_MS } from "./figures";
 const BLUE = "#3b7cf5";
 const RED = "#e5484d";
 /** The axis covers at least this long, so that a new cluster's first points are not stretched over the whole chart. */
-const MIN_SPAN_S = 300;
+const MIN_SPAN_S = 120;
 
 type Measure = {
   title: string;
@@ -21,17 +21,18 @@ type Measure = {
   limit?: number;
 };
 
-const MEASURES: Measure[] = [
-  { title: "Age of the oldest answer", read: (point) => point.freshness_ms, format: span, limit: STALE_MS },
-  { title: "Rows accepted a second", read: (point, stepMs) => (1000 * point.rows) / stepMs, format: roughly },
-  { title: "Memory of all nodes", read: (point) => point.memory_bytes, format: bytes },
-];
+const MEASURES = {
+  freshness: { title: "Age of the oldest answer", read: (point) => point.freshness_ms, format: span, limit: STALE_MS },
+  input: { title: "Rows accepted a second", read: (point, stepMs) => (1000 * point.rows) / stepMs, format: roughly },
+  memory: { title: "Memory of all nodes", read: (point) => point.memory_bytes, format: bytes },
+} satisfies Record<string, Measure>;
 
-export function History() {
+/** Draws the measures with these names, or all three. */
+export function History({ only }: { only?: (keyof typeof MEASURES)[] }) {
   const recorded = usePoll(() => client.get<Recorded>("/v1/history"), 2500).latest ?? { step_ms: 1, points: [] };
   return (
     <div class="history">
-      {MEASURES.map((measure) => (
+      {(only?.map((name) => MEASURES[name]) ?? Object.values(MEASURES)).map((measure) => (
         <Chart measure={measure} recorded={recorded} />
       ))}
     </div>
@@ -87,7 +88,7 @@ function Chart({ measure, recorded: { step_ms, points } }: { measure: Measure; r
 }
 
 function options({ format, limit }: Measure, pointed: HTMLElement): Omit<uPlot.Options, "width" | "height"> {
-  const axis = { font: `${0.85 * rem()}px system-ui`, stroke: "#868fa0", ticks: { show: false }, gap: 2 };
+  const axis = { font: `${0.85 * rem()}px system-ui`, stroke: "#868fa0", ticks: { show: false }, gap: 7 };
   // The line is red above the limit, and blue below it.
   const paint = (opacity: string) => (chart: uPlot) => {
     const edge = limit === undefined || chart.scales.y.max == null ? -1 : chart.valToPos(limit, "y", true);
@@ -113,7 +114,7 @@ function options({ format, limit }: Measure, pointed: HTMLElement): Omit<uPlot.O
     axes: [
       {
         ...axis,
-        size: 1.8 * rem(),
+        size: 2 * rem(),
         space: 5 * rem(),
         grid: { show: false },
         incrs: [60, 120, 300, 600, 900, 1800],

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, CommitTime, Error, Result};
 use serde::{Deserialize, Serialize};
 
 /// The built-in role that may do anything.
@@ -45,6 +46,24 @@ pub struct Limits {
     pub query_bytes: u64,
     /// The maximum number of different queries that the role's tokens together are subscribed to, in the whole cluster.
     pub live_queries: u32,
+    /// The maximum number of materialized views that the role may own. With none, it may not create any.
+    #[serde(default)]
+    pub views: u32,
+    /// The maximum rate of HTTP requests and SQL statements at each gateway.
+    #[serde(default)]
+    pub requests_per_second: Option<u64>,
+    /// The maximum rate at which rows are written at each gateway.
+    #[serde(default)]
+    pub rows_per_second: Option<u64>,
+    /// The longest that a statement or a read may take. A session can lower this, but not raise it.
+    #[serde(default)]
+    pub statement_timeout: Option<Duration>,
+    /// How long a PostgreSQL connection may be idle outside a transaction before it is closed.
+    #[serde(default)]
+    pub idle_session_timeout: Option<Duration>,
+    /// How long it may be idle inside a transaction.
+    #[serde(default)]
+    pub idle_in_transaction_timeout: Option<Duration>,
 }
 
 /// A right on one table or materialized view.
@@ -58,6 +77,8 @@ pub enum Privilege {
     Update,
     /// The right to remove rows.
     Delete,
+    /// The right to replace and drop a view. The role that created the view has it, and it cannot be granted.
+    Own,
 }
 
 /// The catalog's record of a token that has been issued.
@@ -69,6 +90,9 @@ pub struct AccessToken {
     pub role: String,
     /// The hashes against which a client's secret is checked.
     pub verifier: Verifier,
+    /// The commit time from which the token is refused, if there is one.
+    #[serde(default)]
+    pub expires_at: Option<CommitTime>,
 }
 
 /// Hashes of a token's secret. They can check a secret, but cannot be used in its place.
@@ -165,12 +189,23 @@ impl Role {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { login: false, connections: 100, query_bytes: 256 << 20, live_queries: 32 }
+        Self {
+            login: false,
+            connections: 100,
+            query_bytes: 256 << 20,
+            live_queries: 32,
+            views: 0,
+            requests_per_second: None,
+            rows_per_second: None,
+            statement_timeout: None,
+            idle_session_timeout: None,
+            idle_in_transaction_timeout: None,
+        }
     }
 }
 
 impl Privilege {
-    /// Every privilege, as `GRANT ALL` gives them.
+    /// Every privilege that can be granted, as `GRANT ALL` gives them.
     pub const ALL: [Self; 4] = [Self::Select, Self::Insert, Self::Update, Self::Delete];
 
     /// The privilege's SQL keyword.
@@ -180,6 +215,7 @@ impl Privilege {
             Self::Insert => "INSERT",
             Self::Update => "UPDATE",
             Self::Delete => "DELETE",
+            Self::Own => "OWNER",
         }
     }
 }

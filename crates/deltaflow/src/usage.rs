@@ -1,20 +1,24 @@
 //! Measures what this process has used of its machine, for the console and the metrics.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use deltaflow_launcher::CertificateWatch;
+use deltaflow_log::local::{Folder, has_room};
 use deltaflow_model::{NodeUsage, ProcessResources};
 use parking_lot::Mutex;
 
 /// Knows a process's data folder, and holds the watches on its certificates.
 pub(crate) struct UsageMeter {
     data: PathBuf,
+    /// The folder of blobs, if the process is a store.
+    pub(crate) blobs: OnceLock<Folder>,
     certificates: Mutex<Vec<CertificateWatch>>,
 }
 
 impl UsageMeter {
     pub(crate) fn new(data: PathBuf) -> Self {
-        Self { data, certificates: Mutex::default() }
+        Self { data, blobs: OnceLock::new(), certificates: Mutex::default() }
     }
 
     /// Keeps `watch` running, and counts its certificates among the process's.
@@ -29,6 +33,7 @@ impl UsageMeter {
             process: ProcessResources::measure()?,
             disk_bytes: disk.as_ref().map_or(0, |disk| disk.f_blocks * disk.f_frsize),
             free_disk_bytes: disk.map_or(0, |disk| disk.f_bavail * disk.f_frsize),
+            is_disk_full: self.blobs.get().map_or_else(|| !has_room(&self.data, 0), Folder::is_full),
             certificate_expiry_s: self.certificates.lock().iter().map(CertificateWatch::expiry_s).min(),
         })
     }

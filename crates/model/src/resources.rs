@@ -29,6 +29,8 @@ pub struct NodeUsage {
     pub disk_bytes: u64,
     /// The space that is left there.
     pub free_disk_bytes: u64,
+    /// Whether that is too little to take new rows. The log keeps some in reserve.
+    pub is_disk_full: bool,
     /// When the first of the certificates that the node has loaded expires, in seconds since the Unix epoch.
     pub certificate_expiry_s: Option<u64>,
 }
@@ -42,14 +44,6 @@ pub enum NodeLiveness {
     Down,
     /// It does not answer in time, so it is paused, overloaded or cut off, or its machine is off.
     Unresponsive,
-}
-
-impl NodeUsage {
-    /// Whether the disk has too little room for a large batch.
-    pub fn is_disk_full(&self) -> bool {
-        const MIN_FREE_BYTES: u64 = 16 << 20;
-        self.disk_bytes > 0 && self.free_disk_bytes < MIN_FREE_BYTES
-    }
 }
 
 impl ProcessResources {

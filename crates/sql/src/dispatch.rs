@@ -196,7 +196,7 @@ impl Syntax {
                 analyze: *analyze,
             }),
             Syntax::Object(object) => define::object(catalog, object, time),
-            Syntax::Access(access) => define::access(catalog, access),
+            Syntax::Access(access) => define::access(catalog, access, time),
             Syntax::Connector(statement) => define::connector(catalog, statement),
             &Syntax::ListConnectors(kind) => {
                 Ok(Statement::ListConnectors { kind, fields: show::connector_fields(kind) })

@@ -181,7 +181,7 @@ pub fn parse_staleness(text: &str) -> Result<Option<Duration>> {
     Ok(Some(limit).filter(|limit| !limit.is_zero()))
 }
 
-fn timeout(text: &str) -> Option<Duration> {
+pub(crate) fn timeout(text: &str) -> Option<Duration> {
     let interval = || Some(Duration::from_micros(text.parse::<Interval>().ok()?.span().try_into().ok()?));
     text.parse::<u32>().ok().map(|millis| Duration::from_millis(millis.into())).or_else(interval)
 }

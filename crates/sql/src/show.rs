@@ -1,5 +1,7 @@
 //! `SHOW TABLES` and the other listings that are answered from the catalog.
 
+use std::time::Duration;
+
 use deltaflow_catalog::{Catalog, ConnectorKind, Item, Limits};
 use deltaflow_ir::Operator;
 use deltaflow_model::{Field, Result, SortKey, Type, Value};
@@ -48,15 +50,29 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
                 ("connection_limit", Type::Int8),
                 ("memory_limit_mb", Type::Int8),
                 ("live_query_limit", Type::Int8),
+                ("view_limit", Type::Int8),
+                ("requests_per_second", Type::Int8),
+                ("rows_per_second", Type::Int8),
+                ("statement_timeout_ms", Type::Int8),
+                ("idle_session_timeout_ms", Type::Int8),
+                ("idle_in_transaction_timeout_ms", Type::Int8),
             ],
             roles.map(|(name, role)| {
-                let Limits { login, connections, query_bytes, live_queries } = role.limits;
+                let Limits { login, connections, query_bytes, live_queries, views, .. } = role.limits;
+                let optional = |limit: Option<u64>| limit.map_or(Value::Null, |limit| limit.cast_signed().into());
+                let timeout = |span: Option<Duration>| optional(span.map(|span| span.as_millis() as u64));
                 [
                     text(name),
                     flag(login),
                     i64::from(connections).into(),
                     (query_bytes >> 20).cast_signed().into(),
                     i64::from(live_queries).into(),
+                    i64::from(views).into(),
+                    optional(role.limits.requests_per_second),
+                    optional(role.limits.rows_per_second),
+                    timeout(role.limits.statement_timeout),
+                    timeout(role.limits.idle_session_timeout),
+                    timeout(role.limits.idle_in_transaction_timeout),
                 ]
             }),
         ),
@@ -69,8 +85,11 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
             ),
         ),
         Listing::Tokens => answer(
-            [("name", Type::Text), ("role", Type::Text)],
-            catalog.access().tokens().values().map(|token| [text(&token.name), text(&token.role)]),
+            [("name", Type::Text), ("role", Type::Text), ("valid_until", Type::TimestampTz)],
+            catalog.access().tokens().values().map(|token| {
+                let expiry = token.expires_at.map_or(Value::Null, |time| time.as_event_time().0.into());
+                [text(&token.name), text(&token.role), expiry]
+            }),
         ),
         // An id is text, since it is too large for a `bigint`.
         Listing::Queries => answer(
@@ -137,7 +156,13 @@ pub(crate) fn answer<const WIDTH: usize>(
     columns: [(&str, Type); WIDTH],
     rows: impl Iterator<Item = [Value; WIDTH]>,
 ) -> Query {
-    let constant = Operator::Constant { types: columns.map(|(_, ty)| ty).into(), rows: rows.map(Vec::from).collect() };
-    let fields = columns.map(|(name, ty)| Field { name: name.into(), ty, nullable: false });
-    Query::unordered(constant.into(), fields.into())
+    let rows = Vec::from_iter(rows.map(Vec::from));
+    let field = |(at, (name, ty)): (usize, (&str, Type))| Field {
+        name: name.into(),
+        ty,
+        nullable: rows.iter().any(|row| row[at] == Value::Null),
+    };
+    let fields = columns.into_iter().enumerate().map(field).collect();
+    let constant = Operator::Constant { types: columns.map(|(_, ty)| ty).into(), rows };
+    Query::unordered(constant.into(), fields)
 }

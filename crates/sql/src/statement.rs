@@ -102,6 +102,8 @@ pub struct Issue {
     pub names: Vec<String>,
     /// The role that the tokens act for.
     pub role: String,
+    /// When the tokens expire, if they do.
+    pub expires_at: Option<CommitTime>,
 }
 
 impl Statement {

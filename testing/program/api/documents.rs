@@ -83,6 +83,32 @@ async fn the_alerts_are_valid_and_explained_and_read_metrics_that_exist() {
     }
 }
 
+#[tokio::test]
+async fn the_dashboard_has_valid_queries_of_metrics_that_exist() {
+    let dashboard: serde_json::Value = serde_json::from_str(&read("examples/dashboard.json")).unwrap();
+    let targets = dashboard["panels"].as_array().unwrap().iter().filter_map(|panel| panel["targets"].as_array());
+    let queries =
+        Vec::from_iter(targets.flatten().map(|it| it["expr"].as_str().unwrap().replace("$__rate_interval", "1m")));
+
+    // Prometheus checks a query if it is given as a recording rule. JSON is YAML too.
+    let rules = Vec::from_iter(
+        queries
+            .iter()
+            .enumerate()
+            .map(|(at, query)| serde_json::json!({ "record": format!("panel:{at}"), "expr": query })),
+    );
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, serde_json::json!({ "groups": [{ "name": "panels", "rules": rules }] }).to_string()).unwrap();
+    let verdict = Command::new("promtool").args(["check", "rules"]).arg(file.path()).output().await.unwrap();
+    assert!(verdict.status.success(), "{verdict:?}");
+
+    let page = Engine::with_token(None).await.get("/metrics").await.text;
+    let words = queries.iter().flat_map(|query| query.split(|letter: char| !letter.is_alphanumeric() && letter != '_'));
+    for metric in words.filter(|word| word.starts_with("deltaflow_")) {
+        assert!(page.contains(&format!("# TYPE {} ", metric.trim_end_matches("_bucket"))), "there is no {metric}");
+    }
+}
+
 /// Reads a file by its path from the root of the repository.
 pub(crate) fn read(path: &str) -> String {
     std::fs::read_to_string(Path::new(ROOT).join(path)).unwrap()

@@ -1,4 +1,4 @@
-//! An operator's tools on one server: the list of sessions, the ways to stop them, and the audit log.
+//! An operator's tools on one server: the list of sessions, the ways to stop them, the audit log, and roles' limits.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
-use crate::client::{Client, send};
+use crate::client::{Client, NOON, send};
 use crate::roles::Depot;
 
 /// Connects by the PostgreSQL protocol with a token.
@@ -116,4 +116,88 @@ async fn the_audit_log_has_logins_refusals_and_definitions_but_no_secret() {
     let texts = Vec::from_iter(definitions.iter().map(|it| it["detail"].clone()));
     assert_eq!(texts, ["DROP TOKEN IF EXISTS \"wall~...\"", "CREATE OR REPLACE TOKEN wall FOR ROLE dashboard"]);
     assert!(depot.owner.get("/metrics").await.text.contains("\ndeltaflow_refusals_total 33\n"));
+}
+
+#[tokio::test]
+async fn a_token_expires_and_its_connections_end_with_it() {
+    let depot = Depot::open().await;
+    let past = "CREATE TOKEN old FOR ROLE dashboard VALID UNTIL '2001-01-01'";
+    depot.owner.sql(past).await.fails(400, "invalid_definition");
+    let token = depot.issue("wall", "dashboard VALID FOR '5 seconds'").await;
+    assert!(listed(&depot.owner, "SHOW TOKENS").await[0]["valid_until"].is_string());
+    let wall = depot.engine.bearing(&token);
+    let session = connect(&depot, &token).await.unwrap();
+    let mut lines = wall.subscribe("views=by_hub").await;
+
+    depot.engine.clock.set(NOON.saturating_add(Duration::from_secs(60)));
+    while lines.next().await["error"]["code"] != "unauthorized" {}
+    let refusal = wall.get("/v1/views/by_hub").await.fails(401, "unauthorized");
+    assert_eq!(refusal["message"], "token \"wall\" has expired");
+    session.batch_execute("SELECT 1").await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_role_has_timeouts_that_its_sessions_cannot_raise() {
+    let depot = Depot::open().await;
+    let limits = "SET statement_timeout = '100ms' SET idle_in_transaction_session_timeout TO 50";
+    depot.owner.sql(&format!("ALTER ROLE dashboard {limits}")).await.expect(200);
+    let session = connect(&depot, &depot.issue("wall", "dashboard").await).await.unwrap();
+    let endless = "SET statement_timeout = 0; SELECT sum(a % 7 * b) FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE (a + b) % 3 = 1";
+    assert_eq!(session.batch_execute(endless).await.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+    session.batch_execute("BEGIN").await.unwrap();
+    while !session.is_closed() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_token_that_passes_its_rate_is_held_back_and_others_are_not() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE scanner RATE LIMIT 1 ROWS PER SECOND").await.expect(200);
+    let [greedy, modest] = [depot.client("greedy", "scanner").await, depot.client("modest", "scanner").await];
+    greedy.csv("scans", &format!("parcel,hub{}", "\n1,7".repeat(1000))).await.expect(200);
+    greedy.csv("scans", "parcel,hub\n1,7").await.fails(429, "overloaded");
+    modest.csv("scans", "parcel,hub\n1,7").await.expect(200);
+    // SQL waits for its turn, here until the timeout.
+    greedy.sql("SET statement_timeout = 50; INSERT INTO scans VALUES (1, 7)").await.fails(400, "cancelled");
+    depot
+        .owner
+        .sql("ALTER ROLE scanner RATE LIMIT 0 ROWS PER SECOND RATE LIMIT 1 REQUESTS PER SECOND")
+        .await
+        .expect(200);
+    greedy.csv("scans", "parcel,hub\n1,7").await.expect(200);
+    while greedy.get("/v1/catalog").await.status != 429 {}
+}
+
+#[tokio::test]
+async fn a_role_with_a_view_limit_changes_its_own_views_and_nothing_else() {
+    let depot = Depot::open().await;
+    let analyst = depot.client("ada", "dashboard").await;
+    let busy = "CREATE MATERIALIZED VIEW busy AS SELECT hub FROM by_hub WHERE count > 1";
+    analyst.sql(busy).await.fails(403, "forbidden");
+    depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 2; GRANT INSERT ON scans TO dashboard").await.expect(200);
+    depot.owner.sql("INSERT INTO scans VALUES (1, 7), (2, 7), (3, 9)").await.expect(200);
+    analyst.sql("CREATE MATERIALIZED VIEW leak AS TABLE wages").await.fails(400, "undefined_table");
+    analyst.sql("CREATE MATERIALIZED VIEW leak AS TABLE scans").await.fails(403, "forbidden");
+    analyst.sql("CREATE OR REPLACE MATERIALIZED VIEW payroll AS TABLE by_hub").await.fails(400, "duplicate_table");
+    analyst.sql(&format!("{busy}; CREATE MATERIALIZED VIEW tally AS SELECT count(*) FROM busy")).await.expect(200);
+    assert_eq!(analyst.rows("TABLE tally").await, json!([[1]]));
+    analyst.sql("CREATE OR REPLACE MATERIALIZED VIEW busy AS SELECT hub FROM by_hub").await.expect(200);
+    assert_eq!(analyst.rows("TABLE tally").await, json!([[2]]));
+
+    for act in [
+        "CREATE MATERIALIZED VIEW third AS TABLE by_hub",
+        "CREATE OR REPLACE MATERIALIZED VIEW by_hub AS SELECT 1 AS hub",
+        "DROP MATERIALIZED VIEW by_hub CASCADE",
+        "DROP TABLE scans CASCADE",
+        "ALTER MATERIALIZED VIEW busy SUSPEND",
+        "ALTER ROLE dashboard VIEW LIMIT 100",
+    ] {
+        assert!(analyst.sql(act).await.status >= 400, "{act}");
+    }
+    depot.owner.sql("CREATE MATERIALIZED VIEW report AS TABLE tally").await.expect(200);
+    let refusal = analyst.sql("DROP MATERIALIZED VIEW busy CASCADE").await.fails(400, "dependent_objects");
+    assert!(!refusal.to_string().contains("report"));
+    depot.owner.sql("DROP MATERIALIZED VIEW report").await.expect(200);
+    analyst.sql(&format!("DROP MATERIALIZED VIEW busy CASCADE; {busy}")).await.expect(200);
 }

@@ -108,6 +108,7 @@ impl NodeProcess {
 
     pub(super) async fn run_store(self) -> Result<()> {
         let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
+        self.meter.blobs.get_or_init(|| disk.clone());
         let store =
             Store::open(Arc::new(disk), self.name.number, self.stores(), self.ticks()).await.map_err(explain)?;
         tokio::spawn(store.clone().run(listen(self.listen_address.first()).await?, self.cluster()));

@@ -11,6 +11,7 @@ use deltaflow_catalog::{Access, AccessToken, Verifier};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
+use super::rates::LeakyBucket;
 use super::secret;
 use super::signed::SignedTokenUses;
 
@@ -34,6 +35,8 @@ pub(super) struct Account {
     pub(super) answer_bytes: Arc<AtomicUsize>,
     pub(super) sql_bytes: Arc<AtomicUsize>,
     pub(super) permits: Arc<Semaphore>,
+    /// The buckets for requests and for rows.
+    pub(super) rates: Mutex<[LeakyBucket; 2]>,
 }
 
 impl Accounts {
@@ -50,6 +53,7 @@ impl Accounts {
                 answer_bytes: Arc::default(),
                 sql_bytes: Arc::default(),
                 permits,
+                rates: Mutex::default(),
             })
         };
         self.0.lock().entry(token.verifier.digest).or_insert_with(open).clone()

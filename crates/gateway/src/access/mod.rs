@@ -7,7 +7,9 @@
 
 pub(crate) mod accounts;
 mod limits;
+mod ownership;
 mod principal;
+mod rates;
 mod rights;
 pub(crate) mod secret;
 mod signed;
@@ -15,13 +17,14 @@ mod statements;
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{ADMIN, MONITOR};
+use deltaflow_catalog::{ADMIN, Limits, MONITOR};
 use deltaflow_log::Position;
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, CommitTime, Error, Result};
 use tokio::sync::watch;
 
 pub(crate) use self::limits::ConnectionPermit;
 pub(crate) use self::principal::Principal;
+pub(crate) use self::rates::RateUnit;
 pub(crate) use self::rights::Rights;
 pub(crate) use self::signed::{MAX_SIGNED_LIFETIME, SignedClaims, SignedToken, signed_token_expired};
 pub(crate) use self::statements::privileges;
@@ -56,14 +59,18 @@ impl Gateway {
     }
 
     /// Returns the caller's rights in the latest catalog that this gateway knows, and fails if its token has been
-    /// revoked.
+    /// revoked or has expired.
     pub(crate) fn rights(&self, caller: &Principal) -> Result<Rights> {
         let token = match caller {
             Principal::Anyone => return if self.is_open() { Ok(Rights::All) } else { Err(unauthorized()) },
             Principal::Owner => return Ok(Rights::All),
             Principal::Holder(token) => token,
         };
-        let catalog = self.writer.latest().catalog;
+        let Position { time, catalog, .. } = self.writer.latest();
+        if token.expires_at.is_some_and(|expiry| expiry <= time) {
+            return Err(Error::new(Code::Unauthorized, format!("token \"{}\" has expired", token.name))
+                .with_hint("An administrator can issue another, with CREATE OR REPLACE TOKEN."));
+        }
         if catalog.access().tokens().get(&token.name) != Some(token) {
             return Err(Error::new(Code::Unauthorized, format!("token \"{}\" has been revoked", token.name)));
         }
@@ -72,6 +79,12 @@ impl Gateway {
             MONITOR => Rights::Monitor,
             role => Rights::Granted(catalog.access().roles()[role].clone()),
         })
+    }
+
+    /// Returns the limits of the caller's role, if any apply to it.
+    pub(crate) fn limits(&self, caller: &Principal) -> Option<Limits> {
+        caller.limited()?;
+        self.rights(caller).ok()?.limits()
     }
 
     /// Returns the name that a refused client gave, if a token has it. Any other text might be a secret in the wrong place.
@@ -90,7 +103,7 @@ impl Gateway {
         self.authenticator.changes.subscribe()
     }
 
-    /// Resolves once the caller's token is revoked.
+    /// Resolves once the caller's token is revoked or expires.
     pub(crate) fn revocation(&self, caller: &Principal) -> impl Future<Output = Error> + use<> {
         let gateway = self.clone();
         let caller = caller.clone();
@@ -109,9 +122,15 @@ impl Gateway {
     pub(crate) async fn watch_access(&self) {
         let mut positions = self.writer.positions();
         let mut known = Arc::default();
+        let mut next_expiry: Option<CommitTime> = None;
         loop {
-            let access = positions.borrow_and_update().catalog.access().clone();
-            if !Arc::ptr_eq(&access, &known) {
+            let (time, access) = {
+                let position = positions.borrow_and_update();
+                (position.time, position.catalog.access().clone())
+            };
+            if !Arc::ptr_eq(&access, &known) || next_expiry.is_some_and(|expiry| expiry <= time) {
+                next_expiry =
+                    access.tokens().values().filter_map(|token| token.expires_at).filter(|&expiry| expiry > time).min();
                 self.authenticator.accounts.close_revoked(&access);
                 known = access;
                 self.authenticator.changes.send_replace(());

@@ -6,6 +6,7 @@
 use aws_lc_rs::digest::SHA256;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use deltaflow_catalog::{AccessToken, Verifier};
+use deltaflow_model::CommitTime;
 use itertools::Itertools;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
 use subtle::ConstantTimeEq;
@@ -15,11 +16,11 @@ pub(crate) const OWNER: &str = "deltaflow";
 const SECRET_BYTES: usize = 24;
 
 /// Makes a new token. Returns what the catalog stores for it, and the secret text to show once.
-pub(crate) fn mint(name: &str, role: &str) -> (AccessToken, String) {
+pub(crate) fn mint(name: &str, role: &str, expires_at: Option<CommitTime>) -> (AccessToken, String) {
     let mut secret = [0; SECRET_BYTES];
     aws_lc_rs::rand::fill(&mut secret).expect("the system has random numbers");
     let text = format!("{name}~{:02x}", secret.iter().format(""));
-    (AccessToken { name: name.into(), role: role.into(), verifier: verifier(name, &text) }, text)
+    (AccessToken { name: name.into(), role: role.into(), verifier: verifier(name, &text), expires_at }, text)
 }
 
 pub(super) fn verifier(name: &str, token: &str) -> Verifier {

@@ -20,7 +20,7 @@ use super::console;
 use super::failure::HttpFailure;
 use super::origins::{self, AllowedOrigins};
 use crate::Gateway;
-use crate::access::{ConnectionPermit, Principal, SignedToken, secret};
+use crate::access::{ConnectionPermit, Principal, RateUnit, SignedToken, secret};
 use crate::operations::{ClientProtocol, OpenSession};
 use crate::unauthenticated::UnauthenticatedConnection;
 
@@ -105,6 +105,7 @@ impl ConnectionGuard {
             self.count_against(&signed.signer).map_err(super::live::concealed)?;
             *self.unauthenticated.lock() = None;
             self.session.log_in(&signed.principal(), application);
+            gateway.check_rate(&signed.principal(), RateUnit::Requests, 1).map_err(super::live::concealed)?;
             return Ok(RequestCredentials::Signed(signed));
         }
         let caller = gateway.identify(bearer(headers)).await?;
@@ -114,11 +115,14 @@ impl ConnectionGuard {
             Principal::Holder(token) => self.count_against(token)?,
         }
         *self.unauthenticated.lock() = None;
+        // A connection that was let in earlier may bring a token that has expired since.
+        let rights = gateway.rights(&caller)?;
         self.session.log_in(&caller, application);
+        gateway.check_rate(&caller, RateUnit::Requests, 1)?;
         match audience {
             Audience::Public | Audience::Roles => {}
-            Audience::Monitors => gateway.rights(&caller)?.check_monitor()?,
-            Audience::Admins => gateway.rights(&caller)?.check_admin()?,
+            Audience::Monitors => rights.check_monitor()?,
+            Audience::Admins => rights.check_admin()?,
         }
         Ok(RequestCredentials::Proved(caller))
     }

@@ -23,7 +23,7 @@ use super::body;
 use super::extract::{Name, Options};
 use super::failure::{ErrorJson, HttpFailure, RefusalJson};
 use crate::Gateway;
-use crate::access::Principal;
+use crate::access::{Principal, RateUnit};
 use crate::budget::Allowance;
 use crate::offload::{QUICK_ROWS, offload_if};
 
@@ -149,6 +149,8 @@ impl BatchHeaders {
             gateway.writer.head().await?;
             batch_headers.authorize(gateway, caller, table)?;
         }
+        // A token that is ahead of its rate is refused before its batch costs anything.
+        gateway.check_rate(caller, RateUnit::Rows, 0)?;
         Ok(batch_headers)
     }
 
@@ -220,6 +222,7 @@ impl Upload {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
             return Err(HttpFailure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
+        gateway.check_rate(caller, RateUnit::Rows, batch.rows.len())?;
         self.allowance.grow(batch.rows.heap_bytes())?;
         if self.batch_headers.op == Op::Upsert {
             gateway.intake.arrived(table.id, &batch.rows);

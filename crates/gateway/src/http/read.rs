@@ -54,11 +54,14 @@ pub(super) async fn view(
         let view = head.catalog.require_materialized_view(&name)?;
         let page = if options.request.is_everything() {
             let read = gateway.read_view(&head, view, freshness, options.as_of);
-            gateway.interruptible(&caller, &session, None, read).await.map(|answer| RowsPage { answer, next: None })
+            gateway
+                .interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read)
+                .await
+                .map(|answer| RowsPage { answer, next: None })
         } else {
             let query = PageQuery::of_view(view, &options.request)?;
             let read = gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of);
-            gateway.interruptible(&caller, &session, None, read).await
+            gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await
         };
         match page {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
@@ -83,7 +86,7 @@ pub(super) async fn table(
     let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
     let query = PageQuery::of_table(table, &options.request)?;
     let read = gateway.read_page_of_table(&caller, &head, query, freshness);
-    let page = gateway.interruptible(&caller, &session, None, read).await?;
+    let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await?;
     options.respond(&gateway, &caller, page).await
 }
 

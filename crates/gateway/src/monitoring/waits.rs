@@ -79,7 +79,7 @@ fn fault(probe: &NodeProbe) -> Option<String> {
     let fault = match &probe.liveness {
         NodeLiveness::Down => "down",
         NodeLiveness::Unresponsive => "not answering",
-        NodeLiveness::Up(Some(usage)) if usage.is_disk_full() => "disk full",
+        NodeLiveness::Up(Some(usage)) if usage.is_disk_full => "disk full",
         NodeLiveness::Up(_) => return None,
     };
     Some(format!("{} ({fault})", probe.name))

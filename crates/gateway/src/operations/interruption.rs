@@ -9,7 +9,12 @@ use crate::Gateway;
 use crate::access::Principal;
 
 impl Gateway {
-    /// Runs `read` until it ends or is interrupted. `timeout` is the one that the session has set for itself.
+    /// The shorter of the timeout of the caller's role and the one that its session has `set`.
+    pub(crate) fn statement_timeout(&self, caller: &Principal, set: Option<Duration>) -> Option<Duration> {
+        self.limits(caller).and_then(|limits| limits.statement_timeout).into_iter().chain(set).min()
+    }
+
+    /// Runs `read` until it ends or is interrupted.
     pub(crate) fn interruptible<T, F>(
         &self,
         caller: &Principal,

@@ -31,7 +31,7 @@ impl Connection {
     async fn converse(&mut self) -> PgWireResult<()> {
         // After an error in the extended protocol, messages are ignored until the next `Sync`, as in PostgreSQL.
         let mut skipping_to_sync = false;
-        while let Some(message) = receive(&mut self.socket, MAX_SCRIPT_BYTES).await? {
+        while let Some(message) = self.receive_in_time().await? {
             let ends_request = match message {
                 Frontend::Terminate(_) => break,
                 Frontend::Sync(_) => true,
@@ -51,6 +51,19 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Receives the next message, or closes the connection if it has been idle for longer than its role allows.
+    async fn receive_in_time(&mut self) -> PgWireResult<Option<Frontend>> {
+        let receiving = receive(&mut self.socket, MAX_SCRIPT_BYTES);
+        let Some(limit) = self.session.idle_timeout() else { return receiving.await };
+        if let Ok(received) = tokio::time::timeout(limit, receiving).await {
+            return received;
+        }
+        let kind = if self.session.block() == Block::Outside { "idle-session" } else { "idle-in-transaction" };
+        let ending = Error::new(Code::SessionEnded, format!("terminating connection due to {kind} timeout"));
+        self.socket.send(Backend::ErrorResponse(error_info("FATAL", ending).into())).await?;
+        Ok(None)
     }
 
     async fn handle(&mut self, message: Frontend) -> Result<(), Stop> {

@@ -96,7 +96,7 @@ impl Connection {
         self.session.activity.enter(SessionPhase::Subscribed);
         let mut wanted = max_rows.filter(|_| !*copy);
         // One timeout covers the whole call. It is checked only between pieces, so that no message is cut in half.
-        let mut interrupted = std::pin::pin!(self.session.interruptible(std::future::pending()));
+        let mut interrupted = std::pin::pin!(self.session.end_of_subscription());
         while wanted != Some(0) {
             if unsent.is_empty() {
                 *unsent = tokio::select! {

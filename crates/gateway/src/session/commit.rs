@@ -14,11 +14,13 @@ use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_log::TableLease;
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_sql::Statement;
+use futures::FutureExt;
 
 use super::changes::find_again;
 use super::shadow_view::{ShadowViews, shadow_views_for};
 use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
+use crate::access::RateUnit;
 
 /// The length of the table lease for each attempt to run a transaction again. A lease ends with its commit, so the
 /// length matters only to slow statements, and if this node fails. The longest is shorter than the time for which a
@@ -41,6 +43,12 @@ impl SqlSession {
     }
 
     async fn persist(&mut self) -> Result<Option<StatementOutcome>> {
+        if !self.transaction.changes.is_empty()
+            && self.gateway.limits(&self.caller).is_some_and(|it| it.rows_per_second.is_some())
+        {
+            let rows = self.transaction.changes.writes().iter().map(|(_, _, rows)| rows.len()).sum();
+            self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
+        }
         self.backfill_shadow_views().await?;
         // Try without a lease first, which succeeds unless another writer has changed a table in the read set.
         if self.transaction.commit(None).await? {

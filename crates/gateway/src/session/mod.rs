@@ -30,7 +30,9 @@ use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, Subsc
 use prometheus::HistogramTimer;
 
 use self::transaction::Step;
+use crate::access::RateUnit;
 use crate::live::QueryText;
+use crate::operations::ClientProtocol;
 use crate::read::Answer;
 pub(crate) use deltaflow_sql::Settings;
 
@@ -42,21 +44,22 @@ impl SqlSession {
     /// Executes one statement. After an error from here, or from anywhere else in the client's request, call
     /// [`Self::fail`].
     pub(crate) async fn execute(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
-        let _timer = self.begin(call)?;
+        let _timer = self.begin(call, true).await;
         self.perform(call, true).await
     }
 
     /// Executes a statement whose outcome the client will never see, so that a commit may run it again with another
     /// outcome.
     pub(crate) async fn execute_unseen(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
-        let _timer = self.begin(call)?;
+        let _timer = self.begin(call, true).await;
         self.perform(call, false).await
     }
 
     /// Executes the last statement of a request, and [finishes](Self::finish) the request before returning the outcome.
     /// A `COPY FROM` is left unfinished, since its rows are yet to come.
     pub(crate) async fn execute_last(&mut self, call: &StatementCall) -> Result<StatementOutcome> {
-        let _timer = self.begin(call)?;
+        // Over HTTP, the last statement has been counted as the request.
+        let _timer = self.begin(call, self.activity.protocol == ClientProtocol::Postgres).await;
         let steps = self.transaction.steps.len();
         let outcome = self.perform(call, self.block != Block::Outside).await?;
         if let StatementOutcome::CopyIn(_) = outcome {
@@ -71,10 +74,14 @@ impl SqlSession {
         Ok(outcome)
     }
 
-    /// Lists the statement as the session's work, and measures how long it takes until the timer is dropped.
-    fn begin(&self, call: &StatementCall) -> Result<HistogramTimer> {
+    /// Lists the statement as the session's work, and waits for its turn if it `is_counted` against the role's rate.
+    /// The timer measures how long the statement takes after that.
+    async fn begin(&self, call: &StatementCall, is_counted: bool) -> HistogramTimer {
         self.activity.begin_statement(call.parsed.excerpt().clone());
-        Ok(self.gateway.monitor.latencies.statements.start_timer())
+        if is_counted {
+            self.gateway.pace(&self.caller, RateUnit::Requests, 1).await;
+        }
+        self.gateway.monitor.latencies.statements.start_timer()
     }
 
     /// Executes one statement. `is_told` says whether the client sees this outcome before the commit.

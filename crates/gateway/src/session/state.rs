@@ -1,6 +1,7 @@
 //! The state of a SQL session, and the outcomes of its statements.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_catalog::View;
 use deltaflow_log::Position;
@@ -144,7 +145,24 @@ impl SqlSession {
     where
         F: Future<Output = Result<T>>,
     {
-        self.gateway.interruptible(&self.caller, &self.activity, self.settings.statement_timeout(), read)
+        let timeout = self.gateway.statement_timeout(&self.caller, self.settings.statement_timeout());
+        self.gateway.interruptible(&self.caller, &self.activity, timeout, read)
+    }
+
+    /// Fails once a subscription that has opened must stop. It is meant to last, so its role's timeout does not apply.
+    pub(crate) fn end_of_subscription<T>(&self) -> impl Future<Output = Result<T>> + use<T> {
+        self.gateway.interruptible(
+            &self.caller,
+            &self.activity,
+            self.settings.statement_timeout(),
+            std::future::pending(),
+        )
+    }
+
+    /// How long the session may wait for its client's next message, if its role limits that.
+    pub(crate) fn idle_timeout(&self) -> Option<Duration> {
+        let limits = self.gateway.limits(&self.caller)?;
+        if self.block == Block::Outside { limits.idle_session_timeout } else { limits.idle_in_transaction_timeout }
     }
 
     pub(super) fn view(&self, id: ViewId) -> Arc<View> {

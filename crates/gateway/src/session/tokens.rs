@@ -15,7 +15,11 @@ use crate::offload::offload;
 use crate::read::Answer;
 
 impl SqlSession {
-    pub(super) async fn issue(&mut self, call: &StatementCall, Issue { names, role }: Issue) -> Result<Answer> {
+    pub(super) async fn issue(
+        &mut self,
+        call: &StatementCall,
+        Issue { names, role, expires_at }: Issue,
+    ) -> Result<Answer> {
         if let Principal::Anyone = self.caller {
             return Err(Error::new(Code::NotSupported, "this server has no token of its own, so it lets everyone in")
                 .with_hint("Start it with DELTAFLOW_TOKEN set, and then create the others with that."));
@@ -25,7 +29,7 @@ impl SqlSession {
         }
         self.finish().await?;
         let mint = move |name: &String| {
-            let (token, text) = secret::mint(name, &role);
+            let (token, text) = secret::mint(name, &role, expires_at);
             (Arc::new(token), ([Value::from(name.as_str()), Value::from(text.as_str())], 1))
         };
         let (tokens, rows): (Vec<_>, Vec<_>) = offload(move || names.iter().map(mint).unzip()).await;

@@ -20,7 +20,7 @@ use super::changes::TransactionChanges;
 use super::read_set::ReadSet;
 use super::shadow_view::ShadowViews;
 use crate::Gateway;
-use crate::access::Principal;
+use crate::access::{Principal, Rights};
 use crate::offload::offload;
 
 /// How often a commit is retried because another catalog change came first. So many in a row mean that the catalog is
@@ -125,13 +125,20 @@ impl Transaction {
     /// Binds a statement with `now` as its current time. Every statement is bound here, which is why the caller's
     /// rights are checked here.
     pub(super) async fn bind_at(&self, call: &StatementCall, now: CommitTime) -> Result<Statement> {
-        let rights = self.gateway.rights(&self.caller)?;
+        let mut rights = self.gateway.rights(&self.caller)?;
+        // A role has rights on the views that its transaction has created, before the log knows of them.
+        if let Some(token) = self.caller.limited().filter(|_| !self.edits.is_empty())
+            && let Some(role) = self.catalog.access().roles().get(&token.role)
+        {
+            rights = Rights::Granted(role.clone());
+        }
         let catalog = rights.visible(&self.catalog);
+        let whole = self.catalog.clone();
         let call = StatementCall { settings: self.with_role(call.settings.clone()), ..call.clone() };
         self.gateway
             .interpret(&self.caller, move || {
                 let statement = call.parsed.bind_in(&call.settings, &catalog, &call.parameters, now)?;
-                rights.check_statement(&statement, &catalog).map(|()| statement)
+                rights.authorize(statement, call.settings.role.as_deref(), &catalog, &whole)
             })
             .await
     }

@@ -192,7 +192,9 @@ impl LocalCluster {
         let listing = self.listing()?;
         let check = async |(name, address): (NodeName, &Address)| {
             let process = listing.node(name).map(|node| node.process);
-            let state = if process.is_none_or(LaunchedProcess::is_alive) {
+            let state = if process.is_some_and(LaunchedProcess::is_paused) {
+                Err("paused: send it SIGCONT".into())
+            } else if process.is_none_or(LaunchedProcess::is_alive) {
                 health::ask_within(&self.config, name, STATUS_TIMEOUT).await
             } else {
                 Err("not running".into())

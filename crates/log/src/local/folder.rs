@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_model::Result;
 
-use super::{check_room, check_room_for_compaction, create_folder, failed, sync_folder, write_whole};
+use super::{check_room, check_room_for_compaction, create_folder, failed, has_room, sync_folder, write_whole};
 use crate::compaction::{MANIFEST_EXTENSION, TABLES};
 use crate::tasks::offload;
 use crate::{BlobName, BlobStore};
@@ -44,6 +44,11 @@ struct Names {
 }
 
 impl Folder {
+    /// Whether the disk has too little room for any new segment.
+    pub fn is_full(&self) -> bool {
+        !has_room(&self.0.root, self.0.uncompacted_bytes.load(Ordering::Relaxed))
+    }
+
     /// Creates the folder if need be, and clears away any files that were left half written.
     pub fn open(root: &Path) -> Result<Self> {
         let scratch = root.join(SCRATCH);

@@ -78,6 +78,12 @@ pub fn check_room(folder: &Path, bytes: u64) -> io::Result<()> {
     check_room_leaving(folder, bytes, |reserve| reserve)
 }
 
+/// Whether this much and a small batch could be written under `folder`, as far as its free space goes.
+pub fn has_room(folder: &Path, bytes: u64) -> bool {
+    const SMALL_BATCH_BYTES: u64 = 1 << 20;
+    !check_room(folder, bytes + SMALL_BATCH_BYTES).is_err_and(|error| is_full(&error))
+}
+
 /// Like [`check_room`], for a table's file. Compaction may use the reserve, but a large file must leave half of it,
 /// since a failed attempt's files are deleted only after another tick has been written. A small file may leave less, so
 /// that dropping a table still frees a disk that something else has filled.

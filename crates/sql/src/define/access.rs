@@ -1,11 +1,12 @@
 //! Binds the statements about roles, grants and tokens. The gateway checks whether the caller may run them.
 
 use deltaflow_catalog::{Access, AccessEdit, Catalog, Edit, Item, Limits, Privilege, Role};
-use deltaflow_model::{Code, Error, Field, Result, Type};
+use deltaflow_model::{Code, CommitTime, Error, Field, Result, Type, ValueRef};
+use deltaflow_scalar::{Interval, text};
 use itertools::Itertools;
 
 use super::invalid;
-use crate::parse::{AccessSyntax, GrantSyntax, Limit, Targets};
+use crate::parse::{AccessSyntax, GrantSyntax, Limit, Targets, TokenValidity};
 use crate::{Issue, Statement, names};
 
 /// The maximum length of a token's name. Clients send it as the user name, so it has PostgreSQL's limit for those.
@@ -13,7 +14,7 @@ const MAX_NAME_BYTES: usize = 63;
 /// The maximum number of tokens in one statement. Each takes up to a millisecond to create.
 const MAX_TOKENS_AT_ONCE: usize = 10_000;
 
-pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax) -> Result<Statement> {
+pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax, now: CommitTime) -> Result<Statement> {
     let access = catalog.access();
     let set = |name: &str, role: Role| vec![AccessEdit::SetRole(name.into(), role.into())];
     let (tag, edits) = match syntax {
@@ -33,7 +34,10 @@ pub(crate) fn access(catalog: &Catalog, syntax: &AccessSyntax) -> Result<Stateme
         AccessSyntax::DropRole { name, cascade, .. } => ("DROP ROLE", vec![drop_role(access, name, *cascade)?]),
         AccessSyntax::Grant(grant) => ("GRANT", regrant(catalog, grant, true)?),
         AccessSyntax::Revoke(grant) => ("REVOKE", regrant(catalog, grant, false)?),
-        AccessSyntax::CreateTokens { names, role, or_replace } => return issue(access, names, role, *or_replace),
+        AccessSyntax::CreateTokens { names, role, or_replace, validity } => {
+            let expires_at = validity.as_ref().map(|validity| expiry(validity, now)).transpose()?;
+            return issue(access, names, role, *or_replace, expires_at);
+        }
         AccessSyntax::DropTokens { names, if_exists } => {
             // The error does not quote the name, since the user may have written the secret token in its place.
             if let Some(place) = names.iter().position(|name| !if_exists && !access.tokens().contains_key(&**name)) {
@@ -55,7 +59,13 @@ impl Issue {
     }
 }
 
-fn issue(access: &Access, names: &[String], role: &str, or_replace: bool) -> Result<Statement> {
+fn issue(
+    access: &Access,
+    names: &[String],
+    role: &str,
+    or_replace: bool,
+    expires_at: Option<CommitTime>,
+) -> Result<Statement> {
     if !access.has_role(role) {
         return Err(no_role(role));
     }
@@ -74,8 +84,23 @@ fn issue(access: &Access, names: &[String], role: &str, or_replace: bool) -> Res
     let taken = names.iter().find(|name| !or_replace && access.tokens().contains_key(name.as_str()));
     match taken.or(names.iter().duplicates().next()) {
         Some(name) => Err(duplicate("token", name).with_hint("CREATE OR REPLACE TOKEN gives it a new secret.")),
-        None => Ok(Statement::Issue(Issue { names: names.to_vec(), role: role.into() })),
+        None => Ok(Statement::Issue(Issue { names: names.to_vec(), role: role.into(), expires_at })),
     }
+}
+
+/// The time at which a token that is created `now` expires.
+fn expiry(validity: &TokenValidity, now: CommitTime) -> Result<CommitTime> {
+    let micros = match validity {
+        TokenValidity::For(span) => {
+            now.as_event_time().0.saturating_add(span.parse::<Interval>()?.span().try_into().unwrap_or(0))
+        }
+        TokenValidity::Until(time) => match text::parse(time, Type::TimestampTz, &mut Vec::new())? {
+            ValueRef::Word(micros) => micros,
+            _ => unreachable!("a timestamp is a word"),
+        },
+    };
+    let expiry = u64::try_from(micros / 1000).ok().map(CommitTime).filter(|&expiry| expiry > now);
+    expiry.ok_or_else(|| invalid("the token would have expired already"))
 }
 
 fn drop_role(access: &Access, name: &str, cascade: bool) -> Result<AccessEdit> {

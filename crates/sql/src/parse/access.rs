@@ -1,11 +1,15 @@
 //! Reads the statements about roles, grants and tokens.
 
+use std::time::Duration;
+
 use deltaflow_catalog::{Limits, Privilege};
 use sqlparser::ast::ObjectName;
+use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
 
 use super::take_words;
-use crate::names;
+use crate::{names, settings};
 
 #[derive(Debug)]
 pub(crate) enum AccessSyntax {
@@ -14,7 +18,7 @@ pub(crate) enum AccessSyntax {
     DropRole { name: String, if_exists: bool, cascade: bool },
     Grant(GrantSyntax),
     Revoke(GrantSyntax),
-    CreateTokens { names: Vec<String>, role: String, or_replace: bool },
+    CreateTokens { names: Vec<String>, role: String, or_replace: bool, validity: Option<TokenValidity> },
     DropTokens { names: Vec<String>, if_exists: bool },
 }
 
@@ -41,6 +45,27 @@ pub(crate) enum Limit {
     Connections(u64),
     QueryBytes(u64),
     LiveQueries(u64),
+    Views(u64),
+    RequestRate(u64),
+    RowRate(u64),
+    Timeout(RoleTimeout, Option<Duration>),
+}
+
+/// The timeouts that a role can have, which are spelled as PostgreSQL's settings are.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum RoleTimeout {
+    Statement,
+    IdleSession,
+    IdleInTransaction,
+}
+
+/// When a token expires, with the text that was given.
+#[derive(Debug)]
+pub(crate) enum TokenValidity {
+    /// `VALID UNTIL`, with a timestamp.
+    Until(String),
+    /// `VALID FOR`, with an interval.
+    For(String),
 }
 
 /// Parses a statement about access. Returns `None`, and consumes nothing, if the statement is of another kind.
@@ -76,6 +101,14 @@ impl Limit {
             Self::Connections(most) => Limits { connections: most.try_into().unwrap_or(u32::MAX), ..limits },
             Self::LiveQueries(most) => Limits { live_queries: most.try_into().unwrap_or(u32::MAX), ..limits },
             Self::QueryBytes(query_bytes) => Limits { query_bytes, ..limits },
+            Self::Views(most) => Limits { views: most.try_into().unwrap_or(u32::MAX), ..limits },
+            Self::RequestRate(rate) => Limits { requests_per_second: (rate > 0).then_some(rate), ..limits },
+            Self::RowRate(rate) => Limits { rows_per_second: (rate > 0).then_some(rate), ..limits },
+            Self::Timeout(RoleTimeout::Statement, span) => Limits { statement_timeout: span, ..limits },
+            Self::Timeout(RoleTimeout::IdleSession, span) => Limits { idle_session_timeout: span, ..limits },
+            Self::Timeout(RoleTimeout::IdleInTransaction, span) => {
+                Limits { idle_in_transaction_timeout: span, ..limits }
+            }
         }
     }
 }
@@ -92,6 +125,17 @@ fn limits(parser: &mut Parser<'_>) -> Result<Vec<Limit>, ParserError> {
             Limit::Connections(parser.parse_literal_uint()?)
         } else if take_words(parser, &["live", "query", "limit"]) {
             Limit::LiveQueries(parser.parse_literal_uint()?)
+        } else if take_words(parser, &["view", "limit"]) {
+            Limit::Views(parser.parse_literal_uint()?)
+        } else if take_words(parser, &["rate", "limit"]) {
+            let rate = parser.parse_literal_uint()?;
+            let units = [("requests", Limit::RequestRate(rate)), ("rows", Limit::RowRate(rate))];
+            let limit = one_of(parser, units, "REQUESTS or ROWS")?;
+            expect(parser, "per").and_then(|()| expect(parser, "second")).map(|()| limit)?
+        } else if take_words(parser, &["set"]) {
+            Limit::Timeout(role_timeout(parser)?, timeout_value(parser)?)
+        } else if take_words(parser, &["reset"]) {
+            Limit::Timeout(role_timeout(parser)?, None)
         } else if take_words(parser, &["memory", "limit"]) {
             let count = parser.parse_literal_uint()?;
             let shift = one_of(parser, [("mb", 20), ("gb", 30)], "MB or GB")?;
@@ -99,6 +143,29 @@ fn limits(parser: &mut Parser<'_>) -> Result<Vec<Limit>, ParserError> {
         } else {
             return Ok(limits);
         });
+    }
+}
+
+fn role_timeout(parser: &mut Parser<'_>) -> Result<RoleTimeout, ParserError> {
+    let timeouts = [
+        ("statement_timeout", RoleTimeout::Statement),
+        ("idle_session_timeout", RoleTimeout::IdleSession),
+        ("idle_in_transaction_session_timeout", RoleTimeout::IdleInTransaction),
+    ];
+    one_of(parser, timeouts, &timeouts.map(|(name, _)| name).join(" or "))
+}
+
+/// Reads `= value` or `TO value`. Zero gives `None`, which is no limit.
+fn timeout_value(parser: &mut Parser<'_>) -> Result<Option<Duration>, ParserError> {
+    if !parser.consume_token(&Token::Eq) {
+        parser.expect_keyword_is(Keyword::TO)?;
+    }
+    let written = parser.next_token();
+    match &written.token {
+        Token::SingleQuotedString(text) | Token::Number(text, _) if let Some(span) = settings::timeout(text) => {
+            Ok(Some(span).filter(|span| !span.is_zero()))
+        }
+        _ => parser.expected("milliseconds, or an interval such as '30s'", written),
     }
 }
 
@@ -129,7 +196,15 @@ fn create_tokens(parser: &mut Parser<'_>, or_replace: bool) -> Result<AccessSynt
     let names = parser.parse_comma_separated(name)?;
     expect(parser, "for")?;
     expect(parser, "role")?;
-    Ok(AccessSyntax::CreateTokens { names, role: name(parser)?, or_replace })
+    let role = name(parser)?;
+    let validity = if take_words(parser, &["valid", "until"]) {
+        Some(TokenValidity::Until(parser.parse_literal_string()?))
+    } else if take_words(parser, &["valid", "for"]) {
+        Some(TokenValidity::For(parser.parse_literal_string()?))
+    } else {
+        None
+    };
+    Ok(AccessSyntax::CreateTokens { names, role, or_replace, validity })
 }
 
 fn name(parser: &mut Parser<'_>) -> Result<String, ParserError> {

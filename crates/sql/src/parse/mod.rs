@@ -25,7 +25,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
-pub(crate) use self::access::{AccessSyntax, GrantSyntax, Limit, Targets};
+pub(crate) use self::access::{AccessSyntax, GrantSyntax, Limit, Targets, TokenValidity};
 pub(crate) use self::connector::{Action, ConnectorOptionValue, ConnectorStatement, ExternalSystem};
 pub(crate) use self::copy::{CopySyntax, Subject};
 use self::dialect::{MeteredDialect, TOKEN_UNITS, text_bytes};

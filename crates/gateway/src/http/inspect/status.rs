@@ -71,7 +71,7 @@ pub(super) async fn nodes(State(gateway): State<Gateway>) -> Json<Value> {
                 "memory_bytes": usage.process.resident_bytes,
                 "disk_bytes": usage.disk_bytes,
                 "free_disk_bytes": usage.free_disk_bytes,
-                "is_disk_full": usage.is_disk_full(),
+                "is_disk_full": usage.is_disk_full,
                 "certificate_expires": usage.certificate_expiry_s.map(|seconds| 1000 * seconds),
             })
         });

@@ -1,0 +1,86 @@
+//! Lets a role that has a `VIEW LIMIT` create materialized views, and replace and drop its own.
+//!
+//! Invariant: such a role changes nothing that it does not own. Its statement was bound against the part of the catalog
+//! that it can see, so what depends on its views is looked up here, in the whole catalog, and is never named.
+
+use deltaflow_catalog::{AccessEdit, Catalog, Edit, Item, Privilege, Role, View};
+use deltaflow_model::{Code, Error, Result};
+use deltaflow_sql::Statement;
+
+use super::Rights;
+
+/// The tags of the statements that a role may run on views of its own.
+const OWNERS_STATEMENTS: [&str; 2] = ["CREATE MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"];
+
+impl Rights {
+    /// Like [`Self::check_statement`], but also lets the role with this `name` define its own views. The statement that
+    /// is returned makes the role the owner of the views that it creates.
+    pub(crate) fn authorize(
+        &self,
+        statement: Statement,
+        name: Option<&str>,
+        visible: &Catalog,
+        whole: &Catalog,
+    ) -> Result<Statement> {
+        let role = name.and_then(|name| Some((name, whole.access().roles().get(name)?)));
+        match (statement, role) {
+            (Statement::Define { tag, mut edits }, Some((name, role)))
+                if OWNERS_STATEMENTS.contains(&tag) && self.limits().is_some_and(|limits| limits.views > 0) =>
+            {
+                self.check_login()?;
+                let mut owner = Role::clone(role);
+                edits.iter().try_for_each(|edit| self.check_edit(edit, &mut owner, visible, whole))?;
+                if owner != **role {
+                    edits.push(Edit::Access(AccessEdit::SetRole(name.into(), owner.into())));
+                }
+                Ok(Statement::Define { tag, edits })
+            }
+            (statement, _) => self.check_statement(&statement, visible).map(|()| statement),
+        }
+    }
+
+    /// Checks one edit, and adds the view to those of `owner` if the edit creates one.
+    fn check_edit(&self, edit: &Edit, owner: &mut Role, visible: &Catalog, whole: &Catalog) -> Result<()> {
+        match edit {
+            Edit::Create(Item::View(view)) => {
+                self.check_definition(view, visible)?;
+                let limit = owner.limits.views;
+                if owner.grants.values().filter(|held| held.contains(&Privilege::Own)).count() >= limit as usize {
+                    return Err(Error::new(
+                        Code::Forbidden,
+                        format!("this token's role has as many views as it may: {limit}"),
+                    )
+                    .with_hint("Drop one, or have the VIEW LIMIT raised."));
+                }
+                owner.grants.insert(view.name.clone(), [Privilege::Select, Privilege::Own].into());
+                Ok(())
+            }
+            Edit::Replace(view) => {
+                self.check_owner(&view.name, whole).and_then(|()| self.check_definition(view, visible))
+            }
+            Edit::Drop(name) => self.check_owner(name, whole),
+            _ => self.check_admin(),
+        }
+    }
+
+    fn check_definition(&self, view: &View, visible: &Catalog) -> Result<()> {
+        if view.is_shadow() || view.dependencies.iter().any(|name| visible.get(name).is_none()) {
+            return self.check_admin();
+        }
+        view.dependencies.iter().try_for_each(|name| self.check(Privilege::Select, name))?;
+        self.check_bulk(&view.relation)
+    }
+
+    /// Fails unless the role owns the view with this `name`, and all that reads it.
+    fn check_owner(&self, name: &str, whole: &Catalog) -> Result<()> {
+        if !self.may(Privilege::Own, name) {
+            return Err(Error::new(Code::Forbidden, format!("must be owner of materialized view \"{name}\"")));
+        }
+        let has_sink = whole.connectors().any(|connector| connector.dependencies().contains(&name));
+        if has_sink || whole.dependents(name).any(|view| !self.may(Privilege::Own, &view.name)) {
+            let message = format!("cannot change \"{name}\" because objects that this role does not own depend on it");
+            return Err(Error::new(Code::DependentObjects, message).with_hint("Ask an administrator."));
+        }
+        Ok(())
+    }
+}
