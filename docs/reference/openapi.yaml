@@ -731,6 +731,7 @@ components:
           trouble: { type: [string, "null"], description: "Why it has not caught up. For workers, see /v1/status." }
           usage:
             type: [object, "null"]
+            description: For a node that does not answer, what it reported last.
             properties:
               cpu_s: { type: number }
               memory_bytes: { type: integer }

@@ -8,7 +8,7 @@ import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
 import { Refused } from "../parts/Refused";
 import { Waiting } from "../parts/states";
-import { isDiskLow, isFaulty, type Problem, problemsOf } from "./problems";
+import { isDiskLow, isFaulty, isLogFaulty, type Problem, problemsOf } from "./problems";
 
 /** With more shards than this, each shard is shown as a line instead of a card, and only faulty workers are listed. */
 const MAX_CARDS = 3;
@@ -70,7 +70,8 @@ function Nodes({ nodes: { latest, earlier }, shards }: { nodes: Polled<ClusterNo
   const listed = latest!.filter((node) => shards.length <= MAX_CARDS || node.role !== "worker" || isFaulty(node));
   const line = (node: ClusterNode) => {
     const { name, host, usage } = node;
-    const [text, tone] = conditionOf(node, workers.get(name));
+    const current = node.state === "up" ? usage : null;
+    const [text, tone] = conditionOf(node, isLogFaulty(latest!), workers.get(name));
     const cpuBefore = before.get(name);
     return (
       <tr key={name}>
@@ -82,9 +83,9 @@ function Nodes({ nodes: { latest, earlier }, shards }: { nodes: Polled<ClusterNo
         </td>
         <td class="quiet clipped">{host}</td>
         <td class="number">
-          {usage && cpuBefore ? (Math.max(usage.cpu_s - cpuBefore, 0) / earlier!.seconds).toFixed(2) : "–"}
+          {current && cpuBefore ? (Math.max(current.cpu_s - cpuBefore, 0) / earlier!.seconds).toFixed(2) : "–"}
         </td>
-        <td class="number">{usage ? bytes(usage.memory_bytes) : "–"}</td>
+        <td class="number">{current ? bytes(current.memory_bytes) : "–"}</td>
         <td class="gauge narrow">
           {usage && (
             <Bar
@@ -122,9 +123,10 @@ function Nodes({ nodes: { latest, earlier }, shards }: { nodes: Polled<ClusterNo
 }
 
 /** Returns a node's state in a word or two, and its tone. */
-function conditionOf({ state, trouble, usage }: ClusterNode, worker?: WorkerNode) {
+function conditionOf({ state, trouble, usage }: ClusterNode, isLogFaulty: boolean, worker?: WorkerNode) {
   if (state !== "up") return [state === "down" ? "down" : "not answering", "bad"];
   if (usage?.is_disk_full) return ["disk full", "bad"];
+  if (trouble && isLogFaulty) return ["up", ""];
   return trouble || (worker && !worker.is_in_order) ? ["not caught up", "warn"] : ["healthy", "good"];
 }
 

@@ -30,8 +30,8 @@ const CERTIFICATE_WARNING_MS = 14 * 24 * 3600 * 1000;
 const LOG_ROLES = ["etcd", "store", "sequencer"];
 
 const WITHOUT: Record<string, string> = {
-  worker: "Its shard's other replica serves meanwhile, if it has one.",
-  store: "Input needs two stores of three.",
+  worker: "Its shard needs one replica of two.",
+  store: "A store stops if its disk has no room at all, so check that first. Input needs two stores of three.",
   etcd: "The log needs two members of three.",
   sequencer: "The log needs one sequencer.",
   gateway: "Its clients move to the other gateways.",
@@ -44,12 +44,11 @@ const WHEN_FULL: Record<string, string> = {
 export function problemsOf(status: Status, nodes: ClusterNode[]): Problem[] {
   const faults = [...absentNodes(nodes), ...disks(nodes)];
   const isLogStalled = status.log_silence_ms > STALE_MS;
-  const isLogFaulty = nodes.some((node) => LOG_ROLES.includes(node.role) && isFaulty(node));
   const isWorkerFaulty = nodes.some((node) => node.role === "worker" && isFaulty(node));
   const problems = [
     ...faults,
     ...(isLogStalled ? [stalledLog(status)] : []),
-    ...(isLogStalled || isLogFaulty
+    ...(isLogStalled || isLogFaulty(nodes)
       ? []
       : catchingUp(nodes.filter((node) => !(status.wait && node.role === "gateway")))),
     ...(isLogStalled || isWorkerFaulty ? [] : replicas(status)),
@@ -62,6 +61,10 @@ export function problemsOf(status: Status, nodes: ClusterNode[]): Problem[] {
 }
 
 export const isFaulty = ({ state, usage }: ClusterNode) => state !== "up" || Boolean(usage?.is_disk_full);
+
+/** While one node of the log is faulty, the others cannot confirm that they have caught up, through no fault of theirs. */
+export const isLogFaulty = (nodes: ClusterNode[]) =>
+  nodes.some((node) => LOG_ROLES.includes(node.role) && isFaulty(node));
 
 export const isDiskLow = ({ usage }: ClusterNode) =>
   usage && (usage.is_disk_full || usage.free_disk_bytes < Math.min(LOW_DISK_SHARE * usage.disk_bytes, LOW_DISK_BYTES));
@@ -121,15 +124,18 @@ export function connectorProblem(connector: Connector): Problem | undefined {
 function absentNodes(nodes: ClusterNode[]): Problem[] {
   const absent = nodes.filter(({ state }) => state !== "up");
   return [...Map.groupBy(absent, ({ role, state }) => `${role} ${state}`).values()].map((alike) => {
-    const { name, role, state, host } = alike[0];
+    const { name, role, state, host, usage } = alike[0];
     const subject = `${some(alike.map((node) => node.name))} ${alike.length > 1 ? "are" : "is"}`;
     const cause =
       state === "down"
         ? `Its process is not running on ${host}. Read its log, and start it.`
-        : `It is paused, overloaded or cut off, or ${host} is off. If its process is stopped, send it SIGCONT. Otherwise check the network, or kill it and start it.`;
+        : `It is paused, overloaded or cut off, or ${host} is off. Send it SIGCONT if it is paused, and otherwise check the network or restart it.`;
     return {
       tone: "bad",
       title: `${subject} ${state === "down" ? "down" : "not answering"}`,
+      evidence: isDiskLow(alike[0])
+        ? `When ${name} last answered, its disk had only ${bytes(usage!.free_disk_bytes)} free.`
+        : null,
       advice: `${cause} ${WITHOUT[role] ?? ""}`,
       command: state === "down" ? `deltaflow cluster start DIR ${name}` : "deltaflow cluster status DIR",
     };
@@ -137,7 +143,7 @@ function absentNodes(nodes: ClusterNode[]): Problem[] {
 }
 
 function disks(nodes: ClusterNode[]): Problem[] {
-  const low = nodes.filter(isDiskLow);
+  const low = nodes.filter((node) => node.state === "up" && isDiskLow(node));
   // Nodes that share a machine and a size of disk almost surely share the disk.
   return [...Map.groupBy(low, ({ host, usage }) => `${host} ${usage!.disk_bytes}`).values()].map((sharers) => {
     const { host, role, usage } = sharers[0];

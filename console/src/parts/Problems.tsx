@@ -13,14 +13,14 @@ export function Problems({ problems }: { problems: Problem[] }) {
     <div class="problems">
       {problems.slice(0, MAX_SHOWN).map(({ tone, title, evidence, advice, command, action, href }) => (
         <article class={`problem ${tone}`} key={href ?? title}>
-          <header>
-            <strong>{title}</strong>
-            {href && href !== location.hash && <a href={href}>Details</a>}
-            {action && <Act {...action} />}
-          </header>
+          <strong>{title}</strong>
           {evidence && <p class="evidence">{evidence}</p>}
           <p class="quiet">{advice}</p>
-          {command && <code>{command}</code>}
+          <footer>
+            {command && <code>{command}</code>}
+            {action && <Act {...action} />}
+            {href && href !== location.hash && <a href={href}>Details</a>}
+          </footer>
         </article>
       ))}
       {problems.length > MAX_SHOWN && <p class="quiet">and {count(problems.length - MAX_SHOWN)} more</p>}

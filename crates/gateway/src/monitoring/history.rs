@@ -30,7 +30,7 @@ pub(crate) struct HistoryPoint {
     freshness_ms: u64,
     /// The rows that were accepted.
     rows: u64,
-    /// The resident memory of all nodes that answered.
+    /// The resident memory of all nodes that were running.
     memory_bytes: u64,
 }
 

@@ -7,11 +7,12 @@ mod history;
 mod latencies;
 mod waits;
 
+use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use deltaflow_log::Position;
-use deltaflow_model::{CommitTime, NodeUsage};
+use deltaflow_model::{CommitTime, NodeLiveness, NodeUsage};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -36,6 +37,8 @@ pub(crate) struct ClusterMonitor {
     pub latencies: Latencies,
     history: Mutex<History>,
     delays: Mutex<AnswerDelays>,
+    /// The usage that each node reported when it last answered, which may show why it no longer does.
+    last_usages: Mutex<HashMap<String, NodeUsage>>,
     /// The nodes that clients are waiting for, in words, or `None` if answers are on time.
     awaited: Mutex<Option<String>>,
     /// Signalled while answers are late, so that the nodes are probed at once.
@@ -54,6 +57,15 @@ pub(crate) struct AnswerDelays {
 impl ClusterMonitor {
     pub(crate) fn history(&self) -> Vec<HistoryPoint> {
         self.history.lock().points()
+    }
+
+    /// The usage in `probe`, or else the last that its node has reported.
+    pub(crate) fn last_usage(&self, probe: &NodeProbe) -> Option<NodeUsage> {
+        let mut last_usages = self.last_usages.lock();
+        if let Some(&usage) = probe.usage() {
+            last_usages.insert(probe.name.clone(), usage);
+        }
+        last_usages.get(&probe.name).copied()
     }
 
     pub(crate) fn delays(&self) -> AnswerDelays {
@@ -103,8 +115,9 @@ impl Gateway {
     async fn keep_probing(&self) {
         loop {
             let probes = self.neighbours.probe_nodes().await;
-            let usages = probes.iter().filter_map(NodeProbe::usage);
-            let resident_bytes = usages.map(|usage: &NodeUsage| usage.process.resident_bytes).sum();
+            let running = probes.iter().filter(|probe| !matches!(probe.liveness, NodeLiveness::Down));
+            let usages = running.filter_map(|probe| self.monitor.last_usage(probe));
+            let resident_bytes = usages.map(|usage| usage.process.resident_bytes).sum();
             self.monitor.history.lock().note_memory(resident_bytes);
             let awaited = self.find_awaited(&probes).await;
             let pause = if awaited.is_some() { Duration::ZERO } else { HISTORY_STEP };

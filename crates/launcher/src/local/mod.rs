@@ -196,6 +196,8 @@ impl LocalCluster {
                 Err("paused: send it SIGCONT".into())
             } else if process.is_none_or(LaunchedProcess::is_alive) {
                 health::ask_within(&self.config, name, STATUS_TIMEOUT).await
+            } else if has_full_disk(&self.folder.join(name.to_string())) {
+                Err("not running, and its disk is full".into())
             } else {
                 Err("not running".into())
             };
@@ -341,4 +343,10 @@ fn write_config(folder: &Path, config: &ClusterConfig) -> Result<()> {
     draft.write_all(toml::to_string_pretty(config)?.as_bytes())?;
     draft.sync_all()?;
     Ok(fs::rename(folder.join(CONFIG_FILE).with_extension("draft"), folder.join(CONFIG_FILE))?)
+}
+
+/// Whether the disk under `folder` has so little room that a node could not even keep its own records there.
+fn has_full_disk(folder: &Path) -> bool {
+    const MIN_FREE_BYTES: u64 = 1 << 20;
+    rustix::fs::statvfs(folder).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < MIN_FREE_BYTES)
 }

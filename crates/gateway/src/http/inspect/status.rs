@@ -65,7 +65,7 @@ pub(super) async fn nodes(State(gateway): State<Gateway>) -> Json<Value> {
             NodeLiveness::Down => "down",
             NodeLiveness::Unresponsive => "unresponsive",
         };
-        let usage = probe.usage().map(|usage| {
+        let usage = gateway.monitor.last_usage(probe).map(|usage| {
             json!({
                 "cpu_s": usage.process.cpu_seconds,
                 "memory_bytes": usage.process.resident_bytes,
