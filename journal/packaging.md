@@ -3,8 +3,11 @@
 **Problem.** There was nothing to install but a source tree. The machines that test the project cannot run Kubernetes or a container engine, so a chart could easily have been valid and useless.
 
 **How we test it.** A schema cannot say whether a command works. The tests therefore read the rendered chart and the resolved Compose file, and start each container from the image's files, in
-namespaces, with dnsmasq as the name server. The eight tests take 46 s on a busy machine of 32 cores, of which `./release --program` takes about 10 s. Building Helm takes another 75 s and
+namespaces, with dnsmasq as the name server. The eight tests took 46 to 76 s together on a machine of 32 cores with a load average of up to 125.
+`./release --program` is about 10 s of that. Building Helm takes another 75 s and
 7 minutes of CPU, once for each machine.
+
+An optimized release took 5 min 37 s, of which packaging was 28 s. Stripping takes the program from 358 MB to 84 MB. The package is 25 MB, the tarball 33 MB, and the image 115 MB before compression.
 
 ## What a node lacked
 

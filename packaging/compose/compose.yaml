@@ -28,7 +28,8 @@ x-node: &node
 
 x-mounts:
   - &config ./cluster.toml:/etc/deltaflow/cluster.toml:ro,z
-  - &tls tls:/etc/deltaflow/tls:ro
+  # This is writable so that the nodes can renew their certificates before they expire.
+  - &tls tls:/etc/deltaflow/tls
 
 x-token: &token
   DELTAFLOW_TOKEN: ${DELTAFLOW_TOKEN:?choose a token of 16 or more characters}
@@ -42,7 +43,7 @@ services:
       - /etc/deltaflow/tls
       - gateway-0,gateway-1,etcd-0,etcd-1,etcd-2,sequencer-0,sequencer-1,store-0,store-1,store-2,worker-0,worker-1
       - --clients=gateway-0,gateway-1,${DELTAFLOW_CLIENT_NAMES:-localhost,127.0.0.1}
-    volumes: ["tls:/etc/deltaflow/tls"]
+    volumes: [*tls]
 
   gateway-0:
     <<: *node
