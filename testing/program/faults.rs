@@ -54,6 +54,11 @@ fn a_cluster_changes_its_shards_stores_and_etcd_nodes_amid_failures() {
 }
 
 #[test]
+fn a_cluster_is_upgraded_and_rolled_back_amid_failures() {
+    keeps_its_promises(Options { faults: vec!["upgrade".into()], seconds: 10, ..options(Shape::Shards, 20) });
+}
+
+#[test]
 fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
     keeps_its_promises(Options { faults: vec!["clock-jump".to_owned()], seconds: 0, ..options(Shape::Serve, 9) });
 }
@@ -109,6 +114,7 @@ fn with_harm_to_state(options: Options) -> Options {
 fn options(shape: Shape, seed: u16) -> Options {
     Options {
         bin: Some(env!("CARGO_BIN_EXE_deltaflow").into()),
+        next_bin: None,
         http: Vec::new(),
         token: None,
         authority: None,

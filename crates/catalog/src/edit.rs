@@ -123,6 +123,16 @@ impl CatalogChange {
         })
     }
 
+    /// The definitions of the tables that the change creates or alters.
+    pub fn tables(&self) -> impl Iterator<Item = &Arc<Table>> {
+        self.edits.iter().filter_map(|edit| match edit {
+            Edit::Create(Item::Table(table)) | Edit::Widen(table) | Edit::SetRules(table) | Edit::Recreate(table) => {
+                Some(table)
+            }
+            _ => None,
+        })
+    }
+
     /// The purges among the change's edits.
     pub fn purges(&self) -> impl Iterator<Item = &Arc<Purge>> {
         self.edits.iter().filter_map(|edit| if let Edit::Purge(purge) = edit { Some(purge) } else { None })

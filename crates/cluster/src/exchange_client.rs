@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Build;
+use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_log::{ABSENCE_TIMEOUT, RESTART_TIMEOUT};
 use deltaflow_model::CommitTime;
 use deltaflow_wire::{Replies, WireError};
@@ -123,8 +124,9 @@ impl ShardFetcher {
     async fn fetch_from(self: Arc<Self>, leader: Arc<ReplicaLeader>) -> Result<(), WireError> {
         let build = self.exchange.build().await;
         let after = self.exchange.wanted_after().await;
-        let mut responses =
-            leader.client.stream(&WorkerRequest::Collect { to: self.exchange.place().shard, build, after }).await?;
+        let request =
+            WorkerRequest::Collect { to: self.exchange.place().shard, build, after, state_version: STATE_VERSION };
+        let mut responses = leader.client.stream(&request).await?;
         loop {
             match responses.next().await? {
                 Some(WorkerResponse::Message(message)) => self.exchange.deliver(message).await,

@@ -23,7 +23,7 @@ use crate::stats::{ProcessStats, Usage};
 pub(crate) struct WorkerProtocol;
 
 impl Protocol for WorkerProtocol {
-    const FORMAT: Format = Format::new("worker conversation", 15);
+    const FORMAT: Format = Format::tagged("worker conversation");
     /// The timeout is generous, since giving up on a member restarts its whole replica, and the other replica serves
     /// meanwhile.
     const SILENCE: Duration = Duration::from_secs(3);
@@ -55,13 +55,14 @@ pub(crate) enum WorkerRequest {
     Parts,
     /// Asks for a stream of the pieces of one checkpoint part, other than those that are `held` already.
     Fetch { part: PartId, held: Vec<Extent> },
-    /// Invites the worker to run `process` of a replica. It streams [`MemberReport`]s for as long as it does so.
-    Join { config: ReplicaConfig, process: usize },
+    /// Invites the worker to run `process` of a replica. It streams [`MemberReport`]s for as long as it does so. A worker
+    /// of another [`STATE_VERSION`](deltaflow_dataflow::STATE_VERSION) refuses, since its plans and rows may differ.
+    Join { config: ReplicaConfig, process: usize, state_version: u32 },
     /// Asks for a stream of feed messages, for a feed whose views have reached these times.
     Follow(Positions),
     /// Asks for a stream of the exchange messages for the shard `to` that are later than `after`, with periodic reports
-    /// of the sender's checkpoint time.
-    Collect { to: usize, build: Build, after: CommitTime },
+    /// of the sender's checkpoint time. It is refused as [`Self::Join`] is.
+    Collect { to: usize, build: Build, after: CommitTime, state_version: u32 },
     /// Runs an ad-hoc query on the replica that the worker leads.
     Query { relation: Relation, at_least: CommitTime, max_bytes: Option<u64> },
     /// Asks whether the worker could restart from its own disk, and in a standby pool whether it could take over.

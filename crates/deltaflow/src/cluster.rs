@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anstream::{print, println};
 use anyhow::ensure;
 use clap::builder::NonEmptyStringValueParser;
-use deltaflow_launcher::{Address, ClusterShape, JoiningStore, LeavingStore, LocalCluster, NodeName, Reshard, Resize};
+use deltaflow_launcher::{
+    Address, ClusterShape, JoiningStore, LeavingStore, LocalCluster, NewWorkers, NodeName, Reshard, Resize,
+};
 
 /// The subcommands of `deltaflow cluster`.
 #[derive(Clone, Debug, clap::Subcommand)]
@@ -81,7 +83,20 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "HOST:PORT")]
         address: Address,
     },
-    /// Stops and starts every node in turn while the cluster serves, as after an upgrade.
+    /// Has every node run this program while the cluster serves. To roll back, run it with the earlier program.
+    Upgrade {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+        /// The workers that compute the views anew, and replace the old ones.
+        #[command(flatten)]
+        workers: NewWorkers,
+    },
+    /// Ends an upgrade, so that this release's new features can be used. It can no longer be rolled back.
+    Finalize {
+        /// The folder that holds the cluster.
+        dir: PathBuf,
+    },
+    /// Stops and starts every node in turn while the cluster serves.
     Restart {
         /// The folder that holds the cluster.
         dir: PathBuf,
@@ -151,6 +166,16 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
         ClusterCommand::MoveEtcd { dir, name, address } => {
             LocalCluster::open(&dir)?.move_etcd(name, &address, announce_step).await?;
             println!("{name} has caught up");
+            Ok(())
+        }
+        ClusterCommand::Upgrade { dir, workers } => {
+            let program = LocalCluster::open(&dir)?.upgrade(&workers, announce_step).await?;
+            println!("every node runs {program}");
+            Ok(())
+        }
+        ClusterCommand::Finalize { dir } => {
+            let version = LocalCluster::open(&dir)?.finalize().await?;
+            println!("the cluster version is {version}");
             Ok(())
         }
         ClusterCommand::Restart { dir } => {

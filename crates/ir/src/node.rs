@@ -245,7 +245,7 @@ pub struct Selection {
     pub instance: Vec<Value>,
 }
 
-/// A hash of a node's operator and of its inputs' ids. It is the same in every process.
+/// A hash of a node's operator and of its inputs' ids. It is the same in every process, and in every release.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(u128);
 
@@ -253,10 +253,9 @@ impl Node {
     /// Computes the node's id by serializing and hashing the node.
     pub fn id(&self) -> NodeId {
         let content = match self {
-            Self::Table(table) => postcard::to_stdvec(&Self::Table(table.storage())),
-            _ => postcard::to_stdvec(self),
+            Self::Table(table) => deltaflow_tagged::encode(&Self::Table(table.storage())),
+            _ => deltaflow_tagged::encode(self),
         };
-        let content = content.expect("a node is plain data");
 
         // The caller has just built the node, and will derive its properties next. The factor of 4 pays for those
         // steps.

@@ -426,7 +426,7 @@ impl From<Operator> for Relation {
             Operator::Table(table) => Operator::Table(Arc::new(table.anonymous())),
             _ => operator.map_inputs(|input| input.0.digest),
         };
-        let content = postcard::to_stdvec(&identity).expect("it is plain data");
+        let content = deltaflow_tagged::encode(&identity);
         let types = operator.types();
         work::spend(size_of::<Inner>() + size_of_val(&*types) + content.len());
         if let Operator::Constant { rows, .. } = &operator {

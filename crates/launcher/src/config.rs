@@ -8,6 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::ValueEnum;
 use deltaflow_quorum::{ClusterLayout, LayoutLineage, Witness, Witnesses};
+use deltaflow_wire::release::CLUSTER_VERSION;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +71,9 @@ pub struct ClusterConfig {
     /// The version of the keys that the log records. Raising it asks the cluster to change them.
     #[arg(skip)]
     pub layout_version: Option<u64>,
+    /// The cluster version that the log is to state, at least. Raising it finalizes an upgrade.
+    #[arg(skip)]
+    pub cluster_version: Option<u32>,
     /// The number in the name of the first of the `workers`, which is 0 until the cluster is resharded.
     #[arg(skip)]
     pub first_worker: Option<usize>,
@@ -199,13 +203,16 @@ impl ClusterConfig {
             bucket: self.bucket.clone(),
             witnesses: self.witness_numbers().map(|number| self.addresses(self.witness_role())[number].second()),
             etcd: listed(&self.etcd),
+            // Nodes act on a layout of version 0 before the log has stated it, and the first tick chooses this key.
+            cluster_version: self.cluster_version.filter(|_| self.layout_version() > 0).unwrap_or(0),
             lineage: LayoutLineage::default(),
         }
     }
 
-    /// Fails, with the keys that differ and what to do, if this configuration contradicts the `recorded` layout.
+    /// Fails, with the keys that differ and what to do, if this configuration contradicts the `recorded` layout or
+    /// this release is too old for it.
     pub fn check_layout(&self, recorded: &ClusterLayout) -> Result<()> {
-        let outcome = self.layout().check_against(recorded);
+        let outcome = recorded.check_release(CLUSTER_VERSION).and_then(|()| self.layout().check_against(recorded));
         outcome.map_err(|error| anyhow!("{}\nhint: {}", error.message, error.hint.unwrap_or_default()))
     }
 

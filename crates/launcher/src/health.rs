@@ -19,7 +19,7 @@ use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use crate::{Address, ClusterConfig, NodeName, NodeRole};
+use crate::{Address, ClusterConfig, NodeName, NodeRole, Program};
 
 /// `Ok` if a node has caught up, or else the reason why it has not.
 pub type CaughtUp = Result<(), String>;
@@ -51,7 +51,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_millis(500);
 struct HealthProtocol;
 
 impl Protocol for HealthProtocol {
-    const FORMAT: Format = Format::new("health protocol", 6);
+    const FORMAT: Format = Format::tagged("health protocol");
     type Request = HealthRequest;
     type Response = HealthResponse;
 }
@@ -63,6 +63,7 @@ enum HealthRequest {
     Usage,
     /// A question from one gateway to another, which only the gateways understand.
     Peer(String),
+    Program,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +75,7 @@ enum HealthResponse {
     Progress(String),
     Usage(Option<NodeUsage>),
     Peer(Option<String>),
+    Program(Option<Program>),
 }
 
 /// Serves the health protocol for `node` until dropped, answering with the results of `check` and `layout`.
@@ -99,6 +101,7 @@ pub async fn serve<F>(
                 Some(answer) => answer(question).map(HealthResponse::Peer).boxed(),
                 None => ready(HealthResponse::Peer(None)).boxed(),
             },
+            HealthRequest::Program => Program::own().map(|own| HealthResponse::Program(own.ok().cloned())).boxed(),
         };
         let progress = progress.clone();
         async move {
@@ -164,6 +167,14 @@ pub async fn ask_gateway(config: &ClusterConfig, gateway: NodeName, question: &s
     match timeout(limit, call(config, gateway, HealthRequest::Peer(question.into()), drop)).await {
         Ok(Ok(HealthResponse::Peer(answer))) => answer,
         _ => None,
+    }
+}
+
+/// The program that `node` runs, or why it does not say. An etcd member never does.
+pub async fn ask_for_program(config: &ClusterConfig, node: NodeName) -> Result<Program, String> {
+    match call(config, node, HealthRequest::Program, drop).await? {
+        HealthResponse::Program(Some(program)) => Ok(program),
+        _ => Err("it cannot read its own program".into()),
     }
 }
 

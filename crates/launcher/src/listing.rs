@@ -41,6 +41,9 @@ pub struct ListedNode {
     pub address: String,
     /// The node's network namespace, or `None` unless the cluster's nodes are isolated.
     pub netns: Option<String>,
+    /// The [`STATE_VERSION`](deltaflow_dataflow::STATE_VERSION) of the program that the process runs.
+    #[serde(default)]
+    pub state_version: u32,
 }
 
 impl ClusterListing {

@@ -1,6 +1,7 @@
 //! Watches and signals a node's process, which outlives the command that started it.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -51,6 +52,13 @@ impl LaunchedProcess {
             std::thread::sleep(POLL_EVERY);
         }
         !self.is_alive()
+    }
+
+    /// A path to the program that the process runs. If its file has been replaced or deleted, the path lasts only as long
+    /// as the process does.
+    pub(crate) fn program(self) -> PathBuf {
+        let link = PathBuf::from(format!("/proc/{}/exe", self.pid));
+        fs::read_link(&link).ok().filter(|file| file.exists()).unwrap_or(link)
     }
 
     pub(crate) fn is_paused(self) -> bool {

@@ -20,6 +20,15 @@ pub struct Reshard {
     /// How many of them are root shards [default: a fifth, if over 16].
     #[arg(long, value_name = "N")]
     pub root_shards: Option<usize>,
+    /// The workers that will form the shards.
+    #[command(flatten)]
+    pub workers: NewWorkers,
+}
+
+/// The workers of a pool that is to take over.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[group(skip)]
+pub struct NewWorkers {
     /// How many processes to run once the old workers have gone [default: as many workers in each shard as before].
     #[arg(long, value_name = "N")]
     pub nodes: Option<usize>,
@@ -74,13 +83,13 @@ impl Reshard {
         ensure!(self.shards > 0, "a cluster has at least one shard");
         ensure!(serving.draining.is_none(), "workers are being drained; run `deltaflow cluster resize` again first");
         let others = old.nodes().filter(|(name, _)| name.role != NodeRole::Worker).count();
-        let per_replica = self.processes_per_replica.unwrap_or(serving.processes_per_replica());
+        let per_replica = self.workers.processes_per_replica.unwrap_or(serving.processes_per_replica());
         let min_workers = PAIR * per_replica * self.shards;
         let as_before = (serving.workers.len() / serving.shards() * self.shards).max(min_workers);
-        let count = self.nodes.map_or(as_before, |nodes| nodes.saturating_sub(others));
+        let count = self.workers.nodes.map_or(as_before, |nodes| nodes.saturating_sub(others));
         ensure!(count >= min_workers, "for each shard to have two replicas it needs {} nodes", others + min_workers);
 
-        let machines = match &self.worker_machines[..] {
+        let machines = match &self.workers.worker_machines[..] {
             [] => serving.workers.iter().map(|worker| worker.host.clone()).unique().collect(),
             machines => machines.to_vec(),
         };
@@ -94,8 +103,8 @@ impl Reshard {
             root_shards: self.root_shards.or_else(|| sizing::root_shards(self.shards)),
             draining: None,
             processes_per_replica: Some(per_replica),
-            threads: self.threads.or(serving.threads),
-            memory: self.memory.or(serving.memory),
+            threads: self.workers.threads.or(serving.threads),
+            memory: self.workers.memory.or(serving.memory),
         };
         Ok(ClusterConfig { standby: Some(standby), ..old.clone() })
     }
@@ -153,6 +162,14 @@ impl ClusterConfig {
         let mut next = self.clone();
         next.retire_store(number);
         self.followed_by(next)
+    }
+
+    /// The configuration that asks for this cluster version.
+    pub(crate) fn with_cluster_version(&self, version: u32) -> Self {
+        if self.layout().cluster_version >= version {
+            return self.clone();
+        }
+        Self { cluster_version: Some(version), layout_version: Some(self.layout_version() + 1), ..self.clone() }
     }
 
     /// The configuration in which the etcd node with this `name` is at `address`.

@@ -86,7 +86,7 @@ pub(crate) struct CompactionState {
 }
 
 impl TickEntry {
-    pub(crate) const FORMAT: Format = Format::new("tick", 5);
+    pub(crate) const FORMAT: Format = Format::tagged("tick");
 
     /// The first tick of a restored log, which only publishes the restored snapshot.
     pub(crate) fn first(time: CommitTime, compaction: CompactionState) -> Self {

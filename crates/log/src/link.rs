@@ -31,7 +31,7 @@ pub(crate) enum Message {
 pub(crate) struct Notices;
 
 impl Protocol for Notices {
-    const FORMAT: Format = Format::new("notice", 5);
+    const FORMAT: Format = Format::tagged("notice");
     type Request = Message;
     type Response = ();
 }

@@ -10,9 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltaflow_ir::Place;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_wire::FormatError;
+use deltaflow_wire::{FormatError, release};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use serde::Serialize;
 
 use crate::entry::{CompactionState, TickEntry};
 use crate::segment::Header;
@@ -43,6 +44,15 @@ impl Log {
             return Err(self.missing(tick(position.next), position.next).await);
         }
         Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.time))
+    }
+
+    /// Fails if `value` must not be stored yet, because the cluster may still go back to a release that cannot read it.
+    pub(crate) fn check_storable(&self, value: &impl Serialize) -> Result<()> {
+        let version = self.ticks.cluster_version();
+        let Some(tag) = release::first_unknown_to(version, value) else { return Ok(()) };
+        Err(Error::new(Code::NotSupported, "this is not available until the cluster's upgrade has been finalized")
+            .with_detail(format!("It needs `{tag}`, which the releases of cluster version {version} cannot read."))
+            .with_hint("Run `deltaflow cluster finalize`, once you are sure that you will not roll back."))
     }
 
     /// An endless stream of the ticks, starting at `from`.
@@ -121,7 +131,9 @@ pub(crate) fn unreadable(what: impl Display) -> impl FnOnce(FormatError) -> Erro
     move |error| {
         let message = format!("cannot read {what}: {error}");
         match error {
-            FormatError::UnknownVersion { .. } => Error::new(Code::UnknownVersion, message),
+            FormatError::UnknownVersion { .. } | FormatError::UnknownTag(_) => {
+                Error::new(Code::UnknownVersion, message)
+            }
             FormatError::Damaged | FormatError::WrongKind { .. } => damaged(message),
         }
     }

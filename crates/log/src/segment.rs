@@ -11,6 +11,7 @@ use deltaflow_catalog::{Catalog, CatalogChange};
 use deltaflow_ir::{Place, Sharding};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId};
 use deltaflow_wire::{Format, FormatError};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Admission;
@@ -19,7 +20,7 @@ use crate::log::unreadable;
 use crate::share::{Accepted, Share};
 use crate::{BlobName, ConnectorRecord};
 
-const FORMAT: Format = Format::new("segment", 10);
+const FORMAT: Format = Format::tagged("segment");
 pub(crate) const FOLDER: &str = "segments";
 pub(crate) const ROWS_EXTENSION: &str = "rows";
 
@@ -145,7 +146,13 @@ impl Shares {
 impl Header {
     /// Decodes a segment's header without decoding its rows.
     pub(crate) fn decode(segment: &[u8]) -> Result<Arc<Self>, FormatError> {
-        FORMAT.decode(segment)
+        #[derive(Deserialize)]
+        struct SegmentWithoutRows {
+            header: Arc<Header>,
+            #[serde(rename = "shares")]
+            _shares: IgnoredAny,
+        }
+        FORMAT.decode(segment).map(|segment: SegmentWithoutRows| segment.header)
     }
 
     /// The admission deadline: the latest time at which a tick may admit the segment.

@@ -31,6 +31,12 @@ pub trait TickStore: Send + Sync + 'static {
 
     /// Allows the ticks before this index, which is less than the head, to be forgotten.
     async fn trim(&self, before: TickIndex) -> Result<()>;
+
+    /// The [cluster version](deltaflow_wire::release) of the latest tick that this process has heard of. A log that only
+    /// one process uses has that process's version.
+    fn cluster_version(&self) -> u32 {
+        deltaflow_wire::release::CLUSTER_VERSION
+    }
 }
 
 /// The outcome of [`TickStore::append`].

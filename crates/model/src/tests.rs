@@ -1,3 +1,5 @@
+use deltaflow_tagged::UnknownFields;
+
 use crate::*;
 
 const LAYOUTS: [Layout; 2] = [Layout::Word, Layout::Bytes];
@@ -56,6 +58,8 @@ fn text_of_every_kind_is_packed_exactly_and_in_less_room() {
     for (text, max_bytes) in kinds {
         let chunk = Chunk::new(vec![(0..2000).map(text).collect::<Strings>().into()], vec![1; 2000]);
         let packed: Packed = postcard::from_bytes(&postcard::to_stdvec(&chunk).unwrap()).unwrap();
+        let tagged = deltaflow_tagged::decode(&deltaflow_tagged::encode(&chunk), UnknownFields::Refuse);
+        assert_eq!(tagged.as_ref(), Ok(&chunk));
         assert_eq!((packed.unpack(), packed.get(0, 1001)), (chunk, text(1001).as_str().into()));
         assert!(packed.heap_bytes() <= 2000 * max_bytes, "{} bytes for {}", packed.heap_bytes(), text(1001));
     }

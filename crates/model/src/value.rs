@@ -1,6 +1,6 @@
 //! One value of a row. Its meaning depends on the [`Type`](crate::Type) of its column.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// An owned value. Values of one type order as they do in SQL, with nulls last.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -8,7 +8,7 @@ pub enum Value {
     /// A value of a type with [`Layout::Word`](crate::Layout::Word).
     Word(i64),
     /// A value of a type with [`Layout::Bytes`](crate::Layout::Bytes).
-    Bytes(Vec<u8>),
+    Bytes(#[serde(serialize_with = "write_bytes", deserialize_with = "read_bytes")] Vec<u8>),
     /// SQL's `NULL`, of any type.
     Null,
 }
@@ -73,4 +73,13 @@ pub fn word_to_float(word: i64) -> f64 {
 /// Reverses the order of the negative floats, whose bit patterns grow with their magnitude. It is its own inverse.
 fn flip_negative(bits: i64) -> i64 {
     if bits < 0 { bits ^ i64::MAX } else { bits }
+}
+
+/// Writes the bytes as one string. By default serde would pass them on one at a time, as a list of numbers.
+pub(crate) fn write_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+fn read_bytes<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    bytes::Bytes::deserialize(deserializer).map(Vec::from)
 }

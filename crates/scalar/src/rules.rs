@@ -4,6 +4,7 @@
 //! and every replica finds its value in the log. See `journal/ordinary-types.md`.
 
 use deltaflow_model::{Chunk, Code, Error, Result, StoredExpr, Table, Type};
+use deltaflow_tagged::UnknownFields;
 
 use crate::{BytesFunction, Expr, Function, Map, TextFunction};
 
@@ -21,12 +22,18 @@ impl Expr {
 
     /// Serializes the expression for a table's definition. `sql` is its text.
     pub fn stored(&self, sql: String) -> Result<StoredExpr> {
-        let encoded = postcard::to_stdvec(self).expect("an expression is plain data");
+        let encoded = deltaflow_tagged::encode(self);
         if encoded.len() + sql.len() > MAX_BYTES {
             let message = format!("a default or a constraint may take at most {} KiB", MAX_BYTES >> 10);
             return Err(Error::new(Code::TooLarge, message));
         }
         Ok(StoredExpr { sql, encoded })
+    }
+
+    /// The expression that [`Self::stored`] serialized.
+    pub fn from_stored(stored: &StoredExpr) -> Self {
+        deltaflow_tagged::decode(&stored.encoded, UnknownFields::Refuse)
+            .expect("the catalog holds what `Expr::stored` wrote")
     }
 }
 
@@ -39,7 +46,7 @@ pub fn default_of(table: &Table, column: usize, now: &Expr, seed: u128, row_numb
     );
     let number = Expr::Call(Function::Cast, vec![row_number.clone()], Type::Text);
     let entropy = Expr::Call(Function::Text(TextFunction::Append), vec![seed, number], Type::Bytea);
-    let mut default = decode(table.defaults.get(&column)?).substitute(|_, _| entropy.clone());
+    let mut default = Expr::from_stored(table.defaults.get(&column)?).substitute(|_, _| entropy.clone());
     default.replace_now(now);
     Some(default)
 }
@@ -51,14 +58,10 @@ pub fn violations(table: &Table, rows: &Chunk) -> Vec<(u32, Error)> {
     for (name, check) in &table.checks {
         // Each row carries its position through the filter as its diff. A constraint that is null is satisfied.
         let numbered = rows.with_diffs(rows.positions().map(i64::from).collect());
-        let failing = Map { filter: vec![!decode(check)], project: Vec::new() }.prepare().apply(&numbered);
+        let failing = Map { filter: vec![!Expr::from_stored(check)], project: Vec::new() }.prepare().apply(&numbered);
         let message = format!("new row for relation \"{}\" violates check constraint \"{name}\"", table.name);
         found.extend(failing.rows.diffs().iter().map(|&row| (row as u32, Error::new(Code::CheckViolation, &message))));
         found.extend(failing.failures);
     }
     found
-}
-
-fn decode(stored: &StoredExpr) -> Expr {
-    postcard::from_bytes(&stored.encoded).expect("the catalog holds what `Expr::stored` wrote")
 }

@@ -13,6 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use deltaflow_tagged::UnknownFields;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -114,9 +115,9 @@ impl<P: Protocol> Responses<P> {
     /// Waits for the next response, or returns `None` once the server's handler has returned. It is cancel safe.
     pub async fn next(&mut self) -> Result<Option<P::Response>, WireError> {
         loop {
-            match self.link.receive().await? {
+            match self.link.receive(UnknownFields::Skip).await? {
                 Frame::Heartbeat => {}
-                Frame::Message(_, response) => return Ok(Some(response)),
+                Frame::Message(_, response) => return Ok(Some(response?)),
                 Frame::End(_) => return Ok(None),
             }
         }
@@ -212,9 +213,10 @@ impl<P: Protocol> Session<P> {
     /// Hands responses to their callers until the link fails.
     async fn deliver(&self, link: &mut Link) -> WireError {
         loop {
-            match link.receive().await {
+            match link.receive(UnknownFields::Skip).await {
                 Ok(Frame::Heartbeat) => {}
-                Ok(Frame::Message(exchange, response)) => {
+                Ok(Frame::Message(_, Err(error))) => return error.into(),
+                Ok(Frame::Message(exchange, Ok(response))) => {
                     if let Some(answer) = self.waiting().remove(&exchange) {
                         answer.send(response).ok();
                     }

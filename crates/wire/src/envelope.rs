@@ -4,13 +4,17 @@
 //! ```text
 //! "DFLW" | length of kind: u8 | kind | version: u16 | payload | XXH3 of all that: u64
 //! ```
+//!
+//! Version 0 stands for the [tagged](deltaflow_tagged) encoding, which evolves without a version.
 
 use bytes::Bytes;
+use deltaflow_tagged::{TaggedError, UnknownFields};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: &[u8; 4] = b"DFLW";
+const TAGGED: u16 = 0;
 
 /// The kind of data that some bytes hold, and the version of its encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,26 +47,44 @@ pub enum FormatError {
         /// The version that this release reads and writes.
         known: u16,
     },
+    /// The envelope is intact, but holds a field or a variant that this release lacks. The text names it.
+    #[error("a later release of DeltaFlow wrote this, and this one does not know `{0}`")]
+    UnknownTag(String),
 }
 
 impl Format {
     /// The number of bytes of an envelope that follow its payload.
     const TRAILER_BYTES: usize = size_of::<u64>();
 
-    /// Defines a format. `kind` appears in error messages, and has at most 255 bytes.
-    pub const fn new(kind: &'static str, version: u16) -> Self {
+    /// Defines a format whose types may gain fields and variants. `kind` appears in error messages, and has at most 255
+    /// bytes.
+    pub const fn tagged(kind: &'static str) -> Self {
         assert!(kind.len() <= u8::MAX as usize);
-        Self { kind, version }
+        Self { kind, version: TAGGED }
+    }
+
+    /// Defines a format in which fields and variants are known by their positions, so that any change needs a new
+    /// `version`. It is more compact, and is meant for rows in bulk and for what can be computed again.
+    pub const fn new(kind: &'static str, version: u16) -> Self {
+        assert!(version != TAGGED);
+        Self { version, ..Self::tagged(kind) }
     }
 
     /// Serializes `value` and wraps it in an envelope.
     pub fn encode<T: Serialize + ?Sized>(self, value: &T) -> Bytes {
-        close(append(self.header(), value))
+        close(match self.version {
+            TAGGED => deltaflow_tagged::append(self.header(), value),
+            _ => postcard::to_io(value, self.header()).expect("our own types always serialize"),
+        })
     }
 
     /// Checks an envelope and deserializes its payload.
     pub fn decode<T: DeserializeOwned>(self, sealed: &[u8]) -> Result<T, FormatError> {
-        parse(self.open(sealed)?)
+        let payload = self.open(sealed)?;
+        match self.version {
+            TAGGED => Ok(deltaflow_tagged::decode(payload, UnknownFields::Refuse)?),
+            _ => postcard::from_bytes(payload).map_err(|_| FormatError::Damaged),
+        }
     }
 
     /// Wraps a payload that has an encoding of its own.
@@ -90,6 +112,22 @@ impl Format {
     }
 }
 
+impl FormatError {
+    /// Whether the data is intact, but is in the format of another release.
+    pub fn is_of_another_release(&self) -> bool {
+        matches!(self, Self::UnknownVersion { .. } | Self::UnknownTag(_))
+    }
+}
+
+impl From<TaggedError> for FormatError {
+    fn from(error: TaggedError) -> Self {
+        match error {
+            TaggedError::Unknown(tag) => Self::UnknownTag(tag),
+            TaggedError::Malformed(_) => Self::Damaged,
+        }
+    }
+}
+
 /// Checks that an envelope is intact, whatever its kind and version.
 pub fn verify(sealed: &[u8]) -> Result<(), FormatError> {
     split(sealed).map(drop).ok_or(FormatError::Damaged)
@@ -113,12 +151,4 @@ pub(crate) fn close(mut bytes: Vec<u8>) -> Bytes {
 pub(crate) fn checked(closed: &[u8]) -> Option<&[u8]> {
     let (bytes, checksum) = closed.split_last_chunk()?;
     (xxh3_64(bytes) == u64::from_le_bytes(*checksum)).then_some(bytes)
-}
-
-pub(crate) fn append<T: Serialize + ?Sized>(bytes: Vec<u8>, value: &T) -> Vec<u8> {
-    postcard::to_io(value, bytes).expect("our own types always serialize")
-}
-
-pub(crate) fn parse<T: DeserializeOwned>(payload: &[u8]) -> Result<T, FormatError> {
-    postcard::from_bytes(payload).map_err(|_| FormatError::Damaged)
 }

@@ -12,6 +12,7 @@ mod frames;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod link;
+pub mod release;
 mod resolve;
 mod server;
 pub mod tls;
@@ -30,9 +31,12 @@ pub use envelope::{Format, FormatError, verify};
 pub use server::{Replies, serve};
 pub use transport::{Accept, Socket, dial_through};
 
-/// The messages of one kind of conversation. Raise the format's version whenever their encoding changes.
+/// The messages of one kind of conversation, which are [tagged](deltaflow_tagged).
+///
+/// The two ends may be of neighbouring releases. A server leaves a request unanswered unless it knows all of it, and a
+/// client passes over the fields of a response that it does not know.
 pub trait Protocol: 'static {
-    /// The protocol's name and version, which the two ends compare when they connect.
+    /// The protocol's name, which the two ends compare when they connect.
     const FORMAT: Format;
     /// How long a peer may be silent before it counts as lost. A conversation that is costly to restart may want
     /// longer.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltaflow_tagged::UnknownFields;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use tokio::time::timeout;
 use tokio_util::codec::FramedRead;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::envelope::{append, checked, close, parse};
+use crate::envelope::{checked, close};
 use crate::frames::{Frames, write};
 use crate::{ClusterId, Format, FormatError, Socket, WireError};
 
@@ -31,6 +32,8 @@ const QUEUED_FRAMES: usize = 16;
 /// The id that pairs responses with their request, within one link.
 pub(crate) type Exchange = u64;
 
+/// A frame is encoded by position, and the message that follows it is tagged. So a message that this release cannot
+/// read need not end the link.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Frame<T> {
     Heartbeat,
@@ -40,9 +43,23 @@ pub(crate) enum Frame<T> {
     End(Exchange),
 }
 
-impl<T: Serialize> Frame<T> {
-    fn encode(&self) -> Bytes {
-        close(append(Vec::new(), self))
+impl Frame<()> {
+    fn header(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a frame is plain data")
+    }
+}
+
+impl<T: DeserializeOwned> Frame<Result<T, FormatError>> {
+    /// Decodes a frame whose checksum has been removed.
+    pub(crate) fn decode(bytes: &[u8], unknown_fields: UnknownFields) -> Result<Self, FormatError> {
+        let (frame, message) = postcard::take_from_bytes(bytes).map_err(|_| FormatError::Damaged)?;
+        Ok(match frame {
+            Frame::Heartbeat => Self::Heartbeat,
+            Frame::Message(exchange, ()) => {
+                Self::Message(exchange, deltaflow_tagged::decode(message, unknown_fields).map_err(FormatError::from))
+            }
+            Frame::End(exchange) => Self::End(exchange),
+        })
     }
 }
 
@@ -90,8 +107,11 @@ impl Link {
     }
 
     /// Waits for the next frame. It is cancel safe.
-    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> Result<Frame<T>, WireError> {
-        Ok(parse(checked(&self.read().await?).ok_or(FormatError::Damaged)?)?)
+    pub(crate) async fn receive<T: DeserializeOwned>(
+        &mut self,
+        unknown_fields: UnknownFields,
+    ) -> Result<Frame<Result<T, FormatError>>, WireError> {
+        Ok(Frame::decode(checked(&self.read().await?).ok_or(FormatError::Damaged)?, unknown_fields)?)
     }
 
     async fn read(&mut self) -> Result<Bytes, WireError> {
@@ -113,7 +133,7 @@ pub(crate) struct Outbox(mpsc::Sender<Bytes>);
 impl Outbox {
     pub(crate) async fn send<T: Serialize>(&self, exchange: Exchange, message: &T) -> Result<(), WireError> {
         let room = self.0.reserve().await.map_err(|_| WireError::Closed)?;
-        let frame = Frame::Message(exchange, message).encode();
+        let frame = close(deltaflow_tagged::append(Frame::Message(exchange, ()).header(), message));
         if frame.len() > MAX_FRAME_BYTES {
             return Err(WireError::TooLong(frame.len()));
         }
@@ -123,7 +143,7 @@ impl Outbox {
 
     /// Ends an exchange. This cannot fail, since a closed link has already ended all its exchanges.
     pub(crate) async fn end(&self, exchange: Exchange) {
-        self.0.send(Frame::<()>::End(exchange).encode()).await.ok();
+        self.0.send(close(Frame::End(exchange).header())).await.ok();
     }
 
     pub(crate) async fn closed(&self) {
@@ -137,7 +157,7 @@ async fn write_queued(
     mut queue: mpsc::Receiver<Bytes>,
     beat_every: Duration,
 ) -> std::io::Result<()> {
-    let heartbeat = Frame::<()>::Heartbeat.encode();
+    let heartbeat = close(Frame::Heartbeat.header());
     while let Some(frame) = timeout(beat_every, queue.recv()).await.unwrap_or_else(|_| Some(heartbeat.clone())) {
         write(&mut writer, &frame).await?;
         if queue.is_empty() {

@@ -5,6 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_tagged::UnknownFields;
 use tokio::task::JoinSet;
 
 use crate::link::{Exchange, Frame, Link, Outbox};
@@ -79,9 +80,13 @@ async fn serve_link<P: Protocol, F: Future<Output: Send> + Send + 'static>(
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                 Err(_cancelled) => {}
             },
-            frame = link.receive(), if running.len() <= MAX_IN_FLIGHT => match frame? {
+            frame = link.receive(UnknownFields::Refuse), if running.len() <= MAX_IN_FLIGHT => match frame? {
                 Frame::Heartbeat => {}
-                Frame::Message(exchange, request) => {
+                Frame::Message(exchange, Err(error)) => {
+                    tracing::warn!("left a request unanswered: {error}");
+                    link.outbox().end(exchange).await;
+                }
+                Frame::Message(exchange, Ok(request)) => {
                     let outbox = link.outbox().clone();
                     let handling = handle(request, Replies { outbox: outbox.clone(), exchange, _protocol: PhantomData });
                     let task = tasks.spawn(async move {

@@ -42,6 +42,9 @@ pub struct Options {
     /// The `deltaflow` program to start and break
     #[arg(long, value_name = "PATH", required_unless_present = "http")]
     pub bin: Option<PathBuf>,
+    /// The program that the fault `upgrade` moves to and back from [default: a copy of --bin that counts as another build]
+    #[arg(long, value_name = "PATH", requires = "bin")]
+    pub next_bin: Option<PathBuf>,
     /// The gateways of an engine that someone else runs and breaks. The suite's tables there are dropped first
     #[arg(long, value_name = "ADDRS", value_delimiter = ',', conflicts_with_all = ["bin", "shape", "isolate", "drives", "bucket", "faults"])]
     pub http: Vec<String>,

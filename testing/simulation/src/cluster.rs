@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use deltaflow_cluster::{SlotAssignment, Slots};
@@ -14,6 +15,7 @@ use deltaflow_quorum::{
     ClusterLayout, CurrentLayout, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses,
 };
 use deltaflow_wire::ClusterId;
+use deltaflow_wire::release::CLUSTER_VERSION;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -76,7 +78,7 @@ impl Cluster {
             let name = format!("{role:?}-{number}").to_lowercase();
             let disk = Disk::empty(scratch.join(&name));
             let (ailments, process) = Default::default();
-            Arc::new(Machine { role, number, name, disk, ailments, process })
+            Arc::new(Machine { role, number, name, disk, release: CLUSTER_VERSION.into(), ailments, process })
         };
         let machines: Vec<_> = (roles.into_iter().chain([(Role::Replica, 2), (Role::Worker, workers)]))
             .flat_map(|(role, count)| (0..count).map(move |number| machine(role, number)))
@@ -190,6 +192,7 @@ struct Wiring<'a> {
     cluster: &'a Cluster,
     process: &'a Arc<Process>,
     layout: CurrentLayout,
+    release: u32,
 }
 
 impl<'a> Wiring<'a> {
@@ -200,7 +203,7 @@ impl<'a> Wiring<'a> {
         let network = cluster.network.clone();
         let caller = process.clone();
         let layout = CurrentLayout::new(first, id()).resolving(move |port| network.address(&caller, port.into()));
-        Self { cluster, process, layout }
+        Self { cluster, process, layout, release: process.machine.release.load(Ordering::Relaxed) }
     }
 
     async fn run(self) {
@@ -292,7 +295,7 @@ impl<'a> Wiring<'a> {
     }
 
     fn ticks(&self) -> Arc<TicksWithLayout<Ticks>> {
-        Arc::new(TicksWithLayout::new(Ticks::new(self.etcd(), self.witnesses()), &self.layout))
+        Arc::new(TicksWithLayout::new(Ticks::new(self.etcd(), self.witnesses()), &self.layout).of_release(self.release))
     }
 
     fn stores(&self) -> Stores {

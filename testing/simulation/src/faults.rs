@@ -178,6 +178,13 @@ impl Striker {
         store.disk.replace(Image::new());
     }
 
+    /// Restarts a machine's node if it is running. One that is down will be started by whatever stopped it.
+    pub(crate) fn restart(&self, machine: &Arc<Machine>) {
+        if machine.is_up() {
+            self.stop(machine, Machine::kill, millis(..100));
+        }
+    }
+
     fn stop(&self, victim: &Arc<Machine>, how: fn(&Machine), span: Duration) {
         how(victim);
         let cluster = self.cluster.clone();

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use deltaflow_log::Clock;
@@ -37,6 +37,8 @@ pub(crate) struct Machine {
     pub(crate) number: usize,
     pub(crate) name: String,
     pub(crate) disk: Disk,
+    /// The cluster version of the release that is installed, which a process takes when it starts.
+    pub(crate) release: AtomicU32,
     pub(crate) ailments: Mutex<Ailments>,
     pub(crate) process: Mutex<Option<Arc<Process>>>,
 }

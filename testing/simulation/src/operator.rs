@@ -1,9 +1,10 @@
-//! An operator who keeps changing the cluster's layout while the faults go on, by the edits that the manual gives.
+//! An operator who keeps changing the cluster's layout and its release while the faults go on, by the edits that the manual gives.
 //!
 //! A store that has been let go loses its disk at once, so a store that is let go too soon shows as a lost blob. Its
 //! process then runs on, as a machine that nobody switched off would.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use deltaflow_quorum::ClusterLayout;
@@ -11,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::Cluster;
 use crate::faults::Striker;
-use crate::machine::{Role, any, millis, one_in};
+use crate::machine::{Machine, Role, any, millis, one_in};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -28,10 +29,11 @@ impl Operator {
             let layout = self.cluster.configured.lock().clone();
             let can_add = layout.stores.len() < self.cluster.those(Role::Store).len();
             let can_retire = active_stores(&layout).len() > 3;
-            match fastrand::u8(..6) {
+            match fastrand::u8(..7) {
                 0 if can_add => self.change_stores(true, false).await,
                 1 | 2 if can_retire => self.change_stores(false, true).await,
                 3 => self.change_other_keys().await,
+                4 => self.upgrade().await,
                 _ if can_add => self.change_stores(true, true).await,
                 _ => {}
             }
@@ -48,6 +50,37 @@ impl Operator {
             layout.etcd[fastrand::usize(..3)] = format!("etcd of layout {}", layout.version + 1);
         }
         self.put_in_force(layout).await;
+    }
+
+    /// Installs the next release on some or all machines, and then rolls it back or finalizes it. A node of the old release
+    /// fails if it reads a tick of the new cluster version.
+    async fn upgrade(&self) {
+        // The first tick has the version of whichever release writes it.
+        while self.cluster.history.len() == 0 {
+            sleep(LOOK_EVERY).await;
+        }
+        let mut machines = Vec::from_iter(self.cluster.machines.iter().filter(|machine| machine.role != Role::Etcd));
+        fastrand::shuffle(&mut machines);
+        let old = machines[0].release.load(Ordering::Relaxed);
+        if fastrand::bool() {
+            machines.truncate(fastrand::usize(1..=machines.len()));
+            self.install(old + 1, &machines).await;
+            return self.install(old, &machines).await;
+        }
+        self.install(old + 1, &machines).await;
+        let layout = ClusterLayout { cluster_version: old + 1, ..self.cluster.configured.lock().clone() };
+        self.put_in_force(layout).await;
+        assert_eq!(self.cluster.stated.lock().last().map(|stated| stated.cluster_version), Some(old + 1));
+    }
+
+    /// Restarts each of these machines with another `release`, and does not wait for one to catch up before the next.
+    async fn install(&self, release: u32, machines: &[&Arc<Machine>]) {
+        for machine in machines {
+            tracing::info!("OPERATOR: release {release} on {}", machine.name);
+            machine.release.store(release, Ordering::Relaxed);
+            self.striker.restart(machine);
+            sleep(millis(..200)).await;
+        }
     }
 
     async fn change_stores(&self, adds: bool, retires: bool) {

@@ -37,7 +37,7 @@ pub(crate) struct Replica {
 struct Control;
 
 impl Protocol for Control {
-    const FORMAT: Format = Format::new("simulated worker", 1);
+    const FORMAT: Format = Format::tagged("simulated worker");
     const SILENCE: Duration = Duration::from_secs(3);
     type Request = Request;
     type Response = WorkerStatus;

@@ -18,7 +18,7 @@ use crate::exchange::ChunkMessages;
 use crate::feed::{Outline, Update};
 
 pub(super) const PIECE: Format = Format::new("checkpoint piece", 8);
-pub(super) const MANIFEST: Format = Format::new("checkpoint manifest", 14);
+pub(super) const MANIFEST: Format = Format::tagged("checkpoint manifest");
 
 /// Describes one process's part of a checkpoint, and says where in the data files each piece of it lies.
 #[derive(Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use super::transfer::{IncomingRuns, OutgoingDelta, RunPart, UnreadPart};
 use super::{Feed, ViewDelta, ViewFeed, ViewList, ViewListing};
 use crate::threads::blocking_if;
 
-const FORMAT: Format = Format::new("feed message", 5);
+const FORMAT: Format = Format::tagged("feed message");
 /// A message takes no more views once it has this size, so that a new follower does not monopolize the sender.
 const MAX_MESSAGE_BYTES: usize = 2 << 20;
 /// A message takes no more parts of runs once they have this size. Other views wait while it is sent, which takes 8 ms

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use deltaflow_dataflow::{ChangeSet, Changes, RowSet, SortedRun};
 use deltaflow_model::{CommitTime, Diff, Error, diffs, weight};
+use deltaflow_tagged::UnknownFields;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +57,8 @@ impl Update {
         changes: &ChangeSet,
         checksum_before: u64,
     ) -> Self {
-        let mut packed = postcard::to_stdvec(&(changes.rows.chunk(), &changes.errors)).expect("changes are plain data");
+        let rows = postcard::to_stdvec(&changes.rows.chunk()).expect("rows are plain data");
+        let mut packed = deltaflow_tagged::append(rows, &changes.errors);
         packed.shrink_to_fit();
         let sum = runs.iter().map(|run| run.checksum()).fold(checksum(changes), u64::wrapping_add);
         let rows = runs.iter().map(|run| run.len()).sum::<usize>() + changes.rows.len() + changes.errors.len();
@@ -88,7 +90,8 @@ impl Update {
 
     /// Unpacks the changes that are not in runs.
     pub(super) fn unpack(&self) -> Changes {
-        let (rows, errors) = postcard::from_bytes(&self.packed).expect("an update holds what was packed into it");
+        let (rows, rest) = postcard::take_from_bytes(&self.packed).expect("an update begins with its rows");
+        let errors = deltaflow_tagged::decode(rest, UnknownFields::Skip).expect("an update ends with its errors");
         Changes { rows, errors }
     }
 

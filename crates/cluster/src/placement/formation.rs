@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_dataflow::Shape;
 use deltaflow_model::{Code, Error};
 use deltaflow_wire::Replies;
@@ -140,7 +141,8 @@ async fn invite(node: &WorkerNode, config: &ReplicaConfig, process: usize, parts
     let worker = config.member(process);
     let name = &worker.name;
     let lost = |how: String| Ending::Failed(Error::new(Code::Unavailable, format!("lost {name}: {how}")));
-    let mut reports = match node.peer(worker).stream(&WorkerRequest::Join { config: config.clone(), process }).await {
+    let invitation = WorkerRequest::Join { config: config.clone(), process, state_version: STATE_VERSION };
+    let mut reports = match node.peer(worker).stream(&invitation).await {
         Ok(reports) => reports,
         Err(error) => return lost(error.to_string()),
     };

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_dataflow::Changes;
+use deltaflow_dataflow::{Changes, STATE_VERSION};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_wire::Replies;
@@ -62,16 +62,20 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
         }
         WorkerRequest::Parts => Some(WorkerResponse::Parts(node.host.folder.parts().await)),
         WorkerRequest::Fetch { part, held } => return send_part(&node, part, held, &replies).await,
-        WorkerRequest::Join { config, process } => return formation::join(&node, config, process, replies).await,
+        WorkerRequest::Join { config, process, state_version: STATE_VERSION } => {
+            return formation::join(&node, config, process, replies).await;
+        }
         WorkerRequest::Follow(known) => {
             while_leading(&node, |replica| send_feed(replica, known, &replies)).await.and(None)
         }
-        WorkerRequest::Collect { to, build, after } if to < node.host.place.sharding.shards() => {
+        WorkerRequest::Collect { to, build, after, state_version: STATE_VERSION }
+            if to < node.host.place.sharding.shards() =>
+        {
             while_leading(&node, |replica| exchange_client::hand_over(replica, to, build, after, &replies))
                 .await
                 .and(None)
         }
-        WorkerRequest::Collect { .. } => None,
+        WorkerRequest::Join { .. } | WorkerRequest::Collect { .. } => None,
         WorkerRequest::Query { relation, at_least, max_bytes } => {
             while_leading(&node, |replica| async move {
                 WorkerResponse::Answer(in_memory(replica.query(relation, at_least, max_bytes).await).await)

@@ -9,6 +9,7 @@
 //! ```
 
 mod reshaping;
+mod upgrading;
 mod upkeep;
 
 use std::collections::HashSet;
@@ -21,6 +22,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_quorum::etcd;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -175,9 +177,8 @@ impl LocalCluster {
             network.create(&self.config)?;
         }
         let dead = names.iter().filter(|&&name| !listing.is_alive(name)).collect_vec();
-        let spawned = dead
-            .into_iter()
-            .try_for_each(|&name| self.spawn(name, listing.token.as_deref()).map(|node| listing.record(node)));
+        let spawned =
+            dead.into_iter().try_for_each(|&name| self.spawn(name, &listing).map(|node| listing.record(node)));
         listing.write(&self.folder).and(spawned)
     }
 
@@ -290,12 +291,15 @@ impl LocalCluster {
         format!("{name} has exited. {} ends:\n{}", self.log_file(name).display(), log.lines().tail(5).join("\n"))
     }
 
-    fn spawn(&self, name: NodeName, token: Option<&str>) -> Result<ListedNode> {
+    fn spawn(&self, name: NodeName, listing: &ClusterListing) -> Result<ListedNode> {
         let address = self.config.address(name)?.host.clone();
         ensure!(self.is_here(&address), "{name} belongs on the machine at {address}; run this there");
         let data = self.folder.join(name.to_string());
         let netns = self.network.as_ref().map(|net| net.namespace(name));
-        let program = std::env::current_exe()?;
+        let (program, state_version) = match self.model_for(name, listing) {
+            Some(sibling) => (sibling.process.program(), sibling.state_version),
+            None => (std::env::current_exe()?, STATE_VERSION),
+        };
         let mut command = Command::new(if netns.is_some() { Path::new("ip") } else { &program });
         if let Some(namespace) = &netns {
             command.args(["netns", "exec", namespace]).arg(&program);
@@ -305,7 +309,7 @@ impl LocalCluster {
             .arg(self.folder.join(CONFIG_FILE))
             .arg("--data")
             .arg(&data);
-        let token = token.filter(|_| name.role == NodeRole::Gateway);
+        let token = listing.token.as_deref().filter(|_| name.role == NodeRole::Gateway);
         command.env_remove("DELTAFLOW_TOKEN").envs(token.map(|token| ("DELTAFLOW_TOKEN", token)));
         // Only gateways run connectors, so no other node is given their secrets.
         for (variable, _) in std::env::vars_os().filter(|_| name.role != NodeRole::Gateway) {
@@ -318,7 +322,23 @@ impl LocalCluster {
         let log = File::options().append(true).create(true).open(self.log_file(name))?;
         command.process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let pid = command.spawn().with_context(|| format!("cannot start {name}"))?.id();
-        Ok(ListedNode { name, role: name.role, process: LaunchedProcess::with_id(pid), data, address, netns })
+        Ok(ListedNode {
+            name,
+            role: name.role,
+            process: LaunchedProcess::with_id(pid),
+            data,
+            address,
+            netns,
+            state_version,
+        })
+    }
+
+    /// A running worker of the same pool as the worker `name`, if its state is of another version than this program's.
+    /// Workers of different versions cannot work together, so during an upgrade the new one must run that one's program.
+    fn model_for<'a>(&self, name: NodeName, listing: &'a ClusterListing) -> Option<&'a ListedNode> {
+        let pool = self.config.pool_of(name)?;
+        let mut differing = listing.nodes.iter().filter(|node| node.state_version != STATE_VERSION);
+        differing.find(|node| pool.index_of(node.name).is_some() && node.process.is_alive())
     }
 
     fn is_here(&self, host: &str) -> bool {

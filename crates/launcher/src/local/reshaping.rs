@@ -23,14 +23,9 @@ impl LocalCluster {
         self.check_layout().await?;
         if !reshard.is_met_by(&self.config.serving_pool()) {
             if !self.config.standby.as_ref().is_some_and(|standby| reshard.is_met_by(standby)) {
-                self.remove_standby(&announce).await?;
-                self.change_config(reshard.begin(&self.config, |worker| self.own_host(worker))?)?;
+                self.add_standby(reshard, &announce).await?;
             }
-            let standby = Vec::from_iter(self.config.standby.iter().flat_map(|standby| standby.names()));
-            announce(&format!("{} new workers are computing the views in {} shards", standby.len(), reshard.shards));
-            self.keep_running_until_caught_up(&standby).await?;
-            announce("the new workers have caught up, and are taking over");
-            self.change_config(self.config.with_pools_swapped())?;
+            self.promote_standby(&announce).await?;
         }
         self.remove_standby(&announce).await
     }
@@ -80,20 +75,45 @@ impl LocalCluster {
         self.check_is_recorded().await
     }
 
+    /// Configures a standby pool of new workers, in place of any that there is.
+    pub(super) async fn add_standby(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {
+        if self.config.standby.is_some() {
+            self.remove_standby(&announce).await?;
+        }
+        self.check_is_recorded().await?;
+        // An interrupted command may have left workers and folders with the names that the new ones will have.
+        self.remove_stray_workers().await?;
+        self.change_config(reshard.begin(&self.config, |worker| self.own_host(worker))?)
+    }
+
+    /// Has the standby pool serve, once it has caught up. The other pool stands by from then on.
+    pub(super) async fn promote_standby(&mut self, announce: impl Fn(&str)) -> Result<()> {
+        let standby = self.config.standby.as_ref().context("the cluster has no standby pool")?;
+        let names = Vec::from_iter(standby.names());
+        announce(&format!("{} new workers are computing the views in {} shards", names.len(), standby.shards()));
+        self.keep_running_until_caught_up(&names).await?;
+        announce("the new workers have caught up, and are taking over");
+        self.change_config(self.config.with_pools_swapped())
+    }
+
     /// Stops the standby pool, once the log and every gateway rely on the other.
-    async fn remove_standby(&mut self, announce: impl Fn(&str)) -> Result<()> {
+    pub(super) async fn remove_standby(&mut self, announce: impl Fn(&str)) -> Result<()> {
         self.await_layout_and(NodeRole::Gateway).await?;
         self.check_is_recorded().await?;
         if let Some(standby) = &self.config.standby {
             announce(&format!("stopping the {} workers that are not needed", standby.workers.len()));
             self.change_config(ClusterConfig { standby: None, ..self.config.clone() })?;
         }
+        self.remove_stray_workers().await
+    }
+
+    async fn remove_stray_workers(&self) -> Result<()> {
         let stopped = self.remove_strays().await?.into_iter().filter(|name| name.role == NodeRole::Worker);
         stopped.into_iter().try_for_each(|name| remove_folder(&self.folder.join(name.to_string())))
     }
 
     /// Writes the configuration file, unless the cluster could not make that change.
-    fn change_config(&mut self, next: ClusterConfig) -> Result<()> {
+    pub(super) fn change_config(&mut self, next: ClusterConfig) -> Result<()> {
         self.config.check_change(&next)?;
         if next.layout_version() > self.config.layout_version() {
             self.config.layout().check_successor(&next.layout())?;
@@ -105,7 +125,7 @@ impl LocalCluster {
     }
 
     /// Waits until the nodes of `role` have caught up under the configuration's layout.
-    async fn await_layout_and(&self, role: NodeRole) -> Result<()> {
+    pub(super) async fn await_layout_and(&self, role: NodeRole) -> Result<()> {
         let version = self.config.layout_version();
         let names = self.named(role);
         // A new store must be running before the log takes up a layout that names it.
@@ -123,7 +143,7 @@ impl LocalCluster {
     }
 
     /// Waits until the log states a layout that `is_awaited`, and returns that.
-    async fn await_recorded(&self, is_awaited: impl Fn(&ClusterLayout) -> bool) -> ClusterLayout {
+    pub(super) async fn await_recorded(&self, is_awaited: impl Fn(&ClusterLayout) -> bool) -> ClusterLayout {
         loop {
             match health::ask_for_layout(&self.config).await {
                 Some(recorded) if is_awaited(&recorded) => return recorded,
@@ -133,7 +153,7 @@ impl LocalCluster {
     }
 
     /// Fails unless the configuration's layout is the one in force.
-    async fn check_is_recorded(&self) -> Result<()> {
+    pub(super) async fn check_is_recorded(&self) -> Result<()> {
         let version = self.config.layout_version();
         let recorded = self.await_recorded(|recorded| recorded.version >= version).await;
         ensure!(
@@ -150,7 +170,7 @@ impl LocalCluster {
         self.remove_nodes(|name| self.config.address(name).is_err()).await
     }
 
-    fn named(&self, role: NodeRole) -> Vec<NodeName> {
+    pub(super) fn named(&self, role: NodeRole) -> Vec<NodeName> {
         self.config.nodes().map(|(name, _)| name).filter(|name| name.role == role).collect()
     }
 }

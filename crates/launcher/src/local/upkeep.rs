@@ -10,7 +10,7 @@ use super::{LocalCluster, write_config};
 use crate::{NodeName, NodeRole, Resize};
 
 /// Enough for a few unrelated failures, while a node that exits at every start is still reported within seconds.
-const MAX_RESTARTS_DURING_CHANGE: usize = 5;
+pub(super) const MAX_RESTARTS_DURING_CHANGE: usize = 5;
 
 impl LocalCluster {
     /// Adds or drains workers. It rewrites the configuration, which the workers act on by themselves, and starts or

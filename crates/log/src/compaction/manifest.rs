@@ -20,7 +20,7 @@ use crate::log::unreadable;
 use crate::tasks::offload;
 use crate::{BlobName, Log, Position, TickIndex};
 
-const FORMAT: Format = Format::new("manifest", 11);
+const FORMAT: Format = Format::tagged("manifest");
 
 /// A base is at least this old, so that a replica that starts from it can rebuild its views' last minute of changes.
 const BASE_AGE: Duration = Duration::from_secs(60);

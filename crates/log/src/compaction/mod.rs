@@ -190,6 +190,7 @@ impl CompactionTask {
 
         let pinned_from = self.status.borrow().pinned_from;
         let mut manifest = parent.succeed(ledger.position.clone(), files, dedup, script, pinned_from);
+        self.log.check_storable(&manifest)?;
         manifest.name = Some(save(MANIFEST_EXTENSION, manifest.encode()).await?);
         Ok((manifest, ledger))
     }

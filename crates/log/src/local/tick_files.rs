@@ -21,7 +21,7 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_wire::{Format, FormatError};
+use deltaflow_wire::Format;
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -235,7 +235,7 @@ fn read_count(folder: &Path) -> Result<TickIndex> {
     let path = folder.join("count");
     match fs::read(&path).map(|bytes| COUNT_FORMAT.decode(&bytes)) {
         Ok(Ok(count)) => Ok(u64::from_le_bytes(count)),
-        Ok(Err(error @ FormatError::UnknownVersion { .. })) => Err(unreadable(path.display())(error)),
+        Ok(Err(error)) if error.is_of_another_release() => Err(unreadable(path.display())(error)),
         Ok(Err(_)) => Ok(0),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
         Err(error) => Err(failed("read", &path)(error)),

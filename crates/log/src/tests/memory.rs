@@ -76,6 +76,11 @@ impl Memory {
         })
     }
 
+    /// The size of the segments and snapshots, which are what holds rows.
+    pub(super) fn blob_bytes(&self) -> usize {
+        self.with(|contents| contents.blobs.values().map(Bytes::len).sum())
+    }
+
     fn with<T>(&self, action: impl FnOnce(&mut Contents) -> T) -> T {
         action(&mut self.contents.lock().unwrap())
     }

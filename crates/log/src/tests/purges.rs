@@ -31,7 +31,7 @@ async fn purged_rows_leave_every_file_and_later_ones_stay() {
         write(vec![0, 500]).await;
         sleep(Duration::from_secs(20)).await;
         write(vec![1, 600]).await;
-        let bytes_before = stores.bytes();
+        let bytes_before = stores.blob_bytes();
         server.edit(purge_ids(table, 12)).await;
         write(vec![700]).await;
         sleep(Duration::from_secs(100)).await;
@@ -44,7 +44,7 @@ async fn purged_rows_leave_every_file_and_later_ones_stay() {
         }
         ids.sort_unstable();
         assert_eq!(ids, [0, 1, 10, 11, 700], "with the key {key:?}");
-        assert!(stores.bytes() < bytes_before / 2, "{} of {bytes_before} bytes are left", stores.bytes());
+        assert!(stores.blob_bytes() < bytes_before / 2, "{} of {bytes_before} bytes are left", stores.blob_bytes());
     }
 }
 

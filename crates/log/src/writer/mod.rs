@@ -14,6 +14,7 @@ use std::time::Duration;
 use deltaflow_catalog::CatalogChange;
 use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, CommitTime, Error, Op, Result, Table, TableId};
+use deltaflow_scalar::Expr;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -221,6 +222,11 @@ impl Writer {
     }
 
     async fn ask(&self, request: Request) -> Result<Outcome> {
+        if let Some(change) = request.change() {
+            // A table holds its defaults and constraints as bytes, in which their tags would be overlooked.
+            let rules = change.tables().flat_map(|table| table.defaults.values().chain(table.checks.values()));
+            self.0.log.check_storable(&(change, Vec::from_iter(rules.map(Expr::from_stored))))?;
+        }
         let (caller, answer) = oneshot::channel();
         self.0.requests.send_timeout((Arc::new(request), caller), SILENCE_LIMIT).await.map_err(|_| overloaded())?;
         timeout(ANSWER_LIMIT, answer).await.ok().and_then(Result::ok).unwrap_or_else(|| Err(in_doubt()))

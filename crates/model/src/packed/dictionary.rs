@@ -77,7 +77,10 @@ pub(super) fn of_long(strings: &Strings, rows: Range<usize>) -> (Vec<&[u8]>, Vec
 
 impl Serialize for Strings {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.iter())
+        /// Serde writes a bare slice as a list of numbers, although it reads one as a string of bytes.
+        #[derive(Serialize)]
+        struct ByteString<'a>(#[serde(serialize_with = "crate::value::write_bytes")] &'a [u8]);
+        serializer.collect_seq(self.iter().map(ByteString))
     }
 }
 

@@ -43,7 +43,7 @@ fn assigned_stores(name: &BlobName, layout: &ClusterLayout) -> impl Iterator<Ite
 pub(crate) struct StoreProtocol;
 
 impl Protocol for StoreProtocol {
-    const FORMAT: Format = Format::new("store protocol", 3);
+    const FORMAT: Format = Format::tagged("store protocol");
     /// The version of the sender's layout, and what it asks for.
     type Request = (u64, BlobRequest);
     type Response = Result<BlobResponse>;

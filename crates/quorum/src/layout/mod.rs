@@ -45,6 +45,9 @@ pub struct ClusterLayout {
     pub witnesses: [String; Witnesses::COUNT],
     /// The addresses of the cluster's own etcd nodes, if it has any.
     pub etcd: Vec<String>,
+    /// The [cluster version](deltaflow_wire::release), which says what may be stored. The first tick has that of its
+    /// author's release. In a layout from a configuration file it is the least that is asked for, and usually 0.
+    pub cluster_version: u32,
     /// What the log records beside the configuration's keys.
     pub lineage: LayoutLineage,
 }
@@ -85,6 +88,17 @@ impl ClusterLayout {
         ))
     }
 
+    /// Fails if a release whose latest cluster version is `known` must not run under this layout.
+    pub fn check_release(&self, known: u32) -> Result<()> {
+        let version = self.cluster_version;
+        if version <= known {
+            return Ok(());
+        }
+        let message = format!("this release of DeltaFlow knows cluster versions up to {known}, but not {version}");
+        Err(Error::new(Code::UnknownVersion, message)
+            .with_hint("Run the release that the cluster was upgraded to. A finalized upgrade cannot be rolled back."))
+    }
+
     /// Fails unless a cluster can change from this layout to `next` in one step, and lose nothing.
     pub fn check_successor(&self, next: &Self) -> Result<()> {
         let changed = |these: &[String], those: &[String]| these.iter().zip(those).filter(|(a, b)| a != b).count();
@@ -110,7 +124,7 @@ impl ClusterLayout {
 
     /// Whether the log states this layout later than `other`.
     pub fn is_later_than(&self, other: &Self) -> bool {
-        let order = |layout: &Self| (layout.version, layout.lineage.vacant_witness.is_none());
+        let order = |layout: &Self| (layout.version, layout.lineage.vacant_witness.is_none(), layout.cluster_version);
         order(self) > order(other)
     }
 
@@ -142,6 +156,7 @@ impl ClusterLayout {
         let proposal = proposal.filter(|proposal| self.check_successor(proposal).is_ok())?;
         Some(Self {
             lineage: LayoutLineage { origin, vacant_witness: self.replaced_witness(proposal) },
+            cluster_version: self.cluster_version.max(proposal.cluster_version),
             ..proposal.clone()
         })
     }

@@ -85,6 +85,26 @@ async fn a_witness_is_replaced_only_after_a_tick_has_stood_on_the_other_two() {
     assert_eq!(followed.get().cluster_id("test"), first_layout().cluster_id("test"));
 }
 
+#[tokio::test]
+async fn the_cluster_version_rises_only_when_it_is_asked_to_and_then_shuts_out_the_old_release() {
+    let ticks = InMemory::default();
+    let old = node(&ticks, first_layout()).0.of_release(7);
+    let new = node(&ticks, first_layout()).0.of_release(8);
+    let version_after = async |author: &TicksWithLayout<InMemory>, index| {
+        author.append(index, "tick".into()).await.unwrap();
+        new.read(index).await.unwrap();
+        new.cluster_version()
+    };
+    assert_eq!(version_after(&old, 0).await, 7);
+    new.propose_unchecked(ClusterLayout { version: 1, shards: 3, ..first_layout() });
+    assert_eq!(version_after(&new, 1).await, 7);
+    old.read(0).await.unwrap();
+
+    new.propose_unchecked(ClusterLayout { version: 2, cluster_version: 8, ..first_layout() });
+    assert_eq!(version_after(&new, 2).await, 8);
+    assert_eq!(old.read(2).await.unwrap_err().code, Code::UnknownVersion);
+}
+
 #[test]
 fn a_change_that_could_lose_data_is_refused() {
     let refusal = |edit: fn(&mut ClusterLayout)| {

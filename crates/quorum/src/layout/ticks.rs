@@ -10,18 +10,21 @@ use bytes::Bytes;
 use deltaflow_log::{Appended, TickIndex, TickStore};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_wire::Format;
+use deltaflow_wire::release::CLUSTER_VERSION;
 use parking_lot::Mutex;
 
 use super::{ClusterLayout, CurrentLayout};
 use crate::{Stores, Witnesses};
 
-const FORMAT: Format = Format::new("tick with its layout", 2);
+const FORMAT: Format = Format::tagged("tick with its layout");
 
 /// A tick store that writes the layout into each tick, and keeps this process's layout in step with the ticks that it
 /// reads. It withholds a tick that contradicts this process's layout.
 pub struct TicksWithLayout<T> {
     ticks: T,
     layout: CurrentLayout,
+    /// The latest cluster version that this process knows.
+    release: u32,
     /// The latest layout among the ticks that have been read.
     standing: Mutex<Option<ClusterLayout>>,
     /// The layout that this process's ticks should move on to.
@@ -31,7 +34,18 @@ pub struct TicksWithLayout<T> {
 impl<T> TicksWithLayout<T> {
     /// Wraps the store that keeps the `ticks`.
     pub fn new(ticks: T, layout: &CurrentLayout) -> Self {
-        Self { ticks, layout: layout.clone(), standing: Mutex::default(), proposal: Mutex::default() }
+        Self {
+            ticks,
+            layout: layout.clone(),
+            release: CLUSTER_VERSION,
+            standing: Mutex::default(),
+            proposal: Mutex::default(),
+        }
+    }
+
+    /// Acts as a release of another cluster version would, for a simulation of upgrades.
+    pub fn of_release(self, release: u32) -> Self {
+        Self { release, ..self }
     }
 
     /// Has the ticks that this process appends move on to `configured`, if that is later than the current layout. It
@@ -42,6 +56,7 @@ impl<T> TicksWithLayout<T> {
         let current = self.layout.get();
         let is_pending = configured.version > current.version;
         let outcome = if is_pending { check_ready(&current, configured, witnesses, stores).await } else { Ok(()) };
+        let outcome = outcome.and_then(|()| configured.check_release(self.release));
         *self.proposal.lock() = (is_pending && outcome.is_ok()).then(|| configured.clone());
         outcome
     }
@@ -87,7 +102,12 @@ impl ClusterLayout {
 #[async_trait]
 impl<T: TickStore> TickStore for TicksWithLayout<T> {
     async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
-        self.ticks.append(index, FORMAT.encode(&(&*self.next_layout(), tick))).await
+        let mut layout = self.next_layout();
+        if index == 0 {
+            Arc::make_mut(&mut layout).cluster_version = self.release;
+        }
+        layout.check_release(self.release)?;
+        self.ticks.append(index, FORMAT.encode(&(&*layout, tick))).await
     }
 
     async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
@@ -95,6 +115,7 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
             let (recorded, tick) = decode(stored)?;
             let mut standing = self.standing.lock();
             if standing.as_ref().is_none_or(|standing| !standing.is_later_than(&recorded) && *standing != recorded) {
+                recorded.check_release(self.release)?;
                 self.layout.get().check_against(&recorded)?;
                 self.layout.adopt(&recorded);
                 *standing = Some(recorded);
@@ -111,12 +132,16 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
     async fn trim(&self, before: TickIndex) -> Result<()> {
         self.ticks.trim(before).await
     }
+
+    fn cluster_version(&self) -> u32 {
+        self.layout.get().cluster_version
+    }
 }
 
 /// The witnesses have checked the bytes, so a tick that can't be decoded was written by another release.
 fn decode(stored: &[u8]) -> Result<(ClusterLayout, Bytes)> {
     FORMAT.decode(stored).map_err(|error| {
         Error::new(Code::UnknownVersion, format!("cannot read the cluster's log: {error}"))
-            .with_hint("Take a backup with the release that wrote it, and restore that into a new cluster.")
+            .with_hint("Run the release that wrote it.")
     })
 }

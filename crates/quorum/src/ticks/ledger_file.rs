@@ -11,7 +11,7 @@ use deltaflow_wire::{Format, FormatError};
 
 use super::ledger::{LedgerEntry, TickLedger};
 
-pub(crate) const FORMAT: Format = Format::new("witness ledger", 1);
+pub(crate) const FORMAT: Format = Format::tagged("witness ledger");
 const FILE_NAME: &str = "ledger";
 /// The extra entries that a file may have before it is rewritten, so that a short ledger is not rewritten constantly.
 const SLACK_ENTRIES: u64 = 1000;

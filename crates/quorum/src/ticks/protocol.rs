@@ -11,7 +11,7 @@ use crate::ClusterLayout;
 pub(crate) struct WitnessProtocol;
 
 impl Protocol for WitnessProtocol {
-    const FORMAT: Format = Format::new("witness protocol", 2);
+    const FORMAT: Format = Format::tagged("witness protocol");
     type Request = WitnessRequest;
     type Response = WitnessStatus;
 }

@@ -113,10 +113,11 @@ pub(crate) const FAULTS: &[Fault] = &[
     // These two find little unless `--memory` is so small that pages are read from the checkpoints' files.
     fault("rot-state", Needs::Nothing, 0, disks::rot_state),
     fault("lose-state-file", Needs::Nothing, 0, disks::lose_state_file),
-    // These three change which nodes the other faults strike, so they are dealt only when asked for.
+    // These four change which nodes the other faults strike, so they are dealt only when asked for.
     fault("reshard", Needs::NoDrives, 0, reshaping::reshard),
     fault("replace-store", Needs::StoresWithoutDrives, 0, reshaping::replace_store),
     fault("move-etcd", Needs::NoDrives, 0, reshaping::move_etcd),
+    fault("upgrade", Needs::NoDrives, 0, reshaping::upgrade),
     // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
     fault("lying-disks", Needs::Drives, 0, drives::lie),

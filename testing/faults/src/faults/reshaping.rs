@@ -1,11 +1,12 @@
-//! Changes of a cluster's shards, stores and etcd nodes, which are interrupted by failures and then seen through.
+//! Changes of a cluster's shards, stores, etcd nodes and program, which are interrupted by failures and then seen through.
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 
 use super::operators::see_through;
 use super::{ANY_ROLE, Nemesis};
+use crate::record::{Promise, Violation};
 use crate::system::{Layout, disk};
 
 /// Changes the number of shards, and changes it back. A third of the first changes are abandoned midway.
@@ -26,6 +27,25 @@ pub(super) fn reshard(nemesis: &mut Nemesis) -> Result<()> {
         change(nemesis, "reshard", &arguments(nemesis, other))?;
     }
     change(nemesis, "reshard", &arguments(nemesis, usual))
+}
+
+/// Upgrades the cluster to another program, and rolls it back. A third of the upgrades are abandoned midway.
+pub(super) fn upgrade(nemesis: &mut Nemesis) -> Result<()> {
+    for is_abandoned in [nemesis.rng.u8(..3) == 0, false] {
+        nemesis.announce(&nemesis.everyone());
+        nemesis.system.switch_program()?;
+        if is_abandoned {
+            nemesis.note("the upgrade will be abandoned".into());
+            interrupt(nemesis, "upgrade", &[])?;
+            continue;
+        }
+        change(nemesis, "upgrade", &[])?;
+        if let Some(node) = nemesis.system.node_of_other_program() {
+            let what = format!("`cluster upgrade` returned, but {} runs the other program", node.name);
+            bail!(Violation { promise: Promise::Progress, what });
+        }
+    }
+    Ok(())
 }
 
 /// Replaces a store by one at another address: in one step, in two, or after it has been lost with its disk. The old
@@ -76,12 +96,13 @@ fn change(nemesis: &mut Nemesis, verb: &str, arguments: &[String]) -> Result<()>
 
 /// Kills a command midway. While the nodes go on with the change, it kills one of them, one of each role, or all.
 fn interrupt(nemesis: &mut Nemesis, verb: &str, arguments: &[String]) -> Result<()> {
-    let longest_ms = if verb == "reshard" { 8_000 } else { 2_000 };
+    let longest_ms = if matches!(verb, "reshard" | "upgrade") { 8_000 } else { 2_000 };
     let limit = Duration::from_millis(nemesis.rng.u64(500..longest_ms));
     nemesis.system.operate(verb, arguments, limit)?;
-    // The command may have killed a node that has left the cluster, and not yet taken it out of the listing.
+    // The command may have killed a node that has left the cluster, and not yet taken it out of the listing. An upgrade may
+    // have killed any node, and not yet started it again.
     for node in nemesis.everyone() {
-        if nemesis.system.has_left(node)? {
+        if nemesis.system.has_left(node)? || verb == "upgrade" && !nemesis.node(node).is_alive() {
             nemesis.may_be_dead.insert(node);
         }
     }
@@ -93,7 +114,8 @@ fn interrupt(nemesis: &mut Nemesis, verb: &str, arguments: &[String]) -> Result<
     };
     nemesis.note(format!("`cluster {verb}` was cut short after {limit:?}, and {} nodes are killed", victims.len()));
     nemesis.kill(&victims);
-    if victims.len() == 1 {
+    // An upgrade restarts nodes itself, so the victim may be the second that is out.
+    if victims.len() == 1 && (verb != "upgrade" || nemesis.node(victims[0]).role == "worker") {
         nemesis.endure()?;
     }
     nemesis.recover()

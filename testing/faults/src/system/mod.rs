@@ -32,7 +32,10 @@ use crate::{Options, TIMEOUT, stalled, wait_until};
 pub(crate) const TOKEN: &str = "the-fault-suite-lets-itself-in";
 
 pub(crate) struct System {
+    /// The program that commands are run with.
     binary: PathBuf,
+    /// The program that an upgrade or a rollback would move to, once there is one.
+    other_binary: Option<PathBuf>,
     folder: PathBuf,
     base_port: u16,
     memory: String,
@@ -61,6 +64,7 @@ impl System {
     pub(crate) fn start(binary: &Path, folder: &Path, options: &Options) -> Result<Self> {
         let mut system = Self {
             binary: binary.canonicalize()?,
+            other_binary: options.next_bin.as_deref().map(Path::canonicalize).transpose()?,
             folder: folder.to_owned(),
             base_port: options.base_port,
             memory: options.memory.clone(),
@@ -119,6 +123,28 @@ impl System {
         let status = command.wait()?;
         self.reread_listing()?;
         Ok(has_ended.then_some(status))
+    }
+
+    /// Runs every later command with the other of two programs, as an operator would who has installed that.
+    pub(crate) fn switch_program(&mut self) -> Result<()> {
+        let other = match self.other_binary.take() {
+            Some(other) => other,
+            None => {
+                // Another process makes the copy. A child that this one forked meanwhile would keep it open for writing,
+                // and it could not be run.
+                let copy = self.scratch("deltaflow-next");
+                run(Command::new("sh").args(["-c", r#"cp "$0" "$1" && echo >> "$1""#]).args([&self.binary, &copy]))?;
+                copy
+            }
+        };
+        self.other_binary = Some(std::mem::replace(&mut self.binary, other));
+        Ok(())
+    }
+
+    /// A node other than etcd's that is not running the program that commands are run with, if there is any.
+    pub(crate) fn node_of_other_program(&self) -> Option<&Node> {
+        let program = |node: &Node| fs::read_link(format!("/proc/{}/exe", node.pid?)).ok();
+        self.nodes.iter().find(|node| node.role != "etcd" && program(node).as_ref() != Some(&self.binary))
     }
 
     pub(crate) fn size_arguments(&self, layout: Layout) -> Vec<String> {

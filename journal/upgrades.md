@@ -1,0 +1,39 @@
+# Upgrades: formats are tagged, and a standby pool runs the new release
+
+**Problem.** Everything was encoded by position, with a version number that had to match exactly. The segment format was at 10 and the manifest at 11, and each
+step had made all stored data unreadable. The catalog held bound queries, so even a new SQL function in the middle of an enum did that. We want neighbouring
+releases to run side by side, a way back until the operator gives it up, and no ceremony for a developer who adds a field.
+
+## The encoding
+
+| option | what it costs | |
+| --- | --- | --- |
+| Protocol Buffers | A second definition of every type in the catalog, the plans and the log, and conversions both ways. | not built |
+| MessagePack or CBOR through serde | Each new field needs attributes to be left out and to be filled in. `Some(None)` reads as `None`. An old reader either drops a new field silently, or refuses every message that has it. | not built |
+| A serde format of our own, with names for tags, that leaves out empty fields (chosen) | 700 lines. | |
+
+Leaving out what is empty gives one property that everything else rests on: **a value that uses nothing new has the same bytes in both releases.** So an old reader can
+refuse every field that it does not know, and never misread a definition. And the ids of plans' nodes, which are hashes of those bytes, stay the same. The catalog records
+the planner's choices by those ids, so with ids by position a new release would have planned all 600 of Marrow's views without sharing.
+
+Names cost room. A receipt went from about 20 bytes to 117, so receipts stayed positional, as do rows and the pieces of checkpoints.
+
+**The catalog keeps each view's SQL and its bound query, by names.** We considered keeping the SQL alone and binding it on load. Every node holds the catalog, so sequencers would
+need the binder. And two releases that bound one text differently would compute different views from one log, while their answers are being compared.
+
+## What may be stored
+
+The layout in each tick states a *cluster version*, which rises only when the operator finalizes. Until then, a release must store nothing that the previous one cannot read.
+
+| option | what it costs | |
+| --- | --- | --- |
+| Each new feature checks the cluster version. | One check that is forgotten makes the log unreadable to half the cluster. | not built |
+| Sequencers are upgraded last, and refuse what they cannot read. | A sequencer that a package manager restarts would finalize by accident. | not built |
+| The program holds the list of tags that each version knows, and checks every catalog change and every snapshot's manifest against it (chosen). | The list must be recorded at each release, which a test demands. | |
+
+## State
+
+The workers' state and the rows that shards exchange have no tags, and are not converted. A standby pool that runs the new release computes everything from the log, and takes over as it does in
+[resharding](resharding.md). Gateways compare both pools' answers meanwhile. Rolling back is the same command, run with the old program.
+
+Workers with different versions of state refuse to form a replica or to exchange rows. A worker that dies during an upgrade is therefore started again with the program of its pool.
