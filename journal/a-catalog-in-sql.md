@@ -22,7 +22,7 @@ could already turn into a join. To add a column for some new tool is to add it t
 
 **Three things that we did not make types of.**
 
-- `oid` is `bigint`, and `name` and `"char"` are `text`. No driver minded.
+- `oid` is `bigint`, and `name` and `"char"` are `text`. No driver minded, [until we tried more](other-peoples-tools.md).
 - `regclass` is a number in `WHERE attrelid = 'hubs'::regclass` and a name in `SELECT indexrelid::regclass`. A real type would need the
   catalog in order to print a value, on every path that prints. But the binder already had operands that take their type from where they
   stand (quoted literals, parameters), and this is one more. The price: once it has left a subquery it is text.

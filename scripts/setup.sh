@@ -82,7 +82,7 @@ need_npm() {
 need_test_servers() {
     local cluster=(etcd-server iproute2 nftables e2fsprogs)
     local oracle=(postgresql)
-    local clients=(openssl postgresql-client python3-psycopg chromium prometheus)
+    local clients=(openssl postgresql-client python3-psycopg chromium prometheus pgbouncer)
     need_packages "${cluster[@]}" "${oracle[@]}" "${clients[@]}"
     need_s3_server
     need_drivers
@@ -141,6 +141,20 @@ need_drivers() {
     need_tool frames install_from_pypi pandas==3.1.2 pyarrow==27.0.0
     need_tool node install_from_npm pg@8.23.1
     need_tool java install_from_maven org.postgresql:postgresql:42.7.15
+}
+
+# The tools of docs/reference/tools.md. Three sets of Python packages need versions that conflict.
+need_slow_tools() {
+    need_tool dbt install_from_pypi dbt-core==1.11.17 dbt-postgres==1.11.0
+    need_tool superset install_from_pypi apache-superset==6.1.0 psycopg2-binary==2.9.13 rich cachetools flask-caching==2.3.1
+    need_tool analysts install_from_pypi asyncpg==0.32.0 django==5.2.20 'psycopg[binary]==3.3.11' pgcli==4.7.1 duckdb==1.5.5 \
+        duckdb-extensions==1.5.5 duckdb-extension-postgres-scanner==1.5.5 adbc-driver-postgresql==1.13.0 connectorx==0.4.6 \
+        polars==2.2.0 pyarrow==27.0.0 'ibis-framework[postgres]==12.0.0' packaging sqlglot==28.10.1
+    need_tool orms install_from_npm pg@8.23.1 postgres@4.4.0 drizzle-orm@0.45.4 drizzle-kit@0.31.11 knex@3.3.0 sequelize@6.37.8 \
+        typeorm@1.1.4 prisma@6.19 @prisma/client@6.19 @prisma/adapter-pg@6.19
+    command -v go >/dev/null || need_packages golang-go
+    (cd testing/program/tools/pgx && go build -buildvcs=false -o "$TOOLS/pgx/use-pgx")
+    cargo build --quiet --locked --manifest-path testing/program/tools/sqlx/Cargo.toml --target-dir "$TOOLS/sqlx"
 }
 
 # Takes a folder's name, a way to install into it, and the packages. It is filled anew when those change.

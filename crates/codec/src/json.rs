@@ -61,7 +61,7 @@ impl RowWriter<'_> {
             (ValueRef::Word(word), Type::Int8) if self.bigints == Bigints::String => {
                 quoted(out, |out| integer(word, out))
             }
-            (ValueRef::Word(word), Type::Int2 | Type::Int4 | Type::Int8) => integer(word, out),
+            (ValueRef::Word(word), Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid) => integer(word, out),
             (ValueRef::Word(word), Type::Bool) => out.extend_from_slice(if word == 0 { b"false" } else { b"true" }),
             (ValueRef::Word(word), Type::Timestamp | Type::TimestampTz) => {
                 quoted(out, |out| text::print_rfc3339(word, out))
@@ -69,7 +69,9 @@ impl RowWriter<'_> {
             (ValueRef::Word(word), Type::Float4 | Type::Float8) if word_to_float(word).is_finite() => {
                 text::print(value, ty, out);
             }
-            (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_)) => string(bytes, out),
+            (ValueRef::Bytes(bytes), Type::Text | Type::Varchar(_) | Type::Name | Type::SingleByte) => {
+                string(bytes, out)
+            }
             (ValueRef::Bytes(json), Type::Jsonb) => out.extend_from_slice(json),
             // Valid JSON has line breaks only between its tokens, and a row must stay on one line.
             (ValueRef::Bytes(json), Type::Json) => {

@@ -54,9 +54,16 @@ pub enum Type {
     Char(Option<u32>),
     /// Bytes: a rank and a label. See [`EnumType`].
     Enum(&'static EnumType),
-    /// Bytes: a sort key in letters, a space, and the text of a row such as `(1,a)`. No table holds one, and clients
-    /// are told that it is a text.
+    /// Bytes: a sort key in letters, a space, and the text of a row such as `(1,a)`. No table holds one.
     Record,
+    /// A word: `oid`, the unsigned 32-bit number of an object in PostgreSQL's catalog. No table holds one.
+    Oid,
+    /// Bytes: `"char"`, at most one character, which PostgreSQL's catalog uses for codes. No table holds one.
+    SingleByte,
+    /// A word: `regproc`, the OID of a function, which is printed as the function's name. No table holds one.
+    RegProc,
+    /// As [`Type::Text`]. It is the type of the names in PostgreSQL's catalog. No table holds one.
+    Name,
 }
 
 /// Declares [`Element`], which has a variant for each type that is not an array, and the conversions between the two.
@@ -92,7 +99,7 @@ macro_rules! elements {
 elements!(
     Bool, Int2, Int4, Int8, Float4, Float8, Text, Date, Timestamp, TimestampTz, Numeric(digits: Option<(u16, u16)>),
     Varchar(length: Option<u32>), Interval, Jsonb, Uuid, Bytea, Json, Time, Char(length: Option<u32>),
-    Enum(definition: &'static EnumType), Record
+    Enum(definition: &'static EnumType), Record, Oid, SingleByte, RegProc, Name
 );
 
 /// How values are stored. Either way, their natural order is their SQL order.
@@ -120,10 +127,10 @@ impl Type {
     pub fn layout(self) -> Layout {
         match self {
             Self::Numeric(_) | Self::Text | Self::Varchar(_) | Self::Interval | Self::Jsonb => Layout::Bytes,
-            Self::Array(_) | Self::Int2Vector => Layout::Bytes,
+            Self::Array(_) | Self::Int2Vector | Self::SingleByte | Self::Name => Layout::Bytes,
             Self::Uuid | Self::Bytea | Self::Json | Self::Char(_) | Self::Enum(_) | Self::Record => Layout::Bytes,
             Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Float4 | Self::Float8 => Layout::Word,
-            Self::Date | Self::Timestamp | Self::TimestampTz | Self::Time => Layout::Word,
+            Self::Date | Self::Timestamp | Self::TimestampTz | Self::Time | Self::Oid | Self::RegProc => Layout::Word,
         }
     }
 
@@ -131,10 +138,18 @@ impl Type {
     /// converted to a canonical form before it is sorted or compared.
     pub fn is_stored_in_order(self) -> bool {
         match self.element() {
-            Some(Self::Text | Self::Varchar(_) | Self::Char(Some(_)) | Self::Enum(_)) => true,
+            Some(
+                Self::Text | Self::Varchar(_) | Self::Char(Some(_)) | Self::Enum(_) | Self::SingleByte | Self::Name,
+            ) => true,
             Some(element) => element.layout() == Layout::Word,
             None => self != Self::Jsonb,
         }
+    }
+
+    /// Whether this is one of the types that only PostgreSQL's catalog uses, or an array of one.
+    pub fn is_of_catalog(self) -> bool {
+        self == Self::Int2Vector
+            || matches!(self.element().unwrap_or(self), Self::Oid | Self::SingleByte | Self::RegProc | Self::Name)
     }
 
     /// The definition of the enum type that this type is, or is an array of.
@@ -173,6 +188,10 @@ impl fmt::Display for Type {
             Self::Char(Some(length)) => write!(f, "character({length})"),
             Self::Enum(definition) => f.write_str(definition.name()),
             Self::Int2Vector => f.write_str("int2vector"),
+            Self::Oid => f.write_str("oid"),
+            Self::SingleByte => f.write_str("\"char\""),
+            Self::Name => f.write_str("name"),
+            Self::RegProc => f.write_str("regproc"),
         }
     }
 }

@@ -4,7 +4,7 @@ use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef, float_to_word,
 
 use crate::calendar::DAY;
 use crate::numeric::{self, Numeric};
-use crate::{Interval, array, check_range, text};
+use crate::{Interval, array, check_range, record, text};
 
 const DAYS_TO_2000: i64 = 10_957;
 const JSONB_VERSION: u8 = 1;
@@ -18,6 +18,7 @@ pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
         Type::Bool => i64::from(exactly(bytes, ty)? != [0]),
         Type::Int2 => i16::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Int4 => i32::from_be_bytes(exactly(bytes, ty)?).into(),
+        Type::Oid | Type::RegProc => u32::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Int8 | Type::Time => i64::from_be_bytes(exactly(bytes, ty)?),
         Type::Float4 => float_to_word(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => float_to_word(f64::from_be_bytes(exactly(bytes, ty)?)),
@@ -25,7 +26,15 @@ pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
         Type::Timestamp | Type::TimestampTz => {
             i64::from_be_bytes(exactly(bytes, ty)?).saturating_add(DAYS_TO_2000 * DAY)
         }
-        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Json | Type::Enum(_) | Type::Record => {
+        Type::SingleByte if bytes == [0] => return Ok(Value::Bytes(Vec::new())),
+        Type::Text
+        | Type::Varchar(_)
+        | Type::Char(_)
+        | Type::SingleByte
+        | Type::Name
+        | Type::Json
+        | Type::Enum(_)
+        | Type::Record => {
             return Ok(text::parse(str::from_utf8(bytes).map_err(|_| malformed(ty))?, ty, &mut Vec::new())?.to_value());
         }
         Type::Uuid => return Ok(Value::Bytes(exactly::<16>(bytes, ty)?.into())),
@@ -47,7 +56,8 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         (ValueRef::Null, _) => {}
         (ValueRef::Word(word), Type::Bool) => out.push(word as u8),
         (ValueRef::Word(word), Type::Int2) => out.extend((word as i16).to_be_bytes()),
-        (ValueRef::Word(word), Type::Int4) => out.extend((word as i32).to_be_bytes()),
+        (ValueRef::Word(word), Type::Int4 | Type::Oid | Type::RegProc) => out.extend((word as i32).to_be_bytes()),
+        (ValueRef::Bytes([]), Type::SingleByte) => out.push(0),
         (ValueRef::Word(word), Type::Float4) => out.extend((word_to_float(word) as f32).to_be_bytes()),
         (ValueRef::Word(word), Type::Float8) => out.extend(word_to_float(word).to_be_bytes()),
         (ValueRef::Word(word), Type::Date) => out.extend(((word - DAYS_TO_2000) as i32).to_be_bytes()),
@@ -62,7 +72,8 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         }
         (ValueRef::Bytes(json), Type::Jsonb) => out.extend([JSONB_VERSION].iter().chain(json)),
         (ValueRef::Bytes(bytes), Type::Array(_) | Type::Int2Vector) => array::print_binary(bytes, ty, out),
-        (_, Type::Char(_) | Type::Enum(_) | Type::Record) => text::print(value, ty, out),
+        (ValueRef::Bytes(bytes), Type::Record) => record::print_binary(bytes, out),
+        (_, Type::Char(_) | Type::Enum(_)) => text::print(value, ty, out),
         (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
     }
 }

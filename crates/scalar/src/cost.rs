@@ -31,11 +31,13 @@ impl Cost {
     #[inline]
     pub fn of_text(text: &[u8], ty: Type) -> Self {
         let nanos = match ty {
-            Type::Text | Type::Varchar(_) | Type::Char(None) => 10 + text.len(),
+            Type::Text | Type::Varchar(_) | Type::Char(None) | Type::SingleByte | Type::Name => 10 + text.len(),
             // Every reader gets the padding.
             Type::Char(Some(length)) => {
                 return Self { growth_bytes: (length as usize).saturating_sub(text.len()), nanos: 10 + 2 * text.len() };
             }
+            Type::Oid => 20 + 4 * text.len(),
+            Type::RegProc => 1_000 + text.len(),
             Type::Uuid | Type::Bytea | Type::Enum(_) | Type::Record => 100 + 4 * text.len(),
             Type::Bool | Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 => 20 + 4 * text.len(),
             Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {

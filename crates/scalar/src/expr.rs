@@ -256,7 +256,9 @@ impl Expr {
     /// The value of a literal string.
     pub fn as_text(&self) -> Option<&str> {
         match self {
-            Self::Literal(Value::Bytes(bytes), Type::Text | Type::Varchar(_)) => str::from_utf8(bytes).ok(),
+            Self::Literal(Value::Bytes(bytes), Type::Text | Type::Varchar(_) | Type::Name) => {
+                str::from_utf8(bytes).ok()
+            }
             _ => None,
         }
     }

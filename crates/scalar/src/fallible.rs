@@ -27,7 +27,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
     use Function::*;
     match function {
         Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical | LengthClass => true,
-        Parameter => true,
+        Parameter | Relabel => true,
         FitLength | Raise(_) | Record => false,
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),

@@ -72,6 +72,8 @@ pub enum Function {
     Parameter,
     /// See [`Expr::record`](crate::Expr::record).
     Record,
+    /// See [`Expr::relabel`](crate::Expr::relabel).
+    Relabel,
 }
 
 /// The functions of arrays, which have one dimension.

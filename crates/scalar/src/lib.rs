@@ -25,6 +25,7 @@ mod nulls;
 mod numeric;
 pub mod postgres;
 mod record;
+mod regproc;
 pub mod rules;
 pub mod text;
 mod types;

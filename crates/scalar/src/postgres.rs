@@ -2,6 +2,8 @@
 
 use deltaflow_model::Type::{self, *};
 
+pub use crate::regproc::functions_of;
+
 /// A row of `pg_type`.
 #[derive(Clone, Copy)]
 pub struct About {
@@ -56,13 +58,17 @@ types! {
     Jsonb, "jsonb", 3802, -1, "U", 3807;
     Uuid, "uuid", 2950, 16, "U", 2951;
     Bytea, "bytea", 17, -1, "U", 1001;
+    Oid, "oid", 26, 4, "N", 1028;
+    SingleByte, "char", 18, 1, "Z", 1002;
+    Name, "name", 19, 64, "S", 1003;
+    RegProc, "regproc", 24, 4, "N", 1008;
 }
 
 /// Describes a type, ignoring its length, precision and scale. An array of an enum is given its element's name.
 pub fn about(ty: Type) -> About {
     match (ty, ty.enum_type()) {
-        (Record, _) => about(Text),
-        (Array(_), _) if ty.element() == Some(Record) => about(Array(deltaflow_model::Element::Text)),
+        (Record, _) => row(ty, "record", 2249, -1, "P"),
+        (Array(_), _) if ty.element() == Some(Record) => row(ty, "_record", 2287, -1, "P"),
         (Enum(_), Some(definition)) => row(ty, definition.name(), user_oid(definition.id()), 4, "E"),
         (_, Some(definition)) => row(ty, definition.name(), user_oid(definition.id()) + 1, -1, "A"),
         _ => *TYPES.iter().find(|known| known.ty == unconstrained(ty)).expect("every type is listed"),

@@ -7,7 +7,7 @@ use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef};
 
 use crate::eval::{check_growth, comparable, write_key};
 use crate::types::TypeFamily;
-use crate::{Expr, Function, text};
+use crate::{Expr, Function, postgres, text};
 
 impl Expr {
     /// The record that has these fields.
@@ -17,11 +17,43 @@ impl Expr {
         }
         Ok(Self::Call(Function::Record, fields, Type::Record).fold_top())
     }
+
+    /// The same stored bytes, as a value of the type `ty`. This turns a record into a text that has its sort key too,
+    /// and an array of such texts into an array of records.
+    pub fn relabel(self, ty: Type) -> Self {
+        Self::Call(Function::Relabel, vec![self], ty).fold_top()
+    }
 }
 
 /// The part of a stored record by which SQL compares it.
 pub(crate) fn key(record: &[u8]) -> &[u8] {
     &record[..record.iter().position(|&byte| byte == b' ').unwrap_or(0)]
+}
+
+/// Appends a record in PostgreSQL's binary format. The types of its fields are not stored, so each is sent as a text.
+pub(crate) fn print_binary(record: &[u8], out: &mut Vec<u8>) {
+    let mut rest = &record[key(record).len() + " (".len()..record.len() - ")".len()];
+    let mut fields = vec![None::<Vec<u8>>];
+    let mut is_quoted = false;
+    while let Some(&byte) = rest.split_off_first() {
+        if byte == b',' && !is_quoted {
+            fields.push(None);
+            continue;
+        }
+        let field = fields.last_mut().expect("there is always one").get_or_insert_default();
+        match byte {
+            // Within quotes, a quote or a backslash is doubled.
+            b'"' | b'\\' if is_quoted && rest.first() == Some(&byte) => field.extend(rest.split_off_first()),
+            b'"' => is_quoted = !is_quoted,
+            _ => field.push(byte),
+        }
+    }
+    out.extend((fields.len() as u32).to_be_bytes());
+    for field in fields {
+        out.extend(postgres::about(Type::Text).oid.to_be_bytes());
+        out.extend(field.as_ref().map_or(-1, |text| text.len() as i32).to_be_bytes());
+        out.extend(field.unwrap_or_default());
+    }
 }
 
 /// Stores a record. A null field sorts last, and fields of unlike types are never equal.

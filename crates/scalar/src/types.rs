@@ -32,10 +32,10 @@ impl TypeFamily {
     pub(crate) fn of(ty: Type) -> Self {
         match ty {
             Type::Bool => Self::Bool,
-            Type::Int2 | Type::Int4 | Type::Int8 => Self::Integer,
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid | Type::RegProc => Self::Integer,
             Type::Float4 | Type::Float8 => Self::Float,
             Type::Numeric(_) => Self::Numeric,
-            Type::Text | Type::Varchar(_) => Self::Text,
+            Type::Text | Type::Varchar(_) | Type::SingleByte | Type::Name => Self::Text,
             Type::Date => Self::Date,
             Type::Timestamp | Type::TimestampTz => Self::Timestamp,
             Type::Interval => Self::Interval,
@@ -64,6 +64,7 @@ pub(crate) fn range(ty: Type) -> RangeInclusive<i64> {
         Type::Time => 0..=DAY,
         Type::Int2 => i16::MIN.into()..=i16::MAX.into(),
         Type::Int4 => i32::MIN.into()..=i32::MAX.into(),
+        Type::Oid | Type::RegProc => 0..=u32::MAX.into(),
         Type::Date => DATES.start..=DATES.end - 1,
         Type::Timestamp | Type::TimestampTz => TIMESTAMPS.start..=TIMESTAMPS.end - 1,
         _ => i64::MIN..=i64::MAX,
@@ -84,7 +85,8 @@ pub(crate) fn is_subtype(from: Type, to: Type) -> bool {
         | (Type::Text | Type::Varchar(_), Type::Char(None))
         | (Type::Jsonb, Type::Json)
         | (Type::Int2, Type::Int4 | Type::Int8)
-        | (Type::Int4, Type::Int8)
+        | (Type::Int4 | Type::Oid | Type::RegProc, Type::Int8)
+        | (Type::SingleByte | Type::Name, Type::Text | Type::Varchar(None))
         | (Type::Float4, Type::Float8)
         | (Type::Timestamp | Type::TimestampTz, Type::Timestamp | Type::TimestampTz) => true,
         (_, Type::Array(_)) if let (Some(from), Some(to)) = (from.element(), to.element()) => is_subtype(from, to),

@@ -33,6 +33,8 @@ pub struct Spelling {
     pub header: bool,
     /// The quoting of CSV. It is `None` for the text format, in which special characters are escaped with a backslash.
     pub quotes: Option<Quotes>,
+    /// Whether the rows are in PostgreSQL's binary format, which has no lines, so that the other fields mean nothing.
+    pub is_binary: bool,
 }
 
 /// How CSV quotes a value.
@@ -62,7 +64,7 @@ impl CopyIn {
 
 impl Default for Spelling {
     fn default() -> Self {
-        Self { delimiter: b'\t', null: r"\N".into(), header: false, quotes: None }
+        Self { delimiter: b'\t', null: r"\N".into(), header: false, quotes: None, is_binary: false }
     }
 }
 
@@ -85,9 +87,15 @@ impl Spelling {
             "csv" => {
                 let quote = character("quote", b'"')?;
                 let quotes = Some(Quotes { quote, escape: character("escape", quote)? });
-                Self { delimiter: b',', null: String::new(), header: false, quotes }
+                Self { delimiter: b',', null: String::new(), header: false, quotes, is_binary: false }
             }
-            other => return Err(unsupported(format_args!("COPY format \"{other}\"")).with_hint("Use text or csv.")),
+            "binary" if options.iter().all(|(name, _)| name == "format" || name == "freeze") => {
+                Self { is_binary: true, ..Self::default() }
+            }
+            "binary" => return Err(syntax("the binary format of COPY takes no options")),
+            other => {
+                return Err(unsupported(format_args!("COPY format \"{other}\"")).with_hint("Use text, csv or binary."));
+            }
         };
         for (name, value) in options {
             match (&**name, value.as_deref()) {

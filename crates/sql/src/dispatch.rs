@@ -1,6 +1,7 @@
 //! Binds a statement of any kind, by handing it to the module that knows that kind.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_ir::Relation;
@@ -77,7 +78,8 @@ impl Parsed {
             binder.settings = Some(settings);
             let Query { relation, fields, order, .. } = binder.query(query)?;
             check_cost(catalog, &relation, None)?;
-            Ok(Some(Statement::Select { fields, source: SelectSource::Query { relation, order }, locks: binder.locks }))
+            let source = SelectSource::Query { relation, order };
+            Ok(Some(Statement::Select { fields, source, locks: binder.locks, assignments: binder.assignments }))
         })
     }
 }
@@ -113,7 +115,7 @@ impl Syntax {
             Syntax::Operate(command) => command.fields(),
             Syntax::ListBackfills => Some(show::backfill_fields()),
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
-            Syntax::Session(Control::Show(name)) => one_line(name),
+            Syntax::Session(Control::Show(name)) => one_line(Settings::heading(name)),
             Syntax::Access(access) => matches!(access, AccessSyntax::CreateTokens { .. }).then(Issue::fields),
             Syntax::Session(_) | Syntax::Copy(_) | Syntax::Subscribe { .. } | Syntax::FinalView(_) => None,
         };
@@ -130,9 +132,25 @@ impl Syntax {
     ) -> Result<Statement> {
         let mut binder = Binder::new(catalog, QueryParameters::Given(parameters));
         binder.settings = Some(settings);
+        let statement = self.bind_with(&mut binder, settings, parameters, time)?;
+        if !binder.assignments.is_empty() {
+            return Err(unsupported("set_config anywhere but as a whole column of a query"));
+        }
+        Ok(statement)
+    }
+
+    fn bind_with(
+        &self,
+        binder: &mut Binder<'_>,
+        settings: &Settings,
+        parameters: &[(Value, Type)],
+        time: CommitTime,
+    ) -> Result<Statement> {
+        let catalog = binder.catalog;
         let now = Expr::Literal(time.as_event_time().0.into(), Type::TimestampTz);
-        let select = |query: Query, locks| {
-            Ok(Statement::Select { source: SelectSource::of(&query, catalog, &now)?, fields: query.fields, locks })
+        let select = |query: Query, locks, assignments| {
+            let source = SelectSource::of(&query, catalog, &now)?;
+            Ok(Statement::Select { source, fields: query.fields, locks, assignments })
         };
         match self {
             Syntax::Standard(statement) => {
@@ -143,8 +161,14 @@ impl Syntax {
                 }
                 binder.now = Expr::Now;
                 match &**statement {
-                    ast::Statement::Query(query) => select(binder.query(query)?, binder.locks),
-                    ast::Statement::CreateTable(table) => define::create_table(&mut binder, table),
+                    ast::Statement::Query(syntax) => {
+                        let query = binder.query(syntax)?;
+                        // A call elsewhere, as under `CASE`, might not be reached, so it is left to be refused.
+                        let are_columns = binder.assignments.len() == calls_of_set_config(syntax);
+                        let assignments = if are_columns { take(&mut binder.assignments) } else { Vec::new() };
+                        select(query, binder.locks, assignments)
+                    }
+                    ast::Statement::CreateTable(table) => define::create_table(binder, table),
                     other => definition(catalog, other),
                 }
             }
@@ -203,10 +227,23 @@ impl Syntax {
             }
             &Syntax::Operate(command) => Ok(Statement::Operate(command)),
             Syntax::ListBackfills => Ok(Statement::ListBackfills(show::backfill_fields())),
-            Syntax::List(listing) => select(show::list(catalog, listing)?, false),
+            Syntax::List(listing) => select(show::list(catalog, listing)?, false, Vec::new()),
             Syntax::Session(session) => Ok(Statement::Session(session.clone())),
         }
     }
+}
+
+/// The number of a query's columns that are a call of `set_config` and nothing else.
+fn calls_of_set_config(query: &ast::Query) -> usize {
+    use ast::SelectItem::{ExprWithAlias, UnnamedExpr};
+    let ast::SetExpr::Select(select) = &*query.body else { return 0 };
+    let is_call = |item: &&ast::SelectItem| match item {
+        UnnamedExpr(ast::Expr::Function(call)) | ExprWithAlias { expr: ast::Expr::Function(call), .. } => {
+            names::builtin(&call.name) == "set_config"
+        }
+        _ => false,
+    };
+    select.projection.iter().filter(is_call).count()
 }
 
 fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement> {

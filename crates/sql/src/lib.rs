@@ -29,5 +29,7 @@ pub use live_query::bind_live_query;
 pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
 pub use parse::{Parsed, parse};
 pub use settings::{MAX_STALENESS, Settings, parse_staleness};
-pub use statement::{Control, Description, Issue, SelectSource, Statement, Subscribed};
+pub use statement::{
+    Control, CursorCommand, CursorDeclaration, Description, Issue, SelectSource, Statement, Subscribed,
+};
 pub use write::{Verb, WriteEffect, WriteStatement};

@@ -4,8 +4,10 @@
 //! set to its current value, which drivers do when they connect.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_catalog::{ADMIN, Role};
 use deltaflow_model::{Code, Error, Result, Type};
 use deltaflow_scalar::{Expr, Interval};
 
@@ -15,6 +17,7 @@ const MAX_SETTINGS: usize = 256;
 const MAX_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const SEARCH_PATH: &str = "search_path";
+const LIST_MATERIALIZED_VIEWS: &str = "list_materialized_views";
 const STALENESS: &str = "max_staleness";
 /// The most staleness that a client may accept. It is also how long a revoked token may go on reading at a gateway that
 /// is cut off from the log.
@@ -29,8 +32,14 @@ const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 pub struct Settings {
     /// The values that `SET` has changed, by lower-case name.
     changed: BTreeMap<String, String>,
+    /// The values that the client gave when it connected, which `RESET` returns to.
+    initial: Arc<BTreeMap<String, String>>,
     /// The role of the session's token, which `current_user` gives. The server's own token has none.
     pub role: Option<String>,
+    /// What that role has been granted, or `None` for an administrator.
+    pub grants: Option<Arc<Role>>,
+    /// The number by which the client knows its connection, which `pg_backend_pid()` gives.
+    pub process_id: i32,
 }
 
 struct Setting {
@@ -38,12 +47,13 @@ struct Setting {
     default: &'static str,
     /// If the setting cannot be changed, the other accepted spellings of its default. `None` allows other values.
     only: Option<&'static [&'static str]>,
-    /// Whether a client is told the setting when it connects.
+    /// Whether a client is told the setting's value without asking.
     reported: bool,
 }
 
 const SETTINGS: &[Setting] = &[
-    free("application_name", ""),
+    free("application_name", "").reported(),
+    fixed("bytea_output", "hex", &[]),
     free("check_function_bodies", "on"),
     fixed("client_encoding", "UTF8", &["utf-8", "unicode", "sql_ascii"]).reported(),
     free("client_min_messages", "notice"),
@@ -57,7 +67,11 @@ const SETTINGS: &[Setting] = &[
     fixed("in_hot_standby", "off", &[]).reported(),
     fixed("integer_datetimes", "on", &[]).reported(),
     fixed("IntervalStyle", "postgres", &[]).reported(),
-    fixed("lock_timeout", "0", &[]),
+    fixed("is_superuser", "off", &[]),
+    fixed("jit", "off", &[]),
+    free(LIST_MATERIALIZED_VIEWS, "on"),
+    // Nothing waits for a lock, so any limit is kept.
+    free("lock_timeout", "0"),
     fixed("max_identifier_length", "63", &[]),
     fixed("max_index_keys", "32", &[]),
     free(STALENESS, "0"),
@@ -68,7 +82,9 @@ const SETTINGS: &[Setting] = &[
     fixed("server_version_num", "150000", &[]),
     fixed("standard_conforming_strings", "on", &["true"]).reported(),
     free(STATEMENT_TIMEOUT, "0"),
-    fixed("TimeZone", "UTC", &["etc/utc", "gmt", "z", "0", "+00:00"]).reported(),
+    fixed("synchronize_seqscans", "off", &[]),
+    fixed("synchronous_commit", "on", &[]),
+    fixed("TimeZone", "UTC", &["etc/utc", "gmt", "etc/gmt", "z", "0", "+00:00", "<+00>-00"]).reported(),
     free(ISOLATION, "read committed"),
     free(READ_ONLY, "off"),
     fixed("transaction_timeout", "0", &[]),
@@ -76,9 +92,15 @@ const SETTINGS: &[Setting] = &[
 ];
 
 impl Settings {
-    /// The names and values that a client is told when it connects.
-    pub fn reported() -> impl Iterator<Item = (&'static str, &'static str)> {
-        SETTINGS.iter().filter(|setting| setting.reported).map(|setting| (setting.name, setting.default))
+    /// The names and values that a client is told when it connects, and again whenever they change.
+    pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let value = |setting: &Setting| self.changed.get(setting.name).map_or(setting.default, String::as_str);
+        SETTINGS.iter().filter(|setting| setting.reported).map(move |setting| (setting.name, value(setting)))
+    }
+
+    /// The name of a setting as `SHOW` heads its column, such as `TimeZone` for `timezone`.
+    pub fn heading(name: &str) -> &str {
+        find(name).map_or(name, |setting| setting.name)
     }
 
     /// Every setting that is built in, and its value.
@@ -88,6 +110,9 @@ impl Settings {
 
     /// The value of the setting with this lower-case name. Fails if there is no such setting.
     pub fn get(&self, name: &str) -> Result<&str> {
+        if name == "is_superuser" {
+            return Ok(if self.role.as_ref().is_none_or(|role| role == ADMIN) { "on" } else { "off" });
+        }
         let inherited = || match name {
             ISOLATION => self.changed.get(DEFAULT_ISOLATION),
             READ_ONLY => self.changed.get(DEFAULT_READ_ONLY),
@@ -106,8 +131,11 @@ impl Settings {
             return Err(Error::new(Code::TooLarge, format!("settings may take at most {} KiB", MAX_BYTES >> 10)));
         }
         match (find(name), value) {
-            (None, None) if name == "all" => self.changed.clear(),
+            (None, None) if name == "all" => self.changed = BTreeMap::clone(&self.initial),
             (None, _) if !name.contains('.') => return Err(unrecognized(name)),
+            (_, None) if let Some(initial) = self.initial.get(name) => {
+                _ = self.changed.insert(name.into(), initial.clone())
+            }
             (_, None) => _ = self.changed.remove(name),
             (Some(&Setting { name, default, only: Some(spellings), .. }), Some(value)) => {
                 if !spellings.iter().chain([&default]).any(|spelling| spelling.eq_ignore_ascii_case(value)) {
@@ -117,13 +145,13 @@ impl Settings {
             }
             (_, Some(value)) if name == ISOLATION || name == DEFAULT_ISOLATION => {
                 let level = value.to_lowercase();
-                if !matches!(&*level, "read committed" | "serializable") {
-                    return Err(Error::new(Code::NotSupported, format!("isolation level {level} is not supported"))
-                        .with_hint("Use READ COMMITTED or SERIALIZABLE."));
+                if !matches!(&*level, "read uncommitted" | "read committed" | "repeatable read" | "serializable") {
+                    return Err(Error::new(Code::InvalidArgument, format!("there is no isolation level {level}"))
+                        .with_hint("Use READ COMMITTED, REPEATABLE READ or SERIALIZABLE."));
                 }
                 self.changed.insert(name.into(), level);
             }
-            (_, Some(value)) if name == READ_ONLY || name == DEFAULT_READ_ONLY => {
+            (_, Some(value)) if [READ_ONLY, DEFAULT_READ_ONLY, LIST_MATERIALIZED_VIEWS].contains(&name) => {
                 let is_on = Expr::parse(value, Type::Bool)? == Expr::boolean(true);
                 self.changed.insert(name.into(), if is_on { "on" } else { "off" }.into());
             }
@@ -151,9 +179,19 @@ impl Settings {
         Some(schemas.map(|schema| if schema == "$user" { user.into() } else { schema }).collect())
     }
 
-    /// Whether transactions are serializable, and not read committed.
+    /// Makes the present values those that `RESET` returns to.
+    pub fn keep_as_initial(&mut self) {
+        self.initial = Arc::new(self.changed.clone());
+    }
+
+    /// Whether transactions are serializable, and not read committed. Those that ask for repeatable reads are too.
     pub fn is_serializable(&self) -> bool {
-        self.get(ISOLATION) == Ok("serializable")
+        self.get(ISOLATION) == Ok("serializable") || self.reads_from_snapshot()
+    }
+
+    /// Whether each read of a transaction must be as of its first, as `REPEATABLE READ` asks.
+    pub fn reads_from_snapshot(&self) -> bool {
+        self.get(ISOLATION) == Ok("repeatable read")
     }
 
     /// Whether transactions must refuse writes.

@@ -120,13 +120,17 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
 
 /// A column of an index on `item`, as `CREATE INDEX` would give it.
 fn spelled_sort_key(item: &Item, key: &SortKey) -> String {
-    let direction = match (key.descending, key.nulls_first) {
+    format!("{}{}", item.fields()[key.column].name, spelled_direction(key))
+}
+
+/// The words that follow a column's name in an index, with a space before them.
+pub(crate) fn spelled_direction(key: &SortKey) -> &'static str {
+    match (key.descending, key.nulls_first) {
         (false, false) => "",
         (false, true) => " NULLS FIRST",
         (true, true) => " DESC",
         (true, false) => " DESC NULLS LAST",
-    };
-    format!("{}{direction}", item.fields()[key.column].name)
+    }
 }
 
 /// The columns of `SHOW SOURCES` or `SHOW SINKS`. The gateway makes the rows, since a connector's status is not in the

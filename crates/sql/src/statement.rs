@@ -25,6 +25,8 @@ pub enum Statement {
         source: SelectSource,
         /// Whether the query has `FOR UPDATE` or `FOR SHARE`.
         locks: bool,
+        /// The [`Control::Set`] for each call of `set_config`, to be carried out if the query gives a row.
+        assignments: Vec<Control>,
     },
     /// `INSERT`, `UPDATE` or `DELETE`.
     Write(WriteStatement),
@@ -117,7 +119,7 @@ impl Statement {
 }
 
 /// Where the rows of a result come from.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum SelectSource {
     /// Rows that were computed during binding, from the statement and the catalog alone. They are already in order.
     Rows(Chunk),
@@ -148,6 +150,8 @@ pub enum Control {
     Show(String),
     /// `BEGIN`, with its transaction modes given as settings and their values.
     Begin(Vec<(&'static str, String)>),
+    /// `SET TRANSACTION`, or `SET SESSION CHARACTERISTICS`, as one [`Control::Set`] for each mode.
+    SetModes(Vec<Control>),
     /// `COMMIT` or `END`.
     Commit,
     /// `ROLLBACK` or `ABORT`.
@@ -162,6 +166,37 @@ pub enum Control {
     Deallocate(Option<String>),
     /// `DISCARD ALL`, which resets the session.
     Discard,
+    /// `UNLISTEN`, which has nothing to do because no session can `LISTEN`. Connection pools send it.
+    Unlisten,
+    /// `FETCH`, `MOVE` or `CLOSE`.
+    Cursor(CursorCommand),
+}
+
+/// What `DECLARE` says about a cursor, besides its query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CursorDeclaration {
+    /// The cursor's name.
+    pub name: String,
+    /// Whether a `FETCH` by the simple protocol gives its rows in binary.
+    pub is_binary: bool,
+    /// Whether the cursor outlasts the commit of its transaction.
+    pub is_held: bool,
+}
+
+/// A statement about a cursor that has been declared.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CursorCommand {
+    /// `FETCH`, or `MOVE`, which passes over the rows without sending them.
+    Fetch {
+        /// The cursor's name.
+        name: String,
+        /// The most rows to take, or `None` for all that are left.
+        count: Option<usize>,
+        /// Whether the statement is `MOVE`.
+        skips: bool,
+    },
+    /// `CLOSE` of a cursor, or of all of them if there is no name.
+    Close(Option<String>),
 }
 
 /// What a client may learn of a statement before running it.

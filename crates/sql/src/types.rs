@@ -48,7 +48,7 @@ pub(crate) fn named(catalog: &Catalog, name: &DataType) -> Result<Type> {
         Array(element) => array_of(element, |element| named(catalog, element))?,
         Custom(custom, modifiers) if modifiers.is_empty() => {
             let spelling = names::builtin(custom);
-            match TYPES.iter().find(|known| known.name == spelling && known.ty != Type::Int2Vector) {
+            match TYPES.iter().find(|known| known.name == spelling && !known.ty.is_of_catalog()) {
                 Some(known) => known.ty,
                 None => Type::Enum(enum_named(catalog, custom)?),
             }
@@ -63,8 +63,10 @@ pub(crate) fn of_value(catalog: &Catalog, name: &DataType) -> Result<Type> {
     match name {
         DataType::Array(element) => array_of(element, |element| of_value(catalog, element)),
         DataType::Custom(custom, modifiers) if modifiers.is_empty() => match &*names::builtin(custom) {
-            "oid" => Ok(Type::Int8),
-            "name" | "char" | "regproc" => Ok(Type::Text),
+            "oid" => Ok(Type::Oid),
+            "name" => Ok(Type::Name),
+            "char" => Ok(Type::SingleByte),
+            "regproc" => Ok(Type::RegProc),
             "int2vector" => Ok(Type::Int2Vector),
             _ => named(catalog, name),
         },
@@ -131,7 +133,11 @@ fn unknown(name: &str) -> Error {
     }
     let hint = format!(
         "The types are {}, enums and arrays.",
-        TYPES.iter().filter(|known| known.ty.element().is_none()).map(|known| known.name).join(", ")
+        TYPES
+            .iter()
+            .filter(|known| known.ty.element().is_none() && !known.ty.is_of_catalog())
+            .map(|known| known.name)
+            .join(", ")
     );
     if LACKING.split_whitespace().any(|lacking| lacking == name) {
         return unsupported(format_args!("the type {name}")).with_hint(hint);

@@ -3,7 +3,7 @@
 use deltaflow_model::{Element, Type, Value};
 use deltaflow_scalar::{binary, text};
 
-const TYPES: [Type; 19] = [
+const TYPES: [Type; 21] = [
     Type::Bool,
     Type::Int2,
     Type::Int4,
@@ -23,6 +23,8 @@ const TYPES: [Type; 19] = [
     Type::Array(Element::Float4),
     Type::Array(Element::TimestampTz),
     Type::Int2Vector,
+    Type::Oid,
+    Type::RegProc,
 ];
 
 pub(crate) fn text(bytes: &[u8]) {

@@ -103,7 +103,13 @@ class Transactions(Case):
         self.assertRows(self.other, "SELECT * FROM total", [(1010,)])
 
     def test_what_cannot_be_honoured_is_refused(self):
-        for statement in "BEGIN ISOLATION LEVEL REPEATABLE READ", "CREATE VIEW stale AS SELECT * FROM pg_class":
+        for statement in (
+            "SET TIME ZONE 'CET'",
+            "CREATE VIEW stale AS SELECT * FROM pg_class",
+            "DECLARE c SCROLL CURSOR WITH HOLD FOR SELECT 1",
+            "SELECT CASE WHEN n > 10 THEN set_config('a.b', 'c', false) END FROM t",
+            "SELECT set_config('a.b', n::text, false) FROM t",
+        ):
             self.assertRaises(errors.FeatureNotSupported, self.other.execute, statement)
         self.connection.execute("INSERT INTO t VALUES (2, 2)")
         self.assertRaises(errors.FeatureNotSupported, self.connection.execute, "SUBSCRIBE total")
@@ -130,6 +136,56 @@ class Transactions(Case):
         self.assertRaises(errors.DivisionByZero, self.connection.execute, "SELECT 1 / 0")
         self.assertEqual(self.connection.execute("COMMIT").statusmessage, "ROLLBACK")
         self.assertRows(self.connection, "SELECT * FROM total", [(10,)])
+
+
+class Snapshots(Case):
+    def setUp(self):
+        super().setUp()
+        self.connection.isolation_level = psycopg.IsolationLevel.REPEATABLE_READ
+        self.assertRows(self.connection, "SELECT n FROM t", [(10,)])
+
+    def test_views_are_read_as_of_the_first_read(self):
+        self.assertRows(self.connection, "SELECT n FROM t", [(10,)])
+        self.other.execute("INSERT INTO t VALUES (2, 5)")
+        self.assertRows(self.connection, "SELECT * FROM total", [(10,)])
+        self.assertRows(self.connection, "SELECT a.sum + b.sum FROM total a, total b WHERE a.sum < 12", [(20,)])
+        self.connection.commit()
+        self.assertRows(self.connection, "SELECT * FROM total", [(15,)])
+
+    def test_a_table_that_has_changed_is_not_read(self):
+        self.other.execute("INSERT INTO t VALUES (2, 5)")
+        self.assertRaises(errors.SerializationFailure, self.connection.execute, "SELECT n FROM t")
+
+    def test_no_update_is_lost(self):
+        self.other.execute("UPDATE t SET n = n + 5")
+        self.assertRows(self.connection, "SELECT * FROM total", [(10,)])
+        self.connection.execute("UPDATE t SET n = 10 + 1")
+        self.assertRaises(errors.SerializationFailure, self.connection.commit)
+        self.assertRows(self.other, "SELECT * FROM total", [(15,)])
+
+
+class Bulk(Case):
+    def test_copy_in_binary_makes_the_round_trip_and_a_bad_row_fails_it(self):
+        rows = [(id, -id) for id in range(2, 30_000)]
+        with self.other.cursor().copy("COPY t FROM STDIN BINARY") as copy:
+            copy.set_types(["int4", "int4"])
+            for row in rows:
+                copy.write_row(row)
+        for condition, expected in ("id > 1", rows), ("false", []):
+            with self.other.cursor().copy(f"COPY (SELECT * FROM t WHERE {condition} ORDER BY 1) TO STDOUT BINARY") as copy:
+                copy.set_types(["int4", "int4"])
+                self.assertEqual(list(copy.rows()), expected)
+        header = b"PGCOPY\n\xff\r\n" + bytes(9)
+        for data in b"1\t2\n", header + b"\0\3", header + b"\0\2\0\0\0\4\0", header + b"\0\2\xff\xff\xff\xf0", header + b"\xff\xff\0":
+            with self.assertRaises(errors.BadCopyFileFormat), self.other.cursor().copy("COPY t FROM STDIN BINARY") as copy:
+                copy.write(data)
+
+    def test_a_named_cursor_gives_rows_in_pieces(self):
+        for binary in False, True:
+            with self.connection.cursor("numbers", binary=binary) as cursor:
+                cursor.execute("SELECT g, (g, 'a \"b\"', NULL) FROM generate_series(1, %s::int) g", [250])
+                self.assertEqual(cursor.fetchone(), (1, ("1", 'a "b"', None)))
+                self.assertEqual([row[0] for row in cursor], list(range(2, 251)))
 
 
 class Subscriptions(Case):

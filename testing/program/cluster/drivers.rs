@@ -17,7 +17,7 @@ use crate::load::Load;
 use crate::rig::{Cluster, Ports, TIMEOUT};
 
 const PROGRAMS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/program/drivers");
-const TOKEN: &str = "sesame";
+pub(crate) const TOKEN: &str = "sesame";
 const ONE_LEG: &str = "DROP TABLE legs CASCADE; CREATE TABLE legs (parcel_id bigint, leg smallint, hub_id int);
     CREATE MATERIALIZED VIEW load AS SELECT hub_id, count(*) AS parcels FROM legs GROUP BY hub_id;
     INSERT INTO legs VALUES (1, 1, 7)";
@@ -30,10 +30,9 @@ async fn psql_psycopg_sqlalchemy_jdbc_and_node_all_work() {
     let ours = &cluster.listing().pg[0];
     let theirs = &format!("127.0.0.1:{}", ports.first);
 
-    for tour in ["schema.sql", "tour.psql", "arrays.psql", "tour.py", "Tour.java", "tour.js"] {
+    for tour in ["schema.sql", "tour.psql", "arrays.psql", "cursors.psql", "tour.py", "Tour.java", "tour.js"] {
         let (found, expected) = tokio::join!(run(tour, ours), run(tour, theirs));
-        let differences = found.lines().zip(expected.lines()).filter(|(found, expected)| found != expected);
-        assert!(found == expected, "{tour} first differs at {:#?}, in\n{found}", differences.take(1).last());
+        assert_same(tour, &found, &expected);
     }
     let load = Load::start(&cluster).await;
     cluster.kill(&["worker-0"]).await;
@@ -61,6 +60,11 @@ async fn psql_psycopg_sqlalchemy_jdbc_and_node_all_work() {
         assert!(printed.contains(shows), "{command} printed\n{printed}");
     }
     load.finish().await;
+}
+
+pub(crate) fn assert_same(program: &str, found: &str, expected: &str) {
+    let differences = found.lines().zip(expected.lines()).filter(|(found, expected)| found != expected);
+    assert!(found == expected, "{program} first differs at {:#?}, in\n{found}", differences.take(1).last());
 }
 
 async fn psql_cancels_at_control_c(address: &str) {
@@ -93,7 +97,7 @@ async fn psql(address: &str, script: &str) -> String {
     output(command).await
 }
 
-fn client(program: impl AsRef<std::ffi::OsStr>, address: &str) -> Command {
+pub(crate) fn client(program: impl AsRef<std::ffi::OsStr>, address: &str) -> Command {
     let (host, port) = address.split_once(':').unwrap();
     let mut command = Command::new(program);
     command.envs([("PGHOST", host), ("PGPORT", port), ("PGUSER", "deltaflow"), ("PGDATABASE", "deltaflow")]);
@@ -106,7 +110,7 @@ fn client(program: impl AsRef<std::ffi::OsStr>, address: &str) -> Command {
 }
 
 /// What it printed, and then what it complained of.
-async fn output(mut command: Command) -> String {
+pub(crate) async fn output(mut command: Command) -> String {
     let output = timeout(TIMEOUT, command.output()).await.expect("it ends").expect("./test installs it");
     let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(output.status.success(), "{:?} failed:\n{text}", command.as_std().get_args());

@@ -22,6 +22,7 @@ mod rig;
 mod secure;
 mod servers;
 mod shards;
+mod tools;
 
 use std::fs;
 

@@ -55,6 +55,9 @@ async fn run_script(script: String, session: &mut SqlSession) -> Result<Answer> 
     let Some((last, earlier)) = calls.split_last() else {
         return Err(Error::new(Code::Syntax, "the body holds no statement").with_hint("Send SQL as plain text."));
     };
+    if calls.iter().any(|call| call.parsed.declared_cursor().is_some()) {
+        return Err(no_cursors());
+    }
     for call in earlier {
         answerable(session.execute_unseen(call).await?)?;
     }
@@ -75,9 +78,14 @@ fn answerable(outcome: StatementOutcome) -> Result<Option<Answer>> {
             Err(Error::new(Code::NotSupported, "COPY needs the PostgreSQL protocol")
                 .with_hint("Send rows to POST /v1/tables/NAME/rows, and read them with SELECT."))
         }
+        StatementOutcome::Cursor(_) => Err(no_cursors()),
         StatementOutcome::Subscribe(_) => {
             let error = Error::new(Code::NotSupported, "SUBSCRIBE never ends, so it can't be answered here");
             Err(error.with_hint("Use GET /v1/subscribe, or the PostgreSQL protocol."))
         }
     }
+}
+
+fn no_cursors() -> Error {
+    Error::new(Code::NotSupported, "cursors need the PostgreSQL protocol").with_hint("Read a view in pages instead.")
 }

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use futures::SinkExt;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::response::CommandComplete;
+use pgwire::messages::startup::ParameterStatus;
 
 use super::portal::{Portal, Prepared};
 use super::socket::{PostgresSocket, Stop};
@@ -20,11 +21,26 @@ pub(super) struct Connection {
     /// `portals`.
     pub statements: HashMap<String, Prepared>,
     pub portals: HashMap<String, Portal>,
+    /// The value that the client was last told for each of the reported settings.
+    told_settings: Vec<String>,
 }
 
 impl Connection {
     pub(super) fn new(socket: PostgresSocket, gateway: Gateway, session: SqlSession) -> Self {
-        Self { socket, gateway, session, statements: HashMap::new(), portals: HashMap::new() }
+        let told_settings = session.settings().reported().map(|(_, value)| value.into()).collect();
+        Self { socket, gateway, session, statements: HashMap::new(), portals: HashMap::new(), told_settings }
+    }
+
+    /// Tells the client of each reported setting that has changed. A pooler relies on this to give each of its clients
+    /// their own settings.
+    pub(super) async fn report_settings(&mut self) -> std::io::Result<()> {
+        for ((name, value), told) in self.session.settings().reported().zip(&mut self.told_settings) {
+            if value != told {
+                *told = value.into();
+                self.socket.feed(Backend::ParameterStatus(ParameterStatus::new(name.into(), value.into()))).await?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn complete(&mut self, tag: String) -> Result<(), Stop> {

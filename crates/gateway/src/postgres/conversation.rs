@@ -7,6 +7,7 @@ use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionS
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 
 use super::connection::Connection;
+use super::portal::PortalLifetime;
 use super::rows::Formats;
 use super::socket::{Stop, error_info, receive};
 use crate::operations::SessionPhase;
@@ -90,10 +91,12 @@ impl Connection {
         }
         for (position, call) in calls.iter().enumerate() {
             let outcome = self.run_call(call, position + 1 == calls.len()).await?;
-            if let Some(fields) = super::statement::columns(&outcome) {
-                self.queue(Formats::default().describe(&fields)).await?;
+            let own = || (super::statement::columns(&outcome).map(Into::into), Formats::default());
+            let (fields, formats) = self.fetched(call).map_or_else(own, |(fields, formats)| (Some(fields), formats));
+            if let Some(fields) = fields {
+                self.queue(formats.describe(&fields)).await?;
             }
-            if let Some(mut cursor) = self.begin_answer(outcome, Formats::default()).await? {
+            if let Some(mut cursor) = self.begin_answer(outcome, formats).await? {
                 self.send_rows(&mut cursor, None).await?;
             }
         }
@@ -115,9 +118,10 @@ impl Connection {
         };
         let is_outside = self.session.block() == Block::Outside;
         self.session.activity.enter(if is_outside { SessionPhase::Idle } else { SessionPhase::IdleInTransaction });
-        if self.session.block() != Block::Open {
-            self.portals.clear();
+        if is_outside {
+            self.portals.retain(|_, portal| portal.lifetime == PortalLifetime::Session);
         }
+        self.report_settings().await?;
         Ok(self.socket.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?)
     }
 }

@@ -17,11 +17,11 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::Connection;
-use super::portal::{Portal, Prepared, Stage};
+use super::portal::{Portal, PortalLifetime, Prepared, Stage};
 use super::rows::Formats;
 use super::socket::Stop;
 use super::{subscribe, types};
-use crate::session::{StatementCall, check_name};
+use crate::session::{Block, StatementCall, aborted, check_name};
 
 /// The most prepared statements that one connection may hold, and also the most portals.
 const MAX_NAMES: usize = 10_000;
@@ -35,10 +35,11 @@ impl Connection {
                 let description = self.session.describe(parsed.clone(), declared).await?;
                 let subscribe = self.session.subscription(call, &description.parameters).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
+                let columns = columns.filter(|_| parsed.declared_cursor().is_none()).map(Arc::from);
                 Prepared {
                     call: Some(call.clone().prepared()),
                     parameters: description.parameters,
-                    columns: columns.map(Arc::from),
+                    columns: columns.or_else(|| Some(self.fetched(call)?.0)),
                 }
             }
             _ => {
@@ -73,7 +74,8 @@ impl Connection {
         let stage = call.transpose()?.map_or(Stage::Empty, Stage::Bound);
         let columns = statement.columns.clone();
         let formats = Formats::new(&message.result_column_format_codes, columns.as_deref().map_or(0, <[_]>::len))?;
-        keep(&mut self.portals, message.portal_name, Portal { columns, formats, stage, room: None })?;
+        let portal = Portal { columns, formats, stage, room: None, lifetime: PortalLifetime::Transaction };
+        keep(&mut self.portals, message.portal_name, portal)?;
         self.queue(Backend::BindComplete(BindComplete::new())).await
     }
 
@@ -93,6 +95,9 @@ impl Connection {
 
     pub(super) async fn execute(&mut self, message: Execute) -> Result<(), Stop> {
         let portal = find(&mut self.portals, "portal", message.name.as_deref())?;
+        if self.session.block() == Block::Failed && matches!(portal.stage, Stage::Listing(_)) {
+            return Err(aborted().into());
+        }
         let columns = portal.columns.clone();
         let formats = portal.formats.clone();
         let cursor = match std::mem::replace(&mut portal.stage, Stage::Done) {
@@ -110,7 +115,8 @@ impl Connection {
                     check_unchanged(columns.as_deref(), description.fields.as_deref())?;
                 }
                 let outcome = self.run_call(&call, is_last && call.parsed.writes()).await?;
-                check_unchanged(columns.as_deref(), super::statement::columns(&outcome).as_deref())?;
+                let fetched = self.fetched(&call).map(|(fields, _)| fields.to_vec());
+                check_unchanged(columns.as_deref(), super::statement::columns(&outcome).or(fetched).as_deref())?;
                 let cursor = self.begin_answer(outcome, formats).await?;
                 // Only named portals are charged. There is just one unnamed portal, so its answers cannot accumulate.
                 if let (Some(cursor), Some(name)) = (&cursor, &message.name) {
@@ -149,7 +155,7 @@ fn check_unchanged(described: Option<&[Field]>, actual: Option<&[Field]>) -> Res
     Err(Error::new(Code::NotSupported, "cached plan must not change result type").with_hint("Prepare it again."))
 }
 
-fn keep<T>(named: &mut HashMap<String, T>, name: Option<String>, item: T) -> Result<()> {
+pub(super) fn keep<T>(named: &mut HashMap<String, T>, name: Option<String>, item: T) -> Result<()> {
     if named.len() >= MAX_NAMES && name.is_some() {
         let message = format!("a connection may hold at most {MAX_NAMES} prepared statements, and as many portals");
         return Err(Error::new(Code::TooLarge, message).with_hint("Close or DEALLOCATE those that you are done with."));
@@ -159,7 +165,7 @@ fn keep<T>(named: &mut HashMap<String, T>, name: Option<String>, item: T) -> Res
     Ok(())
 }
 
-fn find<'a, T>(named: &'a mut HashMap<String, T>, kind: &str, name: Option<&str>) -> Result<&'a mut T> {
+pub(super) fn find<'a, T>(named: &'a mut HashMap<String, T>, kind: &str, name: Option<&str>) -> Result<&'a mut T> {
     let name = name.unwrap_or_default();
     named.get_mut(name).ok_or_else(|| Error::new(Code::UndefinedObject, format!("{kind} \"{name}\" does not exist")))
 }

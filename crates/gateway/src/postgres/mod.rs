@@ -6,6 +6,7 @@
 mod connection;
 mod conversation;
 mod copy;
+mod cursor;
 mod extended;
 mod portal;
 mod rows;

@@ -27,6 +27,16 @@ pub(super) struct Portal {
     pub(super) stage: Stage,
     /// The charge for the portal's answer against its role's memory limit.
     pub(super) room: Option<AccountCharge>,
+    pub(super) lifetime: PortalLifetime,
+}
+
+/// How long a portal lasts, unless it is closed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PortalLifetime {
+    Transaction,
+    /// A cursor `WITH HOLD`, whose transaction is still open.
+    SessionIfCommitted,
+    Session,
 }
 
 /// How far a portal has been executed.

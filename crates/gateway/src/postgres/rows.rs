@@ -51,20 +51,23 @@ impl Formats {
     }
 
     pub(super) fn data_row<'a>(&self, values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Vec<u8>) {
-        message(MESSAGE_TYPE_BYTE_DATA_ROW, out, |out| {
-            let count_at = out.len();
-            let mut count = 0;
-            out.extend_from_slice(&[0; 2]);
-            for (value, ty) in values {
-                match value {
-                    ValueRef::Null => out.extend_from_slice(&(-1_i32).to_be_bytes()),
-                    _ if self.is_binary(count) => with_length(0, out, |out| binary::print(value, ty, out)),
-                    _ => with_length(0, out, |out| text::print(value, ty, out)),
-                }
-                count += 1;
+        message(MESSAGE_TYPE_BYTE_DATA_ROW, out, |out| self.write_values(values, out));
+    }
+
+    /// Writes the number of values, and then each with its length.
+    pub(super) fn write_values<'a>(&self, values: impl Iterator<Item = (ValueRef<'a>, Type)>, out: &mut Vec<u8>) {
+        let count_at = out.len();
+        let mut count = 0;
+        out.extend_from_slice(&[0; 2]);
+        for (value, ty) in values {
+            match value {
+                ValueRef::Null => out.extend_from_slice(&(-1_i32).to_be_bytes()),
+                _ if self.is_binary(count) => with_length(0, out, |out| binary::print(value, ty, out)),
+                _ => with_length(0, out, |out| text::print(value, ty, out)),
             }
-            out[count_at..][..2].copy_from_slice(&(count as u16).to_be_bytes());
-        });
+            count += 1;
+        }
+        out[count_at..][..2].copy_from_slice(&(count as u16).to_be_bytes());
     }
 }
 

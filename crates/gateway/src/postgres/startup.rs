@@ -76,19 +76,10 @@ impl LoginService {
             }
         };
         listed.log_in(&caller, socket.metadata().get("application_name").map(String::as_str));
-        let mut settings = Settings::default();
-        if let Some(name) = socket.metadata().get("application_name") {
-            // A name that is too long is ignored, since it is no reason to refuse the client.
-            settings.set("application_name", Some(name)).ok();
-        }
-        // A connection string gives settings as `options=-c name=value`, which is how a pool sets them for all its
-        // connections. Drivers put settings there that we lack, so those are ignored too.
-        let options = socket.metadata().get("options").into_iter().flat_map(|options| options.split_whitespace());
-        for (name, value) in options.filter_map(|option| option.trim_start_matches("-c").split_once('=')) {
-            settings.set(&name.trim_start_matches('-').to_lowercase(), Some(value)).ok();
-        }
-        let session = SqlSession::new(self.gateway.clone(), caller, settings, listed.activity());
+        let mut settings = initial_settings(socket.metadata());
         let (pid, secret) = socket.pid_and_secret_key();
+        settings.process_id = pid;
+        let session = SqlSession::new(self.gateway.clone(), caller, settings, listed.activity());
         let key = (pid, secret.to_bytes());
         self.cancellers.lock().insert(key.clone(), listed.cancelled.clone());
         let outcome = Connection::new(socket, self.gateway.clone(), session).run().await;
@@ -208,6 +199,21 @@ impl AuthSource for LoginClaim {
     }
 }
 
+fn initial_settings(parameters: &HashMap<String, String>) -> Settings {
+    let mut settings = Settings::default();
+    // A client gives settings as parameters of their own, or as `options=-c name=value`, which is how a pool sets
+    // them for all its connections. Drivers send some that we lack, which are no reason to refuse the client.
+    for (name, value) in parameters {
+        settings.set(&name.to_lowercase(), Some(value)).ok();
+    }
+    let options = parameters.get("options").into_iter().flat_map(|options| options.split_whitespace());
+    for (name, value) in options.filter_map(|option| option.trim_start_matches("-c").split_once('=')) {
+        settings.set(&name.trim_start_matches('-').to_lowercase(), Some(value)).ok();
+    }
+    settings.keep_as_initial();
+    settings
+}
+
 fn fatal(error: Error) -> PgWireError {
     PgWireError::UserError(error_info("FATAL", error).into())
 }
@@ -216,7 +222,7 @@ fn fatal(error: Error) -> PgWireError {
 struct Reported;
 
 impl ServerParameterProvider for Reported {
-    fn server_parameters<C: ClientInfo>(&self, _client: &C) -> Option<HashMap<String, String>> {
-        Some(Settings::reported().map(|(name, value)| (name.into(), value.into())).collect())
+    fn server_parameters<C: ClientInfo>(&self, client: &C) -> Option<HashMap<String, String>> {
+        Some(initial_settings(client.metadata()).reported().map(|(name, value)| (name.into(), value.into())).collect())
     }
 }

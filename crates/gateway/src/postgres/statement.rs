@@ -14,8 +14,9 @@ use super::portal::RowCursor;
 use super::rows::{Formats, PIECE_BYTES};
 use super::socket::Stop;
 use super::subscribe;
+use crate::listing::RowListing;
 use crate::read::Answer;
-use crate::session::{SqlNotice, StatementCall, StatementOutcome};
+use crate::session::{Block, SqlNotice, StatementCall, StatementOutcome};
 
 /// The SQLSTATE of a notice.
 const SUCCESSFUL_COMPLETION: &str = "00000";
@@ -26,13 +27,24 @@ impl Connection {
     /// Runs one statement, including the data of a `COPY FROM`. A request commits before its last statement is
     /// answered, so that a client is never told "UPDATE 1" and then that the commit failed.
     pub(super) async fn run_call(&mut self, call: &StatementCall, is_last: bool) -> Result<StatementOutcome, Stop> {
+        let was_in_block = self.session.block() != Block::Outside;
         let outcome = self.execute_with_notices(call, is_last).await?;
         for SqlNotice { message, hint } in std::mem::take(&mut self.session.notices) {
             let mut info = ErrorInfo::new("NOTICE".into(), SUCCESSFUL_COMPLETION.into(), message);
             info.hint = Some(hint.into());
             self.socket.feed(Backend::NoticeResponse(info.into())).await?;
         }
-        let StatementOutcome::CopyIn(copy) = outcome else { return Ok(outcome) };
+        if was_in_block && self.session.block() == Block::Outside {
+            self.end_portals(matches!(&outcome, StatementOutcome::Done(tag) if tag == "COMMIT"));
+        }
+        let copy = match (outcome, call.parsed.declared_cursor()) {
+            (StatementOutcome::CopyIn(copy), _) => copy,
+            (StatementOutcome::Rows(answer), Some(cursor)) => {
+                self.declare(cursor, answer)?;
+                return Ok(StatementOutcome::Done("DECLARE CURSOR".into()));
+            }
+            (outcome, _) => return Ok(outcome),
+        };
         let count = self.copy_in(copy).await?;
         if is_last {
             self.session.finish().await?;
@@ -76,7 +88,11 @@ impl Connection {
             StatementOutcome::Subscribe(subscribe) => {
                 return Ok(Some(RowCursor::Changes(self.subscribe(subscribe, formats).await?.into())));
             }
+            StatementOutcome::Cursor(command) => self.use_cursor(command, &formats).await?,
             StatementOutcome::Deallocate { name, tag } => {
+                if tag == "DISCARD ALL" {
+                    self.portals.retain(|name, _| name.is_empty());
+                }
                 self.statements.retain(|held, _| name.as_ref().is_some_and(|name| name != held));
                 self.complete(tag.into()).await?;
             }
@@ -90,6 +106,22 @@ impl Connection {
             RowCursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
             RowCursor::Changes(following) => return self.send_changes(following, max_rows).await,
         };
+        let count = self.list_rows(listing, fields, formats, max_rows).await?;
+        if Some(count) == max_rows {
+            self.queue(Backend::PortalSuspended(PortalSuspended::new())).await
+        } else {
+            self.complete(format!("{tag} {count}")).await
+        }
+    }
+
+    /// Sends at most `max_rows` of the rows that are left in `listing`, and returns their number.
+    pub(super) async fn list_rows(
+        &mut self,
+        listing: &mut RowListing,
+        fields: &[Field],
+        formats: &Formats,
+        max_rows: Option<usize>,
+    ) -> Result<usize, Stop> {
         let mut piece = Vec::new();
         let mut count = 0;
         while Some(count) != max_rows
@@ -103,11 +135,7 @@ impl Connection {
             }
         }
         self.socket.write_buffer_mut().extend_from_slice(&piece);
-        if Some(count) == max_rows {
-            self.queue(Backend::PortalSuspended(PortalSuspended::new())).await
-        } else {
-            self.complete(format!("{tag} {count}")).await
-        }
+        Ok(count)
     }
 }
 
@@ -119,6 +147,7 @@ pub(super) fn columns(outcome: &StatementOutcome) -> Option<Vec<Field>> {
         StatementOutcome::Done(_)
         | StatementOutcome::CopyIn(_)
         | StatementOutcome::CopyOut(..)
+        | StatementOutcome::Cursor(_)
         | StatementOutcome::Deallocate { .. } => None,
     }
 }

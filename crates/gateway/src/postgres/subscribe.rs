@@ -51,7 +51,7 @@ impl Connection {
     pub(super) async fn subscribe(&mut self, subscribe: Subscribe, formats: Formats) -> Result<Following, Stop> {
         let Subscribe { head, target, after, copy } = subscribe;
         let types: Vec<Type> = fields(&target).iter().map(|field| field.ty).collect();
-        let copy_header = copy_out_response(types.len());
+        let copy_header = copy_out_response(types.len(), false);
         let rows = SubscriptionRows {
             types,
             is_mixed: matches!(&target, SubscribeTarget::Views(views) if views.len() != 1),

@@ -18,8 +18,6 @@ pub(super) fn from_oid(oid: u32) -> Result<Option<Type>> {
         // An enum is inferred from its use, which gives its current labels.
         _ if oid == 0 || oid >= postgres::FIRST_USER_OID => Ok(None),
         Some(Pg::UNKNOWN) => Ok(None),
-        Some(Pg::NAME) => Ok(Some(Type::Text)),
-        Some(Pg::NAME_ARRAY) => Ok(Type::Text.array()),
         other => {
             let name = other.map_or_else(|| format!("with OID {oid}"), |pg| pg.name().into());
             Err(Error::new(Code::NotSupported, format!("parameters of type {name} are not supported")))

@@ -19,16 +19,23 @@ impl SqlSession {
                 }
                 "SET"
             }
+            Control::SetModes(modes) => self.set_all(modes).await.map(|()| "SET")?,
+            Control::Unlisten => "UNLISTEN",
+            Control::Cursor(command) => return Ok(StatementOutcome::Cursor(command)),
             Control::Show(name) => {
-                return Ok(StatementOutcome::Rows(Answer::text(self.time(), &name, self.settings.get(&name)?)));
+                return Ok(StatementOutcome::Rows(Answer::text(
+                    self.time(),
+                    Settings::heading(&name),
+                    self.settings.get(&name)?,
+                )));
             }
             Control::Deallocate(name) => {
                 let tag = if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" };
                 return Ok(StatementOutcome::Deallocate { name, tag });
             }
             Control::Discard => {
-                self.settings = Settings::default();
-                self.settings_on_commit = Settings::default();
+                self.settings.set("all", None)?;
+                self.settings_on_commit.set("all", None)?;
                 return Ok(StatementOutcome::Deallocate { name: None, tag: "DISCARD ALL" });
             }
             Control::Begin(modes) => {
@@ -55,6 +62,14 @@ impl SqlSession {
             return Err(Error::new(Code::NotSupported, "the isolation level must be set before any query"));
         }
         Ok(StatementOutcome::Done(tag.into()))
+    }
+
+    /// Carries out several changes to settings, in order.
+    pub(super) async fn set_all(&mut self, changes: Vec<Control>) -> Result<()> {
+        for change in changes {
+            Box::pin(self.control(change)).await?;
+        }
+        Ok(())
     }
 
     /// Makes `settings` the session's settings at the end of a transaction.

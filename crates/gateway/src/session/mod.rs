@@ -17,6 +17,7 @@ mod read_set;
 mod rows;
 mod savepoints;
 mod shadow_view;
+mod snapshot;
 mod state;
 mod tokens;
 mod transaction;
@@ -129,7 +130,11 @@ impl SqlSession {
                 Ok(StatementOutcome::Done(tag.into()))
             }
             statement @ (Statement::Select { .. } | Statement::CopyOut { .. } | Statement::Write(_)) => {
-                match self.touch_rows(call, statement, self.time(), is_told).await {
+                let outcome = match self.is_in_snapshot(&statement) {
+                    true => Box::pin(self.read_snapshot(call, statement, is_told)).await,
+                    false => self.touch_rows(call, statement, self.time(), is_told).await,
+                };
+                match outcome {
                     Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {
                         self.transaction.refresh().await?;
                         Box::pin(self.bind_and_perform(call, is_told)).await
@@ -291,7 +296,8 @@ impl SqlSession {
     }
 }
 
-fn aborted() -> Error {
+/// The error for a statement in a transaction block that has failed.
+pub(crate) fn aborted() -> Error {
     let message = "current transaction is aborted, commands ignored until end of transaction block";
     Error::new(Code::TransactionFailed, message).with_hint("Send ROLLBACK.")
 }

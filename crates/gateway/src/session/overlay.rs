@@ -4,7 +4,7 @@
 //! table less one constant and plus another; a materialized view that this affects, or that is new, becomes its query.
 
 use deltaflow_ir::{JoinType, Operator, Relation};
-use deltaflow_model::{Chunk, Table, ValueRef};
+use deltaflow_model::{Chunk, Table, Type, ValueRef};
 use deltaflow_scalar::{Comparison, Expr};
 use foldhash::HashMap;
 
@@ -93,7 +93,11 @@ fn changed(old: Relation, table: &Table, net: &Chunk) -> Relation {
 
 /// Makes a constant relation of the rows that have a positive diff, each repeated that many times.
 fn constant(table: &Table, rows: &Chunk) -> Relation {
-    let types = table.fields.iter().map(|field| field.ty).collect();
+    constant_of(table.fields.iter().map(|field| field.ty).collect(), rows)
+}
+
+/// Like [`constant`], for rows that have these `types`.
+pub(super) fn constant_of(types: Vec<Type>, rows: &Chunk) -> Relation {
     let copies =
         |row| std::iter::repeat_n(rows.row(row).map(ValueRef::to_value).collect(), rows.diffs()[row].max(0) as usize);
     Operator::Constant { types, rows: (0..rows.len()).flat_map(copies).collect() }.into()

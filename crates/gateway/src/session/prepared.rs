@@ -91,17 +91,25 @@ impl SqlSession {
         let rights = self.gateway.rights(&self.caller)?;
         let catalog = self.transaction.head().catalog.clone();
         let catalog_version = catalog.version();
-        let settings = self.transaction.with_role(self.settings.clone());
+        let settings = self.transaction.with_role(self.settings.clone(), &rights);
         let parsed = call.parsed.clone();
         let types = Vec::from_iter(call.parameters.iter().map(|&(_, ty)| ty));
         let plan = move || {
             let visible = rights.visible(&catalog);
             let statement = parsed.bind_generically(&settings, &visible, &types).ok()??;
             rights.check_statement(&statement, &visible).ok()?;
-            let Statement::Select { fields, source: SelectSource::Query { relation, order }, locks: false } = statement
+            let Statement::Select {
+                fields,
+                source: SelectSource::Query { relation, order },
+                locks: false,
+                assignments,
+            } = statement
             else {
                 return None;
             };
+            if !assignments.is_empty() {
+                return None;
+            }
             Some(PreparedLookup { plan: plan_lookup(&catalog, &relation, &[])?, fields, order })
         };
         let lookup = self.gateway.interpret(&self.caller, move || Ok(contain(plan).ok().flatten())).await?;

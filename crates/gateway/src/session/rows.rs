@@ -28,12 +28,15 @@ impl SqlSession {
         is_told: bool,
     ) -> Result<StatementOutcome> {
         let (outcome, matters) = match statement {
-            Statement::Select { fields, source, locks } => {
+            Statement::Select { fields, source, locks, assignments } => {
                 let matters = self.note_read(&source, locks, false);
                 let reads_rows = !matches!(source, SelectSource::Rows(_));
                 let answer = self.read(fields, source).await?;
                 if reads_rows {
                     self.seen = self.seen.max(answer.time);
+                }
+                if !answer.rows.is_empty() {
+                    self.set_all(assignments).await?;
                 }
                 (StatementOutcome::Rows(answer), matters)
             }

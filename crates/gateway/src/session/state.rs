@@ -6,7 +6,7 @@ use std::time::Duration;
 use deltaflow_catalog::View;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Field, Result, Value, ViewId};
-use deltaflow_sql::{CopyIn, Settings, Spelling};
+use deltaflow_sql::{CopyIn, CursorCommand, Settings, Spelling};
 use serde::Serialize;
 
 use super::transaction::Transaction;
@@ -55,6 +55,8 @@ pub(crate) enum StatementOutcome {
     CopyIn(CopyIn),
     CopyOut(Answer, Spelling),
     Subscribe(Subscribe),
+    /// The protocol keeps the cursors, and must carry this out.
+    Cursor(CursorCommand),
     /// The protocol must forget the prepared statement of this name, or all of them for `None`.
     Deallocate {
         name: Option<String>,
@@ -120,6 +122,10 @@ impl SqlSession {
             notices: Vec::new(),
             activity,
         }
+    }
+
+    pub(crate) fn settings(&self) -> &Settings {
+        &self.settings
     }
 
     pub(crate) fn block(&self) -> Block {

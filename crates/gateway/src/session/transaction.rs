@@ -48,6 +48,8 @@ pub(super) struct Transaction {
     calls: usize,
     /// Whether any statement has asked the replicas for rows.
     pub has_read: bool,
+    /// Under `REPEATABLE READ`, the time of the first read. While nothing is changed, each later read is as of it.
+    pub snapshot: Option<CommitTime>,
     pub shadow_views: Option<ShadowViews>,
     /// The figures from which new views are planned. They are measured once, so that a view and its shadow view get the
     /// same plan.
@@ -88,6 +90,7 @@ impl Transaction {
             steps: Vec::new(),
             calls: 0,
             has_read: false,
+            snapshot: None,
             shadow_views: None,
             statistics: None,
         }
@@ -134,7 +137,7 @@ impl Transaction {
         }
         let catalog = rights.visible(&self.catalog);
         let whole = self.catalog.clone();
-        let call = StatementCall { settings: self.with_role(call.settings.clone()), ..call.clone() };
+        let call = StatementCall { settings: self.with_role(call.settings.clone(), &rights), ..call.clone() };
         self.gateway
             .interpret(&self.caller, move || {
                 let statement = call.parsed.bind_in(&call.settings, &catalog, &call.parameters, now)?;
@@ -144,7 +147,10 @@ impl Transaction {
     }
 
     /// Fills in the caller's role.
-    pub(super) fn with_role(&self, mut settings: Settings) -> Settings {
+    pub(super) fn with_role(&self, mut settings: Settings, rights: &Rights) -> Settings {
+        if let Rights::Granted(role) = rights {
+            settings.grants = Some(role.clone());
+        }
         if let Principal::Holder(token) = &self.caller {
             settings.role = Some(token.role.clone());
         }
@@ -237,6 +243,9 @@ impl Transaction {
 
     /// Tries to commit. Returns false if the transaction's reads are outdated, in which case nothing has been applied.
     pub(super) async fn commit(&mut self, mut table_lease: Option<TableLease>) -> Result<bool> {
+        if self.snapshot.is_some() && self.is_empty() {
+            return Ok(true);
+        }
         for _ in 0..MAX_RACES {
             if !self.definitions.is_empty() {
                 self.refresh().await?;

@@ -63,7 +63,7 @@ fn types(ty: Type) -> (Physical, Option<LogicalType>) {
         Type::Bool => (Physical::BOOLEAN, None),
         Type::Int2 => (Physical::INT32, Some(LogicalType::integer(16, true))),
         Type::Int4 => (Physical::INT32, None),
-        Type::Int8 => (Physical::INT64, None),
+        Type::Int8 | Type::Oid | Type::RegProc => (Physical::INT64, None),
         Type::Float4 => (Physical::FLOAT, None),
         Type::Float8 => (Physical::DOUBLE, None),
         Type::Date => (Physical::INT32, Some(LogicalType::Date)),
@@ -75,6 +75,8 @@ fn types(ty: Type) -> (Physical, Option<LogicalType>) {
         Type::Text
         | Type::Varchar(_)
         | Type::Char(_)
+        | Type::SingleByte
+        | Type::Name
         | Type::Numeric(_)
         | Type::Interval
         | Type::Uuid

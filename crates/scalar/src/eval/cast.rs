@@ -23,6 +23,7 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
             match to {
                 Type::Varchar(Some(length)) => text::first_chars(text, length as usize),
                 Type::Char(Some(length)) => text::first_chars(text, length as usize).trim_end_matches(' '),
+                Type::SingleByte => text::first_chars(text, 1),
                 _ => text,
             }
         }),

@@ -19,7 +19,7 @@ pub use template::template_resolution;
 pub(crate) use template::{format_interval, format_timestamp};
 
 use crate::numeric::Numeric;
-use crate::{Interval, array, check_range, errors, json, record};
+use crate::{Interval, array, check_range, errors, json, record, regproc};
 
 /// Reads `text` for a column of type `ty`, rounding or refusing to fit it. RFC 3339 timestamps are understood too.
 /// Text is borrowed, and a numeric or an interval is encoded in `scratch`, so nothing is allocated.
@@ -27,12 +27,14 @@ pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<Va
     scratch.clear();
     match ty {
         Type::Bool => return parse_boolean(text).map(|boolean| ValueRef::Word(boolean.into())),
-        Type::Int2 | Type::Int4 | Type::Int8 => return parse_integer(text, ty).map(ValueRef::Word),
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => return parse_integer(text, ty).map(ValueRef::Word),
+        Type::RegProc => return parse_integer(text, ty).or_else(|_| regproc::oid_of(text)).map(ValueRef::Word),
+        Type::SingleByte => return fit(first_chars(text, 1), ty).map(|text| ValueRef::Bytes(text.as_bytes())),
         Type::Float4 | Type::Float8 => return parse_float(text, ty).map(float_to_word).map(ValueRef::Word),
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
             return datetime::parse(text, ty).map(ValueRef::Word);
         }
-        Type::Text | Type::Varchar(_) | Type::Char(_) => {
+        Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => {
             return fit(text, ty).map(|text| ValueRef::Bytes(text.as_bytes()));
         }
         Type::Numeric(_) => Numeric::parse(text)?.fit(ty)?.encode(scratch),
@@ -59,6 +61,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         (ValueRef::Word(word), Type::Float4 | Type::Float8) => print_float(word_to_float(word), ty, out),
         (ValueRef::Word(word), Type::Date | Type::Timestamp | Type::TimestampTz) => datetime::print(word, ty, out),
         (ValueRef::Word(word), Type::Time) => datetime::print_time(word as u64, out),
+        (ValueRef::Word(word), Type::RegProc) if let Some(name) = regproc::name_of(word) => out.extend(name.bytes()),
         (ValueRef::Word(word), _) => print_integer(word, 1, out),
         (ValueRef::Bytes(bytes), Type::Numeric(_)) => Numeric::decode(bytes).print(out),
         (ValueRef::Bytes(bytes), Type::Interval) => interval::print(Interval::decode(bytes), out),

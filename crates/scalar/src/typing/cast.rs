@@ -162,6 +162,8 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
         (_, Type::Array(_), Category::Array, _) => required(from.element()?, to.element()?),
         (Type::Enum(this), Type::Enum(that), ..) => (this.id() == that.id()).then_some(Coercion::Implicit),
         (Time, Interval, ..) => Some(Coercion::Implicit),
+        (Type::Oid | Type::RegProc, Type::Numeric(_) | Type::Float4 | Type::Float8, ..)
+        | (Type::Numeric(_) | Type::Float4 | Type::Float8, Type::Oid | Type::RegProc, ..) => None,
         (Timestamp | TimestampTz | Interval, Time, ..) | (Json, Jsonb, ..) | (Jsonb, Json, ..) => {
             Some(Coercion::Assignment)
         }
@@ -178,8 +180,9 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
 /// Within a category, a type is cast implicitly to any type of the same or a higher rank.
 fn rank(ty: Type) -> usize {
     match ty {
-        Type::Int4 | Type::Timestamp => 1,
-        Type::Int8 | Type::TimestampTz => 2,
+        Type::Int4 | Type::Timestamp | Type::Name => 1,
+        Type::Int8 | Type::Oid | Type::RegProc | Type::TimestampTz => 2,
+        Type::Text | Type::Varchar(_) | Type::Char(_) => 2,
         Type::Numeric(_) => 3,
         Type::Float4 => 4,
         Type::Float8 => 5,

@@ -8,7 +8,7 @@ use super::forms::Form;
 
 /// The overloads that suit the `arguments` best. The call is valid only if there is exactly one.
 pub(super) fn best<'a>(forms: &'a [Form], arguments: &[Option<Type>], is_operator: bool) -> Vec<&'a Form> {
-    let arguments: Vec<Option<Type>> = arguments.iter().map(|argument| argument.map(base)).collect();
+    let arguments: Vec<Option<Type>> = arguments.iter().map(|argument| argument.map(ordinary)).collect();
     let only_type = arguments.iter().flatten().copied().all_equal_value().ok();
     let mut candidates: Vec<&Form> = forms.iter().filter(|form| accepts(form, &arguments)).collect();
 
@@ -43,6 +43,15 @@ pub(super) fn best<'a>(forms: &'a [Form], arguments: &[Option<Type>], is_operato
         }
     }
     candidates
+}
+
+/// The type whose functions and operators a type has. Those of PostgreSQL's catalog have none of their own.
+fn ordinary(ty: Type) -> Type {
+    match ty {
+        Type::Oid | Type::RegProc => Type::Int8,
+        Type::SingleByte | Type::Name => Type::Text,
+        _ => base(ty),
+    }
 }
 
 fn accepts(form: &Form, arguments: &[Option<Type>]) -> bool {

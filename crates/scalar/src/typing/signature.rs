@@ -180,6 +180,10 @@ impl Expr {
 /// Casts an argument only as far as its parameter requires, so that a known scale or length is not lost.
 fn adapt(argument: Expr, parameter: Type) -> Expr {
     match TypeFamily::of(parameter) {
+        _ if matches!(argument.ty(), Type::Oid | Type::RegProc) && argument.ty() != parameter => {
+            adapt(argument.convert(Type::Int8), parameter)
+        }
+        TypeFamily::Text if matches!(argument.ty(), Type::SingleByte | Type::Name) => argument.convert(parameter),
         TypeFamily::Numeric => argument.into_numeric(),
         TypeFamily::Text if TypeFamily::of(argument.ty()) == TypeFamily::Text => argument,
         _ => argument.convert(parameter),

@@ -54,6 +54,13 @@ impl Binder<'_> {
                 items.map(|item| Expr::Literal(item.to_value(), element).into()).collect()
             }
             Expr::Literal(..) => vec![Expr::null(element).into()],
+            list if how == Comparison::Eq
+                && is_integer(element)
+                && value.ty().is_some_and(is_integer)
+                && !self.has_subquery(&list) =>
+            {
+                return self.is_element(value, list.into());
+            }
             list => {
                 let (rows, scope) = self.table_function("unnest", vec![list.clone().into()], false, None)?;
                 let field = Field { name: scope.columns[0].name.clone(), ty: element, nullable: true };
@@ -72,6 +79,26 @@ impl Binder<'_> {
                 tests.collect::<Result<Vec<_>>>().map(Expr::or)
             }
         }
+    }
+
+    /// Binds `value = ANY (list)` without a subquery, so that it may stand in the step of a recursion.
+    fn is_element(&mut self, value: BoundOperand, list: BoundOperand) -> Result<Expr> {
+        let mut holds = |wanted: &BoundOperand| {
+            let arguments = vec![self.copy(&list)?, self.copy(wanted)?];
+            self.apply("array_position", arguments).map(|position| !position.test_null())
+        };
+        let is_found = holds(&value)?;
+        let has_null = holds(&BoundOperand::Null)?;
+        let size = self.apply("cardinality", vec![list])?;
+        let is_null = self.settle(value)?.test_null();
+        let unknown = Expr::null(Type::Bool);
+        let branches = vec![
+            (size.clone().compare(Comparison::Eq, Expr::number("0")?), Expr::boolean(false)),
+            (Expr::or([size.test_null(), is_null]), unknown.clone()),
+            (is_found, Expr::boolean(true)),
+            (has_null, unknown),
+        ];
+        Ok(Expr::Case(branches, Box::new(Expr::boolean(false))))
     }
 
     /// `a[i]`, `t.a[i]` or `(record).field`.
@@ -150,9 +177,13 @@ impl Binder<'_> {
     }
 }
 
+fn is_integer(ty: Type) -> bool {
+    matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid)
+}
+
 /// The text of a value as an element of an array literal. Rows are aggregated into an array by way of this text.
 pub(super) fn written(value: Expr) -> Result<Expr> {
-    refuse_any(&[(value.ty() == Type::Record, "aggregating rows into an array")])?;
+    let value = if value.ty() == Type::Record { value.relabel(Type::Text) } else { value };
     let text = Expr::array(value.ty(), vec![value])?.cast(Type::Text, Coercion::Explicit)?;
     Expr::call("left", vec![Expr::call("substr", vec![text, Expr::number("2")?])?, Expr::number("-1")?])
 }
@@ -161,5 +192,10 @@ pub(super) fn written(value: Expr) -> Result<Expr> {
 pub(super) fn read(joined: Expr, element: Type) -> Result<Expr> {
     let [open, close] = [Expr::parse("{", Type::Text)?, Expr::parse("}", Type::Text)?];
     let text = Expr::call("||", vec![Expr::call("||", vec![open, joined])?, close])?;
-    text.cast(array::type_of(element)?, Coercion::Explicit)
+    match element {
+        Type::Record => {
+            Ok(text.cast(array::type_of(Type::Text)?, Coercion::Explicit)?.relabel(array::type_of(element)?))
+        }
+        _ => text.cast(array::type_of(element)?, Coercion::Explicit),
+    }
 }

@@ -107,6 +107,7 @@ impl Binder<'_> {
                 value?.round_time(self.count(Some(decimals), "a precision")?.unwrap_or(6).min(6) as u8)
             }
             _ if name == "current_setting" => self.current_setting(&arguments.values)?,
+            _ if name == "set_config" => self.set_config(&arguments.values)?,
             _ if let Some(function) = system::function(&name, arguments.values.len()) => {
                 let arguments = self.operands(arguments.values)?;
                 self.system_function(function, arguments)?
@@ -176,6 +177,7 @@ impl Binder<'_> {
             "localtimestamp" => self.now.clone().cast(Type::Timestamp, Coercion::Explicit),
             "current_date" => self.now.clone().cast(Type::Date, Coercion::Explicit),
             "version" => text(VERSION),
+            "pg_backend_pid" => self.process_id(),
             "localtime" => self.now.clone().cast(Type::Time, Coercion::Explicit),
             "current_schema" => self.catalog.searched_schemas().next().map_or(Ok(Expr::null(Type::Text)), text),
             "current_database" | "current_catalog" => text(names::DATABASE),

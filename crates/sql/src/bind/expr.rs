@@ -91,6 +91,12 @@ impl Binder<'_> {
             let value = self.operand(value)?;
             return self.object(registry, value);
         }
+        if let ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(element, _)) = to
+            && let Some(registry) = Registry::named(element)
+        {
+            let list = self.operand(value)?;
+            return self.objects(registry, list);
+        }
         let alias = if let ast::DataType::Custom(name, _) = to { names::builtin(name) } else { String::new() };
         let element = types::of_value(self.catalog, to)?.element();
         let value = match (value, element) {
@@ -110,28 +116,33 @@ impl Binder<'_> {
         Ok(types::time_precision(to).into_iter().fold(cast, Expr::round_time))
     }
 
-    /// An `oid` is an unsigned 32-bit number, which we hold as a `bigint`. A negative `integer` wraps around.
+    /// An `oid` is an unsigned 32-bit number, and a negative `integer` wraps around.
     fn cast_to_oid(&mut self, value: BoundOperand) -> Result<Expr> {
+        if matches!(value, BoundOperand::Parameter(_) | BoundOperand::Object(..)) || value.ty() == Some(Type::Oid) {
+            return self.coerce(value, Type::Oid, Coercion::Explicit);
+        }
         let least = if value.ty() == Some(Type::Int8) { 0 } else { i32::MIN.into() };
         let most = Expr::bigint(u32::MAX.into());
         let number = self.coerce(value, Type::Int8, Coercion::Explicit)?.into();
         let mut number = || self.copy(&number).and_then(|copy| self.settle(copy));
         let is_too_small = number()?.compare(Comparison::Lt, Expr::bigint(least));
         let is_too_large = number()?.compare(Comparison::Gt, most.clone());
-        let wrapped = Expr::call("&", vec![number()?, most])?;
+        let wrapped = Expr::call("&", vec![number()?, most])?.cast(Type::Oid, Coercion::Explicit)?;
         Ok(wrapped.failing_if(Expr::or([is_too_small, is_too_large]), Code::OutOfRange, "OID out of range").fold())
     }
 
-    /// A `"char"` is the first byte of a text. We hold it as a text, so that byte must be a whole character.
+    /// A `"char"` is the first byte of a text. It is stored as a text, so that byte must be a whole character.
     fn cast_to_single_byte(&mut self, value: BoundOperand) -> Result<Expr> {
-        if let Some(ty) = value.ty().filter(|ty| !matches!(ty, Type::Text | Type::Varchar(_))) {
+        if let Some(ty) =
+            value.ty().filter(|ty| !matches!(ty, Type::Text | Type::Varchar(_) | Type::SingleByte | Type::Name))
+        {
             return Err(unsupported(format_args!("a cast from {ty} to \"char\"")));
         }
         let text = self.coerce(value, Type::Text, Coercion::Explicit)?.into();
         let mut text = || self.copy(&text).and_then(|copy| self.settle(copy));
         // Detect a first byte that is not ASCII. PostgreSQL also accepts such a byte in octal, as in `\303`.
         let is_other = Expr::call("~", vec![text()?, Expr::parse(r"^([^\x00-\x7f]|\\[0-7]{3}$)", Type::Text)?])?;
-        let first = Expr::call("left", vec![text()?, Expr::number("1")?])?;
+        let first = text()?.cast(Type::SingleByte, Coercion::Explicit)?;
         Ok(first.failing_if(is_other, Code::NotSupported, "a \"char\" that is not ASCII is not supported").fold())
     }
 

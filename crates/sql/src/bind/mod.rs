@@ -52,9 +52,9 @@ use self::scope::Scope;
 use self::subquery::Subquery;
 use self::time_windows::TimeWindows;
 use self::window::WindowCall;
-use crate::Settings;
 use crate::algebra::Variable;
 use crate::errors::too_deep;
+use crate::{Control, Settings};
 
 /// How deeply the binder may recurse, and so how tall an expression may be.
 const MAX_DEPTH: usize = 200;
@@ -72,6 +72,8 @@ pub(crate) struct Binder<'a> {
     /// The session's settings. They are `None` for a view, which outlives the session and so may read neither them nor
     /// the system catalog.
     pub settings: Option<&'a Settings>,
+    /// The changes to settings that the statement's calls of `set_config` ask for.
+    pub assignments: Vec<Control>,
     /// The plain views whose text has been added to the statement's budget of work.
     inlined_views: BTreeSet<ViewId>,
     /// The relations of the system catalog that have been bound.
@@ -162,6 +164,7 @@ impl<'a> Binder<'a> {
             mentions: BTreeMap::new(),
             locks: false,
             settings: None,
+            assignments: Vec::new(),
             inlined_views: BTreeSet::new(),
             system: BTreeMap::new(),
             levels: Vec::new(),

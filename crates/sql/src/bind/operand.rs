@@ -24,7 +24,7 @@ pub(super) enum BoundOperand {
     Null,
     /// A parameter without a type yet, by its index from 0.
     Parameter(usize),
-    /// A catalog object such as `'hubs'::regclass`. It is its name where text is wanted, and otherwise its OID.
+    /// A catalog object such as `'hubs'::regclass`, or an array of them. It is its name where text is wanted, and otherwise its OID.
     Object(Registry, Expr),
 }
 
@@ -63,8 +63,10 @@ impl Binder<'_> {
             BoundOperand::Typed(expr) => expr,
             BoundOperand::Quoted(text) => Expr::parse(&text, unconstrained(ty))?,
             BoundOperand::Null => Expr::null(ty),
-            BoundOperand::Object(registry, oid) if matches!(ty, Type::Text | Type::Varchar(_)) => {
-                self.name_of(registry, oid)?
+            BoundOperand::Object(registry, oid)
+                if matches!(ty.element().unwrap_or(ty), Type::Text | Type::Varchar(_) | Type::Name) =>
+            {
+                self.name_of(registry, oid)?.cast(ty, Coercion::Explicit)?
             }
             BoundOperand::Object(_, oid) => oid,
             BoundOperand::Parameter(index) => {
@@ -93,9 +95,15 @@ impl Binder<'_> {
 
     /// Calls the overload of a function or operator that suits the arguments.
     pub(super) fn apply(&mut self, name: &str, arguments: Vec<BoundOperand>) -> Result<Expr> {
-        let signature = Signature::resolve(name, &arguments.iter().map(BoundOperand::ty).collect::<Vec<_>>())?;
+        // A parameter that is compared with an OID is one too, and some drivers refuse to send it as a `bigint`.
+        let types = Vec::from_iter(arguments.iter().map(BoundOperand::ty));
+        let has_oid = types.contains(&Some(Type::Oid));
+        let signature = Signature::resolve(name, &types)?;
         let arguments = arguments.into_iter().zip(&signature.parameters).map(|(argument, &ty)| match argument {
             BoundOperand::Typed(expr) => Ok(expr),
+            BoundOperand::Parameter(_) if has_oid && ty == Type::Int8 => {
+                self.coerce(argument, Type::Oid, Coercion::Implicit)
+            }
             untyped => self.coerce(untyped, unconstrained(ty), Coercion::Implicit),
         });
         signature.call(arguments.collect::<Result<_>>()?)

@@ -1,7 +1,7 @@
 //! Binds the relations and functions of [the system catalog](crate::system), and names such as `'hubs'::regclass`.
 
-use deltaflow_model::{Code, Error, Result, Type, Value};
-use deltaflow_scalar::{Coercion, Expr};
+use deltaflow_model::{Code, Element, Error, Result, Type, Value, ValueRef};
+use deltaflow_scalar::{Coercion, Expr, array};
 use itertools::Itertools;
 use sqlparser::ast;
 
@@ -10,12 +10,13 @@ use super::operand::BoundOperand;
 use super::{Binder, Query, QueryParameters};
 use crate::errors::unsupported;
 use crate::system::{self, Definition, SystemFunction, SystemRelation};
-use crate::{Settings, names};
+use crate::{Control, Settings, names, types};
 
 /// A kind of object that has both a name and an OID.
 #[derive(Clone, Copy)]
 pub(super) struct Registry {
-    /// The name of the type, such as `regclass`. `system/functions.sql` has a `NAME_in` and a `NAME_out` for each.
+    /// The name of the type, such as `regclass`. `system/functions.sql` has `NAME_in`, `NAME_out` and
+    /// `NAME_array_out` for each.
     name: &'static str,
     noun: &'static str,
     undefined: Code,
@@ -46,7 +47,7 @@ impl Registry {
     }
 
     fn function(self, direction: &str) -> &'static SystemFunction {
-        system::function(&format!("{}_{direction}", self.name), 1).expect("each registry has both")
+        system::function(&format!("{}_{direction}", self.name), 1).expect("each registry has all three")
     }
 }
 
@@ -74,7 +75,7 @@ impl<'a> Binder<'a> {
     /// Inlines a system function: binds its body with the arguments in place of its parameters.
     pub(super) fn system_function(&mut self, function: &SystemFunction, arguments: Vec<BoundOperand>) -> Result<Expr> {
         let arguments = arguments.into_iter().zip(&function.parameters);
-        let arguments = arguments.map(|(argument, &ty)| self.coerce(argument, ty, Coercion::Implicit)).try_collect()?;
+        let arguments = arguments.map(|(argument, ty)| self.system_argument(argument, ty)).try_collect()?;
         let parameters = std::mem::replace(&mut self.parameters, QueryParameters::Arguments(arguments));
         let named_queries = std::mem::take(&mut self.named_queries);
         let body = self.expr(&function.body);
@@ -83,11 +84,51 @@ impl<'a> Binder<'a> {
         body
     }
 
-    pub(super) fn current_setting(&mut self, arguments: &[&ast::Expr]) -> Result<Expr> {
-        let mut constant = |argument: &ast::Expr, ty| {
-            let operand = self.operand(argument)?;
-            self.coerce(operand, ty, Coercion::Implicit).map(Expr::fold)
+    /// A parameter that is declared as a `regclass`, or the like, takes either a name or an OID.
+    fn system_argument(&mut self, argument: BoundOperand, declared: &ast::DataType) -> Result<Expr> {
+        match Registry::named(declared) {
+            Some(registry) => {
+                self.object(registry, argument).and_then(|it| self.coerce(it, Type::Oid, Coercion::Implicit))
+            }
+            None => self.coerce(argument, types::of_value(self.catalog, declared)?, Coercion::Implicit),
+        }
+    }
+
+    /// Binds `set_config`, whose result is the new value. The gateway changes the setting once the query has given a
+    /// row.
+    pub(super) fn set_config(&mut self, arguments: &[&ast::Expr]) -> Result<Expr> {
+        self.session()?;
+        let &[name, value, local] = arguments else {
+            return Err(Error::new(Code::UndefinedFunction, "set_config takes a name, a value and a boolean"));
         };
+        let name = self.folded(name, Type::Text)?;
+        let value = self.folded(value, Type::Text)?;
+        let local = self.folded(local, Type::Bool)?;
+        let Some(name) = name.as_text().filter(|_| matches!([&value, &local], [Expr::Literal(..), Expr::Literal(..)]))
+        else {
+            let message = "set_config of anything but constants is not supported";
+            return Ok(value.failing_if(Expr::boolean(true), Code::NotSupported, message));
+        };
+        let local = local == Expr::boolean(true);
+        self.assignments.push(Control::Set {
+            name: name.to_lowercase(),
+            value: value.as_text().map(Into::into),
+            local,
+        });
+        Ok(value)
+    }
+
+    pub(super) fn process_id(&self) -> Result<Expr> {
+        Ok(Expr::Literal(i64::from(self.session()?.process_id).into(), Type::Int4))
+    }
+
+    fn folded(&mut self, argument: &ast::Expr, ty: Type) -> Result<Expr> {
+        let operand = self.operand(argument)?;
+        self.coerce(operand, ty, Coercion::Implicit).map(Expr::fold)
+    }
+
+    pub(super) fn current_setting(&mut self, arguments: &[&ast::Expr]) -> Result<Expr> {
+        let mut constant = |argument: &ast::Expr, ty| self.folded(argument, ty);
         let (name, may_be_missing) = match arguments {
             [name] => (constant(name, Type::Text)?, Expr::boolean(false)),
             [name, may_be_missing] => (constant(name, Type::Text)?, constant(may_be_missing, Type::Bool)?),
@@ -111,10 +152,10 @@ impl<'a> Binder<'a> {
     pub(super) fn object(&mut self, registry: Registry, value: BoundOperand) -> Result<BoundOperand> {
         let oid = match value {
             BoundOperand::Object(_, oid) => oid,
-            BoundOperand::Typed(oid) if matches!(oid.ty(), Type::Int2 | Type::Int4 | Type::Int8) => oid,
+            BoundOperand::Typed(oid) if matches!(oid.ty(), Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid) => oid,
             name => self.oid_of(registry, name, true)?,
         };
-        Ok(BoundOperand::Object(registry, oid.cast(Type::Int8, Coercion::Implicit)?))
+        Ok(BoundOperand::Object(registry, oid.cast(Type::Oid, Coercion::Implicit)?))
     }
 
     /// Binds a call such as `to_regclass(name)`, which is null if there is no such object.
@@ -127,11 +168,25 @@ impl<'a> Binder<'a> {
     }
 
     pub(super) fn name_of(&mut self, registry: Registry, oid: Expr) -> Result<Expr> {
-        self.system_function(registry.function("out"), vec![oid.into()])
+        let direction = if oid.ty() == Type::Oid { "out" } else { "array_out" };
+        self.system_function(registry.function(direction), vec![oid.into()])
     }
 
-    /// Looks up an object's OID by name. A constant is parsed as SQL. Any other name must be spelled as the catalog
-    /// prints it.
+    /// Binds a cast, such as to `regtype[]`, of an array of OIDs or of a quoted list of names.
+    pub(super) fn objects(&mut self, registry: Registry, list: BoundOperand) -> Result<BoundOperand> {
+        let BoundOperand::Quoted(names) = list else {
+            let oids = self.coerce(list, Type::Array(Element::Oid), Coercion::Implicit)?;
+            return Ok(BoundOperand::Object(registry, oids));
+        };
+        let ty = Type::Array(Element::Text);
+        let Expr::Literal(Value::Bytes(names), _) = Expr::parse(&names, ty)? else { unreachable!("an array is bytes") };
+        let oid = |name: ValueRef<'_>| self.oid_of(registry, Expr::Literal(name.to_value(), Type::Text).into(), true);
+        let oids = array::elements(&names, ty).map(oid).try_collect()?;
+        Ok(BoundOperand::Object(registry, Expr::array(Type::Oid, oids)?))
+    }
+
+    /// Looks up an object's OID by name. A constant is parsed as SQL. Any other name must be in the case
+    /// that the catalog has it in.
     fn oid_of(&mut self, registry: Registry, name: BoundOperand, must_exist: bool) -> Result<Expr> {
         self.session()?;
         let name = self.coerce(name, Type::Text, Coercion::Implicit)?.fold();
@@ -139,11 +194,11 @@ impl<'a> Binder<'a> {
             return self.system_function(registry.function("in"), vec![name.into()]);
         };
         match text.parse().ok().or_else(|| (registry.find)(self.catalog, text)) {
-            Some(oid) => Ok(Expr::bigint(oid)),
+            Some(oid) => Expr::bigint(oid).cast(Type::Oid, Coercion::Implicit),
             None if must_exist => {
                 Err(Error::new(registry.undefined, format!("{} \"{text}\" does not exist", registry.noun)))
             }
-            None => Ok(Expr::null(Type::Int8)),
+            None => Ok(Expr::null(Type::Oid)),
         }
     }
 

@@ -52,7 +52,7 @@ pub(crate) fn create_table(binder: &mut Binder<'_>, syntax: &ast::CreateTable) -
 
 /// The column that holds a column of a query's result. A scale that was only inferred would round later values.
 pub(super) fn copied(field: Field) -> Result<Field> {
-    let is_storable = field.ty != Type::Int2Vector && field.ty.element().unwrap_or(field.ty) != Type::Record;
+    let is_storable = !field.ty.is_of_catalog() && field.ty.element().unwrap_or(field.ty) != Type::Record;
     refuse_any(&[(!is_storable, &format!("a column of type {}", field.ty))])?;
     let is_numeric = matches!(field.ty.element().unwrap_or(field.ty), Type::Numeric(_));
     Ok(Field { ty: if is_numeric { unconstrained(field.ty) } else { field.ty }, nullable: true, ..field })

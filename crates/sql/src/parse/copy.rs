@@ -68,6 +68,7 @@ fn option(parser: &mut Parser<'_>) -> Result<(String, Option<String>), ParserErr
         Token::Comma | Token::RParen => return Ok((name, None)),
         Token::LParen => itertools::join(parser.parse_parenthesized_column_list(IsOptional::Mandatory, false)?, ", "),
         Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_) => parser.parse_literal_string()?,
+        Token::Word(_) => names::folded(&parser.parse_identifier()?),
         _ => parser.next_token().to_string().to_lowercase(),
     };
     Ok((name, Some(value)))

@@ -6,6 +6,7 @@
 mod access;
 mod connector;
 mod copy;
+mod cursor;
 mod dialect;
 mod excerpt;
 mod objects;
@@ -33,7 +34,7 @@ use self::excerpt::ScriptCursor;
 pub(crate) use self::objects::{DropList, NameChange, ObjectSyntax};
 use self::stack::StackSize;
 use crate::errors::too_deep;
-use crate::{Control, OperatorCommand, budget};
+use crate::{Control, CursorCommand, CursorDeclaration, OperatorCommand, budget};
 
 /// How deeply the parser may recurse.
 const MAX_NESTING: usize = 500;
@@ -41,6 +42,8 @@ const MAX_NESTING: usize = 500;
 /// One statement, which can be bound any number of times.
 pub struct Parsed {
     syntax: Syntax,
+    /// If the statement is a `DECLARE`, the cursor that it declares. The `syntax` is then that of the cursor's query.
+    cursor: Option<CursorDeclaration>,
     stack: StackSize,
     /// The total length of the statement's tokens, which decides its budget for binding.
     text_bytes: usize,
@@ -162,7 +165,7 @@ impl Parsed {
         match &**statement {
             ast::Statement::CreateTable(ast::CreateTable { query: Some(query), .. }) => {
                 let syntax = self.stack.run(|| Syntax::Standard(Box::new(ast::Statement::Query(query.clone()))));
-                Ok(Some(Self { syntax, excerpt: self.excerpt.clone(), ..*self }))
+                Ok(Some(Self { syntax, cursor: None, excerpt: self.excerpt.clone(), ..*self }))
             }
             ast::Statement::AlterTable(alter) if alter.operations.iter().any(crate::define::checks_rows) => {
                 Ok(parse(&format!("SELECT * FROM {} FOR SHARE", alter.name))?.pop())
@@ -174,6 +177,19 @@ impl Parsed {
     /// The statement as it was written, or its first few kilobytes.
     pub fn excerpt(&self) -> &Arc<str> {
         &self.excerpt
+    }
+
+    /// If the statement is a `DECLARE`, its cursor. The statement binds as the cursor's query does.
+    pub fn declared_cursor(&self) -> Option<&CursorDeclaration> {
+        self.cursor.as_ref()
+    }
+
+    /// If the statement is a `FETCH`, the name of the cursor whose rows it gives.
+    pub fn fetched_cursor(&self) -> Option<&str> {
+        match &self.syntax {
+            Syntax::Session(Control::Cursor(CursorCommand::Fetch { name, skips: false, .. })) => Some(name),
+            _ => None,
+        }
     }
 
     /// Whether the statement binds to a [`Statement::Subscribe`](crate::Statement::Subscribe).
@@ -218,16 +234,34 @@ fn parse_one(tokens: &[TokenWithSpan], excerpt: Arc<str>) -> Result<Parsed> {
     let tokens = respell::respelled(&tokens[..tokens.len() - if is_final { 2 } else { 0 }]);
     let stack = StackSize::of(&tokens)?;
     let text_bytes = tokens.iter().map(|token| text_bytes(&token.token)).sum();
-    let syntax = stack.run(|| syntax_of(tokens, is_final)).map_err(|error| {
+    let mut cursor = None;
+    let syntax = stack.run(|| syntax_of(tokens, is_final, &mut cursor)).map_err(|error| {
         let lacking = (error.code == Code::Syntax).then(|| unsupported::lacking_clause(written)).flatten();
         lacking.map_or(error, crate::errors::unsupported)
     })?;
-    Ok(Parsed { syntax, stack, text_bytes, excerpt })
+    let parsed = Parsed { syntax, cursor, stack, text_bytes, excerpt };
+    if parsed.cursor.is_some() && !parsed.is_query() {
+        return Err(crate::errors::unsupported("a cursor for anything but a query"));
+    }
+    Ok(parsed)
 }
 
-fn syntax_of(tokens: Vec<TokenWithSpan>, is_final: bool) -> Result<Syntax> {
+/// Parses one statement. If that is a `DECLARE`, this fills in `declared`, and returns the cursor's query.
+fn syntax_of(tokens: Vec<TokenWithSpan>, is_final: bool, declared: &mut Option<CursorDeclaration>) -> Result<Syntax> {
     let dialect = MeteredDialect::new(&tokens);
     let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
+    *declared = cursor::declaration(&mut parser)?;
+    if declared.is_some() {
+        let query = parser.parse_query().map_err(syntax_error)?;
+        parser.expect_token(&Token::EOF).map_err(syntax_error)?;
+        return Ok(Syntax::Standard(Box::new(ast::Statement::Query(query))));
+    }
+    if let Some(command) = cursor::command(&mut parser)? {
+        return parser
+            .expect_token(&Token::EOF)
+            .map(|_| Syntax::Session(Control::Cursor(command)))
+            .map_err(syntax_error);
+    }
     if let Some(syntax) = objects::parse(&mut parser).map_err(syntax_error)? {
         return parser.expect_token(&Token::EOF).map(|_| Syntax::Object(syntax)).map_err(syntax_error);
     }

@@ -185,7 +185,7 @@ fn take_one_of(parser: &mut Parser<'_>, phrases: &[&'static str]) -> Option<&'st
     phrases.iter().copied().find(|phrase| take_words(parser, &Vec::from_iter(phrase.split(' '))))
 }
 
-fn word(parser: &mut Parser<'_>) -> Result<String, ParserError> {
+pub(super) fn word(parser: &mut Parser<'_>) -> Result<String, ParserError> {
     match parser.parse_identifier()? {
         name if name.value.is_empty() => parser.expected("a name that is not empty", parser.peek_token()),
         name => Ok(names::folded(&name)),

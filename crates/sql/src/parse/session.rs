@@ -1,7 +1,5 @@
 //! Parses the statements that drivers send to set up a session and to control transactions.
 
-use itertools::Itertools;
-use sqlparser::ast::{TransactionAccessMode, TransactionMode};
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, Word};
 
@@ -18,7 +16,7 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserEr
         Control::Show(setting(parser)?)
     } else if take_words(parser, &["begin"]) || take_words(parser, &["start", "transaction"]) {
         take_any(parser, &["work", "transaction"]);
-        Control::Begin(parser.parse_transaction_modes()?.into_iter().map(mode_as_setting).collect())
+        Control::Begin(modes(parser)?)
     } else if take_any(parser, &["commit", "end"]) {
         take_any(parser, &["work", "transaction"]);
         Control::Commit
@@ -35,6 +33,11 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserEr
         Control::Deallocate(name.as_ref().map(names::folded))
     } else if take_words(parser, &["discard", "all"]) {
         Control::Discard
+    } else if take_words(parser, &["unlisten"]) {
+        if !parser.consume_token(&Token::Mul) {
+            parser.parse_identifier()?;
+        }
+        Control::Unlisten
     } else {
         return Ok(None);
     }))
@@ -43,32 +46,53 @@ pub(super) fn parse(parser: &mut Parser<'_>) -> Result<Option<Control>, ParserEr
 fn set(parser: &mut Parser<'_>) -> Result<Control, ParserError> {
     let local = !take_words(parser, &["session"]) && take_words(parser, &["local"]);
     let is_default = take_words(parser, &["characteristics", "as"]);
-    let (name, value) = if take_words(parser, &["transaction"]) {
-        let modes = parser.parse_transaction_modes()?.into_iter().exactly_one();
-        let (name, value) = mode_as_setting(modes.or_else(|_| parser.expected("one mode", parser.peek_token()))?);
-        (name.into(), Some(value))
+    if take_words(parser, &["transaction"]) {
+        let prefix = if is_default { "default_" } else { "" };
+        let set = |(name, value)| Control::Set {
+            name: format!("{prefix}{name}"),
+            value: Some(value),
+            local: local || !is_default,
+        };
+        return Ok(Control::SetModes(modes(parser)?.into_iter().map(set).collect()));
+    }
+    let name = setting(parser)?;
+    take_any(parser, &["to", "="]);
+    let value = if take_words(parser, &["default"]) || name == "timezone" && take_words(parser, &["local"]) {
+        None
+    } else if name == "timezone" && take_words(parser, &["interval"]) {
+        let offset = parser.parse_literal_string()?;
+        take_words(parser, &["hour", "to", "minute"]);
+        Some(offset)
     } else {
-        let name = setting(parser)?;
-        take_any(parser, &["to", "="]);
-        let value = (!take_words(parser, &["default"])).then(|| remaining_text(parser, name == "search_path"));
-        (name, value)
+        Some(remaining_text(parser, name == "search_path"))
     };
-    let name = if is_default { "default_" } else { "" }.to_owned() + &name;
     let local = local || name.starts_with("transaction_");
     Ok(Control::Set { name, value, local })
+}
+
+/// Parses transaction modes, as settings and their values. `DEFERRABLE` only permits a wait, and so is ignored.
+fn modes(parser: &mut Parser<'_>) -> Result<Vec<(&'static str, String)>, ParserError> {
+    const LEVELS: [[&str; 2]; 3] = [["read", "uncommitted"], ["read", "committed"], ["repeatable", "read"]];
+    let mut modes = Vec::new();
+    while parser.peek_token_ref().token != Token::EOF {
+        if take_words(parser, &["isolation", "level", "serializable"]) {
+            modes.push(("transaction_isolation", "serializable".into()));
+        } else if let Some(level) = LEVELS.iter().find(|it| take_words(parser, &["isolation", "level", it[0], it[1]])) {
+            modes.push(("transaction_isolation", level.join(" ")));
+        } else if take_words(parser, &["read", "only"]) {
+            modes.push(("transaction_read_only", "on".into()));
+        } else if take_words(parser, &["read", "write"]) {
+            modes.push(("transaction_read_only", "off".into()));
+        } else if !take_any(parser, &["deferrable", ","]) && !take_words(parser, &["not", "deferrable"]) {
+            return parser.expected("a transaction mode", parser.peek_token());
+        }
+    }
+    Ok(modes)
 }
 
 fn savepoint(parser: &mut Parser<'_>) -> Result<String, ParserError> {
     take_words(parser, &["savepoint"]);
     Ok(names::folded(&parser.parse_identifier()?))
-}
-
-fn mode_as_setting(mode: TransactionMode) -> (&'static str, String) {
-    match mode {
-        TransactionMode::IsolationLevel(level) => ("transaction_isolation", level.to_string()),
-        TransactionMode::AccessMode(TransactionAccessMode::ReadOnly) => ("transaction_read_only", "on".into()),
-        TransactionMode::AccessMode(TransactionAccessMode::ReadWrite) => ("transaction_read_only", "off".into()),
-    }
 }
 
 fn setting(parser: &mut Parser<'_>) -> Result<String, ParserError> {
@@ -100,6 +124,6 @@ fn remaining_text(parser: &mut Parser<'_>, is_of_names: bool) -> String {
     }
 }
 
-fn take_any(parser: &mut Parser<'_>, words: &[&str]) -> bool {
+pub(super) fn take_any(parser: &mut Parser<'_>, words: &[&str]) -> bool {
     words.iter().any(|word| take_words(parser, &[word]))
 }

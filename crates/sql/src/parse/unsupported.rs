@@ -13,8 +13,8 @@ use crate::errors::{no_sequences, syntax, unsupported};
 /// The first words of the statements that `sqlparser` reads for us, other than definitions.
 const QUERIES_AND_WRITES: &str = "( select with values insert update delete";
 /// The first words of PostgreSQL's other statements.
-const OTHER_COMMANDS: &str = "analyse analyze call checkpoint close cluster comment declare discard do execute fetch \
-    import listen load lock merge move notify prepare reassign refresh reindex security truncate unlisten vacuum";
+const OTHER_COMMANDS: &str = "analyse analyze call checkpoint cluster comment discard do execute import listen \
+    load lock merge notify prepare reassign refresh reindex security truncate vacuum";
 /// What may come between `CREATE` and the kind of object.
 const MODIFIERS: &str = "or replace alter global local temp temporary unlogged unique materialized";
 /// The first words of PostgreSQL's kinds of object.

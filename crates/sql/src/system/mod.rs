@@ -7,6 +7,7 @@
 //!
 //! Invariant: a statement sees the catalog that it is bound against, which includes its own transaction's definitions.
 
+mod indexes;
 mod keywords;
 mod rows;
 
@@ -54,7 +55,7 @@ pub(crate) enum Definition {
 
 pub(crate) struct SystemFunction {
     name: String,
-    pub parameters: Vec<Type>,
+    pub parameters: Vec<ast::DataType>,
     pub body: ast::Expr,
 }
 
@@ -83,6 +84,11 @@ pub(crate) fn find_relation(catalog: &Catalog, text: &str) -> Option<i64> {
 }
 
 pub(crate) fn find_type(catalog: &Catalog, text: &str) -> Option<i64> {
+    if text == "record" {
+        return Some(postgres::about(Type::Record).oid.into());
+    } else if let Some(&(_, oid)) = rows::PSEUDO_TYPES.iter().find(|(name, _)| *name == text) {
+        return Some(oid);
+    }
     let ty = types::of_value(catalog, &phrase(text, |parser| parser.parse_data_type())?).ok()?;
     Some(postgres::about(ty).oid.into())
 }
@@ -114,7 +120,7 @@ impl System {
                     function_body: Some(ast::CreateFunctionBody::Return(body)),
                     ..
                 }) => {
-                    let parameters = args.iter().flatten().map(|argument| type_of(&argument.data_type)).collect_vec();
+                    let parameters = args.iter().flatten().map(|argument| argument.data_type.clone()).collect_vec();
                     system.functions.push(SystemFunction { name: names::builtin(&name), parameters, body });
                 }
                 _ => unreachable!("{OURS}"),

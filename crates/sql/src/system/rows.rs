@@ -2,25 +2,31 @@
 
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, Commented, Item, PUBLIC, full_name, split_name};
+use deltaflow_catalog::{Catalog, Commented, Item, PUBLIC, Privilege, View, full_name, split_name};
 use deltaflow_ir::Operator;
 use deltaflow_model::{EnumType, Field, StoredExpr, Table, Type, Value, ValueRef, float_to_word};
 use deltaflow_scalar::postgres::quoted;
 use deltaflow_scalar::{Interval, array, postgres};
 use itertools::Itertools;
 
+use super::indexes::ListedIndex;
 use super::{Definition, SCHEMAS, SYSTEM};
 use crate::Settings;
 use crate::bind::Query;
 
 const BUILT_IN_SCHEMAS: [(i64, &str); 3] = [(11, SCHEMAS[0]), (2200, PUBLIC), (13_000, SCHEMAS[1])];
+/// The OID in `pg_am` of the way in which tables are stored.
+const HEAP: i64 = 2;
 const FIRST_SYSTEM_OID: i64 = 12_000;
 /// The parts of an object, such as the labels of an enum, have OIDs from here on, far above those of objects.
 const FIRST_PART_OID: i64 = 1 << 30;
 /// No object has more labels, defaults or constraints than this.
-const OIDS_FOR_PARTS: i64 = 1 << 12;
+pub(super) const OIDS_FOR_PARTS: i64 = 1 << 12;
 
-/// A table or a view, or the index that tools expect a table's key to have.
+/// The types that no value has, but that tools ask for by name, with their OIDs.
+pub(super) const PSEUDO_TYPES: [(&str, i64); 3] = [("void", 2278), ("trigger", 2279), ("event_trigger", 3838)];
+
+/// A table or a view, or an index.
 pub(super) struct Class<'a> {
     pub oid: i64,
     pub schema: &'a str,
@@ -29,6 +35,7 @@ pub(super) struct Class<'a> {
     kind: &'static str,
     fields: Vec<&'a Field>,
     item: Option<&'a Item>,
+    index: Option<ListedIndex<'a>>,
 }
 
 pub(crate) fn table(name: &str, fields: &[Field], catalog: &Catalog, settings: &Settings) -> Query {
@@ -36,15 +43,19 @@ pub(crate) fn table(name: &str, fields: &[Field], catalog: &Catalog, settings: &
         "pg_df_namespaces" => schemas(catalog).map(|schema| schema_row(catalog, schema)).collect(),
         "pg_df_classes" => classes(catalog).iter().map(|class| class.row(catalog)).collect(),
         "pg_df_columns" => classes(catalog).iter().flat_map(Class::columns).collect(),
-        "pg_df_keys" => {
-            catalog.tables().filter(|table| !table.key.is_empty()).map(|table| key(catalog, table)).collect()
+        "pg_df_spellings" => spellings(catalog),
+        "pg_df_dependencies" => {
+            catalog.items().filter_map(Item::as_view).flat_map(|view| dependencies(catalog, view)).collect()
         }
+        "pg_df_privileges" => catalog.items().flat_map(|item| privileges(item, settings)).collect(),
+        "pg_df_grants" => grants(catalog, settings),
+        "pg_df_indexes" => catalog
+            .items()
+            .flat_map(|item| ListedIndex::all_on(catalog, item))
+            .map(|index| index.row(catalog))
+            .collect(),
         "pg_df_checks" => catalog.tables().flat_map(|table| checks(table)).collect(),
-        "pg_df_types" => {
-            let enums = catalog.namespace().types.values().map(|&definition| Type::Enum(definition));
-            let enums = enums.flat_map(|ty| [Some(ty), ty.array()]).flatten().map(postgres::about);
-            postgres::TYPES.iter().copied().chain(enums).map(|about| type_row(catalog, about)).collect()
-        }
+        "pg_df_types" => types(catalog).map(|about| type_row(catalog, about)).collect(),
         "pg_enum" => catalog.namespace().types.values().flat_map(|definition| labels(definition)).collect(),
         "pg_description" => {
             catalog.namespace().comments.iter().filter_map(|comment| description(catalog, comment)).collect()
@@ -62,7 +73,7 @@ pub(super) fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
         let schema = relation.schema;
         let name = relation.name.clone();
         let kind = if matches!(relation.definition, Definition::Table(_)) { "r" } else { "v" };
-        classes.push(Class { oid, schema, name, kind, fields: Vec::new(), item: None });
+        classes.push(Class { oid, schema, name, kind, fields: Vec::new(), item: None, index: None });
     }
     for item in catalog.items() {
         let (schema, name) = split_name(item.name());
@@ -72,21 +83,26 @@ pub(super) fn classes(catalog: &Catalog) -> Vec<Class<'_>> {
             Item::Table(table) => (oid(table.id.0), "r"),
             Item::View(view) => (oid(view.id.0), if view.materialized { "m" } else { "v" }),
         };
-        classes.push(Class { oid, schema, name, kind, fields, item: Some(item) });
-        if let Some(table) = item.as_table().filter(|table| !table.key.is_empty()) {
-            let fields = table.key.iter().map(|&column| &table.fields[column]).collect();
-            classes.push(Class { oid: oid + 1, schema, name: key_name(table), kind: "i", fields, item: None });
+        classes.push(Class { oid, schema, name, kind, fields, item: Some(item), index: None });
+        for index in ListedIndex::all_on(catalog, item) {
+            let fields = index.columns.iter().map(|key| &item.fields()[key.column]).collect();
+            let name = index.name.clone();
+            classes.push(Class { oid: index.oid, schema, name, kind: "i", fields, item: None, index: Some(index) });
         }
     }
     classes
 }
 
 impl Class<'_> {
+    fn is_visible(&self, catalog: &Catalog) -> bool {
+        let named = self.index.as_ref().map_or(&*self.name, |index| split_name(index.on.name()).1);
+        is_visible(catalog, self.schema, named, |name| catalog.get(name).is_some())
+    }
+
     fn row(&self, catalog: &Catalog) -> Vec<Value> {
         let table = self.item.and_then(Item::as_table);
         let view = self.item.and_then(Item::as_view);
-        let named = if self.kind == "i" { self.name.strip_suffix("_pkey").unwrap_or(&self.name) } else { &self.name };
-        let is_visible = is_visible(catalog, self.schema, named, |name| catalog.get(name).is_some());
+        let is_visible = self.is_visible(catalog);
         vec![
             self.oid.into(),
             schema_oid(catalog, self.schema).expect("an item's schema exists").into(),
@@ -94,11 +110,12 @@ impl Class<'_> {
             text(&spelled(self.schema, &self.name, is_visible)),
             self.kind.into(),
             (self.fields.len() as i64).into(),
-            i64::from(table.is_some_and(|table| !table.key.is_empty())).into(),
+            i64::from(self.item.is_some_and(|item| !ListedIndex::all_on(catalog, item).is_empty())).into(),
             table.map_or(Value::Null, |table| options(table)),
             view.map_or(Value::Null, |view| text(&format!(" {};", view.sql))),
             i64::from(is_visible).into(),
             (table.map_or(0, |table| table.checks.len()) as i64).into(),
+            self.index.as_ref().map_or(if self.kind == "v" { 0 } else { HEAP }, ListedIndex::method_oid).into(),
         ]
     }
 
@@ -121,22 +138,29 @@ impl Class<'_> {
     }
 }
 
-fn key(catalog: &Catalog, table: &Table) -> Vec<Value> {
-    let oid = oid(table.id.0);
-    let list = |words: Vec<i64>| array::of(words.into_iter().map(ValueRef::Word));
-    let positions = list(table.key.iter().map(|&column| column as i64 + 1).collect());
-    let spelled = table.key.iter().map(|&column| quoted(&table.fields[column].name)).join(", ");
-    let name = key_name(table);
-    let zeros = list(vec![0; table.key.len()]);
-    let (schema, table_name) = split_name(&table.name);
-    let namespace = schema_oid(catalog, schema).expect("a table's schema exists");
-    let names = [text(&name), text(&quoted(&name)), text(&self::spelled(schema, table_name, false)), text(&spelled)];
-    [oid, oid + 1, oid + 2]
-        .map(Value::from)
-        .into_iter()
-        .chain(names)
-        .chain([positions, zeros, namespace.into()])
-        .collect()
+fn dependencies(catalog: &Catalog, view: &View) -> impl Iterator<Item = Vec<Value>> {
+    let read = view.dependencies.iter().filter_map(|name| catalog.get(name));
+    read.map(|item| vec![oid(view.id.0).into(), oid(item.id()).into()])
+}
+
+/// What the session's role may do with a table or a view.
+fn privileges(item: &Item, settings: &Settings) -> impl Iterator<Item = Vec<Value>> {
+    let all = [Privilege::Select, Privilege::Insert, Privilege::Update, Privilege::Delete];
+    let possible = all.into_iter().filter(|&privilege| privilege == Privilege::Select || item.as_table().is_some());
+    let held = possible.filter(|&it| settings.grants.as_ref().is_none_or(|role| role.may(it, item.name())));
+    held.map(|privilege| vec![oid(item.id()).into(), text(privilege.name())])
+}
+
+/// The grants of every role for an administrator, and otherwise those of the session's own role.
+fn grants(catalog: &Catalog, settings: &Settings) -> Vec<Vec<Value>> {
+    let mut rows = Vec::new();
+    for (name, role) in catalog.access().roles().iter().chain(settings.role.as_ref().zip(settings.grants.as_ref())) {
+        for (item, held) in role.grants.iter().filter_map(|(on, held)| Some((catalog.get(on)?, held))) {
+            let row = |it: &Privilege| vec![oid(item.id()).into(), text(name), text(it.name())];
+            rows.extend(held.iter().map(row));
+        }
+    }
+    rows
 }
 
 /// The table's `WITH` options, as an array of `name=value`, or null if it has none.
@@ -165,19 +189,60 @@ fn options(table: &Table) -> Value {
     if given.is_empty() { Value::Null } else { array::of(given.iter().map(|each| ValueRef::Bytes(each.as_bytes()))) }
 }
 
-fn type_row(catalog: &Catalog, postgres::About { ty, name, oid, size, category }: postgres::About) -> Vec<Value> {
-    let oid_of = |ty: Option<Type>| ty.map_or(0, |ty| postgres::about(ty).oid.into());
-    let (schema, name, spelled) = match ty.enum_type().map(|definition| split_name(definition.name())) {
+fn types(catalog: &Catalog) -> impl Iterator<Item = postgres::About> {
+    let enums = catalog.namespace().types.values().map(|&definition| Type::Enum(definition));
+    let others = enums.chain([Type::Record]).flat_map(|ty| [Some(ty), ty.array()]).flatten();
+    postgres::TYPES.iter().copied().chain(others.map(postgres::about))
+}
+
+/// A row for each way to write the name of a class or a type: with and without its schema, and with and without
+/// needless quotes.
+fn spellings(catalog: &Catalog) -> Vec<Vec<Value>> {
+    let ways = |name: &str| [quoted(name), format!("\"{}\"", name.replace('"', "\"\""))];
+    let mut rows = Vec::new();
+    let mut add = |oid: i64, is_type: bool, schema: &str, name: &str, is_visible: bool, usual: Option<String>| {
+        let prefixes = ways(schema).map(|schema| schema + ".").into_iter().chain(is_visible.then(String::new));
+        let names = prefixes.cartesian_product(ways(name)).map(|(prefix, name)| prefix + &name).chain(usual);
+        rows.extend(names.unique().map(|name| vec![oid.into(), i64::from(is_type).into(), text(&name)]));
+    };
+    for class in classes(catalog) {
+        add(class.oid, false, class.schema, &class.name, class.is_visible(catalog), None);
+    }
+    for about in types(catalog) {
+        let (schema, name, spelled) = type_names(catalog, about);
+        add(about.oid.into(), true, schema, &name, !spelled.contains('.'), Some(spelled));
+    }
+    rows
+}
+
+/// A type's schema, its name in `pg_type`, and its name as PostgreSQL prints it.
+fn type_names(
+    catalog: &Catalog,
+    postgres::About { ty, name, category, .. }: postgres::About,
+) -> (&'static str, String, String) {
+    match ty.enum_type().map(|definition| split_name(definition.name())) {
         Some((schema, name)) => {
             let is_visible = is_visible(catalog, schema, name, |name| catalog.namespace().types.contains_key(name));
             let [prefix, suffix] = if category == "A" { ["_", "[]"] } else { ["", ""] };
             (schema, format!("{prefix}{name}"), spelled(schema, name, is_visible) + suffix)
         }
         None => (SCHEMAS[0], name.into(), ty.to_string().replace("bpchar", "character")),
-    };
+    }
+}
+
+fn type_row(catalog: &Catalog, about: postgres::About) -> Vec<Value> {
+    let postgres::About { ty, oid, size, category, .. } = about;
+    let oid_of = |ty: Option<Type>| ty.map_or(0, |ty| postgres::about(ty).oid.into());
+    let (schema, name, spelled) = type_names(catalog, about);
     let namespace = schema_oid(catalog, schema).expect("a type's schema exists");
     let numbers = [oid.into(), size.into(), oid_of(ty.element()), oid_of(ty.array())].map(Value::from);
-    numbers.into_iter().chain([text(&name), text(&spelled), category.into(), collation(ty), namespace.into()]).collect()
+    let functions = postgres::functions_of(match ty {
+        Type::Array(_) => "array",
+        Type::Enum(_) => "enum",
+        _ => &name,
+    });
+    let rest = [text(&name), text(&spelled), category.into(), collation(ty), namespace.into()];
+    numbers.into_iter().chain(rest).chain(functions.map(|name| text(&name))).collect()
 }
 
 fn labels(definition: &EnumType) -> impl Iterator<Item = Vec<Value>> {
@@ -231,7 +296,7 @@ fn is_visible(catalog: &Catalog, schema: &str, name: &str, exists: impl Fn(&str)
 }
 
 /// A name as a query would write it, with its schema unless it `is_visible`.
-fn spelled(schema: &str, name: &str, is_visible: bool) -> String {
+pub(super) fn spelled(schema: &str, name: &str, is_visible: bool) -> String {
     if is_visible { quoted(name) } else { format!("{}.{}", quoted(schema), quoted(name)) }
 }
 
@@ -240,18 +305,14 @@ fn collation(ty: Type) -> Value {
     if matches!(ty.element().unwrap_or(ty), Type::Text | Type::Varchar(_) | Type::Char(_)) { 100 } else { 0 }.into()
 }
 
-fn oid(id: u64) -> i64 {
+pub(super) fn oid(id: u64) -> i64 {
     postgres::user_oid(id).into()
 }
 
-fn part_oid(id: u64, position: i64) -> i64 {
+pub(super) fn part_oid(id: u64, position: i64) -> i64 {
     FIRST_PART_OID + id as i64 * OIDS_FOR_PARTS + position
 }
 
-fn key_name(table: &Table) -> String {
-    format!("{}_pkey", split_name(&table.name).1)
-}
-
-fn text(text: &str) -> Value {
+pub(super) fn text(text: &str) -> Value {
     text.into()
 }

@@ -51,7 +51,13 @@ pub(crate) fn of(ty: Type) -> Vec<&'static str> {
         Type::Array(Element::Text) => r#"{}|{a}|{""}|{a,b}|{ab}|{ab,a}|{0}|{"a b",NULL,"NULL"}|{"\"\\",é}|{12,1}"#,
         Type::Array(Element::Numeric(_)) => "{}|{1}|{1.0}|{1.00,2}|{1,1.5}|{0}|{-2.5,NULL}|{10000,0.0001}",
         Type::Array(Element::Bytea) => r#"{}|{a}|{""}|{"\\x00"}|{"\\x0001",a}|{"\\x00",NULL}|{"\\x6100"}|{a,""}"#,
-        Type::Array(_) | Type::Int2Vector | Type::Record => unreachable!("{ty} is not sampled"),
+        Type::Array(_)
+        | Type::Int2Vector
+        | Type::Record
+        | Type::Oid
+        | Type::SingleByte
+        | Type::RegProc
+        | Type::Name => unreachable!("{ty} is not sampled"),
         Type::Uuid => {
             "00000000-0000-0000-0000-000000000000|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|A0EEBC999C0B4EF8BB6D6BB9BD380A11|\
              {a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a12}|ffffffff-ffff-ffff-ffff-ffffffffffff"

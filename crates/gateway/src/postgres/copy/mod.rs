@@ -1,5 +1,7 @@
-//! `COPY ... FROM STDIN` and `COPY ... TO STDOUT`, which are an `INSERT` and a `SELECT` whose rows travel as lines.
+//! `COPY ... FROM STDIN` and `COPY ... TO STDOUT`, which are an `INSERT` and a `SELECT` whose rows travel as lines,
+//! or in binary.
 
+mod binary;
 mod read;
 mod write;
 
@@ -7,12 +9,12 @@ use deltaflow_codec::decode::{MAX_BYTES, QUICK_TEXT_BYTES};
 use deltaflow_model::{Code, Error, Type, ValueRef};
 use deltaflow_sql::{CopyIn, Spelling};
 use futures::{FutureExt, SinkExt};
-use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
+use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA};
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 
 pub(super) use self::write::copy_row;
 use super::connection::Connection;
-use super::rows::PIECE_BYTES;
+use super::rows::{Formats, PIECE_BYTES, message};
 use super::socket::{Stop, receive};
 use crate::listing::RowListing;
 use crate::read::Answer;
@@ -23,7 +25,9 @@ impl Connection {
     /// client's remaining data is ignored.
     pub(super) async fn copy_in(&mut self, copy: CopyIn) -> Result<usize, Stop> {
         let width = copy.columns.len();
-        self.socket.send(Backend::CopyInResponse(CopyInResponse::new(0, width as i16, vec![0; width]))).await?;
+        let is_binary = copy.spelling.is_binary;
+        let response = CopyInResponse::new(is_binary.into(), width as i16, vec![is_binary.into(); width]);
+        self.socket.send(Backend::CopyInResponse(response)).await?;
         let mut lines = Vec::new();
         let mut allowance = self.gateway.allowance(&self.session.caller);
         loop {
@@ -54,7 +58,7 @@ impl Connection {
     /// Sends the rows of `answer` as the data of a `COPY TO`.
     pub(super) async fn copy_out(&mut self, answer: Answer, spelling: &Spelling) -> Result<(), Stop> {
         let fields = &answer.fields;
-        self.queue(copy_out_response(fields.len())).await?;
+        self.queue(copy_out_response(fields.len(), spelling.is_binary)).await?;
         let mut piece = Vec::new();
         let mut count = 0;
         if spelling.header {
@@ -65,13 +69,28 @@ impl Connection {
             );
         }
         let mut listing = RowListing::new(&answer.rows);
+        // Clients expect the binary format's header in the same message as what follows it.
+        let header = |count| if count == 0 { binary::HEADER } else { &[] };
         while let Some((rows, row)) = listing.next().await? {
-            copy_row(rows.row(row).zip(fields.iter().map(|field| field.ty)), spelling, &mut piece);
+            let values = rows.row(row).zip(fields.iter().map(|field| field.ty));
+            if spelling.is_binary {
+                message(MESSAGE_TYPE_BYTE_COPY_DATA, &mut piece, |out| {
+                    out.extend_from_slice(header(count));
+                    Formats::All { is_binary: true }.write_values(values, out);
+                });
+            } else {
+                copy_row(values, spelling, &mut piece);
+            }
             count += 1;
             if piece.len() >= PIECE_BYTES {
                 self.send_encoded(&std::mem::take(&mut piece)).await?;
                 self.session.interruptible(tokio::task::yield_now().map(Ok)).await?;
             }
+        }
+        if spelling.is_binary {
+            message(MESSAGE_TYPE_BYTE_COPY_DATA, &mut piece, |out| {
+                out.extend(header(count).iter().chain(&binary::TRAILER))
+            });
         }
         self.socket.write_buffer_mut().extend_from_slice(&piece);
         self.queue(Backend::CopyDone(CopyDone::new())).await?;
@@ -79,6 +98,6 @@ impl Connection {
     }
 }
 
-pub(super) fn copy_out_response(width: usize) -> Backend {
-    Backend::CopyOutResponse(CopyOutResponse::new(0, width as i16, vec![0; width]))
+pub(super) fn copy_out_response(width: usize, is_binary: bool) -> Backend {
+    Backend::CopyOutResponse(CopyOutResponse::new(is_binary.into(), width as i16, vec![is_binary.into(); width]))
 }

@@ -4,6 +4,7 @@ use deltaflow_codec::decode::{MAX_BYTES, Quota, variable_bytes, with_defaults};
 use deltaflow_model::{Chunk, Code, ColumnBuilder, Error, Result, ValueRef};
 use deltaflow_sql::{CopyIn, Quotes, Spelling};
 
+use super::binary::BinaryRows;
 use crate::session::too_large;
 
 /// Decodes the data of a `COPY FROM` within `quota`. Columns that the statement does not list get their defaults.
@@ -13,7 +14,8 @@ pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, m
     let mut count = 0;
     let mut scratch = Vec::new();
     while spelling.header && !lines.next_field()?.ends_line {}
-    while !lines.is_at_end() {
+    let mut binary = spelling.is_binary.then(|| BinaryRows::new(input)).transpose()?;
+    while binary.as_mut().map_or_else(|| Ok(!lines.is_at_end()), |binary| binary.begin_row(columns.len()))? {
         count += 1;
         if count * builders.len() * size_of::<i64>() > MAX_BYTES {
             return Err(too_large());
@@ -26,9 +28,14 @@ pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, m
                 let line = count + usize::from(spelling.header);
                 error.with_detail(format!("COPY {}, line {line}, column {}.", table.name, field.name))
             };
-            let value = match lines.next_text(columns.len() - position - 1).map_err(locate)? {
-                Some(text) => quota.parse(text, field.ty, table, &mut scratch)?.map_err(locate)?,
-                None => ValueRef::Null,
+            let decoded;
+            let value = if let Some(binary) = &mut binary {
+                decoded = binary.next_value(field.ty, &mut quota).map_err(locate)?;
+                decoded.as_ref()
+            } else if let Some(text) = lines.next_text(columns.len() - position - 1).map_err(locate)? {
+                quota.parse(text, field.ty, table, &mut scratch)?.map_err(locate)?
+            } else {
+                ValueRef::Null
             };
             row_bytes += variable_bytes(value);
             if row_bytes > table.max_row_bytes {
@@ -140,6 +147,6 @@ impl CopyLines<'_> {
     }
 }
 
-fn malformed(message: &str) -> Error {
+pub(super) fn malformed(message: &str) -> Error {
     Error::new(Code::BadCopyFormat, message)
 }

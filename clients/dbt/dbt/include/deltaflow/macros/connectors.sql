@@ -1,0 +1,40 @@
+{#
+  A source or a sink. The model's text is what follows the name in CREATE SOURCE or CREATE SINK.
+  One that exists is never created again, because it would lose its position, and read or write everything twice.
+#}
+
+{% materialization source, adapter='deltaflow' %}
+  {{ return(deltaflow_build_connector('source')) }}
+{% endmaterialization %}
+
+{% materialization sink, adapter='deltaflow' %}
+  {{ return(deltaflow_build_connector('sink')) }}
+{% endmaterialization %}
+
+{% macro deltaflow_build_connector(kind) %}
+  {# A connector is in no schema, so the schema goes into its name, and each target gets its own. #}
+  {% set name = this.identifier if this.schema == 'public' else this.schema ~ '_' ~ this.identifier %}
+  {% set statement_text = 'create ' ~ kind ~ ' ' ~ adapter.quote(name) ~ '\n' ~ sql %}
+  {% set listing = 'show ' ~ kind ~ 's' %}
+  {% do deltaflow_begin() %}
+
+  {% set existing = adapter.rows_after(none, listing) | selectattr('name', '==', name) | list %}
+  {% if existing %}
+    {% set again = 'drop ' ~ kind ~ ' ' ~ adapter.quote(name) ~ '; ' ~ statement_text %}
+    {% set wanted = adapter.rows_after(again, listing) | selectattr('name', '==', name) | first %}
+    {% for column in ['system', 'address', 'resource', 'views'] if wanted.get(column) != existing[0].get(column) %}
+      {% do exceptions.raise_compiler_error(
+        'The ' ~ kind ~ ' "' ~ name ~ '" differs from its model in its ' ~ column ~ '. Change it with ALTER, or drop it yourself.'
+      ) %}
+    {% endfor %}
+    {% call noop_statement('main', 'EXISTS', 'EXISTS') %}{{ statement_text }}{% endcall %}
+  {% else %}
+    {% call statement('main') %}{{ statement_text }}{% endcall %}
+  {% endif %}
+
+  {% do run_hooks(post_hooks, inside_transaction=true) %}
+  {% do adapter.commit() %}
+  {% do adapter.wait_for_connector(kind, name) %}
+  {% do run_hooks(post_hooks, inside_transaction=false) %}
+  {{ return({'relations': []}) }}
+{% endmacro %}

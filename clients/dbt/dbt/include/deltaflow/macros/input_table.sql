@@ -1,0 +1,44 @@
+{#
+  A table that producers or a Kafka source write to. The model's text is its columns and constraints.
+  Its rows may exist nowhere else, so it is never dropped, even by --full-refresh. It may gain columns.
+#}
+
+{% materialization input_table, adapter='deltaflow' %}
+  {% set relation = this.incorporate(type='table') %}
+  {% set existing = load_cached_relation(this) %}
+  {% if existing and not existing.is_table %}
+    {% do exceptions.raise_compiler_error(this ~ " is a view. Drop it yourself, or rename the model.") %}
+  {% endif %}
+  {% do deltaflow_begin() %}
+
+  {% set additions = [] %}
+  {% if existing %}
+    {% set trial = make_intermediate_relation(relation) %}
+    {% set wanted = adapter.rows_after(deltaflow_create_input_table(trial), deltaflow_describe(trial)) %}
+    {% for column in wanted[adapter.rows_after(none, deltaflow_describe(relation)) | length:] %}
+      {% do additions.append('add column ' ~ adapter.quote(column.name) ~ ' ' ~ column.type) %}
+    {% endfor %}
+    {% set alteration = 'alter table ' ~ relation ~ ' ' ~ additions | join(', ') if additions else none %}
+    {% if adapter.rows_after(alteration, deltaflow_describe(relation)) != wanted %}
+      {% do exceptions.raise_compiler_error(
+        this ~ " differs from its model by more than plain columns at its end. Change it with ALTER TABLE, or drop it yourself."
+      ) %}
+    {% endif %}
+  {% endif %}
+
+  {% if existing and not additions %}
+    {% call noop_statement('main', 'UNCHANGED', 'UNCHANGED') %}{{ deltaflow_create_input_table(relation) }}{% endcall %}
+  {% else %}
+    {% call statement('main') %}{{ alteration if existing else deltaflow_create_input_table(relation) }}{% endcall %}
+  {% endif %}
+  {{ return(deltaflow_finish(relation)) }}
+{% endmaterialization %}
+
+{% macro deltaflow_create_input_table(relation) %}
+  create table {{ relation }} (
+    {{ sql }}
+  )
+  {% for name, value in config.get('options', {}).items() %}
+    {{ 'with (' if loop.first }}{{ name }} = {{ value if value is boolean else dbt.string_literal(value) }}{{ ')' if loop.last else ',' }}
+  {% endfor %}
+{% endmacro %}

@@ -1,0 +1,126 @@
+//! `REPEATABLE READ`: answers each read of a transaction as of its first.
+//!
+//! Tables keep no history, so a later read is made as usual, and the log is then asked whether any table behind it has
+//! been written to since. If one has, the read is made again from the history of its materialized views. Nothing is
+//! leased, so a transaction that only reads delays no writer. One that writes is checked as a serializable one is.
+//!
+//! Invariant: until the transaction changes something, an answer that the client sees holds at the snapshot's time.
+
+use std::collections::BTreeSet;
+
+use deltaflow_catalog::Item;
+use deltaflow_cluster::RowSet;
+use deltaflow_ir::{Operator, Relation};
+use deltaflow_log::Reading;
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use deltaflow_sql::{SelectSource, Statement};
+use foldhash::HashMap;
+
+use super::call::StatementCall;
+use super::commit::conflict;
+use super::overlay::constant_of;
+use super::state::{Block, SqlSession, StatementOutcome};
+use super::transaction::Step;
+use crate::read::Answer;
+
+/// The most rows, and the most bytes of their values, that are taken from a view's history for one query. The rows
+/// become constants of the query, which the workers copy and hash while they plan it.
+const MAX_ROWS: i64 = 50_000;
+const MAX_VALUE_BYTES: usize = 4 << 20;
+
+impl SqlSession {
+    /// Whether `statement` must be answered by [`Self::read_snapshot`].
+    pub(super) fn is_in_snapshot(&self, statement: &Statement) -> bool {
+        self.settings.reads_from_snapshot()
+            && self.block == Block::Open
+            && self.transaction.is_empty()
+            && !matches!(statement, Statement::Write(_))
+    }
+
+    /// Executes a `SELECT` or a `COPY TO` as of the transaction's snapshot, which the first that reads a table takes.
+    pub(super) async fn read_snapshot(
+        &mut self,
+        call: &StatementCall,
+        statement: Statement,
+        is_told: bool,
+    ) -> Result<StatementOutcome> {
+        let (Statement::Select { source, .. } | Statement::CopyOut { source, .. }) = &statement else {
+            unreachable!("the statement only reads");
+        };
+        let source = source.clone();
+        let catalog = self.transaction.head().catalog.clone();
+        let names = match &source {
+            SelectSource::Rows(_) => BTreeSet::new(),
+            SelectSource::View(id) => catalog.tables_under(&self.view(*id).relation),
+            SelectSource::Query { relation, .. } => catalog.tables_under(relation),
+        };
+        let mut outcome = self.touch_rows(call, statement, self.time(), is_told).await?;
+        let (StatementOutcome::Rows(answer) | StatementOutcome::CopyOut(answer, _)) = &mut outcome else {
+            unreachable!("the statement gives rows");
+        };
+        if names.is_empty() {
+            return Ok(outcome);
+        }
+        let time = *self.transaction.snapshot.get_or_insert(answer.time);
+        if answer.time == time {
+            return Ok(outcome);
+        }
+        let tables = names.iter().filter_map(|name| catalog.get(name).and_then(Item::as_table));
+        let reading = Reading { tables: tables.map(|table| table.id).collect(), time };
+        if self.gateway.writer.transact_if(Vec::new(), reading, None).await?.is_none() {
+            let earlier = self.read_history(answer, source, time).await;
+            *answer = earlier.map_err(|error| if error.code == Code::HistoryGone { changed() } else { error })?;
+            // A commit that runs the statement again must compare with the answer that the client gets.
+            if let Some(Step::Read { told: Some(told), .. }) = self.transaction.steps.last_mut() {
+                *told = outcome.digest();
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// Computes the `latest` answer of `source` again, from what its views held at `time`.
+    async fn read_history(&self, latest: &Answer, source: SelectSource, time: CommitTime) -> Result<Answer> {
+        let fields = latest.fields.clone();
+        let head = self.transaction.head();
+        let (relation, order) = match source {
+            SelectSource::Rows(_) => unreachable!("constants are in no table"),
+            SelectSource::Query { relation, order } => (relation, order),
+            SelectSource::View(id) => {
+                let view = self.view(id);
+                let answer = self.gateway.read_view(head, &view, self.freshness(), Some(time));
+                return Ok(Answer { fields, ..self.interruptible(answer).await? });
+            }
+        };
+        let mut rewritten: HashMap<&Relation, Relation> = HashMap::default();
+        for part in relation.parts() {
+            let earlier = match part.operator() {
+                Operator::Table(_) => return Err(changed()),
+                Operator::View { id, types } => self.view_as_of(*id, time).await?.select(0..types.len()),
+                operator => operator.map_inputs(|input| rewritten[input].clone()).into(),
+            };
+            rewritten.insert(part, earlier);
+        }
+        let rights = self.gateway.rights(&self.caller)?;
+        let content = self.gateway.query(rewritten[&relation].clone(), self.freshness(), &rights);
+        let content = self.interruptible(content).await?;
+        self.interruptible(self.gateway.sorted(content, fields, order)).await
+    }
+
+    /// A constant relation with the rows that a view had at `time`.
+    async fn view_as_of(&self, id: ViewId, time: CommitTime) -> Result<Relation> {
+        let view = self.view(id);
+        let content = self.gateway.view_content(self.transaction.head(), &view, self.freshness(), Some(time));
+        let rows = self.interruptible(content).await?.rows;
+        let is_small = |rows: &RowSet| rows.chunk().diffs().iter().sum::<i64>() <= MAX_ROWS;
+        if rows.is_large() || rows.value_bytes() > MAX_VALUE_BYTES || !is_small(&rows) {
+            return Err(changed());
+        }
+        Ok(constant_of(view.relation.types().to_vec(), rows.chunk()))
+    }
+}
+
+fn changed() -> Error {
+    conflict()
+        .with_detail("A table that this statement reads has changed since the transaction's first read.")
+        .with_hint("Use READ COMMITTED, or read only small materialized views, within a minute of the first.")
+}

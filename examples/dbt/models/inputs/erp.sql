@@ -1,0 +1,2 @@
+{{ config(materialized='source') }}
+from postgres ({{ erp_options() }}, publication = 'marrow')

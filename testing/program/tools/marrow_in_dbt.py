@@ -1,0 +1,135 @@
+"""dbt-deltaflow: builds the example project, and changes it while a reader and a subscriber watch.
+
+The environment names a cluster, and in `ERP_HOST` a PostgreSQL with the database `erp` and the superuser `oracle`.
+"""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import psycopg2
+
+ROOT = Path(__file__).parents[3]
+shutil.copytree(ROOT / "examples/dbt", "marrow")
+os.chdir("marrow")
+os.environ.update(DELTAFLOW_HOST=os.environ["PGHOST"], DELTAFLOW_PORT=os.environ["PGPORT"], DELTAFLOW_TOKEN=os.environ["PGPASSWORD"])
+os.environ.update(PYTHONPATH=str(ROOT / "clients/dbt"), DO_NOT_TRACK="1")
+
+
+def connect(**options):
+    connection = psycopg2.connect(**options)
+    connection.autocommit = True
+
+    def run(sql):
+        with connection.cursor() as cursor:
+            cursor.execute(sql)
+            return cursor.fetchall() if cursor.description else None
+
+    return run
+
+
+def dbt(*arguments, fails_with=None):
+    """Runs dbt, and returns the message of each model by its name."""
+    done = subprocess.run([Path(sys.executable).with_name("dbt"), *arguments], capture_output=True, text=True)
+    assert done.returncode == 0 if fails_with is None else fails_with in done.stdout, done.stdout + done.stderr
+    results = json.loads(Path("target/run_results.json").read_text())["results"]
+    return {result["unique_id"].split(".")[2]: result["message"] for result in results if result["unique_id"].startswith("model.")}
+
+
+def edit(path, old, new):
+    text = Path(path).read_text()
+    assert old in text
+    Path(path).write_text(text.replace(old, new))
+
+
+def comes_to(run, query, expected):
+    deadline = time.monotonic() + 60
+    while (found := run(query)) != expected:
+        assert time.monotonic() < deadline, f"{query} gives {found}"
+        time.sleep(0.1)
+
+
+host, port = os.environ["ERP_HOST"].split(":")
+erp = connect(host=host, port=port, user="oracle", dbname="erp")
+flow = connect()
+erp(Path("erp.sql").read_text())
+
+# The first run creates everything, and rows flow from both inputs to the sink.
+dbt("build")
+flow("INSERT INTO marrow.scans VALUES (100, 1, 1, 'arrived', now()), (101, 1, 1, 'arrived', now()), (102, 1, 2, 'delivered', now())")
+comes_to(erp, "SELECT * FROM live.parcels_per_hub", [("Leeds", 2)])
+erp("UPDATE manifests SET promised_at = now() - interval '1 day'")
+comes_to(erp, "SELECT route_id, late_parcels FROM live.delayed_routes", [(1, 2)])
+
+# From here on a reader polls, and a subscriber listens. Neither may fail or see an empty view.
+answers = []
+is_done = threading.Event()
+
+
+def read():
+    run = connect()
+    while not is_done.is_set():
+        try:
+            answer = run("SELECT * FROM marrow.parcels_per_hub ORDER BY 1")
+        except psycopg2.Error as error:
+            answer = error
+        answers.extend([answer] if answers[-1:] != [answer] else [])
+
+
+reader = threading.Thread(target=read, daemon=True)
+reader.start()
+subscriber = subprocess.Popen(["psql", "-Xc", "COPY (SUBSCRIBE marrow.parcels_per_hub) TO STDOUT"], stdout=open("changes.txt", "w"))
+try:
+    # A second run changes nothing.
+    identities = flow("SELECT oid, relname FROM pg_class ORDER BY 1")
+    assert set(dbt("build").values()) == {"UNCHANGED", "EXISTS"}
+    assert flow("SELECT oid, relname FROM pg_class ORDER BY 1") == identities
+
+    # A changed view is replaced under the views that read it. So are two at once, and a seed, and everything.
+    flow("CREATE ROLE dispatch")
+    edit("models/marts/parcel_status.sql", "name as hub", "upper(name) as hub")
+    edit("models/marts/parcel_status.sql", "config(", "config(grants={'select': ['dispatch']}, ")
+    edit("models/marts/delayed_routes.sql", "limit 50", "limit 40")
+    edit("models/inputs/scans.sql", "timestamptz not null", "timestamptz not null, door smallint")
+    messages = dbt("run")
+    assert {name for name, message in messages.items() if message not in ("UNCHANGED", "EXISTS")} == {"parcel_status", "delayed_routes", "scans"}, messages
+    comes_to(erp, "SELECT * FROM live.parcels_per_hub", [("LEEDS", 2)])
+    edit("seeds/hubs.csv", "Leeds", "York")
+    dbt("seed")
+    dbt("run", "--full-refresh")
+    comes_to(erp, "SELECT * FROM live.parcels_per_hub", [("YORK", 2)])
+
+    # What cannot be done in place is refused, and changes nothing.
+    edit("models/marts/parcel_status.sql", "as hub,", "as depot,")
+    edit("models/inputs/scans.sql", "6 hours", "5 hours")
+    dbt("run", "--select", "parcel_status", fails_with="cannot be replaced in place")
+    dbt("run", "--select", "scans", "--full-refresh", fails_with="differs from its model")
+    assert subscriber.poll() is None
+finally:
+    is_done.set()
+    subscriber.terminate()
+reader.join()
+assert answers == [[("Leeds", 2)], [("LEEDS", 2)], [("YORK", 2)]], answers
+assert flow("SHOW GRANTS") == [("dispatch", "marrow.parcel_status", "SELECT")]
+assert [index[1:] for index in flow("SHOW INDEXES") if "marrow" in index[1]] == [("marrow.parcel_status", "hash", "parcel_id")]
+
+# A test fails on bad rows, and the documentation has the columns and their descriptions.
+flow("INSERT INTO marrow.scans VALUES (100, 1, 1, 'eaten', now())")
+dbt("test", "--select", "scans", "--store-failures", fails_with="Got 1 result")
+dbt("docs", "generate")
+catalog = json.loads(Path("target/catalog.json").read_text())
+column = catalog["nodes"]["model.marrow.parcel_status"]["columns"]["parcel_id"]
+assert (column["type"], column["comment"]) == ("bigint", "The number on the parcel's label."), column
+assert "source.marrow.erp.routes" in catalog["sources"]
+
+# A full refresh drops what is in its way, and builds it again.
+flow("DROP SINK marrow_boards")
+edit("models/marts/parcels_per_hub.sql", "select hub,", "select depot as hub,")
+edit("models/marts/parcels_per_hub.sql", "by hub", "by depot")
+dbt("run", "--select", "parcel_status+", "--exclude", "boards", "--full-refresh")
+assert flow("TABLE marrow.parcels_per_hub") == [("YORK", 2)]

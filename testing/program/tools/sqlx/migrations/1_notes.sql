@@ -1,0 +1,1 @@
+CREATE TABLE notes (id int PRIMARY KEY, words text NOT NULL);
