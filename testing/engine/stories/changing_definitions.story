@@ -186,7 +186,7 @@ CREATE OR REPLACE MATERIALIZED VIEW waiting AS SELECT hub, parcels FROM loads WH
 
 SELECT matviewname FROM pg_matviews ORDER BY 1
 ---
-matviewname text
+matviewname name
 (busy)
 (how_many)
 (jammed)

@@ -171,11 +171,12 @@ class Bulk(Case):
             copy.set_types(["int4", "int4"])
             for row in rows:
                 copy.write_row(row)
-        for condition, expected in ("id > 1", rows), ("false", []):
-            with self.other.cursor().copy(f"COPY (SELECT * FROM t WHERE {condition} ORDER BY 1) TO STDOUT BINARY") as copy:
-                copy.set_types(["int4", "int4"])
-                self.assertEqual(list(copy.rows()), expected)
+        with self.other.cursor().copy("COPY (SELECT * FROM t WHERE id > 1 ORDER BY 1) TO STDOUT BINARY") as copy:
+            copy.set_types(["int4", "int4"])
+            self.assertEqual(list(copy.rows()), rows)
         header = b"PGCOPY\n\xff\r\n" + bytes(9)
+        with self.other.cursor().copy("COPY (SELECT * FROM t WHERE false) TO STDOUT BINARY") as copy:
+            self.assertEqual([bytes(piece) for piece in copy], [header + b"\xff\xff"])
         for data in b"1\t2\n", header + b"\0\3", header + b"\0\2\0\0\0\4\0", header + b"\0\2\xff\xff\xff\xf0", header + b"\xff\xff\0":
             with self.assertRaises(errors.BadCopyFileFormat), self.other.cursor().copy("COPY t FROM STDIN BINARY") as copy:
                 copy.write(data)

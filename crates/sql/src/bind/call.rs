@@ -124,7 +124,7 @@ impl Binder<'_> {
             }
             // The name of a type, called with one argument, is a cast.
             _ if let ([value], Some(known)) =
-                (&arguments.values[..], TYPES.iter().find(|known| known.name == name)) =>
+                (&arguments.values[..], TYPES.iter().find(|known| known.name == name && !known.ty.is_of_catalog())) =>
             {
                 let value = self.operand(value)?;
                 self.coerce(value, known.ty, Coercion::Explicit)?
