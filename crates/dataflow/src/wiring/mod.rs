@@ -15,7 +15,7 @@
 //!
 //! - **Backpressure.** An operator's output is drawn a piece at a time, and only while some reader has room (`outlet`).
 //! - **Spilling.** What must be queued all the same goes to disk once the worker's pool is full ([`crate::buffer`]).
-//! - **Scheduling.** Operators that keep up run first, and the others share what is left (`scheduler`).
+//! - **Scheduling.** The operators of cheap views run first, and costly views share what is left (`scheduler`).
 //!
 //! Backpressure cannot deadlock, because a full queue still takes the changes that its operator needs in order to go
 //! on: those of any time before the one that it has work at, and those of a time that it cannot begin without them.
@@ -24,8 +24,10 @@
 
 mod backfill;
 mod channel;
+mod cost;
 mod credit;
 mod exchange;
+mod fair_queue;
 mod harness;
 mod multiplexer;
 mod outlet;
@@ -39,6 +41,8 @@ use deltaflow_ir::NodeId;
 
 pub(crate) use self::backfill::Backfill;
 pub(crate) use self::channel::{Channel, Network};
+use self::cost::OperatorCost;
+pub(crate) use self::cost::ViewOperators;
 pub(crate) use self::credit::Credit;
 pub(crate) use self::harness::{Harness, Inlet};
 pub(crate) use self::multiplexer::Multiplexer;
@@ -51,6 +55,7 @@ pub(crate) struct Meter {
     /// The node that the work is for, unless the engine could not run without it.
     pub(crate) node: Option<NodeId>,
     pub(crate) busy: Cell<Duration>,
+    pub(crate) cost: OperatorCost,
     pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
     pub(crate) updates_at_last_time: Cell<u64>,

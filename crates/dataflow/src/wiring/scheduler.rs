@@ -1,10 +1,9 @@
 //! Decides which of a worker's operators runs next.
 //!
 //! An operator that is woken gets a slice of time at once, after its inputs, so that one sweep takes an ordinary tick
-//! as far as it can go. One that has work left after its slice is *backlogged*. All the backlogged operators together
-//! get one slice in each sweep, and it goes to whichever has had the least time since it was last idle. So a tick that
-//! needs a few slices gets them before a view that has been working for seconds does, and such views share what is left
-//! evenly. However many of them there are, they add one slice to a sweep. See `journal/bounded-work.md`.
+//! as far as it can go. One that has work left after its slice is *backlogged*, and so is one that only costly views
+//! need, as soon as it has any work. All the backlogged operators together get one slice in each sweep, which is
+//! divided by the [cost](super::cost) of their views ([`FairQueue`]). See `journal/scheduling-by-cost.md`.
 //!
 //! A step that cannot be divided, such as one large group's, may be far longer than a slice, and a tick would wait for
 //! one at each of its exchanges. So all workers keep such steps to the first part of each period of commit time, and a
@@ -19,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_model::CommitTime;
 
+use super::fair_queue::{FairQueue, FairTurn, QueuePlace, is_costly};
 use super::harness::TimeSlice;
 use super::{Harness, Meter, Outlet};
 use crate::buffer::BufferPool;
@@ -28,13 +28,13 @@ use crate::operators::PhysicalOperator;
 /// A tick needs a sweep for each exchange on its way, which is a dozen or two, so slices of this length delay it by a
 /// few tens of milliseconds. Shorter ones would be less than one step of most operators.
 const SLICE: Duration = Duration::from_millis(2);
-/// Work that no tick waits for begins as if it had had this much time, which is more than an operator needs for a tick.
-const BACKGROUND_HANDICAP: Duration = Duration::from_millis(200);
+/// The least cost of work that no tick waits for. It is that of a view that needs a whole worker.
+const BACKGROUND_COST: f64 = 1.0;
 
 /// A turn that takes longer than this is *long*. A dozen such would take a third of the second that answers may lag.
 const LONG_TURN: Duration = Duration::from_millis(30);
-/// Long turns are held back only once an operator has been backlogged for this much work, which no tick needs.
-const LAGGING_AFTER: Duration = Duration::from_millis(500);
+/// Long turns are held back only if their views cost more than a whole worker, and so cannot be fresh in any case.
+const LAGGING_COST: f64 = 1.0;
 /// The period, of which long turns may take up [`LONG_TURNS_END_MS`]. The rest is enough for a tick or two.
 const PERIOD_MS: u64 = 500;
 const LONG_TURNS_END_MS: u64 = 350;
@@ -45,6 +45,7 @@ const TICK_GAP: Duration = Duration::from_millis(100);
 pub(crate) struct Scheduler {
     woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
     backlogged: Vec<Weak<ScheduledTask>>,
+    queue: FairQueue,
     launched: u64,
     /// The time of the last tick, and when it came.
     last_tick: (CommitTime, Instant),
@@ -65,8 +66,9 @@ pub(super) struct ScheduledTask {
     number: u64,
     is_woken: Cell<bool>,
     is_background: bool,
-    /// While the task is backlogged, its running time since it was last idle.
-    attained: Cell<Option<Duration>>,
+    is_backlogged: Cell<bool>,
+    place: QueuePlace,
+    meter: Rc<Meter>,
     /// How long its recent turns have taken at most. This halves at each turn, since long and short steps may alternate.
     longest_turn: Cell<Duration>,
     woken: Rc<RefCell<BinaryHeap<Wakeup>>>,
@@ -81,6 +83,7 @@ impl Scheduler {
         Self {
             woken: Rc::default(),
             backlogged: Vec::new(),
+            queue: FairQueue::default(),
             launched: 0,
             last_tick: (CommitTime::default(), Instant::now()),
             pool,
@@ -108,20 +111,30 @@ impl Scheduler {
         if now != self.last_tick.0 {
             self.last_tick = (now, Instant::now());
         }
+        self.backlogged.retain(|task| task.strong_count() > 0);
         self.run_woken(now);
         let mut left = SLICE;
-        while let Some(task) = self.least_served(now).filter(|_| !left.is_zero()) {
-            left = left.saturating_sub(self.run(&task, now, left));
+        while !left.is_zero()
+            && let Some((task, turn)) = self.next_backlogged(now)
+        {
+            let worked = self.run(&task, now, left);
+            self.queue.charge(&task.place, turn, worked);
+            left = left.saturating_sub(worked);
         }
         self.run_woken(now);
     }
 
     /// How long it is until another sweep may do anything though no message has come, if one ever may.
     pub(crate) fn next_sweep_in(&self, now: CommitTime) -> Option<Duration> {
-        if !self.woken.borrow().is_empty() || self.least_served(now).is_some() {
+        if !self.woken.borrow().is_empty() || self.runnable(now).next().is_some() {
             return Some(Duration::ZERO);
         }
         (!self.backlogged.is_empty()).then_some(TICK_GAP)
+    }
+
+    /// Whether some operator is waiting for a turn. Costs matter only then.
+    pub(crate) fn has_backlog(&self) -> bool {
+        !self.backlogged.is_empty()
     }
 
     fn launch_task(&mut self, harness: Harness, is_background: bool) -> Running {
@@ -132,7 +145,9 @@ impl Scheduler {
             number: self.launched,
             is_woken: Cell::new(false),
             is_background,
-            attained: Cell::new(None),
+            is_backlogged: Cell::new(false),
+            place: QueuePlace::default(),
+            meter: Rc::clone(&meter),
             longest_turn: Cell::default(),
             woken: Rc::clone(&self.woken),
             harness: harness.into(),
@@ -147,7 +162,7 @@ impl Scheduler {
             let Some(Wakeup(_, task)) = self.woken.borrow_mut().pop() else { return };
             let Some(task) = task.upgrade() else { continue };
             task.is_woken.set(false);
-            let must_queue = task.is_background || task.attained.get().is_some();
+            let must_queue = task.is_backlogged.get() || is_costly(task.cost());
             self.run(&task, now, if must_queue { Duration::ZERO } else { SLICE });
         }
     }
@@ -159,31 +174,31 @@ impl Scheduler {
         if !worked.is_zero() {
             task.longest_turn.update(|longest| worked.max(longest / 2));
         }
-        let before = task.attained.get();
-        let handicap = if task.is_background { BACKGROUND_HANDICAP } else { Duration::ZERO };
-        task.attained.set(harness.next_time(now).map(|_| before.unwrap_or(handicap) + worked));
-        match (before, task.attained.get()) {
-            (None, Some(_)) => self.backlogged.push(Rc::downgrade(task)),
-            (Some(_), None) => {
-                self.backlogged.retain(|other| other.strong_count() > 0 && other.as_ptr() != Rc::as_ptr(task))
-            }
+        let has_work = harness.next_time(now).is_some();
+        match (task.is_backlogged.replace(has_work), has_work) {
+            (false, true) => self.backlogged.push(Rc::downgrade(task)),
+            (true, false) => self.backlogged.retain(|other| other.as_ptr() != Rc::as_ptr(task)),
             _ => {}
         }
         worked
     }
 
-    /// Of the backlogged tasks that have room for their output, the one that has had the least time.
-    fn least_served(&self, now: CommitTime) -> Option<Rc<ScheduledTask>> {
-        let can_run = |task: &Rc<ScheduledTask>| {
+    /// The backlogged task whose turn it is.
+    fn next_backlogged(&self, now: CommitTime) -> Option<(Rc<ScheduledTask>, FairTurn)> {
+        self.queue.choose(self.runnable(now), |task| (task.cost(), &task.place))
+    }
+
+    /// The backlogged tasks that have room for their output, and need not wait for the next period.
+    fn runnable(&self, now: CommitTime) -> impl Iterator<Item = Rc<ScheduledTask>> {
+        self.backlogged.iter().filter_map(Weak::upgrade).filter(move |task| {
             let harness = task.harness.borrow();
             harness.next_time(now).is_some_and(|time| harness.has_room_at(time)) && !self.holds_back(task, now)
-        };
-        self.backlogged.iter().filter_map(Weak::upgrade).filter(can_run).min_by_key(|task| task.attained.get())
+        })
     }
 
     /// Whether `task` must wait for the next period. If ticks have stopped coming, there is nothing to wait for.
     fn holds_back(&self, task: &ScheduledTask, now: CommitTime) -> bool {
-        task.attained.get() > Some(LAGGING_AFTER)
+        task.cost() > LAGGING_COST
             && !fits_in_period(task.longest_turn.get(), now)
             && self.last_tick.1.elapsed() < 2 * TICK_GAP
     }
@@ -201,12 +216,21 @@ impl Running {
         self.meter.failure.get()
     }
 
+    /// Brings the operator's demand up to date. See [`OperatorCost::measure`](super::cost::OperatorCost::measure).
+    pub(crate) fn measure_demand(&self) {
+        self.meter.cost.measure(self.meter.busy.get(), self.outlet.frontier());
+    }
+
     pub(crate) fn operator(&self) -> RefMut<'_, dyn PhysicalOperator> {
         RefMut::map(self.task.harness.borrow_mut(), |harness| &mut *harness.operator)
     }
 }
 
 impl ScheduledTask {
+    fn cost(&self) -> f64 {
+        self.meter.cost.get().max(if self.is_background { BACKGROUND_COST } else { 0.0 })
+    }
+
     /// Schedules the task to look at its inputs in the present sweep, or the next.
     pub(super) fn wake(self: &Rc<Self>) {
         if !self.is_woken.replace(true) {

@@ -219,7 +219,9 @@ impl Worker {
         }
         let layouts = self.graph.layouts(plan.rows.node)[plan.rows.instance.len()..].to_vec();
         let round = plan.nodes().map(|node| self.graph.round(node)).max().expect("a view has rows");
-        let upstream = if self.place.is_whole() { Vec::new() } else { self.graph.reachable(plan.nodes()) };
+        let upstream = self.graph.reachable(plan.nodes());
+        let operators = self.view_operators(&upstream, watches.iter().map(|watch| watch.sink));
+        self.costs.add(view, operators);
         let exports = upstream.into_iter().map(SinkId::export).filter(|sink| self.sinks.contains_key(sink)).collect();
         self.views.insert(view, (plan, watches.iter().map(|watch| watch.sink).collect()));
         self.announce(CollectorEvent::Installed(InstalledView {

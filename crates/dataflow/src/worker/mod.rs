@@ -3,6 +3,7 @@
 //! Invariant: every worker gets the same commands in the same order, and so builds the same dataflows.
 
 mod combiner;
+mod costs;
 mod failures;
 mod indexes;
 mod install;
@@ -29,6 +30,7 @@ use deltaflow_model::{Chunk, CommitTime, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 use timely::communication::Allocator;
 
+use self::costs::ViewCosts;
 use self::indexes::WorkerIndexes;
 use self::mailbox::Mailbox;
 use self::sink::{SinkOutbox, WorkerSink};
@@ -134,6 +136,7 @@ struct Worker {
     slice_work: Duration,
     sinks: BTreeMap<SinkId, WorkerSink>,
     scheduler: Scheduler,
+    costs: ViewCosts,
     snapshots: PendingSnapshots,
     /// State from a checkpoint, until the first install claims it.
     restored: BTreeMap<TraceId, Vec<Arc<Run>>>,
@@ -219,6 +222,7 @@ impl Worker {
             backfills: Vec::new(),
             events: Rc::new(RefCell::new(SinkOutbox::new(index, pool.queue_bytes()))),
             scheduler: Scheduler::new(pool, StepRecorder::new(context.crash_record.clone(), index % context.threads)),
+            costs: ViewCosts::new(),
             retired_updates: 0,
         }
     }
@@ -226,6 +230,7 @@ impl Worker {
     /// Runs one sweep over the operators, and returns how soon another is due, unless it can wait for a message.
     fn work(&mut self, report: &dyn Fn(EngineReport)) -> Option<Duration> {
         self.multiplexer.receive();
+        self.review_costs();
         self.scheduler.sweep(self.now);
         self.multiplexer.send();
         self.acknowledge_imports();
@@ -279,6 +284,7 @@ impl Worker {
     fn remove(&mut self, tables: &[TableId], views: Vec<ViewId>) {
         self.tables.retain(|table, _| !tables.contains(table));
         for view in &views {
+            self.costs.remove(*view);
             for sink in self.views.remove(view).into_iter().flat_map(|(_, sinks)| sinks) {
                 self.sinks.get(&sink).inspect(|sink| sink.remove(*view));
             }

@@ -225,7 +225,7 @@ impl Worker {
     }
 
     /// The node's operator if it runs in this shard, and the sink that exports its input if this shard has some.
-    fn operators_of(&self, node: NodeId) -> impl Iterator<Item = &Running> {
+    pub(super) fn operators_of(&self, node: NodeId) -> impl Iterator<Item = &Running> {
         let export = self.sinks.get(&SinkId::export(node)).map(|sink| &sink.running);
         self.nodes.get(&node).map(|node| &node.running).into_iter().chain(export)
     }

@@ -15,6 +15,8 @@ const CAUGHT_UP_MS: u64 = 500;
 /// How many completed times may wait to be summed. They come ten to fifty times a second, so it is several seconds'
 /// worth.
 const UNSUMMED_TIMES: usize = 256;
+/// The longest list of views that the API takes.
+const MAX_LIST_BYTES: usize = 60_000;
 
 pub(super) struct Watcher {
     pub sightings: Sightings,
@@ -37,7 +39,10 @@ impl Watcher {
         let (announce, complete) = watch::channel(0);
         let mut task = JoinSet::new();
         let sightings = Sightings::default();
-        task.spawn(follow(ViewSubscription::new(client, "*"), Sums::of(views), sightings.clone(), announce));
+        // The views are named, so that any which others create meanwhile do not count after a reconnection.
+        let names = views.join(",");
+        let subscription = ViewSubscription::new(client, if names.len() <= MAX_LIST_BYTES { &names } else { "*" });
+        task.spawn(follow(subscription, Sums::of(views), sightings.clone(), announce));
         Self { sightings, complete, task }
     }
 
