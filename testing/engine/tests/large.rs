@@ -19,7 +19,16 @@ const TABLES: &str = "
 fn large_views_equal_their_queries() {
     for seed in seeds(0..2) {
         println!("seed {seed}");
-        play(&Dice::new(seed), seed);
+        play(&Dice::new(seed), seed, 10..34);
+    }
+}
+
+/// Each outage is longer than the retention, so the workers expire whole tables, in steps that no view may show.
+#[test]
+fn large_views_equal_their_queries_after_outages() {
+    for seed in seeds(0..2) {
+        println!("seed {seed}");
+        play(&Dice::new(seed), seed, (10..15).chain(26..30).chain([41, 52, 53]));
     }
 }
 
@@ -77,7 +86,8 @@ fn check(rig: &mut Rig, name: &str, plain: &mut Rig, sql: &str, id: ViewId, now:
     assert!(errors.is_empty() && difference.is_empty(), "{} rows differ at {now} in {sql}", difference.len());
 }
 
-fn play(dice: &Dice, seed: u64) {
+/// Plays random batches, views and crashes, with a tick in each of these `seconds`.
+fn play(dice: &Dice, seed: u64, seconds: impl Iterator<Item = u64>) {
     let size = || Size { memory_bytes: dice.pick(&[usize::MAX, 1 << 20]), ..Size::one_process(1 + dice.roll(3)) };
     let shards = dice.several(1..=dice.pick(&[1, 3]), || vec![size()]);
     let mut rig = Rig::layered(&shards, dice.roll(2).min(shards.len() - 1), Dice::new(seed), CommitTime(1));
@@ -89,7 +99,7 @@ fn play(dice: &Dice, seed: u64) {
     let mut views = Vec::new();
     let mut ids = 1 << 40..;
     let things = dice.pick(&[50, 3000, 40_000]);
-    for second in 10..34 {
+    for second in seconds {
         let now = CommitTime(1000 * second + dice.pick(&[0, 0, 1, 999]));
         let batches = batches(dice, second as i64, things);
         rig.tick(now, &batches);

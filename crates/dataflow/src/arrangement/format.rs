@@ -25,7 +25,7 @@ pub(crate) struct RunFormat {
     /// A total order that begins with the key's columns.
     pub(crate) order: Vec<SortKey>,
     /// Whether the key is a commit time, and a row may be forgotten once that has passed.
-    pub(super) is_schedule: bool,
+    pub(crate) is_schedule: bool,
     /// The pruning rule, if this arrangement keeps only the rows that can still enter a top k.
     pub(crate) candidates: Option<TopKCandidates>,
     /// Whether, after each insertion, no key has more than one row.

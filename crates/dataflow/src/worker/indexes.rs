@@ -91,7 +91,8 @@ impl WorkerIndexes {
                 index.reader.advance_to(time.next());
             }
             // A tick that takes many steps writes many runs, which must be free to merge meanwhile.
-            if !index.pending.is_empty() {
+            if let Some(time) = index.pending.front() {
+                index.reader.advance_to(time.next());
                 index.reader.detach();
             }
         }

@@ -7,6 +7,7 @@ mod costs;
 mod failures;
 mod indexes;
 mod install;
+mod leaps;
 mod mailbox;
 mod rescaling;
 mod shard_exchange;
@@ -32,6 +33,7 @@ use timely::communication::Allocator;
 
 use self::costs::ViewCosts;
 use self::indexes::WorkerIndexes;
+use self::leaps::Leaps;
 use self::mailbox::Mailbox;
 use self::sink::{SinkOutbox, WorkerSink};
 use self::slices::{SlicedBackfill, WantedNodes};
@@ -110,6 +112,7 @@ struct Worker {
     now: CommitTime,
     /// The clock sends an empty chunk at every tick, for the operators that must step even if they have no input.
     clock: Outlet,
+    leaps: Leaps,
     memory: Arc<MemoryBudget>,
     working_memory: Arc<WorkingMemory>,
     place: Place,
@@ -197,6 +200,7 @@ impl Worker {
             multiplexer: Multiplexer::new(index, network.channel(), &pool),
             now: CommitTime::default(),
             clock: Outlet::default(),
+            leaps: Leaps::default(),
             memory: Arc::clone(&context.memory),
             working_memory: Arc::clone(&context.working_memory),
             place: context.place,
@@ -233,6 +237,9 @@ impl Worker {
         self.review_costs();
         self.scheduler.sweep(self.now);
         self.multiplexer.send();
+        if self.is_leaping() {
+            self.advance_clock();
+        }
         self.acknowledge_imports();
         self.indexes.publish();
         self.snapshots.advance(&self.graph, self.index, report);
@@ -263,18 +270,18 @@ impl Worker {
         assert!(time >= self.clock.frontier(), "a tick at {time} came after one at {}", self.now);
         self.report_backfills();
         self.advance_backfills(time);
+        self.note_gap_before(time);
         self.now = time;
         self.indexes.tick(time);
         self.announce(CollectorEvent::Tick(time));
         let pool = self.scheduler.pool();
         self.clock.send(time, &pool.hold(Chunk::empty(&[])));
-        self.clock.advance_to(time.next());
         for (table, (node, sent)) in &self.tables {
             // A table steps even if it is sent no rows, since some of its rows may expire.
             let rows = rows.remove(table).unwrap_or_else(|| Chunk::empty(self.graph.layouts(*node)));
             sent.send(time, &pool.hold(rows));
-            sent.advance_to(time.next());
         }
+        self.advance_clock();
     }
 
     /// Drops tables and views, and the nodes that nothing else needs.
@@ -282,7 +289,10 @@ impl Worker {
     /// Workers drop a node at different moments. Until they do, the later ones find that its exchange completes no more
     /// times, and a checkpoint that still waits for it is abandoned.
     fn remove(&mut self, tables: &[TableId], views: Vec<ViewId>) {
-        self.tables.retain(|table, _| !tables.contains(table));
+        for (_, (_, sent)) in self.tables.extract_if(.., |table, _| tables.contains(table)) {
+            // The table's input may be in the middle of a leap, which nothing would finish.
+            sent.advance_to(self.now.next());
+        }
         for view in &views {
             self.costs.remove(*view);
             for sink in self.views.remove(view).into_iter().flat_map(|(_, sinks)| sinks) {

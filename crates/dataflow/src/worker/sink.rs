@@ -3,6 +3,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
@@ -40,11 +41,24 @@ pub(super) struct SinkOutbox {
     worker: usize,
     events: Vec<CollectorEvent>,
     credit: Credit,
+    /// The start of each [leap](super::leaps), by the tick that ends it. There is one for each outage that the process
+    /// has replayed or lived through.
+    leaps: BTreeMap<CommitTime, CommitTime>,
 }
 
 impl SinkOutbox {
     pub(super) fn new(worker: usize, window_bytes: usize) -> Self {
-        Self { worker, events: Vec::new(), credit: Credit::new(window_bytes) }
+        Self { worker, events: Vec::new(), credit: Credit::new(window_bytes), leaps: BTreeMap::new() }
+    }
+
+    /// Notes that there is no tick among these `times`, although operators may have changes at them.
+    pub(super) fn note_leap(&mut self, times: Range<CommitTime>) {
+        self.leaps.insert(times.end, times.start);
+    }
+
+    /// The tick at which the changes of `time` are reported.
+    fn tick_of(&self, time: CommitTime) -> CommitTime {
+        self.leaps.range(time..).next().filter(|&(_, &start)| start <= time).map_or(time, |(&tick, _)| tick)
     }
 
     pub(super) fn push(&mut self, event: CollectorEvent) {
@@ -110,6 +124,7 @@ impl WorkerSink {
 
 impl PhysicalOperator for SinkOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let time = self.events.borrow().tick_of(time);
         for rows in changes.into_iter().flatten() {
             let Some(rows) = self.wanted(rows) else { continue };
             match &mut self.combiner {
