@@ -4,9 +4,13 @@ This script starts the engine, kills any process that passes its budget by a ten
 comes from another machine, and checks the answers of the 600 when it ends:
 
     python3 bench/scripts/careless_views.py --memory 4096 -- serve --workers 4 --http HOST:7070 --insecure
-    python3 bench/scripts/careless_views.py --memory 4096 -- cluster --nodes 12 --threads 3 --insecure \\
-        --name trial --machines HOST,127.0.0.1,127.0.0.2
     deltaflow bench --http HOST:7070 --rate 400000 --seconds 500       # on the other machine
+
+For a cluster on several machines, run the script on each, with `--silent` on all but one. They crash their own workers
+at the same moment, which must be after the views have run alone:
+
+    python3 bench/scripts/careless_views.py --memory 4096 --crash-at UNIX_SECONDS -- cluster --nodes 12 --threads 4 \\
+        --insecure --name trial --machines A,B,C
 """
 
 import argparse
@@ -135,6 +139,7 @@ class Engine:
 
     def stop(self):
         if self.is_cluster:
+            self.kill(self.pids())
             subprocess.run([self.program, "cluster", "down", self.folder])
         else:
             self.kill(self.pids())
@@ -149,7 +154,8 @@ class Engine:
 
     def kill(self, pids):
         for pid in pids:
-            os.kill(pid, signal.SIGKILL)
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         time.sleep(1) if self.is_cluster else self.server.wait()
 
     def guard_memory(self):
@@ -173,7 +179,7 @@ class Engine:
     def sql(self, statement):
         while (answer := self.call("/v1/sql", statement)) is None or "error" in answer:
             if answer and answer["error"]["code"] not in ("unavailable", "overloaded"):
-                raise RuntimeError(f"{statement}: {answer}")
+                raise RuntimeError(answer["error"].get("detail") or answer["error"]["message"])
             time.sleep(0.1)
         return answer
 
@@ -215,6 +221,10 @@ def in_background(function, *arguments):
     return thread
 
 
+def sleep_until(unix_seconds):
+    time.sleep(max(0, unix_seconds - time.time()))
+
+
 def wait_until(condition):
     while not condition():
         time.sleep(0.01)
@@ -250,7 +260,7 @@ def careless(engine, subscriber, names):
         try:
             engine.sql(statements.replace("{t}", f"t_{name}"))
         except RuntimeError as error:
-            outcomes[name] = f"refused: {str(error)[-160:]}"
+            outcomes[name] = f"refused: {error}"
     created = [name for name in names if name not in outcomes]
     feeders = [in_background(feed, name, CASES[name]) for name in created]
     yield
@@ -305,14 +315,20 @@ def run(engine, options):
     for name in [] if options.only_together else names:
         with careless(engine, subscriber, [name]):
             time.sleep(options.seconds)
+    crash_at = options.crash_at or time.time() + 2 * options.seconds
+    sleep_until(crash_at - 2 * options.seconds)
     with careless(engine, subscriber, names):
-        time.sleep(2 * options.seconds)
+        sleep_until(crash_at)
         crash(engine, subscriber, engine.pids("worker"), "every worker")
         time.sleep(2 * options.seconds)
         if engine.is_cluster:
             crash(engine, subscriber, engine.pids("worker")[:1], "one worker")
-    print("done: the engine now serves the load until this script is interrupted", flush=True)
-    signal.pause()
+
+
+def run_silently(engine, options):
+    sleep_until(options.crash_at)
+    engine.kill(engine.pids("worker"))
+    engine.start()
 
 
 def main():
@@ -323,13 +339,17 @@ def main():
     parser.add_argument("--seconds", type=int, default=10, help="how long each view runs alone")
     parser.add_argument("--cases", nargs="+", choices=CASES)
     parser.add_argument("--only-together", action="store_true", help="leave out the runs of each view alone")
+    parser.add_argument("--crash-at", type=int, help="when to kill every worker, in Unix seconds")
+    parser.add_argument("--silent", action="store_true", help="only run, guard and crash this machine's nodes")
     parser.add_argument("engine", nargs="+", help="`serve` or `cluster`, and its arguments")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(dir=options.scratch) as folder, contextlib.suppress(KeyboardInterrupt):
         engine = Engine(options, folder)
         try:
-            run(engine, options)
+            (run_silently if options.silent else run)(engine, options)
+            print(f"done, with a peak of {engine.peak_mib} MiB. The engine runs until interrupted", flush=True)
+            signal.pause()
         finally:
             engine.stop()
 
