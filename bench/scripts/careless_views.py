@@ -92,7 +92,7 @@ CASES = {
         2000,
         answer=0,
     ),
-    "slow_stream": Case("SELECT hub, count(*) FILTER (WHERE md5(repeat(s, 18000)) < '8') FROM {t} GROUP BY 1", 0, 4000),
+    "slow_stream": Case("SELECT hub, count(*) FILTER (WHERE md5(repeat(s, 9000)) < '8') FROM {t} GROUP BY 1", 0, 8000),
     "slow_scans": Case(
         "SELECT hub_id, count(*) FILTER (WHERE md5(repeat(parcel_id::text, 1800)) < '8') FROM scans GROUP BY 1", 0
     ),
