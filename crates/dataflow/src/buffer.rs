@@ -131,6 +131,11 @@ impl<T: Spillable> BufferPool<T> {
         buffer
     }
 
+    /// See [`MemoryBudget::is_disk_behind`].
+    pub(crate) fn is_disk_behind(&self) -> bool {
+        self.memory.is_disk_behind()
+    }
+
     /// The most that the pool keeps in memory.
     pub(crate) fn limit_bytes(&self) -> usize {
         self.limit_bytes

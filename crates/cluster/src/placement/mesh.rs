@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use super::WorkerNode;
 use crate::protocol::ReplicaConfig;
 
-const GREETING: Format = Format::new("exchange greeting", 2);
+const GREETING: Format = Format::new("exchange greeting", 3);
 const WELCOME: u8 = 1;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);

@@ -12,8 +12,8 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -30,6 +30,8 @@ pub(super) struct SpillDisk {
     /// The file that is being filled, and its end.
     open: Mutex<Option<(Arc<File>, u64)>>,
     cleanup: Arc<Mutex<PendingCleanup>>,
+    /// The bytes that have been written since the latest sync began.
+    pub(super) unsynced_bytes: AtomicUsize,
     /// How many reads have found a checkpoint's file damaged.
     pub(super) damaged_reads: AtomicU64,
 }
@@ -118,7 +120,13 @@ impl PageFile {
 
 impl SpillDisk {
     pub(super) fn new(folder: PathBuf) -> Self {
-        Self { folder, open: Mutex::new(None), cleanup: Arc::default(), damaged_reads: AtomicU64::new(0) }
+        Self {
+            folder,
+            open: Mutex::new(None),
+            cleanup: Arc::default(),
+            unsynced_bytes: AtomicUsize::new(0),
+            damaged_reads: AtomicU64::new(0),
+        }
     }
 
     pub(super) fn write(&self, mut rows: Vec<u8>) -> Option<Spilled> {
@@ -129,6 +137,7 @@ impl SpillDisk {
         let (file, offset) = self.reserve(rows.len() as u64)?;
         let spilled = Spilled { file, offset, bytes, checksum, owner: Owner::Disk(Arc::clone(&self.cleanup)) };
         spilled.file.write_all_at(&rows, offset).ok()?;
+        self.unsynced_bytes.fetch_add(rows.len(), Relaxed);
         self.uncache(&spilled);
         Some(spilled)
     }
@@ -149,6 +158,7 @@ impl SpillDisk {
     /// Gives back to the system the memory and the blocks that the files no longer need. Nothing is lost if it won't
     /// have them.
     pub(super) fn tidy(&self) {
+        self.unsynced_bytes.store(0, Relaxed);
         let unsynced = std::mem::take(&mut self.cleanup.lock().unsynced);
         for file in unsynced {
             let _ = file.sync_data();

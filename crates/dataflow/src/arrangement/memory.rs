@@ -92,6 +92,12 @@ impl MemoryBudget {
         self.disk.write(bytes)
     }
 
+    /// Whether a whole burst has been spilled since the latest sync began. Work that can wait should then do so, or it
+    /// would fill the system's cache, and the log's own syncs would wait for all of that to be written.
+    pub(crate) fn is_disk_behind(&self) -> bool {
+        self.disk.unsynced_bytes.load(Relaxed) > BURST_BYTES
+    }
+
     /// Reads back a page's body, or what [`spill`](Self::spill) wrote.
     pub(crate) fn read_spilled(self: &Arc<Self>, spilled: &Spilled) -> io::Result<Vec<u8>> {
         // The eviction thread also clears what was read from the system's cache.

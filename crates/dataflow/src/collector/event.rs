@@ -41,6 +41,7 @@ pub(crate) enum CollectorEvent {
     /// Some of a sink's changes at one time, from one worker.
     Rows {
         sink: SinkId,
+        lane: Lane,
         time: CommitTime,
         rows: Chunk,
     },
@@ -52,9 +53,10 @@ pub(crate) enum CollectorEvent {
     },
     /// These views need an operator that has failed on some worker, each for this reason.
     ViewsFailed(Vec<(ViewId, String)>),
-    /// The collector echoes this, so that the worker knows how much of what it sent has been taken in.
+    /// The collector echoes this, so that the worker knows how much of what it sent in a lane has been taken in.
     Marker {
         worker: usize,
+        lane: Lane,
         marker: u64,
     },
     /// One worker has room for more of a node's input from other shards, after this batch of it.
@@ -64,6 +66,15 @@ pub(crate) enum CollectorEvent {
     },
     /// A message from another shard, and something to drop once it has been taken in.
     Message(ExchangeMessage, #[serde(skip)] Option<Box<dyn Send>>),
+}
+
+/// The way by which rows reach the collector. Each has a window of credit of its own.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    /// The rows are handled as they come.
+    Prompt,
+    /// The rows are of a costly view, and are handled a few at a time between the others.
+    Bulk,
 }
 
 /// What the collector needs to know about a view that has just been installed.

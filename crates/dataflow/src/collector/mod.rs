@@ -6,6 +6,7 @@
 //! Invariant: a view's changes wait here in [`RowSorter`](crate::RowSorter)s, which spill, so a time may be of any
 //! width. No step for one view takes longer than sorting a few megabytes.
 
+mod bulk;
 mod event;
 mod output;
 mod router;
@@ -19,7 +20,8 @@ use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, CommitTime, Value, ValueRef, ViewId};
 use foldhash::HashMap;
 
-pub(crate) use self::event::{CollectorEvent, InstalledView, Purpose, SinkId, Watch};
+use self::bulk::BulkQueue;
+pub(crate) use self::event::{CollectorEvent, InstalledView, Lane, Purpose, SinkId, Watch};
 use self::output::{Completed, PartialChanges};
 use self::router::Router;
 use crate::context::{EngineContext, lock};
@@ -117,17 +119,27 @@ pub(crate) fn run(
         backfills: BTreeMap::new(),
     };
     let report = &*shared.report;
+    let mut bulk = BulkQueue::default();
     let mut timeout = None;
     let mut published = Instant::now();
     loop {
+        // Bulk comes first in a pass, so that the other events are reported as soon as they have been handled.
+        let began = Instant::now();
+        while let Some(event) = (began.elapsed() < MAX_BURST).then(|| bulk.pop()).flatten() {
+            collector.handle(event);
+            timeout = Some(Duration::ZERO);
+        }
+        let bulk_took = began.elapsed();
+
         let first = match events.recv_timeout(timeout.unwrap_or(Duration::MAX)) {
             Err(RecvTimeoutError::Disconnected) => return,
             first => first.ok(),
         };
         let began = Instant::now();
         let more = std::iter::from_fn(|| (began.elapsed() < MAX_BURST).then(|| events.try_recv().ok())?);
-        first.into_iter().chain(more).flatten().for_each(|event| collector.handle(event));
-        collector.report_views(began.elapsed(), report);
+        let prompt = first.into_iter().chain(more).flatten().filter_map(|event| bulk.set_aside(event));
+        prompt.for_each(|event| collector.handle(event));
+        collector.report_views(bulk_took + began.elapsed(), report);
         timeout = collector.router.dispatch(report);
         if !shared.place.is_whole() && published.elapsed() >= PUBLISH_EVERY {
             published = Instant::now();
@@ -181,15 +193,17 @@ impl Collector {
             }
             CollectorEvent::ImportHasRoom { node, batch } => self.router.acknowledge(node, batch),
             CollectorEvent::Message(message, _permit) => self.router.take(message),
-            CollectorEvent::Rows { sink, time, rows } => {
+            CollectorEvent::Rows { sink, time, rows, .. } => {
                 self.work_for(sink, |collector| collector.hold(sink, time, rows))
             }
             CollectorEvent::Advanced { sink, worker, frontier } => {
                 self.work_for(sink, |collector| collector.advance(sink, worker, frontier));
             }
-            CollectorEvent::Marker { worker, marker } => {
+            CollectorEvent::Marker { worker, lane, marker } => {
                 self.commands.send(
-                    (0..self.workers).map(|each| WorkerCommand::Echo((each == worker).then_some(marker))).collect(),
+                    (0..self.workers)
+                        .map(|each| WorkerCommand::Echo((each == worker).then_some((lane, marker))))
+                        .collect(),
                 );
             }
             CollectorEvent::ViewsFailed(views) => self.failed.extend(views),
@@ -339,9 +353,13 @@ impl Collector {
             }
         }
         self.router.deliver_arrivals(&self.ticks, &mut completed);
+        let publish = |completed: Completed| {
+            completed.into_iter().for_each(|(time, views)| report(EngineReport::Completed { time, views }))
+        };
+        publish(std::mem::take(&mut completed));
         self.router.outputs.merge_some(merge_for, &mut completed);
         std::mem::take(&mut self.growing).into_iter().for_each(|(id, size)| report(EngineReport::Growing(id, size)));
-        completed.into_iter().for_each(|(time, views)| report(EngineReport::Completed { time, views }));
+        publish(completed);
     }
 
     fn sent_before(&self) -> BTreeMap<ViewId, CommitTime> {

@@ -11,6 +11,9 @@ use itertools::Itertools;
 
 use super::message::{BATCH_WEIGHT, ChannelPayload};
 
+/// A batch of wide rows ends at this size, which takes about as long to pack and to store as a batch of narrow ones.
+const BATCH_BYTES: usize = 2 << 20;
+
 /// The sending end of one node's exchange channel.
 pub(crate) struct Export {
     sharding: Sharding,
@@ -24,6 +27,7 @@ pub(crate) struct Export {
 struct ExportBuffer {
     undivided: Vec<Chunk>,
     undivided_weight: usize,
+    undivided_bytes: usize,
     /// The packed size of the rows that have been sent ahead.
     sent_bytes: usize,
 }
@@ -38,8 +42,10 @@ impl Export {
     pub(crate) fn add(&mut self, time: CommitTime, rows: Chunk) -> Vec<(usize, Packed)> {
         let mut buffer = self.times.remove(&time).unwrap_or_default();
         buffer.undivided_weight += rows.heap_weight();
+        buffer.undivided_bytes += rows.heap_bytes();
         buffer.undivided.push(rows);
-        let shares = if buffer.undivided_weight >= BATCH_WEIGHT { self.divide(&mut buffer) } else { Vec::new() };
+        let is_batch = buffer.undivided_weight >= BATCH_WEIGHT || buffer.undivided_bytes >= BATCH_BYTES;
+        let shares = if is_batch { self.divide(&mut buffer) } else { Vec::new() };
         self.times.insert(time, buffer);
         shares
     }
@@ -64,6 +70,7 @@ impl Export {
     }
 
     fn divide(&self, buffer: &mut ExportBuffer) -> Vec<(usize, Packed)> {
+        buffer.undivided_bytes = 0;
         if std::mem::take(&mut buffer.undivided_weight) == 0 {
             return Vec::new();
         }

@@ -88,7 +88,7 @@ pub(crate) fn unpack_batch(rows: &mut Vec<ReceivedRows>, room: &mut usize) -> Op
         *room = room.saturating_sub(part.weight());
         parts.push(part.read());
     }
-    rows.last().inspect(|next| next.prefetch());
+    rows.iter().rev().take(parts.len()).for_each(|next| next.prefetch());
     let len = parts.iter().map(|part| part.len()).sum();
     let mut unpacker = Unpacker::new(parts.first()?.layouts().into_iter().enumerate(), len);
     parts.iter().for_each(|part| unpacker.push(part, 0..part.len()));

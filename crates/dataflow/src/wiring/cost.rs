@@ -14,6 +14,7 @@ use std::time::Duration;
 use deltaflow_model::CommitTime;
 
 use super::Meter;
+use super::fair_queue::is_costly;
 
 /// Demand is averaged over about this much commit time. A burst of a few ticks' rows then changes it little, and an
 /// operator that is stuck on one time has the demand of a whole worker after this much work.
@@ -38,6 +39,11 @@ impl OperatorCost {
     /// The cost at which the operator is scheduled.
     pub(super) fn get(&self) -> f64 {
         self.of_cheapest_view.get()
+    }
+
+    /// Whether only costly views need the operator.
+    pub(crate) fn is_high(&self) -> bool {
+        is_costly(self.get())
     }
 
     /// Brings the demand up to date, given the operator's total working time and its frontier. Each of the operator's

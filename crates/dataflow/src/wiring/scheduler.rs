@@ -7,7 +7,7 @@
 //!
 //! A step that cannot be divided, such as one large group's, may be far longer than a slice, and a tick would wait for
 //! one at each of its exchanges. So all workers keep such steps to the first part of each period of commit time, and a
-//! tick gets through in the rest. See `journal/bounded-steps.md`.
+//! tick gets through in the rest. See `journal/bounded-steps.md`. The same operators also wait while the disk is behind.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::cmp::Ordering;
@@ -33,13 +33,15 @@ const BACKGROUND_COST: f64 = 1.0;
 
 /// A turn that takes longer than this is *long*. A dozen such would take a third of the second that answers may lag.
 const LONG_TURN: Duration = Duration::from_millis(30);
-/// Long turns are held back only if their views cost more than a whole worker, and so cannot be fresh in any case.
+/// An operator is held back only if its views cost a whole worker or more, and so cannot be fresh in any case.
 const LAGGING_COST: f64 = 1.0;
 /// The period, of which long turns may take up [`LONG_TURNS_END_MS`]. The rest is enough for a tick or two.
 const PERIOD_MS: u64 = 500;
 const LONG_TURNS_END_MS: u64 = 350;
 /// Ticks come at least this often while the log is running, so a window of this length has a tick in it.
 const TICK_GAP: Duration = Duration::from_millis(100);
+/// How often a worker looks whether the disk has caught up. A sync takes at least about this long.
+const DISK_POLL: Duration = Duration::from_millis(5);
 
 /// Runs the operators of one worker.
 pub(crate) struct Scheduler {
@@ -129,7 +131,7 @@ impl Scheduler {
         if !self.woken.borrow().is_empty() || self.runnable(now).next().is_some() {
             return Some(Duration::ZERO);
         }
-        (!self.backlogged.is_empty()).then_some(TICK_GAP)
+        self.has_backlog().then(|| if self.pool.is_disk_behind() { DISK_POLL } else { TICK_GAP })
     }
 
     /// Whether some operator is waiting for a turn. Costs matter only then.
@@ -196,10 +198,11 @@ impl Scheduler {
         })
     }
 
-    /// Whether `task` must wait for the next period. If ticks have stopped coming, there is nothing to wait for.
+    /// Whether `task` must wait for the next period or for the disk. If ticks have stopped coming, there is nothing that
+    /// it could delay.
     fn holds_back(&self, task: &ScheduledTask, now: CommitTime) -> bool {
-        task.cost() > LAGGING_COST
-            && !fits_in_period(task.longest_turn.get(), now)
+        task.cost() >= LAGGING_COST
+            && (!fits_in_period(task.longest_turn.get(), now) || self.pool.is_disk_behind())
             && self.last_tick.1.elapsed() < 2 * TICK_GAP
     }
 }

@@ -10,7 +10,8 @@ use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
 use foldhash::HashMap;
 
 use super::combiner::Combiner;
-use crate::collector::{CollectorEvent, Purpose, SinkId};
+use crate::PIECE_WEIGHT;
+use crate::collector::{CollectorEvent, Lane, Purpose, SinkId};
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 use crate::wiring::{Credit, Harness, Inlet, Meter, Running, Scheduler};
 
@@ -34,13 +35,15 @@ struct SinkOperator {
     events: Rc<RefCell<SinkOutbox>>,
     /// Adds up partial sums before they are exported.
     combiner: Option<Combiner>,
+    meter: Rc<Meter>,
 }
 
 /// What one worker has yet to send to the collector, and how much more it may.
 pub(super) struct SinkOutbox {
     worker: usize,
     events: Vec<CollectorEvent>,
-    credit: Credit,
+    /// The credit of each [`Lane`].
+    credits: [Credit; 2],
     /// The start of each [leap](super::leaps), by the tick that ends it. There is one for each outage that the process
     /// has replayed or lived through.
     leaps: BTreeMap<CommitTime, CommitTime>,
@@ -48,7 +51,7 @@ pub(super) struct SinkOutbox {
 
 impl SinkOutbox {
     pub(super) fn new(worker: usize, window_bytes: usize) -> Self {
-        Self { worker, events: Vec::new(), credit: Credit::new(window_bytes), leaps: BTreeMap::new() }
+        Self { worker, events: Vec::new(), credits: [window_bytes; 2].map(Credit::new), leaps: BTreeMap::new() }
     }
 
     /// Notes that there is no tick among these `times`, although operators may have changes at them.
@@ -62,22 +65,24 @@ impl SinkOutbox {
     }
 
     pub(super) fn push(&mut self, event: CollectorEvent) {
-        if let CollectorEvent::Rows { rows, .. } = &event {
-            self.credit.spend(rows.heap_bytes());
+        if let CollectorEvent::Rows { lane, rows, .. } = &event {
+            self.credits[*lane as usize].spend(rows.heap_bytes());
         }
         self.events.push(event);
     }
 
-    /// The events to send, followed by a marker if one is due.
+    /// The events to send, followed by the markers that are due.
     pub(super) fn take(&mut self) -> Vec<CollectorEvent> {
-        self.events
-            .extend(self.credit.take_marker().map(|marker| CollectorEvent::Marker { worker: self.worker, marker }));
+        for lane in [Lane::Prompt, Lane::Bulk] {
+            let marker = self.credits[lane as usize].take_marker();
+            self.events.extend(marker.map(|marker| CollectorEvent::Marker { worker: self.worker, lane, marker }));
+        }
         std::mem::take(&mut self.events)
     }
 
     /// Takes the collector's echo of a marker.
-    pub(super) fn restore(&mut self, marker: u64) {
-        self.credit.restore(marker);
+    pub(super) fn restore(&mut self, lane: Lane, marker: u64) {
+        self.credits[lane as usize].restore(marker);
     }
 }
 
@@ -96,6 +101,7 @@ impl WorkerSink {
             instances: Rc::clone(&instances),
             events: Rc::clone(events),
             combiner: combination.map(Combiner::new),
+            meter: Rc::clone(&meter),
         };
         let harness = Harness::on_behalf(Box::new(forward), inlets, meter);
         Self { instances, running: scheduler.launch(harness) }
@@ -144,7 +150,8 @@ impl PhysicalOperator for SinkOperator {
 
     /// A table's sink sends no rows, and must never hold the table back.
     fn full_from(&self) -> CommitTime {
-        let must_wait = self.id.purpose != Purpose::Pacing && self.events.borrow().credit.is_exhausted();
+        let must_wait =
+            self.id.purpose != Purpose::Pacing && self.events.borrow().credits[self.lane() as usize].is_exhausted();
         if must_wait { CommitTime::default() } else { CommitTime::END }
     }
 
@@ -154,8 +161,18 @@ impl PhysicalOperator for SinkOperator {
 }
 
 impl SinkOperator {
+    fn lane(&self) -> Lane {
+        if self.meter.cost.is_high() { Lane::Bulk } else { Lane::Prompt }
+    }
+
     fn send(&self, time: CommitTime, rows: Chunk) {
-        self.events.borrow_mut().push(CollectorEvent::Rows { sink: self.id, time, rows });
+        let lane = self.lane();
+        let send = |rows| self.events.borrow_mut().push(CollectorEvent::Rows { sink: self.id, lane, time, rows });
+        // Other views wait while the collector handles one event, so wide rows are divided.
+        match rows.heap_weight() > PIECE_WEIGHT.max(2 * rows.len()) {
+            true => rows.pieces(PIECE_WEIGHT).for_each(send),
+            false => send(rows),
+        }
     }
 
     fn wanted(&self, rows: Chunk) -> Option<Chunk> {
