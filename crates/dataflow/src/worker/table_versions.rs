@@ -57,7 +57,11 @@ impl Worker {
                 self.relay(latest, node, sent);
                 return false;
             }
-            Some((former, its_sent)) => self.relay(node, *former, Rc::clone(its_sent)),
+            Some((former, its_sent)) => {
+                // The former version's input may be in the middle of a leap, and the relay may be dropped at once.
+                its_sent.advance_to(self.now.next());
+                self.relay(node, *former, Rc::clone(its_sent));
+            }
             None => {}
         }
         self.tables.insert(id, (node, sent));
