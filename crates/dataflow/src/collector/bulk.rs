@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 
-use super::{CollectorEvent, Lane, SinkId};
+use super::{CollectorEvent, SinkId, SinkLane};
 
 /// The events that have been set aside, in order of arrival.
 #[derive(Default)]
@@ -22,7 +22,9 @@ impl BulkQueue {
     pub(super) fn set_aside(&mut self, event: CollectorEvent) -> Option<CollectorEvent> {
         let sink = sink_of(&event);
         let can_wait = match &event {
-            CollectorEvent::Rows { lane: Lane::Bulk, .. } | CollectorEvent::Marker { lane: Lane::Bulk, .. } => true,
+            CollectorEvent::Rows { lane: SinkLane::Bulk, .. } | CollectorEvent::Marker { lane: SinkLane::Bulk, .. } => {
+                true
+            }
             // The parts of a large payload may arrive in any order.
             CollectorEvent::Message(message, _) => message.is_bulk(),
             _ => sink.is_some_and(|sink| self.counts.contains_key(&sink)),
@@ -67,7 +69,7 @@ mod tests {
         let rows = |sink, lane| CollectorEvent::Rows { sink, lane, time: CommitTime(1), rows: Chunk::empty(&[]) };
         let advanced = |sink| CollectorEvent::Advanced { sink, worker: 0, frontier: CommitTime(2) };
         let mut queue = BulkQueue::default();
-        let events = [rows(costly, Lane::Bulk), rows(cheap, Lane::Prompt), advanced(cheap), advanced(costly)];
+        let events = [rows(costly, SinkLane::Bulk), rows(cheap, SinkLane::Prompt), advanced(cheap), advanced(costly)];
         assert_eq!(events.map(|event| queue.set_aside(event).is_none()), [true, false, false, true]);
         assert!(matches!(queue.pop(), Some(CollectorEvent::Rows { .. })));
         assert!(matches!(queue.pop(), Some(CollectorEvent::Advanced { .. })));

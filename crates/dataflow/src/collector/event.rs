@@ -41,7 +41,7 @@ pub(crate) enum CollectorEvent {
     /// Some of a sink's changes at one time, from one worker.
     Rows {
         sink: SinkId,
-        lane: Lane,
+        lane: SinkLane,
         time: CommitTime,
         rows: Chunk,
     },
@@ -56,7 +56,7 @@ pub(crate) enum CollectorEvent {
     /// The collector echoes this, so that the worker knows how much of what it sent in a lane has been taken in.
     Marker {
         worker: usize,
-        lane: Lane,
+        lane: SinkLane,
         marker: u64,
     },
     /// One worker has room for more of a node's input from other shards, after this batch of it.
@@ -70,7 +70,7 @@ pub(crate) enum CollectorEvent {
 
 /// The way by which rows reach the collector. Each has a window of credit of its own.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Lane {
+pub(crate) enum SinkLane {
     /// The rows are handled as they come.
     Prompt,
     /// The rows are of a costly view, and are handled a few at a time between the others.

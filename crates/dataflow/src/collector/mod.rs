@@ -21,7 +21,7 @@ use deltaflow_model::{Chunk, CommitTime, Value, ValueRef, ViewId};
 use foldhash::HashMap;
 
 use self::bulk::BulkQueue;
-pub(crate) use self::event::{CollectorEvent, InstalledView, Lane, Purpose, SinkId, Watch};
+pub(crate) use self::event::{CollectorEvent, InstalledView, Purpose, SinkId, SinkLane, Watch};
 use self::output::{Completed, PartialChanges};
 use self::router::Router;
 use crate::context::{EngineContext, lock};

@@ -22,7 +22,7 @@ const AVERAGING_PERIOD: Duration = Duration::from_millis(500);
 
 /// What one operator needs of its worker.
 #[derive(Default)]
-pub(crate) struct OperatorCost {
+pub(crate) struct OperatorDemand {
     demand: Cell<f64>,
     /// The operator's total working time and its frontier when its demand was last measured.
     measured_at: Cell<(Duration, CommitTime)>,
@@ -35,7 +35,7 @@ pub(crate) struct OperatorCost {
 /// The operators that one view needs on one worker.
 pub(crate) struct ViewOperators(Vec<Rc<Meter>>);
 
-impl OperatorCost {
+impl OperatorDemand {
     /// The cost at which the operator is scheduled.
     pub(super) fn get(&self) -> f64 {
         self.of_cheapest_view.get()

@@ -41,7 +41,7 @@ use deltaflow_ir::NodeId;
 
 pub(crate) use self::backfill::Backfill;
 pub(crate) use self::channel::{Channel, Network};
-use self::cost::OperatorCost;
+use self::cost::OperatorDemand;
 pub(crate) use self::cost::ViewOperators;
 pub(crate) use self::credit::Credit;
 pub(crate) use self::harness::{Harness, Inlet};
@@ -55,7 +55,7 @@ pub(crate) struct Meter {
     /// The node that the work is for, unless the engine could not run without it.
     pub(crate) node: Option<NodeId>,
     pub(crate) busy: Cell<Duration>,
-    pub(crate) cost: OperatorCost,
+    pub(crate) cost: OperatorDemand,
     pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
     pub(crate) updates_at_last_time: Cell<u64>,

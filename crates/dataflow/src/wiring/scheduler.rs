@@ -219,7 +219,7 @@ impl Running {
         self.meter.failure.get()
     }
 
-    /// Brings the operator's demand up to date. See [`OperatorCost::measure`](super::cost::OperatorCost::measure).
+    /// Brings the operator's demand up to date. See [`OperatorDemand::measure`](super::cost::OperatorDemand::measure).
     pub(crate) fn measure_demand(&self) {
         self.meter.cost.measure(self.meter.busy.get(), self.outlet.frontier());
     }

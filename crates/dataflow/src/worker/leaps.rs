@@ -61,8 +61,10 @@ impl Worker {
         let remaining = self.now.next()..time;
         self.events.borrow_mut().note_leap(remaining.clone());
         // Rows from other shards come only at ticks, so the nodes that need them cannot follow the steps.
-        let is_awaited =
-            |&id: &NodeId| self.graph.round(id) == 0 && self.now.since(self.nodes[&id].outlet().frontier()) < MIN_LEAP;
+        let is_awaited = |&id: &NodeId| {
+            let node = &self.nodes[&id];
+            self.graph.round(id) == 0 && self.now.since(node.outlet().frontier().max(node.opening)) < MIN_LEAP
+        };
         self.leaps.0.push_back(Leap {
             remaining,
             awaited_frontier: CommitTime::default(),

@@ -41,7 +41,7 @@ use self::snapshots::PendingSnapshots;
 use self::table_versions::Relay;
 use crate::arrangement::Arrangement;
 use crate::buffer::BufferPool;
-use crate::collector::{CollectorEvent, Lane, Purpose, SinkId};
+use crate::collector::{CollectorEvent, Purpose, SinkId, SinkLane};
 use crate::context::EngineContext;
 use crate::crash_record::StepRecorder;
 use crate::operators::{ScanProgress, WorkingMemory};
@@ -73,7 +73,7 @@ pub(crate) enum WorkerCommand {
     /// Rows from other shards, which the collector has routed to this worker.
     Arrived(Vec<Arrival>),
     /// The collector's echo of this worker's [`CollectorEvent::Marker`], if it has one.
-    Echo(Option<(Lane, u64)>),
+    Echo(Option<(SinkLane, u64)>),
 }
 
 /// The arguments of [`Command::Install`](crate::Command::Install) and of the [`HeldNodes`](crate::HeldNodes) before it.

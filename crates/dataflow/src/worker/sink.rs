@@ -11,7 +11,7 @@ use foldhash::HashMap;
 
 use super::combiner::Combiner;
 use crate::PIECE_WEIGHT;
-use crate::collector::{CollectorEvent, Lane, Purpose, SinkId};
+use crate::collector::{CollectorEvent, Purpose, SinkId, SinkLane};
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
 use crate::wiring::{Credit, Harness, Inlet, Meter, Running, Scheduler};
 
@@ -42,7 +42,7 @@ struct SinkOperator {
 pub(super) struct SinkOutbox {
     worker: usize,
     events: Vec<CollectorEvent>,
-    /// The credit of each [`Lane`].
+    /// The credit of each [`SinkLane`].
     credits: [Credit; 2],
     /// The start of each [leap](super::leaps), by the tick that ends it. There is one for each outage that the process
     /// has replayed or lived through.
@@ -73,7 +73,7 @@ impl SinkOutbox {
 
     /// The events to send, followed by the markers that are due.
     pub(super) fn take(&mut self) -> Vec<CollectorEvent> {
-        for lane in [Lane::Prompt, Lane::Bulk] {
+        for lane in [SinkLane::Prompt, SinkLane::Bulk] {
             let marker = self.credits[lane as usize].take_marker();
             self.events.extend(marker.map(|marker| CollectorEvent::Marker { worker: self.worker, lane, marker }));
         }
@@ -81,7 +81,7 @@ impl SinkOutbox {
     }
 
     /// Takes the collector's echo of a marker.
-    pub(super) fn restore(&mut self, lane: Lane, marker: u64) {
+    pub(super) fn restore(&mut self, lane: SinkLane, marker: u64) {
         self.credits[lane as usize].restore(marker);
     }
 }
@@ -161,8 +161,8 @@ impl PhysicalOperator for SinkOperator {
 }
 
 impl SinkOperator {
-    fn lane(&self) -> Lane {
-        if self.meter.cost.is_high() { Lane::Bulk } else { Lane::Prompt }
+    fn lane(&self) -> SinkLane {
+        if self.meter.cost.is_high() { SinkLane::Bulk } else { SinkLane::Prompt }
     }
 
     fn send(&self, time: CommitTime, rows: Chunk) {
