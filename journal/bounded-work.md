@@ -31,7 +31,7 @@ The old scheduler gave each operator with work left a turn in every sweep, so ea
 2 ms at once. All the operators that have work left after that share a single slice in each sweep, which goes to the one that has had the least time since it was
 last idle (*least attained service*). A backlog of 80,000 scans needs a few slices and so goes ahead of a view that has been working for seconds, without any
 classification of views as good or bad. A backfill is an ordinary operator that starts with a handicap of 200 ms, which replaced a separate
-background loop with its own throttle.
+background loop with its own throttle. [Scheduling by cost](scheduling-by-cost.md) has since replaced least attained service.
 
 ## What it did
 

@@ -48,4 +48,4 @@ A server with four workers, on 8 cores that it shared with the load, took 400,00
 at most 0.85 s old, so there was little to spare. With them, all answers were right, and a sample of 24 views stayed within 1.2 s. But **the slowest of the 600 fell 10 s behind in one run, and 36 s in another.**
 
 Service is counted since an operator was last idle, so one that is never idle comes after every new view. Counting it for each commit time instead gave 18 s, in one run. That is within the spread
-of the others, and the sample was a little later, so the change was not adopted.
+of the others, and the sample was a little later, so the change was not adopted. [Scheduling by cost](scheduling-by-cost.md) has since replaced that rule.

@@ -1,0 +1,24 @@
+# Expiry after an outage
+
+## The problem
+
+After an outage longer than the retention, every row expires at one tick. With 7.6 GB of state, [up to 10 GB of changes waited on disk](backfilling-in-slices.md), and views were suspended for it.
+
+**Wrong guess.** We blamed the rule that a writer runs at the speed of its fastest reader. But no rule of backpressure could help. A join cannot begin on a time until it has all of it, and most other
+operators put a time's retractions aside until they have had its additions. So whatever expires at one time is queued whole, however slowly it comes. It has to be several times.
+
+## The options
+
+They were weighed on paper.
+
+| option | why or why not |
+| --- | --- |
+| The sequencer fills the gap with ticks | Checkpoints could go on, and shards would follow. But a sequencer does not know when rows expire, and the ticks would use up the minute of history from which subscribers resume. |
+| Each replica invents the same ticks | They must agree on how many rows expire when, which only their own state says. |
+| Start again from the tables, which are empty | It takes seconds, but does nothing for an outage of half the retention. |
+| **Each worker takes steps of its own, which are reported as one time** | Chosen. Nothing outside the workers changes, so nothing has to agree. |
+
+A step releases about 65,000 rows of the worker's densest schedule, and the next but one waits until every operator has completed it. Rows expire in the order of their true times, so no view passes through a state
+that it could not have had. An operator that takes over 50 µs for each row is no longer waited for, or one careless view would hold up the return of all the others.
+
+**A bug that only a measurement showed.** At first no operator was waited for after a restart, since all had yet to run and looked far behind. The answers were right, so no test noticed.
