@@ -91,6 +91,9 @@ export function useListing<T>(statement: string, everyMs: number): Polled<{ rows
 
 /** Polls the input statistics of every gateway, since each knows only its own. */
 export function useInputs(): Polled<Input[]> {
-  const ask = (origin: string) => client.get<Input>("/v1/input", AbortSignal.timeout(1500), origin).catch(() => []);
+  const ask = (origin: string) =>
+    client
+      .get<Input>("/v1/input", AbortSignal.timeout(1500), origin)
+      .catch((error) => (asFailure(error).status === 403 ? Promise.reject(error) : []));
   return usePoll(async () => (await Promise.all(client.origins.map(ask))).flat(), 2000);
 }

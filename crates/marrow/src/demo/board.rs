@@ -95,6 +95,16 @@ impl Board {
         Ok(())
     }
 
+    /// Replaces the views' content by the `opening` of a new subscription. The requests in it are old ones.
+    pub(super) fn start_again(&mut self, opening: &CompletedTime, seen_ms: u64) -> Result<()> {
+        self.delayed.clear();
+        self.hourly.clear();
+        let pending = std::mem::take(&mut self.requests);
+        self.apply(opening, seen_ms)?;
+        self.requests = pending;
+        Ok(())
+    }
+
     /// Returns the delayed routes, with the most delayed first.
     pub(super) fn delayed(&self) -> Vec<Delayed> {
         self.delayed.keys().copied().sorted_by_key(|row| (Reverse(row.parcels), row.route)).collect()

@@ -93,7 +93,14 @@ async fn set_up(client: &ApiClient, traffic: ParcelTraffic) -> Result<()> {
 async fn follow(client: &ApiClient, board: &RefCell<Board>) -> Result<()> {
     let mut subscription = ViewSubscription::new(client.clone(), "*");
     loop {
-        let progress = subscription.next().await?;
-        board.borrow_mut().apply(&progress, now_ms())?;
+        match subscription.next().await {
+            Ok(progress) => board.borrow_mut().apply(&progress, now_ms())?,
+            // A visitor may have created, dropped or suspended a view, which is no reason to end the demo.
+            Err(_) => {
+                subscription = ViewSubscription::new(client.clone(), "*");
+                let opening = subscription.next().await?;
+                board.borrow_mut().start_again(&opening, now_ms())?;
+            }
+        }
     }
 }
