@@ -8,7 +8,7 @@ import type { Catalog, Status } from "../api/types";
 import { count, link } from "../format";
 import { Panel } from "../parts/figures";
 import { Empty, Waiting } from "../parts/states";
-import { connectorStanding, type Standing, viewStanding } from "./standing";
+import { connectorStanding, presentOf, type Standing, viewStanding } from "./standing";
 
 const WIDTH = 200;
 const HEIGHT = 46;
@@ -145,7 +145,8 @@ export function LineageGraph({ catalog, status, focus, children }: GraphProps) {
   );
 }
 
-function stagesOf({ items }: Catalog, { views, connectors, time }: Status): Stage[] {
+function stagesOf({ items }: Catalog, cluster: Status): Stage[] {
+  const { views, connectors } = cluster;
   const statuses = new Map(views.map((view) => [view.name, view]));
   const feeding = (table: string) =>
     connectors.filter(({ kind, relations }) => kind === "source" && relations.includes(table));
@@ -173,7 +174,7 @@ function stagesOf({ items }: Catalog, { views, connectors, time }: Status): Stag
         };
       }
       const status = statuses.get(name);
-      const standing = status ? viewStanding(status, time) : { text: "not materialized", tone: "" };
+      const standing = status ? viewStanding(status, presentOf(cluster)) : { text: "not materialized", tone: "" };
       return { id: name, kind: "view", name, inputs: reads, standing, href: link(status ? "views" : "lineage", name) };
     }),
   ];

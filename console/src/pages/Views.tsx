@@ -14,7 +14,7 @@ import { type Cost, Sharing } from "./costs";
 import { LineageGraph } from "./Lineage";
 import { PlanGraph } from "./PlanGraph";
 import { viewProblems } from "./problems";
-import { backfillProgress, type Standing, viewStanding } from "./standing";
+import { backfillProgress, presentOf, type Standing, viewStanding } from "./standing";
 
 const MAX_LISTED = 100;
 const MAX_BACKFILLS = 8;
@@ -37,7 +37,8 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
   if (!status.latest || !status.earlier || !sharing)
     return <Waiting what="Asking the workers" failure={status.failure ?? plans.failure} />;
 
-  const { time, views } = status.latest;
+  const { views } = status.latest;
+  const time = presentOf(status.latest);
   const lagOf = ({ complete }: ViewStatus) => (complete === null ? Infinity : Math.max(time - complete, 0));
   const lines = views.map((view) => ({
     ...view,
@@ -202,7 +203,7 @@ function Detail({ line, item, catalog, sharing, status }: DetailProps) {
         <a href="#views">Views</a> <span class="quiet">/</span> {line.name}
       </h1>
       <div class="tiles">
-        <Tile label="Behind the log" tone={line.standing.tone}>
+        <Tile label="Behind" tone={line.standing.tone}>
           {line.standing.text}
         </Tile>
         <Tile label="Changes a second">{count(line.changes_per_s)}</Tile>

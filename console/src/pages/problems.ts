@@ -74,8 +74,7 @@ export function viewProblems(views: ViewStatus[]): Problem[] {
     const common = { tone: "bad" as const, evidence: trouble, href: link("views", name) };
     const alter = `ALTER MATERIALIZED VIEW ${identifier(name)}`;
     if (is_suspended) {
-      const advice =
-        "It gives no answers, nor do the views that read it. Remove the cause and resume it, or replace it.";
+      const advice = "Neither it nor its readers give answers. Remove the cause and resume it, or replace it.";
       return [
         { ...common, title: `View ${name} is suspended`, advice, action: { label: "Resume", sql: `${alter} RESUME` } },
       ];

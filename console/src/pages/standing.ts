@@ -1,12 +1,15 @@
 // Says in a few words how a view or a connector is doing.
 
-import type { Connector, ViewStatus } from "../api/types";
+import type { Connector, Status, ViewStatus } from "../api/types";
 import { roughly, span } from "../format";
 import { STALE_MS } from "../parts/figures";
 import { connectorProblem } from "./problems";
 
 /** `needsAttention` marks a lasting state, as opposed to a lag that comes and goes. */
 export type Standing = { text: string; tone: string; needsAttention?: true };
+
+/** The time against which a view is late. While the log stands still, answers age although they keep up with it. */
+export const presentOf = ({ time, log_silence_ms }: Status) => time + (log_silence_ms > STALE_MS ? log_silence_ms : 0);
 
 export function viewStanding(view: ViewStatus, time: number): Standing {
   if (view.trouble) return { text: view.is_suspended ? "suspended" : "stopped", tone: "bad", needsAttention: true };

@@ -88,7 +88,7 @@ function Chart({ measure, recorded: { step_ms, points } }: { measure: Measure; r
 }
 
 function options({ format, limit }: Measure, pointed: HTMLElement): Omit<uPlot.Options, "width" | "height"> {
-  const axis = { font: `${0.85 * rem()}px system-ui`, stroke: "#868fa0", ticks: { show: false }, gap: 7 };
+  const axis = { font: `${0.85 * rem()}px Inter, system-ui`, stroke: "#868fa0", ticks: { show: false }, gap: 7 };
   // The line is red above the limit, and blue below it.
   const paint = (opacity: string) => (chart: uPlot) => {
     const edge = limit === undefined || chart.scales.y.max == null ? -1 : chart.valToPos(limit, "y", true);

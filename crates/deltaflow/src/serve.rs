@@ -16,7 +16,7 @@ use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer};
 use deltaflow_model::NodeLiveness;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::usage::UsageMeter;
+use crate::usage::NodeMeter;
 use crate::{backup, process, token};
 
 /// The most workers that are started by default. Each worker has a fixed cost for every tick, even an empty one.
@@ -111,7 +111,7 @@ impl ServeOptions {
         }
     }
 
-    fn listen(&self, address: SocketAddr, meter: &UsageMeter) -> anyhow::Result<Listener> {
+    fn listen(&self, address: SocketAddr, meter: &NodeMeter) -> anyhow::Result<Listener> {
         self.security.check_gateway(&address.ip().to_string(), self.token.as_deref())?;
         let host = if address.ip().is_unspecified() { "localhost".into() } else { address.ip().to_string() };
         let tls = self.security.certificates().map(|certificates| {
@@ -176,12 +176,12 @@ impl Server {
 }
 
 /// The surroundings of a gateway whose process is the whole engine.
-pub struct NoNeighbours(UsageMeter);
+pub struct NoNeighbours(NodeMeter);
 
 impl NoNeighbours {
     /// Describes a process that keeps everything in `data`.
     pub fn new(data: &Path) -> Self {
-        Self(UsageMeter::new(data.into()))
+        Self(NodeMeter::new(data.into()))
     }
 
     /// The place of the process's only gateway.
@@ -212,7 +212,7 @@ impl Neighbours for NoNeighbours {
 
 /// Loads the certificate that a gateway at `host` presents to its clients, and loads it again whenever its file changes,
 /// for as long as `meter` exists.
-pub(crate) fn watched_tls(certificates: &Certificates<'_>, host: &str, meter: &UsageMeter) -> anyhow::Result<Tls> {
+pub(crate) fn watched_tls(certificates: &Certificates<'_>, host: &str, meter: &NodeMeter) -> anyhow::Result<Tls> {
     let tls = load_tls(certificates, host)?;
     let files = {
         let host = host.to_owned();

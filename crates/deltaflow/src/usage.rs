@@ -9,14 +9,14 @@ use deltaflow_model::{NodeUsage, ProcessResources};
 use parking_lot::Mutex;
 
 /// Knows a process's data folder, and holds the watches on its certificates.
-pub(crate) struct UsageMeter {
+pub(crate) struct NodeMeter {
     data: PathBuf,
     /// The folder of blobs, if the process is a store.
     pub(crate) blobs: OnceLock<Folder>,
     certificates: Mutex<Vec<CertificateWatch>>,
 }
 
-impl UsageMeter {
+impl NodeMeter {
     pub(crate) fn new(data: PathBuf) -> Self {
         Self { data, blobs: OnceLock::new(), certificates: Mutex::default() }
     }

@@ -25,7 +25,7 @@ use super::neighbours::ConfiguredNeighbours;
 use crate::backup;
 use crate::process::explain;
 use crate::serve::{memory_bytes, watched_tls};
-use crate::usage::UsageMeter;
+use crate::usage::NodeMeter;
 
 const RESTORE_POLL: Duration = Duration::from_millis(250);
 /// How often a sequencer checks that a change of the layout could be made.
@@ -45,7 +45,7 @@ pub(super) struct NodeProcess {
     witness: OnceLock<Arc<Witness>>,
     /// This node's gateway, if it is one and that has started.
     gateway: OnceLock<Gateway>,
-    meter: Arc<UsageMeter>,
+    meter: Arc<NodeMeter>,
 }
 
 impl NodeProcess {
@@ -57,7 +57,7 @@ impl NodeProcess {
         live: Arc<LiveConfiguration>,
         identity: Option<CertificateWatch>,
     ) -> Self {
-        let meter = Arc::new(UsageMeter::new(data.clone()));
+        let meter = Arc::new(NodeMeter::new(data.clone()));
         identity.into_iter().for_each(|watch| meter.hold(watch));
         Self {
             name,

@@ -15,7 +15,7 @@ const KEPT_STEPS: usize = (Duration::from_hours(1).as_millis() as u64 / STEP_MS)
 
 /// The steps that one gateway has observed, oldest first. The last is still being filled.
 #[derive(Default)]
-pub(super) struct History {
+pub(super) struct RecentHistory {
     points: VecDeque<HistoryPoint>,
     /// The latest measurement of memory. In a large cluster one lasts for several steps.
     memory_bytes: u64,
@@ -34,7 +34,7 @@ pub(crate) struct HistoryPoint {
     memory_bytes: u64,
 }
 
-impl History {
+impl RecentHistory {
     pub(super) fn note_sample(&mut self, now_ms: u64, age: Duration, rows: u64) {
         let time = now_ms - now_ms % STEP_MS;
         if self.points.back().is_none_or(|last| last.time != time) {
@@ -79,8 +79,8 @@ mod tests {
 
     #[test]
     fn an_hour_is_kept_and_a_brief_delay_survives_merging() {
-        let mut steady = History::default();
-        let mut late = History::default();
+        let mut steady = RecentHistory::default();
+        let mut late = RecentHistory::default();
         for second in 0..=7200 {
             steady.note_sample(1000 * second, Duration::from_millis(50), 10);
             late.note_sample(1000 * second, Duration::from_millis(if second == 3601 { 4000 } else { 50 }), 1);

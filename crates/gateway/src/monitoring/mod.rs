@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use self::history::History;
+use self::history::RecentHistory;
 pub(crate) use self::history::{HISTORY_STEP, HistoryPoint};
 pub(crate) use self::latencies::Latencies;
 use crate::operations::wall_clock_ms;
@@ -35,7 +35,7 @@ const PROBE_PAUSE_PER_NODE: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(crate) struct ClusterMonitor {
     pub latencies: Latencies,
-    history: Mutex<History>,
+    history: Mutex<RecentHistory>,
     delays: Mutex<AnswerDelays>,
     /// The usage that each node reported when it last answered, which may show why it no longer does.
     last_usages: Mutex<HashMap<String, NodeUsage>>,
