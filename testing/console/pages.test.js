@@ -90,7 +90,7 @@ test("the console, from signing in to a view that falls silent", async (t) => {
     await see(/Source trucks is (failing|still starting)/);
     await open("Lineage");
     assert.deepEqual(await page.locator(".stage .name").first().textContent(), "trucks");
-    await page.locator(".stage", { hasText: "trucks" }).click();
+    await page.locator(".stage.source").click();
     await page.getByRole("button", { name: "Pause" }).click();
     await see("Source trucks is paused");
     await open("Cluster");
