@@ -4,6 +4,7 @@
 //! `cargo bench --bench operators -- --help`. It ends with a checksum of all output, which no speed-up may change.
 
 mod growth;
+mod plans;
 mod script;
 mod shards;
 
@@ -68,6 +69,9 @@ struct Options {
     /// Plot the cost of a scan against the scans sent, in this SVG file
     #[arg(long, value_name = "FILE", conflicts_with = "recording")]
     plot: Option<PathBuf>,
+    /// Write every view's plan to this file, with the cost of each operator
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["leaves", "root_shards"])]
+    plans: Option<PathBuf>,
     /// How many operators to list
     #[arg(long, default_value_t = 30)]
     top: usize,
@@ -114,12 +118,14 @@ fn main() {
     }
 
     rig.print_traffic(latencies.len(), options.seconds);
-    print_costs(
-        &deltaflow_plan::shard_graph(sharding, graph, []),
-        &before.expect("the warm-up ends"),
-        &rig.stats(),
-        &options,
-    );
+    let before = before.expect("the warm-up ends");
+    let after = rig.stats();
+    let costs = costs_between(&before, &after, options.seconds as f64);
+    if let Some(path) = &options.plans {
+        std::fs::write(path, plans::draw(&catalog, &graph, &views, &costs)).expect("the plans can be written");
+    }
+    print_costs(&deltaflow_plan::shard_graph(sharding, graph, []), &costs, options.top);
+    print_balance(&before, &after, options.seconds as f64);
     latencies.sort();
     let [median, p99, max] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
     let mean = latencies.iter().sum::<Duration>() / latencies.len() as u32;
@@ -127,9 +133,11 @@ fn main() {
     println!("a tick takes {median:.1?}, p99 {p99:.1?}, at worst {max:.1?}; checksum {:016x}", rig.checksum);
 }
 
-fn print_costs(graph: &Graph, before: &[WorkerStats], after: &[WorkerStats], options: &Options) {
-    let seconds = options.seconds as f64;
-    let mut costs = HashMap::<NodeId, [f64; 4]>::new();
+/// For each node: its cores, its updates a second, and the rows and the bytes that it holds.
+type Costs = HashMap<NodeId, [f64; 4]>;
+
+fn costs_between(before: &[WorkerStats], after: &[WorkerStats], seconds: f64) -> Costs {
+    let mut costs = Costs::new();
     for (workers, sign) in [(before, -1.0), (after, 1.0)] {
         for node in workers.iter().flat_map(|worker| &worker.nodes) {
             let [cores, updates, rows, bytes] = costs.entry(node.node).or_default();
@@ -139,12 +147,16 @@ fn print_costs(graph: &Graph, before: &[WorkerStats], after: &[WorkerStats], opt
             *bytes += f64::max(sign, 0.0) * node.bytes as f64;
         }
     }
+    costs
+}
+
+fn print_costs(graph: &Graph, costs: &Costs, top: usize) {
     let [all_cores, all_bytes] = [0, 3].map(|figure| costs.values().map(|cost| cost[figure]).sum::<f64>());
     let share = |cost: &[f64; 4]| cost[0] / all_cores + cost[3] / all_bytes;
     let labels = deltaflow_plan::NodeLabels::new(graph, costs.keys().copied());
     println!("cores  updates/s       rows     MB  operator");
     for (&id, [cores, updates, rows, bytes]) in
-        costs.iter().sorted_by(|(_, a), (_, b)| share(b).total_cmp(&share(a))).take(options.top)
+        costs.iter().sorted_by(|(_, a), (_, b)| share(b).total_cmp(&share(a))).take(top)
     {
         let mut name = labels.label(id);
         for input in graph.node(id).inputs() {
@@ -158,10 +170,13 @@ fn print_costs(graph: &Graph, before: &[WorkerStats], after: &[WorkerStats], opt
         let [cores, updates] = [0, 1].map(|figure| nodes.iter().map(|(_, cost)| cost[figure]).sum::<f64>());
         println!("{cores:5.3} {updates:10.0} {:10}  {kind}", nodes.len());
     }
+    println!("{} operators take {all_cores:.2} cores and hold {:.0} MB", costs.len(), all_bytes / 1e6);
+}
+
+fn print_balance(before: &[WorkerStats], after: &[WorkerStats], seconds: f64) {
     let busy = after.iter().zip(before).map(|(after, before)| (after.busy - before.busy).as_secs_f64() / seconds);
     let busiest = busy.clone().fold(0.0, f64::max);
     let total = busy.sum::<f64>();
-    println!("{} operators take {all_cores:.2} cores and hold {:.0} MB", costs.len(), all_bytes / 1e6);
     println!(
         "the workers take {total:.2} cores, the busiest {:.2} times the mean",
         busiest * after.len() as f64 / total

@@ -10,6 +10,8 @@ from random import Random
 
 CONSTANT = re.compile(r"'[^']*'|\b\d+(\.\d+)?\b")
 LIST_OF_CONSTANTS = re.compile(r"\?(, \?)+")
+WINDOWS = ("10 seconds", "20 seconds", "45 seconds", "1 minute", "90 seconds", "15 minutes")
+SUBQUERY_SHARE = 0.2
 
 
 @dataclass(frozen=True)
@@ -20,6 +22,7 @@ class Columns:
     amounts: dict[str, range] = field(default_factory=dict)  # numbers -> their range
     entities: tuple[str, ...] = ()  # keys with many values
     conditions: tuple[str, ...] = ()  # whatever else people filter by
+    links: tuple["Link", ...] = ()  # the tables that subqueries may ask about
 
     def __add__(self, other: "Columns") -> "Columns":
         return Columns(
@@ -27,7 +30,17 @@ class Columns:
             self.amounts | other.amounts,
             self.entities + other.entities,
             self.conditions + other.conditions,
+            self.links + other.links,
         )
+
+
+@dataclass(frozen=True)
+class Link:
+    """Leads from the column `outer` of a query to those rows of `subject` whose column `inner` equals it."""
+
+    outer: str
+    inner: str
+    subject: "Subject"
 
 
 @dataclass(frozen=True)
@@ -36,7 +49,7 @@ class Subject:
 
     source: str
     key: str
-    time: str
+    time: str | None
     columns: Columns
 
 
@@ -73,20 +86,42 @@ class Asker:
         return self.random.choice([3, 5, 10, 20, 50])
 
     def rows(self) -> str:
-        """A FROM clause and one to three conditions, each on a column of its own."""
-        columns = [*self.columns.labels, *self.columns.amounts, *self.columns.conditions, self.subject.time]
-        conditions = map(self.condition, self.random.sample(columns, self.random.randint(1, 3)))
+        """A FROM clause, one to three conditions that each test a column of their own, and sometimes a subquery."""
+        conditions = self.conditions(self.random.randint(1, 3))
+        if self.columns.links and self.random.random() < SUBQUERY_SHARE:
+            conditions.append(self.subquery(self.random.choice(self.columns.links)))
         return f"FROM {self.subject.source} WHERE {' AND '.join(conditions)}"
+
+    def conditions(self, count: int) -> list[str]:
+        columns = [*self.columns.labels, *self.columns.amounts, *self.columns.conditions, self.subject.time]
+        return [self.condition(column) for column in self.random.sample(list(filter(None, columns)), count)]
+
+    def subquery(self, link: Link) -> str:
+        """A condition on the rows that `link` leads to. The subquery has a filter of its own, so that few are equal."""
+        inner = Asker(link.subject, self.random)
+        rows = f"FROM {link.subject.source} WHERE {inner.conditions(1)[0]}"
+        correlated = f"{rows} AND {link.inner} = {link.outer}"
+        amount = inner.amount()
+        tests = [
+            f"EXISTS (SELECT 1 {correlated})",
+            f"NOT EXISTS (SELECT 1 {correlated})",
+            f"{link.outer} IN (SELECT {link.inner} {rows})",
+            f"{link.outer} NOT IN (SELECT {link.inner} {rows} AND {link.inner} IS NOT NULL)",
+            f"(SELECT count(*) {correlated}) < {self.random.randint(2, 4)}",
+            f"(SELECT max({amount}) {correlated}) >= {self.random.choice(inner.columns.amounts[amount])}",
+        ]
+        return self.random.choice(tests)
 
     def condition(self, column: str) -> str:
         if values := self.columns.labels.get(column):
             one, other = self.random.sample(values, 2)
             tests = [f"= '{one}'", f"= '{one}'", f"<> '{one}'", f"IN ('{one}', '{other}')", f"LIKE '{one[:2]}%'"]
+            tests += ["IS NULL", f"IS DISTINCT FROM '{one}'"]
         elif values := self.columns.amounts.get(column):
             low, high = sorted(self.random.sample(values, 2))
             tests = [f">= {high}", f"<= {low}", f"BETWEEN {low} AND {high}"]
         elif column == self.subject.time:
-            tests = [f"+ interval '{span}' > now()" for span in ("20 seconds", "1 minute", "15 minutes", "1 hour")]
+            tests = [f"+ interval '{span}' > now()" for span in WINDOWS]
         else:
             return column
         return f"{column} {self.random.choice(tests)}"
@@ -103,6 +138,8 @@ class Asker:
             f"count(*) FILTER (WHERE {self.condition(self.label())})",
             f"sum(CASE WHEN {self.condition(self.amount())} THEN {self.amount()} ELSE 0 END)",
             f"count(DISTINCT {self.entity()})",
+            f"count({self.amount()})",
+            f"sum(coalesce({self.amount()}, {self.amount()}, 0))",
         ]
         chosen = self.random.sample(choices, self.random.randint(1, 3))
         return ", ".join(f"{measure} AS measure_{'abc'[place]}" for place, measure in enumerate(chosen))
@@ -128,17 +165,17 @@ def trend(ask: Asker) -> str:
 
 def leaders(ask: Asker) -> str:
     totals = f"SELECT {ask.entity()} AS who, {ask.total()} AS total {ask.rows()} GROUP BY 1"
-    return f"{totals} ORDER BY 2 DESC, 1 LIMIT {ask.few()}"
+    return f"{totals} ORDER BY 2 DESC NULLS LAST, 1 NULLS LAST LIMIT {ask.few()}"
 
 
 def extremes(ask: Asker) -> str:
     rows = f"SELECT {ask.subject.key} AS id, {ask.amount()} AS amount, {ask.label()} AS label {ask.rows()}"
-    return f"{rows} ORDER BY 2 {ask.random.choice(['ASC', 'DESC'])}, 1 LIMIT {ask.few()}"
+    return f"{rows} ORDER BY 2 {ask.random.choice(['ASC', 'DESC'])} NULLS LAST, 1 LIMIT {ask.few()}"
 
 
 def podiums(ask: Asker) -> str:
     label, amount, key = ask.label(), ask.amount(), ask.subject.key
-    place = f"row_number() OVER (PARTITION BY {label} ORDER BY {amount} DESC, {key})"
+    place = f"row_number() OVER (PARTITION BY {label} ORDER BY {amount} DESC NULLS LAST, {key})"
     ranked = f"SELECT {label} AS label, {key} AS id, {amount} AS amount, {place} AS place {ask.rows()}"
     return f"SELECT label, id, amount FROM ({ranked}) ranked WHERE place <= {ask.random.randint(2, 5)}"
 
@@ -170,8 +207,23 @@ def overlap(ask: Asker) -> str:
     return f"SELECT count(*) AS members FROM ({who} {ask.rows()} {operation} {who} {ask.rows()}) combined"
 
 
+def comparison(ask: Asker) -> str:
+    label = ask.label()
+    this, that = (f"SELECT {label} AS label, {ask.total()} AS total {ask.rows()} GROUP BY 1" for _ in range(2))
+    columns = "coalesce(this.label, that.label) AS label, this.total AS this_total, that.total AS that_total"
+    return f"SELECT {columns} FROM ({this}) this FULL JOIN ({that}) that ON that.label = this.label"
+
+
+def newcomers(ask: Asker) -> str:
+    who = ask.entity()
+    seen, known = (f"SELECT {who} AS who, count(*) AS times {ask.rows()} GROUP BY 1" for _ in range(2))
+    columns = "count(*) AS seen, count(known.who) AS known, sum(seen.times) AS times"
+    return f"SELECT {columns} FROM ({seen}) seen LEFT JOIN ({known}) known ON known.who = seen.who"
+
+
 # How often each form is asked.
 FORMS = {
     totals: 8, breakdown: 25, crosstab: 8, trend: 10, leaders: 12, extremes: 8,
     podiums: 5, latest: 4, regulars: 4, audit: 8, above_average: 4, overlap: 4,
+    comparison: 4, newcomers: 3,
 }  # fmt: skip
