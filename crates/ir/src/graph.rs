@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltaflow_model::Layout;
 use serde::{Deserialize, Serialize};
 
-use crate::{Band, JoinKind, Node, NodeId, Route, Tier, Top};
+use crate::{Band, Node, NodeId, Route, Tier, Top};
 
 /// A physical plan, for one query or many. Equal sub-plans have equal ids, and so are stored once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,7 +144,9 @@ impl Graph {
             Node::Temporal { input } | Node::SharedTemporal { input, .. } => all_but(*input, 2),
             Node::Clock { input, .. } | Node::Series { input, .. } => [self.layouts(*input), &[Layout::Word]].concat(),
             Node::Union(inputs) => self.layouts(inputs[0]).to_vec(),
-            Node::Join { left, right, kind: JoinKind::Inner } => [self.layouts(*left), self.layouts(*right)].concat(),
+            Node::Join { left, right, kind } if kind.has_right_columns() => {
+                [self.layouts(*left), self.layouts(*right)].concat()
+            }
             Node::Join { left, .. } => self.layouts(*left).to_vec(),
             Node::BandJoin { points, intervals, .. } => {
                 let keys = self.arranged_by(*intervals).expect("a band join's inputs are arranged").len();

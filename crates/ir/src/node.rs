@@ -216,7 +216,7 @@ pub struct RoutedInput {
     pub route: Route,
 }
 
-/// The kinds of physical join. The planner builds outer joins from these.
+/// The kinds of physical join. The planner builds the other outer joins from these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum JoinKind {
     /// The left row's columns followed by the right row's, for each pair.
@@ -225,6 +225,16 @@ pub enum JoinKind {
     Semi,
     /// The left rows that have no match. The right side has at most one row for each key.
     Anti,
+    /// The pairs of an inner join, and the left rows that have no match, followed by nulls. The right side has at most
+    /// one row for each key.
+    Left,
+}
+
+impl JoinKind {
+    /// Whether the output has the right side's columns.
+    pub fn has_right_columns(self) -> bool {
+        matches!(self, Self::Inner | Self::Left)
+    }
 }
 
 /// Where a view's rows and errors come from.

@@ -59,6 +59,11 @@ impl Top {
         let losers = if let Losers::Outlasting(_) = self.losers { Losers::Kept } else { self.losers };
         Self { losers, ..self.clone() }
     }
+
+    /// Whether one batch of changes shows by itself which of its rows cannot matter, so that they need not be routed.
+    pub fn can_prune_batches(&self) -> bool {
+        self.ranking == Ranking::RowNumber && self.losers != Losers::Kept
+    }
 }
 
 impl Expiry {

@@ -113,8 +113,31 @@ fn sort(terms: &[Term<'_>], rows: &mut [u32], visit: &mut impl FnMut(&[u32])) {
             let flip = -i64::from(key.descending);
             sort_by(rows, rest, visit, |left, right| (words[left] ^ flip).cmp(&(words[right] ^ flip)));
         }
+        Some((Term { values: Pair::Strings(strings, _), nulls: None, key }, rest))
+            if let Some(mut numbers) = as_numbers(strings, rows, key.descending) =>
+        {
+            numbers.sort_by_key(|&(number, _)| number);
+            rows.iter_mut().zip(&numbers).for_each(|(row, &(_, sorted))| *row = sorted);
+            let mut done = 0;
+            for len in numbers.chunk_by(|left, right| left.0 == right.0).map(<[_]>::len) {
+                sort(if len == 1 { &[] } else { rest }, &mut rows[done..done + len], visit);
+                done += len;
+            }
+        }
         Some((term, rest)) => sort_by(rows, rest, visit, |left, right| term.compare(left, right)),
     }
+}
+
+/// Pairs each of `rows` with a number that orders as its string does, if all the strings are short. Returns `None` for
+/// so few rows that the list would cost more than it saves.
+fn as_numbers(strings: &Strings, rows: &[u32], descending: bool) -> Option<Vec<(u128, u32)>> {
+    const MIN_ROWS: usize = 24;
+    let flip = if descending { u128::MAX } else { 0 };
+    let mut numbers = (rows.len() >= MIN_ROWS).then(|| Vec::with_capacity(rows.len()))?;
+    for &row in rows {
+        numbers.push((strings.inline(row as usize)? ^ flip, row));
+    }
+    Some(numbers)
 }
 
 #[inline]

@@ -83,7 +83,7 @@ impl Estimate {
         estimate
     }
 
-    /// Estimates a join. For a semi or an anti join, the right side must be unique on its key.
+    /// Estimates a join. Unless it is an inner join, the right side must be unique on its key.
     ///
     /// 500,000 scans on 100 trucks, joined with themselves by truck, give 500,000 × 500,000 / 100 rows.
     pub(crate) fn of_join(left: &JoinSide<'_>, right: &JoinSide<'_>, kind: JoinKind) -> Self {
@@ -110,6 +110,10 @@ impl Estimate {
             JoinKind::Semi => Self { rows, rate: left.estimate.rate * left_matches, ..left.estimate.clone() },
             // Rows that get a match later pass through first, so an anti join is not assumed to remove any.
             JoinKind::Anti => left.estimate.clone(),
+            JoinKind::Left => Self {
+                distinct: [&left.estimate.distinct[..], &right.estimate.distinct].concat(),
+                ..left.estimate.clone()
+            },
         }
     }
 

@@ -111,6 +111,9 @@ pub(crate) fn intern<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     })
 }
 
+/// A filter that passes a smaller fraction of rows than this saves more later on than a copy of its output costs.
+pub(crate) const SELECTIVE: f64 = 0.5;
+
 /// Estimates the fraction of rows that pass all of `filter` from fixed factors. `estimate.rs` refines this with
 /// statistics. The choice of what to share does not, since even the most selective copy has to test every row.
 pub(crate) fn selectivity(filter: &[Expr]) -> f64 {

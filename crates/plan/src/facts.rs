@@ -95,7 +95,7 @@ impl Facts {
                 let key = |side| graph.arranged_by(side).expect("a join's inputs are arranged");
                 facts(*left).joined(&key(*left), facts(*right), &key(*right))
             }
-            Node::Join { left, .. } => Self { only_expires: false, ..facts(*left).clone() },
+            Node::Join { left, .. } => facts(*left).clone().extended(width, true),
             Node::BandJoin { points, intervals, .. } => {
                 let key = graph.arranged_by(*points).expect("a band join's inputs are arranged");
                 let kept = Vec::from_iter(Band::output_columns(key.len(), graph.layouts(*intervals).len()));

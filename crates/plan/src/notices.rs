@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use deltaflow_ir::{Edge, Fold, Framed, JoinKind, Node, NodeId, Operator, Relation, Statistics};
+use deltaflow_ir::{Edge, Fold, Framed, Node, NodeId, Operator, Relation, Statistics};
 
 use crate::Planner;
 use crate::cost::with_views_as_tables;
@@ -88,7 +88,7 @@ pub fn cost_notices(relation: &Relation) -> BTreeSet<CostNotice> {
             {
                 let is_fixed =
                     |side: &NodeId| facts[side].small && facts[side].only_expires && facts[side].expiry.is_none();
-                let has_pairs = matches!(node, Node::Join { kind: JoinKind::Inner, .. });
+                let has_pairs = matches!(node, Node::Join { kind, .. } if kind.has_right_columns());
                 (has_pairs && !is_fixed(left) && !is_fixed(right)).then_some(EVERY_PAIR)
             }
             _ => None,

@@ -63,7 +63,11 @@ impl Rewriting<'_> {
             Node::Sum { .. } | Node::Distinct { .. } => true,
             // A grouped top-k directly over a table, such as each parcel's latest scan, is about as large as the table.
             Node::Top { input, top } if !top.group.is_empty() => {
-                !self.old.node(input.node).inputs().into_iter().any(is_table) || !self.is_second_phase(node)
+                let is_over_table = match self.old.node(input.node) {
+                    Node::Top { input: first_phase, .. } => is_table(first_phase.node),
+                    _ => is_table(input.node),
+                };
+                !is_over_table || !self.is_second_phase(node)
             }
             _ => matches!(node.route(), Some(Route::Hash(by) | Route::Assigned { by, .. }) if by.is_empty()),
         };
@@ -123,9 +127,9 @@ impl Rewriting<'_> {
 
     /// Whether `node` is a top-k over each worker's candidates, or a top-k that one worker computes for a whole shard.
     fn is_second_phase(&self, node: &Node) -> bool {
-        let Node::Top { input, .. } = node else { return false };
+        let Node::Top { input, top } = node else { return false };
         let is_chosen = matches!(self.old.node(input.node), Node::Top { input, .. } if input.route == Route::Stay);
-        input.route.assigned_worker().is_some() || input.route != Route::Stay && is_chosen
+        input.route.assigned_worker().is_some() || input.route != Route::Stay && (is_chosen || top.can_prune_batches())
     }
 
     /// The input of an `Arrange` that moves its rows anyway, and so can run on any tier. `None` for other nodes.

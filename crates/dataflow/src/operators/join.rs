@@ -5,12 +5,13 @@
 //!
 //! Columns that no consumer reads are left blank, and a row that changes only in those columns is not looked up at all.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::JoinKind;
-use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, RowOrder, diffs};
+use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, Layout, RowOrder, ValueRef, diffs};
 
 use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, one};
 use crate::PIECE_WEIGHT;
@@ -127,25 +128,60 @@ fn without_unseen(changes: Sorted, read: &[usize]) -> Sorted {
 
 /// The output changes that `changes` to the left input cause.
 fn left_changed(changes: Groups, right: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
-    if kind == JoinKind::Inner {
-        return pair_up(changes, JoinInput::Left, right, read);
-    }
-    let mut kept = Picks::with_capacity(changes.rows.len());
-    for (group, matches) in right.count(&changes).into_iter().enumerate() {
-        if (matches > 0) == (kind == JoinKind::Semi) {
-            changes.rows_of(group).for_each(|row| kept.push(row, changes.rows.diffs()[row]));
+    match kind {
+        JoinKind::Inner => pair_up(changes, JoinInput::Left, right, read),
+        JoinKind::Semi => one(rows_where(&changes, right.count(&changes).iter().map(|&matches| matches > 0))),
+        JoinKind::Anti => one(rows_where(&changes, right.count(&changes).iter().map(|&matches| matches == 0))),
+        JoinKind::Left => {
+            // The lookup that finds the pairs also counts each key's matches, so the rows without one come last.
+            let changes = Rc::new(changes);
+            let format = Arc::clone(right.format());
+            let counts = Rc::new(RefCell::new(vec![0; changes.len()]));
+            let counting = Rc::clone(&counts);
+            let found = right.lookup_in_pieces(Rc::clone(&changes), Rc::clone(&read.0[1])).inspect(move |found| {
+                let counts = &mut *counting.borrow_mut();
+                found.groups.iter().zip(found.rows.diffs()).for_each(|(&group, diff)| counts[group as usize] += diff);
+            });
+            Box::new(pairs_of(Rc::clone(&changes), JoinInput::Left, found, read).chain(std::iter::once_with(
+                move || {
+                    padded(&rows_where(&changes, counts.borrow().iter().map(|&matches| matches == 0)), &format.layouts)
+                },
+            )))
         }
     }
-    one(if kept.len() == changes.rows.len() { changes.rows } else { kept.gather(&changes.rows) })
+}
+
+/// The rows of the groups that are `wanted`, which has an element for each group.
+fn rows_where(changes: &Groups, wanted: impl Iterator<Item = bool>) -> Chunk {
+    let groups = wanted.enumerate().filter(|&(_, is_wanted)| is_wanted);
+    let kept = Vec::from_iter(groups.flat_map(|(group, _)| changes.rows_of(group)).map(|row| row as u32));
+    if kept.len() == changes.rows.len() { changes.rows.clone() } else { changes.rows.gather(&kept) }
+}
+
+/// Appends to `rows` null columns of these `layouts`.
+fn padded(rows: &Chunk, layouts: &[Layout]) -> Chunk {
+    let [words, bytes] = [Layout::Word, Layout::Bytes].map(|layout| Column::repeat(layout, ValueRef::Null, rows.len()));
+    let nulls = layouts.iter().map(|&layout| if layout == Layout::Word { &words } else { &bytes });
+    rows.with_columns(rows.columns().iter().chain(nulls).cloned().collect())
 }
 
 /// The output changes that `changes` to the right input cause.
 fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
-    let sign = match kind {
-        JoinKind::Inner => return pair_up(changes, JoinInput::Right, left, read),
-        JoinKind::Semi => 1,
-        JoinKind::Anti => -1,
-    };
+    match kind {
+        JoinKind::Inner => pair_up(changes, JoinInput::Right, left, read),
+        JoinKind::Semi => newly_matched(&changes, left, 1, &read),
+        JoinKind::Anti => newly_matched(&changes, left, -1, &read),
+        JoinKind::Left => {
+            let layouts = changes.rows.layouts();
+            let unmatched = newly_matched(&changes, left.clone(), -1, &read).map(move |rows| padded(&rows, &layouts));
+            Box::new(pair_up(changes, JoinInput::Right, left, read).chain(unmatched))
+        }
+    }
+}
+
+/// The `left` rows whose key `changes` add to the right input, with this `sign`, and those whose key they remove, with
+/// the opposite one.
+fn newly_matched(changes: &Groups, left: Snapshot, sign: Diff, read: &ColumnsRead) -> Pieces {
     // Only whether a key is there matters, so a row that replaces another changes nothing.
     let mut flips = Picks::with_capacity(changes.len());
     for rows in (0..changes.len()).map(|group| changes.rows_of(group)) {
@@ -164,9 +200,19 @@ fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: ColumnsR
 pub(super) fn pair_up(changes: Groups, side: JoinInput, other: Snapshot, read: ColumnsRead) -> Pieces {
     let changes = Rc::new(changes);
     let pieces = other.lookup_in_pieces(Rc::clone(&changes), Rc::clone(&read.0[1 - side as usize]));
+    pairs_of(changes, side, pieces, read)
+}
+
+/// Pairs the `changes` to one side with the rows that were `found` for them on the other.
+fn pairs_of(
+    changes: Rc<Groups>,
+    side: JoinInput,
+    found: impl Iterator<Item = Found> + 'static,
+    read: ColumnsRead,
+) -> Pieces {
     let pairs =
         move |found| Pairs { changes: Rc::clone(&changes), side, found, read: read.clone(), next: Some((0, 0)) };
-    in_bounded_pieces(pieces.flat_map(pairs))
+    in_bounded_pieces(found.flat_map(pairs))
 }
 
 /// The pairs for one piece of a lookup. It yields at least one piece, even an empty one, so that the worker can turn to

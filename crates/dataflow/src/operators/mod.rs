@@ -162,7 +162,7 @@ pub(crate) fn build<'a>(
         Node::Distinct { .. } => Box::new(distinct::DistinctOperator(sum::SumOperator(own[0].clone()))),
         Node::Sum { .. } => Box::new(sum::SumOperator(own[0].clone())),
         Node::List { .. } => Box::new(list::ListOperator::new(own, workspace)),
-        Node::Top { top, .. } => Box::new(top::TopOperator::new(top, own, workspace)),
+        Node::Top { input, top } => Box::new(top::TopOperator::new(top, &input.route, own, workspace)),
         Node::Number { order, ranking, .. } => {
             Box::new(number::NumberOperator::new(&own[0], order, *ranking, workspace))
         }

@@ -7,9 +7,10 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
+use std::sync::Arc;
 
 use deltaflow_ir::{self as ir};
-use deltaflow_ir::{Losers, Ranking};
+use deltaflow_ir::{Losers, Ranking, Route};
 use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs};
 
 use super::ranking::PlaceCounter;
@@ -29,6 +30,8 @@ pub(super) struct TopOperator {
     winners: Arrangement,
     /// The winners, and the losers that may win later. It is `None` if no loser ever can.
     retained: Option<Arrangement>,
+    /// Whether each batch is [pruned](prune) before it is routed.
+    prunes: bool,
     workspace: Workspace,
 }
 
@@ -68,16 +71,53 @@ impl PhysicalOperator for TopOperator {
             .in_batches(format, changes, purpose, move |changes, allowance| top.revise(time, changes, allowance))
     }
 
-    /// A row is often replaced by one that differs only in columns that have been projected away. Consolidating cancels
-    /// the two before they are routed and sorted.
     fn preparation(&self) -> Preparation {
+        if self.prunes {
+            let format = Arc::clone(self.retained.as_ref().unwrap_or(&self.winners).format());
+            let limit = self.limit as usize;
+            return Box::new(move |rows| prune(&format, limit, rows));
+        }
+        // A row is often replaced by one that differs only in columns that have been projected away. Consolidating
+        // cancels the two before they are routed and sorted.
         let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates.is_none());
         Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
     }
 }
 
+/// Drops from the large groups of a batch the changes that cannot affect the first `limit` rows, given that rows leave
+/// only by expiring. `format` is that of the retained rows, or of the winners if no loser is kept.
+///
+/// An insertion is dropped if `limit` others of the batch sort before it and last as long. A retraction is dropped if
+/// `limit` others sort before it, since its row was then no winner. Which rows are dropped depends on how the batch was
+/// divided, but the winners do not.
+fn prune(format: &RunFormat, limit: usize, rows: Chunk) -> Chunk {
+    /// The rows that are kept are sorted twice, so a group is pruned only if it has this many for each place.
+    const MIN_ROWS_PER_PLACE: usize = 8;
+    let (firsts, groups) = rows.group(format.key.iter().copied());
+    let mut sizes = vec![0; firsts.len()];
+    groups.iter().for_each(|&group| sizes[group as usize] += 1);
+    let is_large = |size: usize| size / MIN_ROWS_PER_PLACE >= limit;
+    if !sizes.iter().any(|&size| is_large(size)) {
+        return rows;
+    }
+    let small = rows.filter(|row| !is_large(sizes[groups[row] as usize]));
+    let large = format.groups(format.sort(&rows.filter(|row| is_large(sizes[groups[row] as usize]))));
+
+    let diffs = large.rows.diffs();
+    let first_of_each = |sign: Diff| {
+        let of_group = move |rows: Range<usize>| rows.filter(move |&row| diffs[row].signum() == sign).take(limit);
+        (0..large.len()).map(|group| large.rows_of(group)).flat_map(of_group).map(|row| row as u32)
+    };
+    let mut kept = match format.candidates {
+        Some(candidates) => candidates.among(&large, CommitTime::default()),
+        None => first_of_each(1).collect(),
+    };
+    kept.extend(first_of_each(-1));
+    Chunk::concat(&[small, large.rows.gather(&kept)])
+}
+
 impl TopOperator {
-    pub(super) fn new(top: &ir::Top, arrangements: &[Arrangement], workspace: Workspace) -> Self {
+    pub(super) fn new(top: &ir::Top, route: &Route, arrangements: &[Arrangement], workspace: Workspace) -> Self {
         let decides = |term: &&SortKey| {
             top.ranking == Ranking::RowNumber
                 || top.group.contains(&term.column)
@@ -89,6 +129,8 @@ impl TopOperator {
             deciding_terms: arrangements[0].format().order.iter().take_while(decides).count(),
             winners: arrangements[0].clone(),
             retained: arrangements.get(1).cloned(),
+            // What is sent to another shard must be the same from every replica, so it is not pruned.
+            prunes: top.can_prune_batches() && matches!(route, Route::Hash(_) | Route::Assigned { .. }),
             workspace,
         }
     }

@@ -1,8 +1,9 @@
 //! Dictionary encoding: replaces strings with their positions in a list of the distinct ones.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::quality::RandomState;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,26 +17,28 @@ const MIN_REPEATS: usize = 8;
 /// Returns `None` if too many are distinct.
 pub(super) fn of_short(strings: &Strings, rows: Range<usize>) -> Option<(Strings, Vec<i64>)> {
     let limit = Some(rows.len() / MIN_REPEATS).filter(|&limit| limit > 0)?;
-    let mut distinct = Vec::new();
-    let mut known = HashMap::<u128, i64>::new();
-    // Most columns have few values, which this direct-mapped cache finds at a fraction of the map's cost.
-    let mut recent = [(u128::MAX, 0); 64];
-    let mut positions = vec![0; rows.len()];
-    for (row, position) in rows.zip(&mut positions) {
+    let mut distinct = Vec::with_capacity(limit);
+    // An open-addressing table of positions in `distinct`. It is mostly empty, so that the first probe usually decides.
+    let mut slots = vec![u32::MAX; (4 * limit).next_power_of_two()];
+    let mask = slots.len() - 1;
+    let hasher = RandomState::default();
+    let mut positions = Vec::with_capacity(rows.len());
+    for row in rows {
         let short = strings.inline(row).expect("the strings are short");
-        let slot = ((short >> 64) as u64 ^ short as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 58;
-        let (cached, cached_position) = &mut recent[slot as usize];
-        if short != *cached {
-            *cached = short;
-            *cached_position = *known.entry(short).or_insert_with(|| {
-                distinct.push(short);
-                distinct.len() as i64 - 1
-            });
-            if distinct.len() > limit {
-                return None;
+        let mut slot = hasher.hash_one(short) as usize & mask;
+        loop {
+            match distinct.get(slots[slot] as usize) {
+                Some(&known) if known == short => break,
+                Some(_) => slot = (slot + 1) & mask,
+                None if distinct.len() == limit => return None,
+                None => {
+                    slots[slot] = distinct.len() as u32;
+                    distinct.push(short);
+                    break;
+                }
             }
         }
-        *position = *cached_position;
+        positions.push(i64::from(slots[slot]));
     }
     let mut list = Strings::with_capacity(distinct.len());
     list.extend_inline(distinct.into_iter());

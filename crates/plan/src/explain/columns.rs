@@ -17,7 +17,7 @@ use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use deltaflow_ir::{Band, Fold, Framed, Graph, JoinKind, Node, NodeId, PercentileRounding, Ranking};
+use deltaflow_ir::{Band, Fold, Framed, Graph, Node, NodeId, PercentileRounding, Ranking};
 use deltaflow_model::Value;
 use deltaflow_scalar::{Expr, Function};
 
@@ -83,7 +83,7 @@ impl ColumnNames {
             Node::Number { ranking: Ranking::RowNumber, .. } => followed_by("row_number"),
             Node::Number { ranking: Ranking::Rank, .. } => followed_by("rank"),
             Node::Number { ranking: Ranking::DenseRank, .. } => followed_by("dense_rank"),
-            Node::Join { kind: JoinKind::Inner, .. } => inputs.concat(),
+            Node::Join { kind, .. } if kind.has_right_columns() => inputs.concat(),
             Node::Union(_) => {
                 let named = |column: usize| inputs.iter().map(|input| &input[column]).find(|name| !name.is_constant);
                 (0..input.len()).map(|column| named(column).unwrap_or(&input[column]).clone()).collect()

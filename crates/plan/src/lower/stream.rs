@@ -49,6 +49,12 @@ impl Stream {
         Self { node: self.node, map: Map { filter: self.map.filter.clone(), project } }
     }
 
+    /// The same stream, followed by null columns of these `types`.
+    pub(super) fn padded(mut self, types: &[Type]) -> Self {
+        self.map.project.extend(types.iter().map(|&ty| Expr::null(ty)));
+        self
+    }
+
     /// A stream with the same filter and projection over another node, which must have this node's columns.
     pub(super) fn on(&self, node: NodeId) -> Self {
         Self { node, map: self.map.clone() }

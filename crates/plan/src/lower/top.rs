@@ -112,7 +112,8 @@ impl Lowering<'_> {
     ///
     /// If many rows would have to move between workers, it plans two phases. Each worker first chooses among its own
     /// rows, and only those candidates are exchanged. A top 10 on 8 workers thus exchanges at most 80 rows of each
-    /// group.
+    /// group. Where rows leave only by expiring, the node prunes each batch before it is routed instead, which protects
+    /// it from a hot group as well and stores nothing twice.
     pub(super) fn top(&mut self, rows: &Stream, window: &Window, limit: u64) -> Stream {
         if limit == 0 || self.is_empty(rows) {
             return self.constant(&rows.types(), Vec::new());
@@ -130,7 +131,7 @@ impl Lowering<'_> {
         let mut top = Top { group, order, limit, ranking, losers };
 
         // Add the first phase, which runs where the rows are.
-        if matches!(input.route, Route::Hash(_)) && !self.facts(&rows).small {
+        if matches!(input.route, Route::Hash(_)) && !self.facts(&rows).small && !top.can_prune_batches() {
             input.node = self.add(Node::Top { input: RoutedInput { route: Route::Stay, ..input }, top: top.clone() });
             top = top.among_winners();
         }

@@ -60,7 +60,7 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
         views.push(graph.add(Node::SharedTemporal { input, longer, sooner_ms: 1 }));
         views.push(graph.add(Node::SharedTemporal { input: shortest, longer, sooner_ms: 250 }));
     }
-    for kind in [JoinKind::Inner, JoinKind::Semi, JoinKind::Anti] {
+    for kind in [JoinKind::Inner, JoinKind::Semi, JoinKind::Anti, JoinKind::Left] {
         views.extend([keyed, sums].map(|right| graph.add(Node::Join { left: arranged, right, kind })));
     }
     let outlasting = Losers::Outlasting(Expiry { column: EVENT_TIME, retention: RETENTION });
@@ -76,6 +76,7 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
             let own = if ranking == Ranking::RowNumber { losers } else { among_winners };
             let local = graph.add(Node::Top { input: RoutedInput { node: input, route: Route::Stay }, top: top(own) });
             let global = graph.add(Node::Top { input: by(local, &[0]), top: top(among_winners) });
+            views.push(graph.add(Node::Top { input: by(input, &[0]), top: top(own) }));
             let input = RoutedInput { node: global, route: Route::Stay };
             views.push(graph.add(Node::Number { input, group, order, ranking }));
         }

@@ -51,12 +51,14 @@ pub(crate) fn recompute(graph: &Graph, id: NodeId, tables: &Tables, now: CommitT
             (vec![key, (rows.len() as i64).into(), total.into()], 1)
         })),
         Node::Join { left, right, kind } => {
+            let nulls = vec![Value::Null; graph.layouts(*right).len()];
             let right = groups(of(*right));
             sum(of(*left).into_iter().flat_map(|(row, copies)| match (kind, right.get(&row[0])) {
-                (JoinKind::Inner, Some(others)) => {
+                (JoinKind::Inner | JoinKind::Left, Some(others)) => {
                     others.iter().map(|other| ([&row[..], other].concat(), copies)).collect()
                 }
                 (JoinKind::Semi, Some(_)) | (JoinKind::Anti, None) => vec![(row, copies)],
+                (JoinKind::Left, None) => vec![([row, nulls.clone()].concat(), copies)],
                 _ => Vec::new(),
             }))
         }

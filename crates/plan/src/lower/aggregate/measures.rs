@@ -75,6 +75,11 @@ impl Measure {
             && self.distinct.is_none()
     }
 
+    /// Whether the measure is a minimum or a maximum.
+    pub(in crate::lower) fn is_extreme(&self) -> bool {
+        matches!(self.kind, MeasureKind::Least | MeasureKind::Greatest)
+    }
+
     pub(in crate::lower) fn ty(&self) -> Type {
         match (self.kind, self.of.ty()) {
             (MeasureKind::Sum, Type::Numeric(_)) => Type::Numeric(None),

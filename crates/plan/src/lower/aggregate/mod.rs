@@ -69,8 +69,7 @@ impl Lowering<'_> {
         if self.is_reduced(rows, measures) {
             return rows.clone();
         }
-        let has_extremes =
-            measures.iter().any(|measure| matches!(measure.kind, MeasureKind::Least | MeasureKind::Greatest));
+        let has_extremes = measures.iter().any(Measure::is_extreme);
         let rows = &if has_extremes { self.with_window_time(rows) } else { rows.clone() };
 
         // Sort the keys, so that the same grouping is the same node in whatever order the query lists them.

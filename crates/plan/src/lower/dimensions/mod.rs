@@ -21,6 +21,7 @@ use std::collections::BTreeSet;
 use deltaflow_ir::{JoinType, Relation, Window};
 use deltaflow_model::SortKey;
 use deltaflow_scalar::{Expr, Map};
+use itertools::izip;
 
 use self::find::{Dimension, local_columns};
 use self::partial::{CoreOutput, Reduction};
@@ -31,7 +32,7 @@ use super::context::Lowering;
 use super::join::JoinPart;
 use super::request::{Needed, columns_read, take_filters};
 use super::stream::Stream;
-use crate::exprs::{as_equality, columns_of, conjuncts, inline_map, selectivity};
+use crate::exprs::{SELECTIVE, as_equality, columns_of, conjuncts, inline_map, selectivity};
 
 /// In a star with more dimensions than this, those that the query does not read are not deferred. Each foreign key
 /// multiplies the number of groups, and with three keys of a thousand values hardly two rows share a group.
@@ -202,9 +203,11 @@ impl Lowering<'_> {
         let stays = |it: &Dimension| !is_worth_deferring || !is_read(it) && is_best_in_place(it);
         let stays: Vec<bool> = star.dimensions.iter().map(stays).collect();
         let does_any_stay = stays.contains(&true);
+        let early_filters: Vec<_> =
+            star.dimensions.iter().map(|it| star.early_filter(it, reader, keys.is_some())).collect();
 
         let mut has_narrowed = false;
-        for (dimension, stays) in std::mem::take(&mut star.dimensions).into_iter().zip(stays) {
+        for (dimension, stays, early_filter) in izip!(std::mem::take(&mut star.dimensions), stays, early_filters) {
             let is_inner = dimension.input.kind == JoinType::Inner;
             if stays && is_inner {
                 self.put_back_narrowed(&mut star.core, dimension.input, dimension.at);
@@ -213,8 +216,11 @@ impl Lowering<'_> {
                 star.core.inputs[dimension.at] = Some(dimension.input);
             } else {
                 let is_keyed = |host: usize| !self.facts(&star.probes[host]).keys.is_empty();
-                if does_any_stay && is_inner && dimension.is_unique && star.host_of(&dimension).is_some_and(is_keyed) {
-                    let copy = star.core.renumbered(&dimension.input);
+                let makes_cores_alike =
+                    does_any_stay && is_inner && dimension.is_unique && star.host_of(&dimension).is_some_and(is_keyed);
+                if makes_cores_alike || early_filter.is_some() {
+                    let mut copy = star.core.renumbered(&dimension.input);
+                    copy.relation = early_filter.into_iter().fold(copy.relation, Relation::filter);
                     self.put_back_narrowed(&mut star.core, copy, dimension.at);
                 }
                 star.dimensions.push(dimension);
@@ -240,7 +246,14 @@ impl Lowering<'_> {
         let adds_no_groups = dimension.foreign_key.iter().all(|part| keys.contains(part));
         // A top-k for each foreign key reads the k winners of every key that changes. With many keys that is k rows for
         // nearly every change, where a top-k of few groups rejects most changes by one comparison.
-        let rereads_winners = matches!(reader, Reader::Top(_, limit) if limit > 1);
+        // Likewise, the extremes of many small groups are often retracted, and each must then be searched for again.
+        let rereads_winners = match reader {
+            Reader::Top(_, limit) => limit > 1,
+            Reader::Groups(measures) => {
+                measures.iter().any(Measure::is_extreme) && !self.facts(&star.probes[host]).only_expires
+            }
+            Reader::Rows | Reader::Copies => false,
+        };
         let adds_little_work = !rereads_winners && self.filtered_rate(star) <= self.cost_in_place(star, host);
 
         // A host that may be a dimension itself could not be deferred later if this one stayed attached to it.
@@ -383,6 +396,23 @@ impl SplitStar {
         let Map { filter, project } = &self.core.pending;
         let others = self.dimensions.iter().filter(|other| other.at != dimension.at).flat_map(|other| &other.input.on);
         filter.iter().chain(project).chain(others).any(|expr| dimension.input.is_read_by(expr))
+    }
+
+    /// The condition, over the columns of a deferred `dimension`, that the core's rows should meet before they are
+    /// ranked, if there is one. `has_few_groups` says whether they will be ranked.
+    ///
+    /// A top-k for each combination of several keys costs many times as much as a lookup, and removes few rows. A
+    /// selective filter on a dimension then pays, although a row that begins or ceases to pass it costs all its matches.
+    fn early_filter(&self, dimension: &Dimension, reader: Reader<'_>, has_few_groups: bool) -> Option<Expr> {
+        let Reader::Top(_, 2..) = reader else { return None };
+        let input = &dimension.input;
+        let conditions = self.dimensions.iter().flat_map(|it| it.input.on.clone()).collect();
+        let has_other_keys = self.keys(conditions, reader, &[]).iter().any(|key| !dimension.foreign_key.contains(key));
+        let is_lookup = input.kind == JoinType::Inner && dimension.is_unique && self.host_of(dimension).is_some();
+        let mut terms = take_filters(&mut self.core.pending.clone(), |column| input.has(column));
+        terms.retain(|term| !term.mentions_now());
+        (has_few_groups && has_other_keys && is_lookup && selectivity(&terms) < SELECTIVE)
+            .then(|| Expr::and(terms.iter().map(|term| input.columns.relocate(term))))
     }
 
     /// The position of the dimension's host, if that is an input of the core.

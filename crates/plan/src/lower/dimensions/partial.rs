@@ -113,6 +113,13 @@ impl<'a> CoreOutput<'a> {
     /// Makes a value of each column that the core can compute, apart from the window's group. The other columns are
     /// equal among rows with equal keys and the same matches, so the values alone order those rows as the reader does.
     fn split_ranking(&mut self, project: &mut [Expr], window: &Window, limit: u64) -> Reduction {
+        // If the core cannot compute a term of the order, the columns that the term reads become keys. Hardly any two
+        // rows would then be ranked against each other.
+        let becomes_keys =
+            |expr: &Expr| !self.can_compute(expr) && expr.columns().iter().any(|c| self.core.contains(c));
+        if window.order.first().is_some_and(|key| becomes_keys(&project[key.column])) {
+            return Reduction::Projection;
+        }
         let mut order = Vec::new();
         for key in SortKey::total(&window.order, project.len()) {
             let expr = &mut project[key.column];

@@ -7,13 +7,10 @@ use deltaflow_scalar::{Expr, Map};
 
 use super::key::Key;
 use crate::estimate::{Estimate, JoinSide};
-use crate::exprs::{as_column, conjuncts, inline, inline_map, selectivity};
+use crate::exprs::{SELECTIVE, as_column, case, conjuncts, inline, inline_map, opaque_columns, selectivity};
 use crate::facts::Placement;
 use crate::lower::context::Lowering;
 use crate::lower::stream::Stream;
-
-/// A filter that passes a smaller fraction of rows than this saves more in probes than a narrow copy costs.
-const SELECTIVE: f64 = 0.5;
 
 /// The changes per second from which a join side is guarded against hot keys. It is half the rate that `estimate.rs`
 /// assumes for a keyed table, so such a table counts as busy if at least half of its rows pass the filter.
@@ -42,13 +39,14 @@ struct Whole {
 }
 
 impl Lowering<'_> {
-    /// Joins two streams on `keys`. For a semi or an anti join, `right` must be unique on its keys.
+    /// Joins two streams on `keys`. Unless it is an inner join, `right` must be unique on its keys.
     pub(in crate::lower) fn join(&mut self, left: Stream, right: Stream, mut keys: Vec<Key>, kind: JoinKind) -> Stream {
         if self.is_empty(&left) || self.is_empty(&right) {
             return match kind {
                 JoinKind::Inner => self.constant(&[left.types(), right.types()].concat(), Vec::new()),
                 JoinKind::Semi => self.constant(&left.types(), Vec::new()),
                 JoinKind::Anti => left,
+                JoinKind::Left => left.padded(&right.types()),
             };
         }
         if let Some(pairs) = self.join_before_window(&left, &right, &keys, kind) {
@@ -66,17 +64,39 @@ impl Lowering<'_> {
             rows,
             can_defer,
         };
-        let can_defer = right.map.filter.is_empty() || kind == JoinKind::Inner && !has_nulls_removed;
+        let can_defer = match kind {
+            JoinKind::Inner => right.map.filter.is_empty() || !has_nulls_removed,
+            JoinKind::Semi | JoinKind::Anti => right.map.filter.is_empty(),
+            JoinKind::Left => right.map.filter.is_empty() && self.null_unless_matched(&right).is_some(),
+        };
         let sides = [side(left, |key| &key.left, true), side(right, |key| &key.right, can_defer)];
         let [left, right] = self.arrange_both(sides, kind);
         let node = self.add(Node::Join { left: left.node, right: right.node, kind });
-        if kind != JoinKind::Inner {
-            return left.on(node);
-        }
 
         // Carry both sides' deferred maps over to the join's output.
-        let pairs = Stream { node, map: self.side_by_side(&left, &right) };
-        self.filter(pairs, surplus)
+        match kind {
+            JoinKind::Inner => self.filter(Stream { node, map: self.side_by_side(&left, &right) }, surplus),
+            JoinKind::Semi | JoinKind::Anti => left.on(node),
+            JoinKind::Left => {
+                let split = self.graph.layouts(left.node).len();
+                let columns = self.null_unless_matched(&right).expect("the projection was otherwise not deferred");
+                let mut rows = left.on(node);
+                rows.map.project.extend(columns.into_iter().map(|column| column.remap(|at| split + at)));
+                rows
+            }
+        }
+    }
+
+    /// The projection of `right`, rewritten to give nulls for the row of nulls that a left join pads with. Returns
+    /// `None` if that row cannot be told from a real one.
+    fn null_unless_matched(&self, right: &Stream) -> Option<Vec<Expr>> {
+        let columns = opaque_columns(self.graph.layouts(right.node));
+        let never_null = self.facts(right).nullable.iter().position(|&nullable| !nullable);
+        let guarded = |expr: &Expr| match expr {
+            Expr::Column(..) => Some(expr.clone()),
+            _ => Some(case(!columns[never_null?].clone().test_null(), expr.clone(), Expr::null(expr.ty()))),
+        };
+        right.map.project.iter().map(guarded).collect()
     }
 
     /// Whether enough queries would store `left` for this join that a whole copy is kept for them all.

@@ -2,7 +2,7 @@
 //!
 //! An outer join is the inner join together with the unmatched rows, padded with nulls. The request is applied to each
 //! of those branches separately, so `LEFT JOIN ... WHERE right.id IS NULL` reduces to an anti join without a special
-//! rule.
+//! rule. The usual left join, which looks up one row by its key and needs both branches, is a single node.
 
 use std::ops::Range;
 
@@ -12,7 +12,7 @@ use deltaflow_scalar::{Expr, Map};
 use super::band::ConditionalJoin;
 use super::block::{JoinBlock, JoinStep};
 use super::key::{Key, take_left_terms, take_right_terms};
-use crate::exprs::{as_equality, columns_of, conjuncts, same, simplify};
+use crate::exprs::{as_equality, columns_of, conjuncts, is_never_true, same, simplify};
 use crate::lower::context::Lowering;
 use crate::lower::request::Needed;
 use crate::lower::stream::Stream;
@@ -89,7 +89,7 @@ impl Lowering<'_> {
             JoinType::Inner => vec![self.join_on(left.clone(), right.clone(), &terms, left.width() + right.width())],
             JoinType::Semi => vec![self.matching(left, right, terms, JoinKind::Semi)],
             JoinType::Anti => vec![self.matching(left, right, terms, JoinKind::Anti)],
-            JoinType::Left | JoinType::Full => self.outer_branches(&left, &right, &terms, kind),
+            JoinType::Left | JoinType::Full => self.outer_branches(&left, &right, &terms, kind, &request.filter),
         };
         let branches = branches.into_iter().map(|branch| self.apply(branch, request.clone())).collect();
         self.union(branches)
@@ -103,17 +103,43 @@ impl Lowering<'_> {
     }
 
     /// The inner join, followed by the unmatched rows of each side that the join preserves, padded with nulls.
-    fn outer_branches(&mut self, left: &Stream, right: &Stream, terms: &[Expr], kind: JoinType) -> Vec<Stream> {
+    /// `filter` is what will be applied to them.
+    fn outer_branches(
+        &mut self,
+        left: &Stream,
+        right: &Stream,
+        terms: &[Expr],
+        kind: JoinType,
+        filter: &[Expr],
+    ) -> Vec<Stream> {
         let nulls = |side: &Stream| side.types().into_iter().map(Expr::null).collect::<Vec<_>>();
-        let mut branches = vec![self.join_on(left.clone(), right.clone(), terms, left.width() + right.width())];
-        let alone = self.matching(left.clone(), right.clone(), terms.to_vec(), JoinKind::Anti);
-        branches.push(self.project(alone, [left.columns(), nulls(right)].concat()));
+        let mut branches = match self.left_lookup(left, right, terms, filter) {
+            Some(rows) => vec![rows],
+            None => vec![
+                self.join_on(left.clone(), right.clone(), terms, left.width() + right.width()),
+                self.matching(left.clone(), right.clone(), terms.to_vec(), JoinKind::Anti).padded(&right.types()),
+            ],
+        };
         if kind == JoinType::Full {
             let terms = terms.iter().map(|term| swap_sides(term, left.width(), right.width())).collect();
             let alone = self.matching(right.clone(), left.clone(), terms, JoinKind::Anti);
             branches.push(self.project(alone, [nulls(left), right.columns()].concat()));
         }
         branches
+    }
+
+    /// The left join as one node, if `terms` find at most one right row by equalities, and `filter` can pass a pair.
+    fn left_lookup(&mut self, left: &Stream, right: &Stream, terms: &[Expr], filter: &[Expr]) -> Option<Stream> {
+        let mut terms = terms.to_vec();
+        let right = self.filter(right.clone(), take_right_terms(&mut terms, left.width()));
+        let keys = Key::take_all(&mut terms, left.width());
+        let is_lookup =
+            terms.is_empty() && self.is_unique_on(&right, &Vec::from_iter(keys.iter().map(|key| key.right.clone())));
+        let wants_pairs = !self.simplify_condition(left, &right, filter.iter().cloned()).iter().any(is_never_true);
+
+        // An expression of the right side may fail only for a row that has a match, which takes an inner join.
+        let can_fail = right.map.can_fail() || keys.iter().any(|key| key.right.can_fail());
+        (is_lookup && wants_pairs && !can_fail).then(|| self.join(left.clone(), right, keys, JoinKind::Left))
     }
 
     /// The pairs of rows that pass `terms`, which read the left columns followed by the right ones. Only the
