@@ -214,7 +214,7 @@ def comparison(ask: Asker) -> str:
     return f"SELECT {columns} FROM ({this}) this FULL JOIN ({that}) that ON that.label = this.label"
 
 
-def newcomers(ask: Asker) -> str:
+def returning(ask: Asker) -> str:
     who = ask.entity()
     seen, known = (f"SELECT {who} AS who, count(*) AS times {ask.rows()} GROUP BY 1" for _ in range(2))
     columns = "count(*) AS seen, count(known.who) AS known, sum(seen.times) AS times"
@@ -225,5 +225,5 @@ def newcomers(ask: Asker) -> str:
 FORMS = {
     totals: 8, breakdown: 25, crosstab: 8, trend: 10, leaders: 12, extremes: 8,
     podiums: 5, latest: 4, regulars: 4, audit: 8, above_average: 4, overlap: 4,
-    comparison: 4, newcomers: 3,
+    comparison: 4, returning: 3,
 }  # fmt: skip

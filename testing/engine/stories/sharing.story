@@ -81,30 +81,20 @@ Rows
 EXPLAIN SELECT hub, (SELECT count(*) FROM scans WHERE hub = h.hub) FROM hubs h
 ---
 Rows
-  Union into (hubs.hub, count)
-    Map (hubs.hub, count)
-      Join
-        Table hubs
-        [1] Sum by (hub) into (count), partitioned by (hub)
-          Map (hub)
-            Table scans
-    Map (hub, 0 AS constant)
-      Anti join
-        Table hubs
-        [1]
+  Map (hubs.hub, coalesce(count, 0) AS count)
+    Left join
+      Table hubs
+      Sum by (hub) into (count), partitioned by (hub)
+        Map (hub)
+          Table scans
 
 EXPLAIN SELECT parcel, (SELECT region FROM hubs WHERE hub = s.hub) FROM scans s
 ---
 Rows
-  Union into (parcel, region)
-    Map (parcel, region)
-      Join
-        [1] Arrange by (hub)
-          Map (hub, parcel)
-            Table scans
-        [2] Arrange by (hub), broadcast
-          Table hubs
-    Map (parcel, NULL AS constant)
-      Anti join
-        [1]
-        [2]
+  Map (parcel, region)
+    Left join
+      Arrange by (hub)
+        Map (hub, parcel)
+          Table scans
+      Arrange by (hub), broadcast
+        Table hubs

@@ -69,7 +69,9 @@ impl Lowering<'_> {
         let part = &block.parts[step.left];
         let mut pending = block.pending.clone();
         let arguments = pending.project.split_off(pending.project.len() - measures.len());
-        let pays = self.must_move(block, step) && !self.facts(&part.rows).small;
+        // The extremes of rows that may be retracted at any time need every row stored, which is all that the join needs.
+        let stores_rows = measures.iter().any(Measure::is_extreme) && !self.facts(&part.rows).only_expires;
+        let pays = self.must_move(block, step) && !self.facts(&part.rows).small && !stores_rows;
         if !pays || !arguments.iter().all(|argument| can_compute(part, argument)) {
             return false;
         }
