@@ -18,33 +18,33 @@ const PARCELS: &str = "
     INSERT INTO parcels VALUES (1, 'ada', 10), (2, 'ada', 20), (3, 'bob', 30)";
 const OF_CUSTOMER: &str = "SELECT id, weight FROM parcels WHERE customer = $1";
 
-fn request(client: &Client, options: &[(&str, &str)]) -> RequestBuilder {
+pub(crate) fn request(client: &Client, options: &[(&str, &str)]) -> RequestBuilder {
     let encoded = reqwest::Url::parse_with_params("http://any/", options).unwrap();
     client.request(Method::GET, &format!("/v1/subscribe?{}", encoded.query().unwrap()))
 }
 
-fn query(client: &Client, sql: &str, parameters: &Value) -> RequestBuilder {
+pub(crate) fn query(client: &Client, sql: &str, parameters: &Value) -> RequestBuilder {
     request(client, &[("query", sql), ("parameters", &parameters.to_string())])
 }
 
 /// A subscription to a query, and the sum of what it has been sent.
-struct Watch {
+pub(crate) struct Watch {
     lines: Lines,
     columns: Value,
     rows: Vec<Value>,
-    errors: Vec<Value>,
-    complete: u64,
+    pub errors: Vec<Value>,
+    pub complete: u64,
 }
 
 impl Watch {
-    async fn open(request: RequestBuilder) -> Self {
+    pub(crate) async fn open(request: RequestBuilder) -> Self {
         let mut lines = Lines::open(request).await;
         let columns = lines.next().await["columns"].take();
         Self { lines, columns, rows: Vec::new(), errors: Vec::new(), complete: 0 }
     }
 
     /// Reads until `time` is complete, and returns the rows then, or else the error that ends the subscription.
-    async fn at(&mut self, time: u64) -> Value {
+    pub(crate) async fn at(&mut self, time: u64) -> Value {
         while self.complete < time {
             let line = self.lines.next().await;
             if let Some(error) = line.get("error") {
@@ -64,12 +64,12 @@ impl Watch {
     }
 }
 
-async fn now(client: &Client) -> u64 {
+pub(crate) async fn now(client: &Client) -> u64 {
     client.sql("SELECT 1").await.time()
 }
 
 /// Moves the commit time forward by `seconds`, and returns once a tick has that time.
-async fn skip(engine: &Engine, client: &Client, seconds: u64) -> u64 {
+pub(crate) async fn skip(engine: &Engine, client: &Client, seconds: u64) -> u64 {
     let time = now(client).await + 1000 * seconds;
     engine.clock.set(CommitTime(time));
     while now(client).await < time {
@@ -91,7 +91,7 @@ async fn shop() -> (Depot, Client) {
     (depot, backend)
 }
 
-async fn sign(backend: &Client, body: Value) -> String {
+pub(crate) async fn sign(backend: &Client, body: Value) -> String {
     let reply = send(backend.request(Method::POST, "/v1/signed-tokens").body(body.to_string())).await;
     reply.expect(200)["token"].as_str().unwrap().into()
 }

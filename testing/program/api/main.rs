@@ -12,6 +12,7 @@ mod lookups;
 mod many_clients;
 mod openings;
 mod operations;
+mod other_customers;
 mod planning;
 mod postgres;
 mod restart;
