@@ -24,7 +24,9 @@ BASE_PORT = 17000
 POSTGRES_PORT = 17999
 WARMUP_S = 20
 # The time that `pgbench` is given to connect and to write its log, between two measurements.
-PAUSE_S = 5
+PAUSE_S = 2
+# Each client of `pgbench` stops its thread to prepare its statement, so the delays at the start are not counted.
+SETTLE_S = 2
 SHARED_CORES = 4
 STALE = {"PGOPTIONS": "-c max_staleness=1s"}
 LOOKUP = r"""
@@ -73,11 +75,14 @@ def rate(report):
 def measure(label, address, clients, settings, *pace):
     """Returns a line of figures, as a function, since reading the log would disturb the next measurement."""
     log = Path(tempfile.mkdtemp(dir=folder)) / "log"
-    command = pgbench(address, "lookup.sql", clients, options.seconds, "-M", "prepared", "-l", f"--log-prefix={log}", *pace)
+    command = pgbench(address, "lookup.sql", clients, SETTLE_S + options.seconds, "-M", "prepared", "-l", f"--log-prefix={log}", *pace)
     report = run(*command, env=os.environ | settings)
 
     def figures():
-        delays_us = sorted(int(line.split()[2]) for path in log.parent.iterdir() for line in path.open())
+        lines = (line.split() for path in log.parent.iterdir() for line in path.open())
+        lookups = [(float(f"{fields[4]}.{fields[5]:0>6}"), int(fields[2])) for fields in lines]
+        settled_at = min(lookups)[0] + SETTLE_S
+        delays_us = sorted(delay_us for ended_at, delay_us in lookups if ended_at >= settled_at)
         p50, p99, p999 = (delays_us[int(len(delays_us) * share)] / 1000 for share in (0.5, 0.99, 0.999))
         return f"{label}: {rate(report)}/s, p50 {p50:.2f}, p99 {p99:.2f}, p99.9 {p999:.1f}, worst {delays_us[-1] / 1000:.0f} ms"
 
@@ -137,7 +142,7 @@ def beside_main_job(http, pg):
         ("default, paced", pg, 4000, {}, "-R", options.lookups),
         ("stale, unpaced", pg, 64, STALE),
     ]
-    seconds = len(measurements) * (options.seconds + PAUSE_S)
+    seconds = len(measurements) * (SETTLE_S + options.seconds + PAUSE_S)
     load = ["--rate", options.scans, "--warmup", WARMUP_S, "--seconds", seconds]
     with (
         running(*pgbench(pg, "change.sql", 4, 3600, "-R", 10), stdout=subprocess.DEVNULL) as changes,
