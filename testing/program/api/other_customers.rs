@@ -258,7 +258,7 @@ async fn no_listing_lease_or_cursor_tells_her_of_other_customers() {
     let mut bob = page(&depot, &backend, "SELECT id, 'secret' FROM parcels WHERE note = $1", json!(["secret"])).await;
     bob.at(1).await;
     depot.owner.sql("CREATE INDEX secret ON parcels (note); CREATE INDEX ON of_bob (note)").await.expect(200);
-    let id = depot.owner.rows("SHOW LIVE QUERIES").await[0][0].as_u64().unwrap();
+    let id = depot.owner.rows("SHOW LIVE QUERIES").await[0][0].as_str().unwrap().to_owned();
     let leases = format!("leases of live query {id}");
 
     let mut statements = Vec::from(
