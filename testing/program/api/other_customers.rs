@@ -265,6 +265,8 @@ async fn no_listing_lease_or_cursor_tells_her_of_other_customers() {
         [
             "SHOW LIVE QUERIES",
             "SHOW INDEXES",
+            "SHOW SESSIONS",
+            "SHOW QUERIES",
             "SHOW TABLES",
             "SHOW VIEWS",
             "TABLE query",
@@ -287,7 +289,7 @@ async fn no_listing_lease_or_cursor_tells_her_of_other_customers() {
     for sql in statements {
         assert_hidden(&sql, &ada.sql(&sql).await.text);
     }
-    ada.sql(&format!("CANCEL QUERY {id}")).await.fails(403, "forbidden");
+    ada.sql(&format!("CANCEL QUERY {id}")).await.fails(400, "undefined_object");
     send(query(&ada, &format!("TABLE \"{leases}\""), &json!([]))).await.fails(400, "undefined_table");
     ada.csv(&leases, "$1,written_at\nbob,2030-01-01").await.fails(403, "forbidden");
     for path in [
