@@ -5,6 +5,7 @@
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
+use std::sync::{LazyLock, OnceLock};
 use std::time::Duration;
 use std::{panic, thread};
 
@@ -12,17 +13,23 @@ use deltaflow_launcher::cores;
 use deltaflow_model::Error;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// The async threads only move bytes and wait. More of them would compete for the cores that the workers need.
 const MAX_ASYNC_THREADS: usize = 4;
+/// The most threads for PostgreSQL connections. One answers 10,000 to 15,000 lookups a second beside a busy engine.
+const MAX_POSTGRES_THREADS: usize = 12;
 const NICEST: i32 = 19;
 const SMALL_BLOCKING_THREADS: usize = 4;
 /// How long an idle thread for blocking work is kept. These threads take jobs in rotation, so with a long timeout all
 /// the threads that one burst started would stay alive.
 const SPARE_THREAD_LINGERS: Duration = Duration::from_millis(250);
 const RUNTIME_THREAD_NAME: &str = "runtime";
+
+/// The size of this process, if it was started by [`run`].
+static SIZE: OnceLock<ProcessSize> = OnceLock::new();
 
 /// How many threads and how much memory a process should set aside for its runtime.
 #[derive(Clone, Copy, Debug)]
@@ -41,14 +48,14 @@ pub fn run(logging: &str, size: ProcessSize, command: impl Future<Output = anyho
     start_logging(logging);
     exit_on_panic();
     allow_many_connections();
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    match size {
+    let mut runtime = Builder::new_multi_thread();
+    match SIZE.get_or_init(|| size) {
         ProcessSize::Usual => {
             use_huge_pages(true);
             runtime.worker_threads(cores().div_ceil(4).clamp(2, MAX_ASYNC_THREADS))
         }
         ProcessSize::Small { is_crowded } => {
-            if is_crowded {
+            if *is_crowded {
                 // A tick wakes all workers at once. Their priority is lowered so that the log and clients do not wait
                 // behind them.
                 rustix::process::nice(NICEST).ok();
@@ -56,12 +63,7 @@ pub fn run(logging: &str, size: ProcessSize, command: impl Future<Output = anyho
             runtime.worker_threads(1).max_blocking_threads(SMALL_BLOCKING_THREADS)
         }
     };
-    let runtime = runtime
-        .thread_keep_alive(SPARE_THREAD_LINGERS)
-        .thread_name(RUNTIME_THREAD_NAME)
-        .enable_all()
-        .build()
-        .expect("the system lets a new process start a few threads");
+    let runtime = start_runtime(&mut runtime);
     let outcome = runtime.block_on(command);
     deltaflow_cluster::CrashRecord::note_exit();
     // Whatever was acknowledged is on disk already, so no task is worth waiting for.
@@ -73,6 +75,22 @@ pub fn run(logging: &str, size: ProcessSize, command: impl Future<Output = anyho
             ExitCode::FAILURE
         }
     }
+}
+
+/// Returns a function that gives the runtime for PostgreSQL connections, unless this process is too small to have one.
+///
+/// Applications send lookups by the ten thousand. On the threads that acknowledge batches and deliver changes, those
+/// would have little room, and would make every view late once they had used it. See `journal/lookups.md`.
+pub fn postgres_runtime() -> Option<fn() -> Handle> {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        start_runtime(Builder::new_multi_thread().worker_threads(cores().div_ceil(2).min(MAX_POSTGRES_THREADS)))
+    });
+    matches!(SIZE.get(), Some(ProcessSize::Usual)).then_some(|| RUNTIME.handle().clone())
+}
+
+fn start_runtime(builder: &mut Builder) -> Runtime {
+    let builder = builder.thread_keep_alive(SPARE_THREAD_LINGERS).thread_name(RUNTIME_THREAD_NAME).enable_all();
+    builder.build().expect("the system lets a process start a few threads")
 }
 
 /// Resolves when the operator asks the process to stop.

@@ -131,7 +131,7 @@ impl Server {
         let log = Log::open(&options.data).map_err(process::explain)?;
         let alone = NoNeighbours::new(&options.data);
         let http = options.listen(options.http, &alone.0)?.allowing_origins(&options.security.allow_origins);
-        let pg = options.listen(options.pg, &alone.0)?;
+        let pg = options.listen(options.pg, &alone.0)?.served_by(process::postgres_runtime());
 
         let budget_bytes = memory_bytes(options.memory);
         let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, log.clone(), clock, 0);

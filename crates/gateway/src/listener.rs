@@ -13,6 +13,7 @@ use futures::FutureExt;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -50,6 +51,8 @@ pub struct Listener {
     /// The TLS configuration. If there is one, no client is served without TLS.
     pub(crate) tls: Option<Tls>,
     pub(crate) origins: AllowedOrigins,
+    /// Returns the runtime that serves the connections, if that is not the one which accepts them.
+    runtime: Option<fn() -> Handle>,
 }
 
 impl Listener {
@@ -58,12 +61,18 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Self { socket: socket.listen(BACKLOG)?, tls, origins: AllowedOrigins::default() })
+        Ok(Self { socket: socket.listen(BACKLOG)?, tls, origins: AllowedOrigins::default(), runtime: None })
     }
 
     /// Lets the web pages of these origins, such as `https://example.com`, call the HTTP API on this listener.
     pub fn allowing_origins(self, origins: &[String]) -> Self {
         Self { origins: AllowedOrigins(origins.into()), ..self }
+    }
+
+    /// Serves the connections on the threads of another `runtime`, so that however busy they are, they delay no other
+    /// task. The function is first called when a client connects.
+    pub fn served_by(self, runtime: Option<fn() -> Handle>) -> Self {
+        Self { runtime, ..self }
     }
 
     /// The address that is bound, which tells the port if port 0 was asked for.
@@ -82,15 +91,16 @@ impl Listener {
         let mut connections = JoinSet::new();
         let unauthenticated = UnauthenticatedConnections::new(MAX_UNAUTHENTICATED.min(*MAX_CONNECTIONS / 4));
         loop {
-            let accept = async { (FREE_CONNECTION_SLOTS.acquire().await, self.socket.accept().await) };
+            let accept = async { (FREE_CONNECTION_SLOTS.acquire().await, self.accept().await) };
             tokio::select! {
                 Some(_) = connections.join_next() => {}
                 (connection_permit, accepted) = accept => match accepted {
-                    Ok((stream, peer)) => {
+                    Ok((stream, peer, runtime)) => {
                         tune(&stream).unwrap_or_else(|error| tracing::debug!(%error, "cannot tune a connection"));
                         let (unauthenticated, evicted) = unauthenticated.admit(peer.ip()).await;
                         let conversation = converse(stream, peer.ip(), unauthenticated);
-                        connections.spawn(evicted.run_until_cancelled_owned(conversation).map(move |_| drop(connection_permit)));
+                        let task = evicted.run_until_cancelled_owned(conversation).map(move |_| drop(connection_permit));
+                        connections.spawn_on(task, &runtime);
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
@@ -99,6 +109,15 @@ impl Listener {
                 },
             }
         }
+    }
+
+    /// Accepts a connection, and returns it with the runtime that is to serve it.
+    async fn accept(&self) -> io::Result<(TcpStream, SocketAddr, Handle)> {
+        let (stream, peer) = self.socket.accept().await?;
+        let Some(runtime) = self.runtime.map(|runtime| runtime()) else { return Ok((stream, peer, Handle::current())) };
+        // A socket is polled by the runtime that registered it, so it is registered again.
+        let _entered = runtime.enter();
+        Ok((TcpStream::from_std(stream.into_std()?)?, peer, runtime.clone()))
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{ADMIN, Role};
@@ -13,7 +14,7 @@ use deltaflow_scalar::{Expr, Interval};
 
 /// The maximum number of changed settings. It is enough for any driver, and bounds the memory of one connection.
 const MAX_SETTINGS: usize = 256;
-/// The maximum total size of the changed names and values, which are copied for each statement and each savepoint.
+/// The maximum total size of the changed names and values, which are copied for each `SET`.
 const MAX_BYTES: usize = 32 << 10;
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 const SEARCH_PATH: &str = "search_path";
@@ -30,8 +31,8 @@ const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// The settings of one session. The default has none changed.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Settings {
-    /// The values that `SET` has changed, by lower-case name.
-    changed: BTreeMap<String, String>,
+    /// The values that `SET` has changed, by lower-case name. Each statement takes several copies.
+    changed: Arc<BTreeMap<String, String>>,
     /// The values that the client gave when it connected, which `RESET` returns to.
     initial: Arc<BTreeMap<String, String>>,
     /// The role of the session's token, which `current_user` gives. The server's own token has none.
@@ -134,9 +135,9 @@ impl Settings {
             (None, None) if name == "all" => self.changed = BTreeMap::clone(&self.initial),
             (None, _) if !name.contains('.') => return Err(unrecognized(name)),
             (_, None) if let Some(initial) = self.initial.get(name) => {
-                _ = self.changed.insert(name.into(), initial.clone())
+                _ = Arc::make_mut(&mut self.changed).insert(name.into(), initial.clone())
             }
-            (_, None) => _ = self.changed.remove(name),
+            (_, None) => _ = Arc::make_mut(&mut self.changed).remove(name),
             (Some(&Setting { name, default, only: Some(spellings), .. }), Some(value)) => {
                 if !spellings.iter().chain([&default]).any(|spelling| spelling.eq_ignore_ascii_case(value)) {
                     let message = format!("parameter \"{name}\" cannot be \"{value}\": it is always \"{default}\"");
@@ -149,11 +150,11 @@ impl Settings {
                     return Err(Error::new(Code::InvalidArgument, format!("there is no isolation level {level}"))
                         .with_hint("Use READ COMMITTED, REPEATABLE READ or SERIALIZABLE."));
                 }
-                self.changed.insert(name.into(), level);
+                Arc::make_mut(&mut self.changed).insert(name.into(), level);
             }
             (_, Some(value)) if [READ_ONLY, DEFAULT_READ_ONLY, LIST_MATERIALIZED_VIEWS].contains(&name) => {
                 let is_on = Expr::parse(value, Type::Bool)? == Expr::boolean(true);
-                self.changed.insert(name.into(), if is_on { "on" } else { "off" }.into());
+                Arc::make_mut(&mut self.changed).insert(name.into(), if is_on { "on" } else { "off" }.into());
             }
             (_, Some(value)) if name == STATEMENT_TIMEOUT && timeout(value).is_none() => {
                 let message = format!("invalid value for parameter \"{name}\": \"{value}\"");
@@ -166,7 +167,7 @@ impl Settings {
                 return Err(error);
             }
             _ if self.changed.len() >= MAX_SETTINGS => return Err(Error::new(Code::TooLarge, "too many settings")),
-            (_, Some(value)) => _ = self.changed.insert(name.into(), value.into()),
+            (_, Some(value)) => _ = Arc::make_mut(&mut self.changed).insert(name.into(), value.into()),
         }
         Ok(())
     }

@@ -227,7 +227,7 @@ impl NodeProcess {
         let replicas = Replicas::remote(self.live.pools(), &self.data, memory_bytes(self.cluster_config.memory));
         let gateway = Gateway::new(writer, replicas, token.as_deref(), place);
         self.gateway.get_or_init(|| gateway.clone());
-        tokio::spawn(gateway.clone().serve(http, postgres));
+        tokio::spawn(gateway.clone().serve(http, postgres.served_by(crate::process::postgres_runtime())));
         let check = move || {
             let gateway = gateway.clone();
             async move { caught_up(gateway.ready().await) }

@@ -69,7 +69,7 @@ impl Connection {
 
     async fn handle(&mut self, message: Frontend) -> Result<(), Stop> {
         // A cancellation that came while we were idle was meant for an earlier statement.
-        self.session.activity.cancelled.send_replace(false);
+        self.session.activity.cancelled.send_if_modified(std::mem::take);
         match message {
             Frontend::Query(query) => self.simple_query(query.query).await,
             Frontend::Parse(parse) => self.prepare(parse).await,
