@@ -123,6 +123,7 @@ impl Load {
             load.runtime.spawn(subscriber::subscribe_to_queries(Client::new(load.shared.clone(), seeds.fork())));
         }
         load.runtime.spawn(reader::look_up(Client::new(load.shared.clone(), seeds.fork())));
+        load.runtime.spawn(reader::look_up_prepared(Client::new(load.shared.clone(), seeds.fork())));
         Ok(load)
     }
 

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tokio::time::timeout;
 use tokio_postgres::config::SslMode;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Config, Error, Row};
+use tokio_postgres::{Config, Error, Row, ToStatement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -32,7 +32,7 @@ impl Session {
     }
 
     /// Goes by the extended protocol, in binary. The answer has no `time`, since this protocol tells none.
-    pub(super) async fn query(&self, client: &mut Client, sql: &str) -> Exchange {
+    pub(super) async fn query(&self, client: &mut Client, sql: &(impl ToStatement + ?Sized)) -> Exchange {
         let exchange = client.begin();
         match client.in_time(self.statements.query(sql, &[])).await {
             Some(Ok(rows)) => exchange.answered(200, json!({"rows": Value::from_iter(rows.iter().map(values))})),

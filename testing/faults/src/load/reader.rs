@@ -47,6 +47,30 @@ pub(super) async fn look_up(mut client: Client) {
     }
 }
 
+/// Runs a prepared lookup again and again on one connection, whose kept plan must hold while nodes and views come and go.
+pub(super) async fn look_up_prepared(mut client: Client) {
+    // The time of an answer must be guessed, as in `read_by_postgres`.
+    let queries: Vec<_> = KEYED.iter().filter(|query| !query.changes_with_time()).collect();
+    loop {
+        let query = queries[client.rng.usize(..queries.len())];
+        if let Some(session) = Session::open(&client).await
+            && let Some(Ok(prepared)) = client.in_time(session.statements.prepare(query.sql)).await
+        {
+            for _ in 0..client.rng.usize(3..50) {
+                let exchange = session.query(&mut client, &prepared).await;
+                let is_in_doubt = exchange.is_in_doubt();
+                client.shared.record(Event::Read { view: query.name.to_owned(), how: Reading::Postgres, exchange });
+                if is_in_doubt {
+                    break;
+                }
+                nap(client.rng.u64(..100)).await;
+            }
+        }
+        client.move_on();
+        nap(50).await;
+    }
+}
+
 /// The answer must include what the client knew before the allowed age, and the rest if the client asks for that.
 async fn look_up_stale(client: &mut Client, query: &View, told: &[(Instant, Millis)]) -> (Reading, Exchange) {
     let age = format!("{}ms", MAX_STALENESS.as_millis());
