@@ -1,34 +1,98 @@
-// Shows a query's result or a live view, with a switch between a table and a chart.
+// Shows a query's result or a view, a page at a time, with a switch between a table and a chart.
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
+import { client } from "../api/client";
 import { useLive } from "../api/live";
-import type { Column, Item, Row } from "../api/types";
-import { plural } from "../format";
+import { usePoll } from "../api/poll";
+import type { Answer, Column, Item, Row } from "../api/types";
+import { clock, count, plural } from "../format";
 import { Freshness, isStale, Panel, Switch } from "./figures";
-import { RowChart, RowTable, sorted } from "./Rows";
+import { PAGE_ROWS, RowChart, RowTable, sorted } from "./Rows";
 import { Trouble, Waiting } from "./states";
 
-type Props = { title: string; note: ComponentChildren; columns: Column[]; rows: Row[] };
+/** A view with more rows than this is read a page at a time. A copy of it would be too slow to sort for every redraw. */
+const MAX_COPIED_ROWS = 5000;
+const REREAD_MS = 1000;
+/** The first read may have to wait for the view, or for an index of it, to be built. */
+const READ_TIMEOUT_MS = 60_000;
 
-export function Result({ title, note, columns, rows }: Props) {
+/** The page that is shown, counted from zero, and how to turn to another. */
+type Paging = { page: number; hasNext: boolean; turnTo(page: number): void };
+/** With `paging`, `rows` are those of one page. Otherwise they are all the rows. */
+type Props = { title: string; note: ComponentChildren; columns: Column[]; rows: Row[]; paging?: Paging };
+
+export function Result({ title, note, columns, rows, paging }: Props) {
   const [shape, setShape] = useState("Table");
+  const [wanted, turnTo] = useState(0);
+  const last = Math.max(0, Math.ceil(rows.length / PAGE_ROWS) - 1);
+  const own = { page: Math.min(wanted, last), hasNext: wanted < last, turnTo };
   const aside = (
     <>
       {note}
-      <span class="quiet">{plural(rows.length, "row")}</span>
+      {!paging && <span class="quiet">{plural(rows.length, "row")}</span>}
+      {(paging || (last > 0 && shape === "Table")) && <Pager {...(paging ?? own)} />}
       <Switch choices={["Table", "Chart"]} chosen={shape} onChange={setShape} />
     </>
   );
-  const Shape = shape === "Table" ? RowTable : RowChart;
   return (
     <Panel title={title} aside={aside}>
-      <Shape columns={columns} rows={rows} />
+      {shape === "Table" ? (
+        <RowTable columns={columns} rows={rows.slice(own.page * PAGE_ROWS, (own.page + 1) * PAGE_ROWS)} />
+      ) : (
+        <RowChart columns={columns} rows={rows} />
+      )}
     </Panel>
   );
 }
 
-export function Watch({ view: { name, columns, order = [] } }: { view: Item }) {
+function Pager({ page, hasNext, turnTo }: Paging) {
+  return (
+    <span class="switch" role="group">
+      <button disabled={page === 0} onClick={() => turnTo(page - 1)}>
+        Previous
+      </button>
+      <button disabled>Page {count(page + 1)}</button>
+      <button disabled={!hasNext} onClick={() => turnTo(page + 1)}>
+        Next
+      </button>
+    </span>
+  );
+}
+
+/** Shows a view as it changes: a small one by subscribing to it, and a large one by reading one page again and again. */
+export function Watch({ view }: { view: Item }) {
+  const measure = async () => ({ name: view.name, isLarge: !!(await readPage(view.name, MAX_COPIED_ROWS)).next });
+  const { latest, failure } = usePoll(measure, Infinity, view.name);
+  if (latest?.name !== view.name) return <Waiting what={`Opening ${view.name}`} failure={failure} />;
+  return latest.isLarge ? <PagedView key={view.name} view={view} /> : <CopiedView view={view} />;
+}
+
+function readPage(name: string, limit: number, cursor?: string) {
+  const path = `/v1/views/${encodeURIComponent(name)}?bigint=string&limit=${limit}${cursor ? `&cursor=${cursor}` : ""}`;
+  return client.get<Answer & { next: string | null }>(path, AbortSignal.timeout(READ_TIMEOUT_MS));
+}
+
+function PagedView({ view: { name } }: { view: Item }) {
+  // The cursor of each page after the first, up to the one that is wanted.
+  const [cursors, setCursors] = useState<string[]>([]);
+  const read = async () => ({ cursors, ...(await readPage(name, PAGE_ROWS, cursors.at(-1))) });
+  const { latest, failure } = usePoll(read, REREAD_MS, cursors);
+  if (!latest || failure) return <Waiting what={`Opening ${name}`} failure={failure} />;
+  const paging = {
+    page: latest.cursors.length,
+    hasNext: !!latest.next,
+    turnTo: (page: number) => setCursors([...latest.cursors, latest.next!].slice(0, page)),
+  };
+  const note = <span class="quiet">as of {clock(latest.time)} UTC</span>;
+  return (
+    <div class="fill">
+      <Result title={name} note={note} columns={latest.columns} rows={latest.rows} paging={paging} />
+    </div>
+  );
+}
+
+function CopiedView({ view: { name, columns, order = [] } }: { view: Item }) {
   const { views, complete, failure } = useLive([name]);
   const copy = views?.[name];
   if (!copy || failure) return <Waiting what={`Opening ${name}`} failure={failure} />;

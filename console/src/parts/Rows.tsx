@@ -7,7 +7,7 @@ import type { Column, Row, SortKey } from "../api/types";
 import { count, isNumeric, isTemporal, rem, roughly } from "../format";
 import { Empty } from "./states";
 
-const MAX_ROWS = 500;
+export const PAGE_ROWS = 500;
 const MAX_BARS = 60;
 const COLOURS = ["#3b7cf5", "#e8853a", "#1fa37a", "#b565d8"];
 
@@ -29,7 +29,7 @@ export function RowTable({ columns, rows }: Props) {
           </tr>
         </thead>
         <tbody>
-          {rows.slice(0, MAX_ROWS).map((row) => (
+          {rows.slice(0, PAGE_ROWS).map((row) => (
             <tr>
               {columns.map((_, at) => (
                 <td class={row[at] === null ? `${classes[at]} quiet` : classes[at]}>{text(row[at])}</td>
@@ -38,7 +38,7 @@ export function RowTable({ columns, rows }: Props) {
           ))}
         </tbody>
       </table>
-      {rows.length > MAX_ROWS && <Empty>and {count(rows.length - MAX_ROWS)} more rows</Empty>}
+      {rows.length > PAGE_ROWS && <Empty>and {count(rows.length - PAGE_ROWS)} more rows</Empty>}
     </>
   );
 }
