@@ -49,5 +49,14 @@ cores with half of the load generator. Delays are the p50, p99 and worst, in mil
 All 65,000 pages' summed changes were right. On these small machines the main job misses its p99 of 250 ms even alone, so the run does not show that
 it stays within that limit beside the pages. The second run also maintains one more view, of each customer's ten newest parcels.
 
+On one quiet machine with 32 cores, every limit was met. This is one run of 45 s with `--subscriptions 20000 --processes 2 --nodes 12`, in which the engine took 18 cores
+and all 42,500 pages' summed changes were right.
+
+| | p50 | p99 | worst |
+| --- | --- | --- | --- |
+| freshness of the 600 views | 109 | 209 | 322 |
+| a page's first answer | 82 | 142 | 193 |
+| a page's changes | 125 | 193 | 254 |
+
 **Wrong guess.** An earlier run collapsed after a minute, and looked like an engine that had fallen behind. The gateway was half idle, and the load
 generator had used up its machine's 16,384 ephemeral ports on open and recently closed connections.

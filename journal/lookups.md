@@ -24,7 +24,9 @@ another database to show one parcel.
 The oracle runs generated lookups beside its views. It found one bug: the window operator's empty output had no columns, which a
 dataflow had never looked at.
 
-**Measured.** All figures are from virtual machines of 8 cores, whose host was shared. The same `pgbench` run gave 26,000 and 83,000
+## On small machines
+
+These figures are from virtual machines of 8 cores, whose host was shared. The same `pgbench` run gave 26,000 and 83,000
 lookups a second within one minute, so only figures that were taken in turn can be compared. The view has 10 million rows and is read by
 its key, with `pgbench -M prepared` on the same machine. Its index took 1.8 s to build.
 
@@ -56,10 +58,54 @@ A default read waits for the views to reach the head of the log, so its tail fol
 | 12 nodes | 50,000 | 2 million | 1,000 | default | 6 | 49 |
 | 16 nodes, 3 shards | 50,000 | 2 million | 1,000 | stale | 4 | 49 |
 | one process, in the run above | 400,000 | up to 79 million | 100 | default | 13 | 104 |
-HISTORY
 
-**What is left.**
+## On a quiet machine
 
+The machine had 32 cores, and ran the engine, the main job at 400,000 scans a second, and the clients. Each figure is from one run.
+`bench/scripts/lookups.py` reads a view of 10 million rows that gets 1,000 changes a second, and checks each answer. Paced lookups are timed from when they were due.
+
+**Problem.** Beside the main job, a process answered 42,000 lookups a second at most, and the job's own p99 rose to 448 ms. A lookup cost
+about 90 µs, and all connections shared the four async threads that also acknowledge batches and deliver changes.
+
+| option | outcome |
+| --- | --- |
+| make a lookup cheaper | The profile is flat: a third is the kernel, and the largest other entry, allocation, has 5%. |
+| more async threads | Not built. Enough lookups would still make every view late. |
+| **a second runtime for PostgreSQL connections, of up to 12 threads** | Chosen. It starts with the first such connection. |
+
+| engine | threads | reads | a second | p50 ms | p99 ms | p99 of the main job, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| one process | shared | stale, paced | 46,800 | 385 | 1,178 | 448 |
+| | | default, paced | 30,500 | 3,750 | 6,393 | |
+| | | stale, unpaced | 41,700 | 1.4 | 5.4 | |
+| one process | their own | stale, paced | 50,000 | 0.5 | 4.7 | 125 |
+| | | default, paced | 49,900 | 10 | 43 | |
+| | | stale, unpaced | 130,800 | 0.4 | 1.2 | |
+| 12 nodes, through one gateway | shared | stale, paced | 40,000 | 1,289 | 2,354 | 322 |
+| | | default, paced | 33,100 | 2,369 | 4,392 | |
+| | | stale, unpaced | 36,000 | 1.6 | 5.4 | |
+| 12 nodes, through one gateway | their own | stale, paced | 50,000 | 0.9 | **8.7** | 196 |
+| | | default, paced | 49,800 | 47 | **884** | |
+| | | stale, unpaced | 90,600 | 0.5 | 3.8 | |
+
+With the main job stopped, each server was confined to the same four cores, with 32 clients. These are medians of two or three turns of 4 s.
+The script confines DeltaFlow after it has started, so the second row has twelve threads on four cores, which probably explains the loss.
+
+| threads | PostgreSQL 15 | DeltaFlow, stale | DeltaFlow, default |
+| --- | --- | --- | --- |
+| shared | 61,200 | 58,300 | 47,600 |
+| their own | 62,900 | 48,900 | 38,000 |
+
+**With 534 million scans held**, one parcel's scans came back over HTTP with a p50 of 3 ms, a p99 of 10 ms and a worst of 28 ms. All 30,000 answers were right,
+and the main job's p99 was 239 ms. The state was 24 GB, the process held 10 GB, and the page cache was dropped every 2 s. The disk was virtual, so its host may have cached it.
+
+```sh
+deltaflow bench --rate 400000 --hold 500000000 --processes 4 --warmup 20 --lookups 500 --lookup-staleness 1000 -- --workers 20 --memory 10GiB
+```
+
+## What is left
+
+- Reads over HTTP are planned each time, and share the async threads with batches.
 - A query that reads whole tables is still a dataflow, and in a cluster with shards it still goes through the log.
 - Prepared writes are bound and planned for each execution, as is a query whose `LIMIT` is a parameter.
 - A table's own index on a text key or on several columns serves only equality.

@@ -24,3 +24,7 @@ The seed is a prefixed SHA-256 and not an HMAC, since an HMAC hashes a long key 
 - *`after`.* Every time that cannot be resumed from gets the same 410. A success shows only that the same values had a subscriber.
 - *Other paths.* A request with a signed token never carries a principal, so no other handler can mistake it for its signer.
 - *Expiry* is judged by commit time, so it is the same at every gateway, and no later time is ever sent.
+
+**An independent attempt** to read another customer's rows failed, and is kept as `testing/program/api/other_customers.rs`. It tried forged and expired tokens,
+values that might be cut or rounded into another's, queries that might share a digest, resumption, errors, casts on views that share a plan, listings, leases and cursors.
+A page can still learn that some row breaks its query, even if the row is another customer's. It can also resume from up to a minute before its token was signed.

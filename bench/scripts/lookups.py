@@ -18,6 +18,7 @@ import statistics
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BASE_PORT = 17000
@@ -44,7 +45,7 @@ parser.add_argument("--bin", default="target/release/deltaflow")
 parser.add_argument("--nodes", help="starts a cluster of this many processes, and makes no comparison")
 parser.add_argument("--rows", type=int, default=10_000_000, help="the size of the view")
 parser.add_argument("--scans", default="400000", help="the main job's scans a second")
-parser.add_argument("--lookups", default="50000", help="the paced lookups a second")
+parser.add_argument("--lookups", type=int, default=50_000, help="the paced lookups a second")
 parser.add_argument("--seconds", type=int, default=20, help="the length of each measurement beside the main job")
 parser.add_argument("--rounds", type=int, default=3, help="how often each server has its turn in the comparison")
 options = parser.parse_args()
@@ -72,11 +73,18 @@ def rate(report):
     return round(float(report.split("tps = ")[1].split()[0]))
 
 
-def measure(label, address, clients, settings, *pace):
-    """Returns a line of figures, as a function, since reading the log would disturb the next measurement."""
+def measure(label, addresses, clients, settings, is_paced):
+    """Divides the lookups among the gateways. Returns a line of figures as a function, since reading the logs would
+    disturb the next measurement."""
     log = Path(tempfile.mkdtemp(dir=folder)) / "log"
-    command = pgbench(address, "lookup.sql", clients, SETTLE_S + options.seconds, "-M", "prepared", "-l", f"--log-prefix={log}", *pace)
-    report = run(*command, env=os.environ | settings)
+    more = ["-M", "prepared", "-l", f"--log-prefix={log}", *(["-R", options.lookups / len(addresses)] if is_paced else [])]
+
+    def look_up(address):
+        command = pgbench(address, "lookup.sql", clients // len(addresses), SETTLE_S + options.seconds, *more)
+        return rate(run(*command, env=os.environ | settings))
+
+    with ThreadPoolExecutor(len(addresses)) as threads:
+        total = sum(threads.map(look_up, addresses))
 
     def figures():
         lines = (line.split() for path in log.parent.iterdir() for line in path.open())
@@ -84,7 +92,7 @@ def measure(label, address, clients, settings, *pace):
         settled_at = min(lookups)[0] + SETTLE_S
         delays_us = sorted(delay_us for ended_at, delay_us in lookups if ended_at >= settled_at)
         p50, p99, p999 = (delays_us[int(len(delays_us) * share)] / 1000 for share in (0.5, 0.99, 0.999))
-        return f"{label}: {rate(report)}/s, p50 {p50:.2f}, p99 {p99:.2f}, p99.9 {p999:.1f}, worst {delays_us[-1] / 1000:.0f} ms"
+        return f"{label}: {total}/s, p50 {p50:.2f}, p99 {p99:.2f}, p99.9 {p999:.1f}, worst {delays_us[-1] / 1000:.0f} ms"
 
     return figures
 
@@ -109,13 +117,13 @@ def await_server(address):
 
 @contextlib.contextmanager
 def engine():
-    """Yields the HTTP addresses, one PostgreSQL address, and the process if there is only one."""
+    """Yields the addresses for HTTP and for the PostgreSQL protocol, and the process if there is only one."""
     data = folder / "engine"
     if options.nodes:
         try:
             run(options.bin, "cluster", "up", data, "--nodes", options.nodes, "--base-port", BASE_PORT)
             listing = json.loads((data / "cluster.json").read_text())
-            yield listing["http"], listing["pg"][0], None
+            yield listing["http"], listing["pg"], None
         finally:
             run(options.bin, "cluster", "down", data)
         return
@@ -123,29 +131,32 @@ def engine():
     pg = f"127.0.0.1:{BASE_PORT + 1}"
     with running(options.bin, "serve", "--data", data, "--http", http, "--pg", pg, stdout=subprocess.DEVNULL) as server:
         await_server(pg)
-        yield [http], pg, server
+        yield [http], [pg], server
 
 
-def fill(address):
+def fill(addresses):
+    address = addresses[0]
     psql(address, "CREATE TABLE weighings (parcel_id bigint NOT NULL, grams int NOT NULL) WITH (append_only = true)")
     totals = "SELECT parcel_id, count(*) AS weighings, sum(grams) AS grams FROM weighings GROUP BY parcel_id"
     psql(address, f"CREATE MATERIALIZED VIEW weights AS {totals}")
     for first in range(1, options.rows + 1, 500_000):
         last = min(options.rows, first + 499_999)
         psql(address, f"INSERT INTO weighings SELECT n, n % 1000 FROM generate_series({first}, {last}) n")
-    psql(address, "SELECT * FROM weights WHERE parcel_id = 1")
+    # Each gateway builds its index for its first lookup.
+    for address in addresses:
+        psql(address, "SELECT * FROM weights WHERE parcel_id = 1")
 
 
 def beside_main_job(http, pg):
     measurements = [
-        ("stale, paced", pg, 256, STALE, "-R", options.lookups),
-        ("default, paced", pg, 4000, {}, "-R", options.lookups),
-        ("stale, unpaced", pg, 64, STALE),
+        ("stale, paced", pg, 256, STALE, True),
+        ("default, paced", pg, 4000, {}, True),
+        ("stale, unpaced", pg, 64, STALE, False),
     ]
     seconds = len(measurements) * (SETTLE_S + options.seconds + PAUSE_S)
     load = ["--rate", options.scans, "--warmup", WARMUP_S, "--seconds", seconds]
     with (
-        running(*pgbench(pg, "change.sql", 4, 3600, "-R", 10), stdout=subprocess.DEVNULL) as changes,
+        running(*pgbench(pg[0], "change.sql", 4, 3600, "-R", 10), stdout=subprocess.DEVNULL) as changes,
         running(options.bin, "bench", "--http", ",".join(http), *load, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as job,
     ):
         if not any(line.startswith("sending") for line in job.stdout):
@@ -209,4 +220,4 @@ with tempfile.TemporaryDirectory() as name:
         fill(pg)
         beside_main_job(http, pg)
         if server and options.rounds:
-            compare(pg, server)
+            compare(pg[0], server)
