@@ -26,8 +26,9 @@ POSTGRES_PORT = 17999
 WARMUP_S = 20
 # The time that `pgbench` is given to connect and to write its log, between two measurements.
 PAUSE_S = 2
-# Each client of `pgbench` stops its thread to prepare its statement, so the delays at the start are not counted.
-SETTLE_S = 2
+# Each client of `pgbench` blocks its thread while it prepares its statement. With thousands of clients that takes
+# seconds, so the delays at the start are not counted.
+SETTLE_S = 6
 SHARED_CORES = 4
 STALE = {"PGOPTIONS": "-c max_staleness=1s"}
 LOOKUP = r"""
