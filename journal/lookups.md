@@ -87,6 +87,16 @@ about 90 µs, and all connections shared the four async threads that also acknow
 | 12 nodes, through one gateway | their own | stale, paced | 50,000 | 0.9 | **8.7** | 196 |
 | | | default, paced | 49,800 | 47 | **884** | |
 | | | stale, unpaced | 90,600 | 0.5 | 3.8 | |
+| one process, again | their own | stale, paced | 50,000 | 0.4 | 4.0 | 123 |
+| | | default, paced | 50,000 | 10 | 41 | |
+| | | stale, unpaced | 128,900 | 0.4 | 1.5 | |
+| 12 nodes, through both gateways | their own | stale, paced | 49,900 | 0.8 | **8.6** | 249 |
+| | | default, paced | 49,900 | 52 | 141 | |
+| | | stale, unpaced | 87,900 | 0.5 | 4.7 | |
+
+The last two runs leave out the first 6 s of each measurement, and the others the first 2 s, since `pgbench` blocks while each of its 4,000 clients prepares
+its statement. So the fall from 884 ms may be due to that as much as to the second gateway. **The cluster misses the p99 of 5 ms for stale reads.** Its 24 worker threads all
+wake at each tick, on the cores that the gateways and `pgbench` need too. That is the likely cause, but a gateway with cores of its own was not measured.
 
 With the main job stopped, each server was confined to the same four cores, with 32 clients. These are medians of two or three turns of 4 s.
 The script confines DeltaFlow after it has started, so the second row has twelve threads on four cores, which probably explains the loss.
