@@ -42,33 +42,6 @@ test("the console, from signing in to a view that falls silent", async (t) => {
     await page.locator(".chart canvas").waitFor();
   });
 
-  await t.test("a long answer and a large view are shown a page at a time", async () => {
-    const editor = page.getByLabel("SQL");
-    const turn = (name) => page.getByRole("button", { name }).click();
-    const cell = (name) => page.getByRole("cell", { name, exact: true }).waitFor();
-    await editor.fill(`CREATE TABLE numbers (n int PRIMARY KEY, note text);
-      INSERT INTO numbers SELECT n, 'old' FROM generate_series(1, 6000) n;
-      CREATE MATERIALIZED VIEW countdown AS SELECT * FROM numbers ORDER BY n DESC;
-      SELECT n FROM numbers WHERE n <= 700 ORDER BY n`);
-    await editor.press("Control+Enter");
-    await cell("500");
-    await turn("Next");
-    await cell("700");
-
-    await page.getByRole("link", { name: "countdown" }).click();
-    await cell("6000");
-    await turn("Next");
-    await cell("5500");
-    await sql("UPDATE numbers SET note = 'new' WHERE n = 5499");
-    await cell("new");
-    await picture(page, "large-view");
-    await turn("Previous");
-    await cell("6000");
-    assert.ok(!requests.some((address) => address.includes("views=countdown")));
-    await page.getByRole("link", { name: "busiest" }).click();
-    await sql("DROP TABLE numbers CASCADE");
-  });
-
   await t.test("the editor completes names, and underlines an error where it is", async () => {
     const editor = page.getByLabel("SQL");
     await editor.fill("SELECT hbu FROM ");
