@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{ADMIN, Role};
@@ -132,7 +131,7 @@ impl Settings {
             return Err(Error::new(Code::TooLarge, format!("settings may take at most {} KiB", MAX_BYTES >> 10)));
         }
         match (find(name), value) {
-            (None, None) if name == "all" => self.changed = BTreeMap::clone(&self.initial),
+            (None, None) if name == "all" => self.changed = self.initial.clone(),
             (None, _) if !name.contains('.') => return Err(unrecognized(name)),
             (_, None) if let Some(initial) = self.initial.get(name) => {
                 _ = Arc::make_mut(&mut self.changed).insert(name.into(), initial.clone())
@@ -182,7 +181,7 @@ impl Settings {
 
     /// Makes the present values those that `RESET` returns to.
     pub fn keep_as_initial(&mut self) {
-        self.initial = Arc::new(self.changed.clone());
+        self.initial = self.changed.clone();
     }
 
     /// Whether transactions are serializable, and not read committed. Those that ask for repeatable reads are too.
