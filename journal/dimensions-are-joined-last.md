@@ -51,6 +51,6 @@ Much of the extra work in Marrow proved to be [a top 25 for each route](winning-
 - The older rule for grouping below a join fired first on the joins with keys alone, and grouped bookings by customer, service and route, which reduced nothing. It now gives way wherever the
   rows are stored for other queries anyway.
 
-**What is left.** The partial top-k runs before a filter on the dimension, so a view of the newest mishaps ranks every scan. An argument that can fail is not summed early, since
+**What is left.** The partial top-k ran before a filter on the dimension, so a view of the newest mishaps ranked every scan, until [a later change](unseen-queries.md). An argument that can fail is not summed early, since
 the join might have removed the row on which it fails. Among hundreds of different queries, a table that is not known to be small is left where it was, because
 [grouping early cost those 60% more](sharing-and-narrowing.md).

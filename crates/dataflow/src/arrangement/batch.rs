@@ -28,6 +28,11 @@ use super::waste::is_worth_merging;
 const ROWS_IN_UNIT: usize = 32;
 /// Runs are merged early if that drops one dead row for at most this many that it rewrites.
 const MAX_REWRITES_PER_DEAD_ROW: usize = 4;
+/// While an arrangement is written more than it is read, and all state fits in memory, this many runs are merged at once.
+/// That halves the number of times that a row is rewritten.
+const LAZY_FAN_IN: usize = 16;
+/// The counterpart of [`MAX_REWRITES_PER_DEAD_ROW`] for such an arrangement.
+const LAZY_REWRITES_PER_DEAD_ROW: usize = 2;
 /// A lighter merge is done on the worker: it takes about a millisecond, and its rows are still in the worker's cache.
 const MIN_BACKGROUND_WEIGHT: usize = 16_384;
 /// With more runs than this in a batch, the merge thread is falling behind, and the operator that writes them
@@ -144,8 +149,12 @@ impl RunList {
 
     fn merge_if_due(&mut self) {
         let Self { runs, format, since, .. } = self;
-        let is_due =
-            || runs.len() >= format.fan_in || is_worth_merging(format, runs, *since, MAX_REWRITES_PER_DEAD_ROW);
+        let is_due = || {
+            let is_lazy = format.write_lead.is_ahead() && !runs[0].memory().may_have_spilled();
+            let fan_in = if is_lazy { LAZY_FAN_IN } else { format.fan_in };
+            let price = if is_lazy { LAZY_REWRITES_PER_DEAD_ROW } else { MAX_REWRITES_PER_DEAD_ROW };
+            runs.len() >= fan_in || is_worth_merging(format, runs, *since, price)
+        };
         if self.merging.is_empty()
             && self.failure.is_none()
             && self.disk_failure.is_none()

@@ -14,6 +14,7 @@ use deltaflow_model::{Chunk, Column, Diff, Layout, Packed, RowOrder, SortKey, Va
 
 use super::rank::{KeyRank, ranks};
 use super::sort::{SortedPositions, sort};
+use super::write_lead::WriteLead;
 
 /// The columns, key and sort order of an arrangement's runs, and the rules for merging them.
 #[derive(Debug)]
@@ -32,6 +33,8 @@ pub(crate) struct RunFormat {
     pub(super) is_unique: bool,
     /// How many runs are merged at once, where few rows cancel. Each run makes every lookup slower.
     pub(super) fan_in: usize,
+    /// How the arrangement is being used. It is kept here, since both the writer and every snapshot have the format.
+    pub(super) write_lead: WriteLead,
 }
 
 /// The rule that decides which rows of a top-k's input are worth keeping.
@@ -75,6 +78,7 @@ impl RunFormat {
             candidates: None,
             is_unique: false,
             fan_in: 4,
+            write_lead: WriteLead::default(),
         }
     }
 

@@ -32,6 +32,7 @@ mod snapshot;
 mod sort;
 mod trace;
 mod waste;
+mod write_lead;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -258,6 +259,7 @@ impl Arrangement {
 
     fn write(&self, time: CommitTime, rows: &Sorted) {
         if !rows.rows.is_empty() {
+            self.format.write_lead.note_written(rows.rows.len());
             let mut run = Run::new(&self.memory);
             run.push_rows(&self.format, rows);
             self.writer.borrow_mut().trace.append(time, Arc::new(run));

@@ -176,6 +176,7 @@ impl Snapshot {
     /// All runs are searched before any page is read from disk, so that the reads can be in flight together.
     fn locate(&self, groups: &Groups, wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
         let ranks = Vec::from_iter(wanted.iter().map(|&group| groups.ranks[group as usize]));
+        self.format.write_lead.note_looked_up(ranks.len());
         let mut search = RunSearch::new(&ranks);
         let mut hits = Vec::with_capacity(wanted.len());
         // For each rank, the number of the newest run that has it, or zero if older runs must still be searched.

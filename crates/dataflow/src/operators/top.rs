@@ -351,3 +351,36 @@ impl<'a> WinnerSelection<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Prunes for a top 2 a batch in which group 0 gains the values from 100 and loses those from 200, and group 1
+    /// gains three. Returns the values that are left. Only 110 expires later than the rest.
+    fn pruned(losers: Losers) -> Vec<i64> {
+        let values = Vec::from_iter((100..120).rev().chain(200..220).chain(1..4));
+        let column = |of: fn(i64) -> i64| Vec::from_iter(values.iter().copied().map(of));
+        let groups = column(|value| i64::from(value < 100));
+        let times = column(|value| if value == 110 { 9_000 } else { 5_000 });
+        let diffs = column(|value| if value < 200 { 1 } else { -1 });
+        let rows = Chunk::new(vec![groups.into(), values.clone().into(), times.into()], diffs);
+        let top = ir::Top {
+            group: vec![0],
+            order: vec![SortKey::ascending(1)],
+            limit: 2,
+            ranking: Ranking::RowNumber,
+            losers,
+        };
+        prune(formats(&rows.layouts(), &top).last().unwrap(), 2, rows).column(1).words().to_vec()
+    }
+
+    #[test]
+    fn a_large_group_keeps_only_the_changes_that_can_affect_its_winners() {
+        assert_eq!(pruned(Losers::Forgotten), [1, 2, 3, 100, 101, 200, 201]);
+        let expiry = ir::Expiry { column: 2, retention: Duration::from_secs(1) };
+        assert_eq!(pruned(Losers::Outlasting(expiry)), [1, 2, 3, 100, 101, 110, 200, 201]);
+    }
+}

@@ -317,8 +317,14 @@ impl Lowering<'_> {
         let keys = output.keys.len();
         let mut rows = match reduction {
             Reduction::Projection => {
-                let reader = if matches!(reader, Reader::Rows) { Reader::Rows } else { Reader::Copies };
-                let rows = self.lower_for_reader(&joined, request, reader);
+                let of_core = if matches!(reader, Reader::Rows) { Reader::Rows } else { Reader::Copies };
+                let rows = self.lower_for_reader(&joined, request, of_core);
+                // Most rows repeat an earlier one, and then need not be stored for any of the joins.
+                let rows = if reader.ignores_duplicates() && disjoint_measures.is_empty() {
+                    self.distinct(rows)
+                } else {
+                    rows
+                };
                 self.narrowed(&rows)
             }
             Reduction::Groups(measures) => self.lower_for_reader(&joined, request, Reader::Groups(&measures)),

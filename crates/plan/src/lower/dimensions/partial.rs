@@ -24,10 +24,17 @@ pub(in crate::lower) enum Reader<'a> {
     Top(&'a Window, u64),
 }
 
+impl Reader<'_> {
+    /// Whether one copy of each row gives the same result as many.
+    pub(super) fn ignores_duplicates(self) -> bool {
+        matches!(self, Self::Groups(measures) if measures.iter().all(|it| it.distinct.is_some() || it.is_extreme()))
+    }
+}
+
 /// The work that is done on the core.
 pub(super) enum Reduction {
     /// The rows are only cut down to their keys. An arrangement holds equal rows once, with their number of copies, so
-    /// this is all that counts and `DISTINCT` need.
+    /// this is all that counts need.
     Projection,
     /// The rows are grouped by their keys, and each value is the argument of one of these measures.
     Groups(Vec<Measure>),
