@@ -43,6 +43,10 @@ async fn one_gateway_sees_and_stops_what_another_serves_and_names_the_nodes_that
         detail.contains("waiting for worker-0 (not answering), worker-1 (down)").then_some(())
     })
     .await;
+    let mut psql = tokio::process::Command::new("psql");
+    psql.args([&format!("postgres://deltaflow:sesame@{}", listing.pg[0]), "-Xc", "TABLE v"]);
+    let complaints = String::from_utf8(psql.output().await.unwrap().stderr).unwrap();
+    assert!(complaints.starts_with("NOTICE:  waiting for worker-0"), "{complaints}");
 
     // Without the log, the endpoints of the console still answer.
     cluster.kill(&["sequencer-0", "sequencer-1"]).await;
