@@ -49,8 +49,11 @@ fn main() -> ExitCode {
     process::use_huge_pages(false);
     let command = CommandLine::parse();
     // These two commands write to the terminal themselves, and routine log lines would get in their way.
-    let logging =
-        if matches!(command, CommandLine::Demo(_) | CommandLine::Cluster(_)) { "error" } else { "warn,deltaflow=info" };
+    let logging = if matches!(command, CommandLine::Demo(_) | CommandLine::Cluster(_)) {
+        "error"
+    } else {
+        "warn,deltaflow=info,audit=info"
+    };
     let size = if let CommandLine::Node(options) = &command { options.size() } else { process::ProcessSize::Usual };
     process::run(logging, size, async {
         match command {

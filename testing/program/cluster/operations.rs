@@ -29,6 +29,7 @@ async fn one_gateway_sees_and_stops_what_another_serves_and_names_the_nodes_that
     let view = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t";
     client.batch_execute(&format!("CREATE TABLE t (n int); {view}")).await.unwrap();
     assert_eq!(row_with(&sql("SHOW AUDIT LOG").await, view).unwrap()[1], "gateway-1");
+    assert!(cluster.log("gateway-1").contains(view), "the process's own log has the record too");
     let session = row_with(&sql("SHOW SESSIONS").await, "postgres").unwrap();
     assert_eq!(session[1], "gateway-1");
     sql(&format!("CANCEL SESSION {}", session[0])).await;
