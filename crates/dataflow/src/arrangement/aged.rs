@@ -29,7 +29,7 @@ use itertools::Itertools;
 
 use super::cursor::MergeCursor;
 use super::format::RunFormat;
-use super::listing::{Listing, directory_of};
+use super::listing::{RunListing, directory_of};
 use super::merge::Merge;
 use super::merge_thread::BackgroundJob;
 use super::run::Run;
@@ -70,7 +70,7 @@ pub(super) struct AgedRuns {
     /// The job in progress. Runs are only appended meanwhile, so the positions that it refers to stay valid.
     job: Option<(AgedJob, Arc<Merge>)>,
     /// The listing in progress. It goes on beside the job, and changes no run's position.
-    listing: Option<Arc<Listing>>,
+    listing: Option<Arc<RunListing>>,
     /// Why a merge failed. The runs are then left as they were, which is still exact, and are merged no more.
     failure: Option<String>,
 }
@@ -174,7 +174,7 @@ impl AgedRuns {
             listing.finish(&mut self.runs);
         }
         if self.listing.is_none() {
-            self.listing = Listing::if_due(&self.runs[..self.runs.len() - self.unexamined]).map(Arc::new);
+            self.listing = RunListing::if_due(&self.runs[..self.runs.len() - self.unexamined]).map(Arc::new);
             self.listing.iter().for_each(merge_thread::hand_over);
         }
         self.directory_bytes = directory_of(&self.runs).map_or(0, |directory| directory.bytes());

@@ -27,7 +27,7 @@ const MAX_DENSE_BYTES_PER_KEY: usize = 2;
 const PAGES_AT_ONCE: usize = 32;
 
 /// The listing of some runs. It reads only their indexes, which are in memory, so it cannot fail.
-pub(super) struct Listing {
+pub(super) struct RunListing {
     directory: Arc<RunDirectory>,
     memory: Arc<MemoryBudget>,
     runs: Vec<Arc<Run>>,
@@ -49,7 +49,7 @@ struct ListingProgress {
     stripe: usize,
 }
 
-impl Listing {
+impl RunListing {
     /// Prepares to list the oldest of `runs` that are not listed yet, if they and the directory's stale entries add up
     /// to a batch.
     pub(super) fn if_due(runs: &[Arc<Run>]) -> Option<Self> {
@@ -106,7 +106,7 @@ impl Listing {
     }
 }
 
-impl BackgroundJob for Listing {
+impl BackgroundJob for RunListing {
     /// Rewriting an entry takes about a tenth of the time that merging a row does.
     fn weight(&self) -> usize {
         self.directory.entries() / 10
@@ -148,7 +148,7 @@ impl Run {
     pub fn make_room_for_loading(runs: &mut [Arc<Self>]) {
         let is_short = |run: &Arc<Self>| run.memory().used_bytes() > run.memory().budget_bytes() / 2;
         while runs.first().is_some_and(is_short)
-            && let Some(listing) = Listing::if_due(runs)
+            && let Some(listing) = RunListing::if_due(runs)
         {
             listing.finish(runs);
         }

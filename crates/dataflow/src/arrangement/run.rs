@@ -25,7 +25,7 @@ pub(super) const LOOKUPS_AT_ONCE: usize = 512;
 pub struct Run {
     pages: Vec<Arc<Page>>,
     /// These are copied from the pages so that a search stays in cache.
-    outlines: Vec<Outline>,
+    outlines: Vec<PageOutline>,
     finder: RankFinder,
     /// The sum over the pages of their distinct ranks.
     keys: usize,
@@ -37,7 +37,7 @@ pub struct Run {
 
 /// The least and the greatest rank of a page, and the position after its last row.
 #[derive(Clone, Copy, Debug)]
-struct Outline {
+struct PageOutline {
     first: KeyRank,
     last: KeyRank,
     end: usize,
@@ -80,7 +80,7 @@ impl Run {
         self.size += Size { rows, retractions, replacements, bytes: page.pinned_bytes() + page.body_bytes() };
         self.weight += page.weight();
         self.keys += index.distinct();
-        self.outlines.push(Outline { first: page.first_rank, last: page.last.rank, end: self.size.rows });
+        self.outlines.push(PageOutline { first: page.first_rank, last: page.last.rank, end: self.size.rows });
         self.pages.push(page);
 
         let RankFinder::Indexes(indexes, charge) = &mut self.finder else { panic!("a listed run is complete") };
@@ -225,7 +225,7 @@ impl Run {
         while let Some(&next) = ranks.get(end) {
             // Skip the pages that end before the next rank, and then the ranks that come before that page.
             page = gallop(page..self.outlines.len(), |page| self.outlines[page].last < next);
-            let Some(&Outline { first, last, .. }) = self.outlines.get(page) else { break };
+            let Some(&PageOutline { first, last, .. }) = self.outlines.get(page) else { break };
             let start = gallop(end..ranks.len(), |at| ranks[at] < first);
             end = start + ranks[start..].iter().take_while(|&&rank| rank <= last).count();
             if start < end {
@@ -318,7 +318,7 @@ impl Run {
             }
             // The inner pages of a key with very many rows are not read just to count them.
             None => {
-                let Outline { first, last, .. } = self.outlines[page];
+                let PageOutline { first, last, .. } = self.outlines[page];
                 found(at, &self.pages[page], (first == last).then(|| 0..self.pages[page].len));
             }
         };
@@ -424,7 +424,7 @@ impl Run {
 
     /// The span of ranks of the page that holds `position`.
     pub(super) fn ranks_around(&self, position: usize) -> RangeInclusive<KeyRank> {
-        let Outline { first, last, .. } = self.outlines[self.page_of(position)];
+        let PageOutline { first, last, .. } = self.outlines[self.page_of(position)];
         first..=last
     }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use deltaflow_ir::{Node, NodeId, Route, Selection, Tier, ViewPlan};
+use deltaflow_ir::{Graph, Node, NodeId, Route, Selection, Tier, ViewPlan};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, CommitTime, ViewId};
 use deltaflow_plan::staging_node;
@@ -281,14 +281,13 @@ impl Worker {
             operators::content_sources(&self.graph, id).into_iter().map(|source| (source, &self.nodes[&source]));
         let workspace = Workspace::new(&self.working_memory, meter);
         let progress = Rc::clone(&self.scan_progress);
-        // Keep the node running, since one that has staged a view's rows is dropped before it has completed this time.
+        // A node that has staged a view's rows is dropped before it has completed this time. So the reader keeps it
+        // running, and has its own copy of the plan.
         let running = self.nodes[&id].running.clone();
-        let is_arranged = matches!(self.graph.node(id), Node::Arrange { .. });
-        let read: ContentReader = Box::new(move |graph, state, worker| {
+        let mut graph = Graph::default();
+        graph.import(&self.graph, [id]);
+        let read: ContentReader = Box::new(move |state, worker| {
             drop(running);
-            if is_arranged {
-                return progress.track(&state(id), state(id).scan());
-            }
             let ranks = &|_| Some(i64::MIN..=i64::MAX);
             let scan = ContentScan {
                 now,
@@ -298,7 +297,7 @@ impl Worker {
                 workspace: &workspace,
                 progress: &progress,
             };
-            operators::content(graph, id, &scan)
+            operators::content(&graph, id, &scan)
         });
         self.snapshots.backfill(backfill, read, now, sources);
         rows

@@ -36,7 +36,7 @@ struct PendingCheckpoint {
 }
 
 /// Makes a worker's share of some content, given the first arrangement of each of its sources.
-pub(super) type ContentReader = Box<dyn FnOnce(&Graph, &dyn Fn(NodeId) -> Snapshot, usize) -> Pieces>;
+pub(super) type ContentReader = Box<dyn FnOnce(&dyn Fn(NodeId) -> Snapshot, usize) -> Pieces>;
 
 /// Collects snapshots of some arrangements, all as of one time.
 struct SnapshotSet {
@@ -126,7 +126,7 @@ impl PendingSnapshots {
         let ready = self.backfills.extract_if(.., |(sources, ..)| matches!(sources.advance(), SnapshotProgress::Done));
         for (sources, read, backfill) in ready {
             let state = |node| sources.taken[&TraceId { node, index: 0 }].clone();
-            backfill.supply(failing_late(|| read(graph, &state, worker)));
+            backfill.supply(failing_late(|| read(&state, worker)));
         }
     }
 }

@@ -36,7 +36,7 @@ impl Worker {
         let now = self.now;
         // Keep the source running, since it may be dropped at this very time, before it has completed the time.
         let running = self.nodes[&source].running.clone();
-        let reshape: ContentReader = Box::new(move |_, state, _| {
+        let reshape: ContentReader = Box::new(move |state, _| {
             drop(running);
             let rows = operators::table_content(&other, &state(source), now);
             Box::new(rows.map(move |rows| table.fit(rows)))
