@@ -26,7 +26,10 @@ mod wiring;
 mod worker;
 mod worker_commands;
 
-pub use arrangement::{BlockContents, Lease, MemoryBudget, Page, PageBlock, PageDirectory, PageFile, Run};
+pub use arrangement::{
+    BlockContents, DirectoryLoader, Lease, Membership, MemoryBudget, Page, PageBlock, PageFile, PageHeaders,
+    PageIndexes, Run, RunDirectory, SavedStripe, StripeVersion,
+};
 pub use buffer::{Buffer, BufferPool, Spillable};
 pub use crash_record::CrashRecord;
 pub use engine::{Engine, Shape};

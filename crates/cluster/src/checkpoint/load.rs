@@ -1,7 +1,7 @@
 //! Loads a checkpoint part, checking and decoding its pieces on several threads.
 //!
-//! Of a run, only the directories of its pages are read, which are a few hundredths of its size. A part that is on
-//! another node is first copied to this one's folder.
+//! Of a run, only the headers of its pages are read, and what finds its ranks. Both stay in memory, so loading takes a
+//! time that the budget bounds. A part that is on another node is first copied to this one's folder.
 
 use std::collections::HashMap;
 use std::collections::VecDeque;
@@ -12,7 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::{
-    BufferPool, MemoryBudget, Page, RowStore, Run, STATE_VERSION, SortedRun, SortedRunBuilder, WorkerState,
+    BufferPool, DirectoryLoader, MemoryBudget, Page, RowStore, Run, STATE_VERSION, SortedRun, SortedRunBuilder,
+    WorkerState,
 };
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
@@ -22,7 +23,9 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::mpsc;
 
 use super::folder::{CheckpointFolder, PieceStream};
-use super::manifest::{CheckpointManifest, CheckpointPiece, Extent, MANIFEST, PIECE, Stored, StoredHead, StoredView};
+use super::manifest::{
+    CheckpointManifest, CheckpointPiece, Extent, MANIFEST, PIECE, Stored, StoredHead, StoredRun, StoredView,
+};
 use super::transfer::Download;
 use super::{CheckpointHead, CheckpointLedger, CheckpointPart, PartId};
 use crate::exchange::{ChunkMessages, OutboxChunk, OutboxSnapshot};
@@ -54,6 +57,8 @@ enum PieceSource {
 struct Assembly {
     /// The pages of each piece so far, since an arrangement shares some with a backfill that has pinned its runs.
     pages: HashMap<Extent, Vec<Arc<Page>>>,
+    /// The manifest's directories, in which its runs are listed.
+    directories: Vec<DirectoryLoader>,
     /// The decoder threads' outputs, rotated so that the first always has the next piece.
     lanes: VecDeque<DecoderLane>,
     memory: Arc<MemoryBudget>,
@@ -113,7 +118,14 @@ impl PartLoader {
                 }
             }
         };
-        let assembly = Assembly { lanes, memory, folder, ledger: CheckpointLedger::default(), pages: HashMap::new() };
+        let assembly = Assembly {
+            lanes,
+            memory,
+            folder,
+            ledger: CheckpointLedger::default(),
+            pages: HashMap::new(),
+            directories: Vec::new(),
+        };
         tokio::join!(dealing, blocking(move || assembly.part(manifest))).1
     }
 }
@@ -121,8 +133,10 @@ impl PartLoader {
 impl Assembly {
     fn part(mut self, manifest: CheckpointManifest) -> io::Result<(CheckpointPart, CheckpointLedger)> {
         self.ledger.note_files(&manifest);
+        self.directories =
+            manifest.directories.iter().map(|stripes| self.directory(stripes)).collect::<io::Result<_>>()?;
         let mut workers = Vec::new();
-        for stored_traces in manifest.workers {
+        for stored_traces in manifest.traces {
             let traces = stored_traces.into_iter().map(|(trace, stored)| Ok((trace, self.runs(&stored)?)));
             let traces = traces.collect::<io::Result<_>>()?;
             workers.push(WorkerState { traces, rescaling: None, backfills: manifest.backfills.clone() });
@@ -148,7 +162,16 @@ impl Assembly {
         Ok(chunk)
     }
 
-    fn runs(&mut self, stored: &[Stored]) -> io::Result<Vec<Arc<Run>>> {
+    fn directory(&mut self, stripes: &[Stored]) -> io::Result<DirectoryLoader> {
+        let mut directory = DirectoryLoader::new(&self.memory, stripes.len());
+        for stored in stripes {
+            let CheckpointPiece::Stripe(stripe) = self.piece()? else { return Err(cut_short()) };
+            self.ledger.note(&directory.push(stripe), stored);
+        }
+        Ok(directory)
+    }
+
+    fn runs(&mut self, stored: &[StoredRun]) -> io::Result<Vec<Arc<Run>>> {
         let mut runs = Vec::with_capacity(stored.len());
         for run in stored {
             runs.push(self.run(run)?);
@@ -157,20 +180,32 @@ impl Assembly {
         Ok(runs)
     }
 
-    fn run(&mut self, stored: &Stored) -> io::Result<Arc<Run>> {
-        let mut run = Run::new(&self.memory);
-        for &extent in stored {
-            let CheckpointPiece::Pages(directory) = self.piece()? else { return Err(cut_short()) };
-            match self.pages.entry(extent) {
-                Entry::Occupied(opened) => directory.open_again(opened.get(), &mut run),
-                Entry::Vacant(unopened) => {
-                    let lease = self.folder.leases.renew(extent).ok_or_else(cut_short)?;
-                    let pages = unopened.insert(directory.open(&lease, &mut run).to_vec());
-                    self.ledger.note_pages(pages, extent, lease);
-                }
-            }
+    fn run(&mut self, stored: &StoredRun) -> io::Result<Arc<Run>> {
+        let pages = self.pages(&stored.pages)?;
+        let mut indexes = Vec::new();
+        for _ in &stored.indexes {
+            let CheckpointPiece::Indexes(piece) = self.piece()? else { return Err(cut_short()) };
+            indexes.push(piece);
         }
-        Ok(Arc::new(run))
+        let run = Arc::new(match stored.listed_in {
+            Some((directory, id)) => Run::listed(&self.memory, pages, self.directories[directory].member(id)),
+            None => Run::indexed(&self.memory, pages, indexes).ok_or_else(cut_short)?,
+        });
+        self.ledger.note(&run, &stored.indexes);
+        Ok(run)
+    }
+
+    fn pages(&mut self, stored: &Stored) -> io::Result<Vec<Arc<Page>>> {
+        let mut pages = Vec::new();
+        for &extent in stored {
+            let CheckpointPiece::Pages(headers) = self.piece()? else { return Err(cut_short()) };
+            if let Entry::Vacant(unopened) = self.pages.entry(extent) {
+                let lease = self.folder.leases.renew(extent).ok_or_else(cut_short)?;
+                self.ledger.note_pages(unopened.insert(headers.open(&lease)), extent, lease);
+            }
+            pages.extend_from_slice(&self.pages[&extent]);
+        }
+        Ok(pages)
     }
 
     fn view(&mut self, view: StoredView) -> io::Result<(ViewId, History)> {

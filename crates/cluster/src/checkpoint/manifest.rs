@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{EncodedRows, PageDirectory, SavedBackfills, TraceId};
+use deltaflow_dataflow::{EncodedRows, PageHeaders, PageIndexes, SavedBackfills, SavedStripe, TraceId};
 use deltaflow_ir::Place;
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, ViewId};
@@ -17,7 +17,7 @@ use super::{CheckpointId, Incarnation, PartId};
 use crate::exchange::ChunkMessages;
 use crate::feed::{Outline, Update};
 
-pub(super) const PIECE: Format = Format::new("checkpoint piece", 8);
+pub(super) const PIECE: Format = Format::new("checkpoint piece", 9);
 pub(super) const MANIFEST: Format = Format::tagged("checkpoint manifest");
 
 /// Describes one process's part of a checkpoint, and says where in the data files each piece of it lies.
@@ -25,11 +25,23 @@ pub(super) const MANIFEST: Format = Format::tagged("checkpoint manifest");
 pub(crate) struct CheckpointManifest {
     pub(super) state_version: u32,
     pub(super) part: PartId,
-    /// For each worker thread, where the runs of each of its traces are stored.
-    pub(super) workers: Vec<Vec<(TraceId, Vec<Stored>)>>,
+    /// For each directory in which runs are listed, where each of its stripes is stored.
+    pub(super) directories: Vec<Vec<Stored>>,
+    /// For each worker thread, the runs of each of its traces.
+    pub(super) traces: Vec<Vec<(TraceId, Vec<StoredRun>)>>,
     /// How far the sliced backfills have got, which is the same for every worker.
     pub(super) backfills: SavedBackfills,
     pub(super) head: Option<StoredHead>,
+}
+
+/// The stored form of one of an arrangement's runs.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredRun {
+    pub(super) pages: Stored,
+    /// The indexes of the pages, if the run is not listed.
+    pub(super) indexes: Stored,
+    /// If the run is listed, the position of its directory in the manifest, and its id in that directory.
+    pub(super) listed_in: Option<(usize, u64)>,
 }
 
 /// The stored form of a [`CheckpointHead`](super::CheckpointHead).
@@ -56,7 +68,7 @@ pub(super) struct StoredView {
     pub(super) runs: Vec<Stored>,
 }
 
-/// Where the pieces of one run, one view's base, one group of updates or one outbox chunk are stored.
+/// Where the pieces of one thing are stored, such as a run's pages, a view's base or an outbox chunk.
 pub(super) type Stored = Vec<Extent>;
 
 /// The range of bytes that one piece takes in a data file.
@@ -77,8 +89,10 @@ pub(super) struct FileId(pub(super) u64);
 /// The unit in which a checkpoint is checksummed, sent to another node, and decoded.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum CheckpointPiece {
-    /// The directory of a block of pages. Their bodies follow it in the file, outside its envelope.
-    Pages(PageDirectory),
+    /// The headers of a block of pages. Their bodies follow it in the file, outside its envelope.
+    Pages(PageHeaders),
+    Indexes(PageIndexes),
+    Stripe(SavedStripe),
     Updates(Vec<Arc<Update>>),
     Messages(ChunkMessages),
     /// Consecutive blocks of one of a view's runs.
@@ -86,15 +100,16 @@ pub(crate) enum CheckpointPiece {
 }
 
 impl CheckpointManifest {
-    /// The extents of all pieces, in the order in which loading needs them: pages, then views, then outbox chunks.
+    /// The extents of all pieces, in the order in which loading needs them: directories, runs, views and outbox chunks.
     pub(super) fn extents(&self) -> impl Iterator<Item = &Extent> {
         let views = self
             .head
             .iter()
             .flat_map(|head| &head.views)
             .flat_map(|view| std::iter::once(&view.base).chain(&view.stretches).chain(&view.runs));
-        let pages = self.workers.iter().flatten().flat_map(|(_, runs)| runs);
-        pages.chain(views).chain(self.head.iter().flat_map(|head| &head.messages)).flatten()
+        let runs = self.traces.iter().flatten().flat_map(|(_, runs)| runs).flat_map(|run| [&run.pages, &run.indexes]);
+        let messages = self.head.iter().flat_map(|head| &head.messages);
+        self.directories.iter().flatten().chain(runs).chain(views).chain(messages).flatten()
     }
 
     /// The names of the manifest and of the data files that it points into.
@@ -123,7 +138,7 @@ impl Extent {
         match piece.split_at(self.bytes - self.body_bytes) {
             (envelope, []) => PIECE.open(envelope).is_ok(),
             (envelope, bodies) => {
-                matches!(PIECE.decode(envelope), Ok(CheckpointPiece::Pages(directory)) if directory.matches(bodies))
+                matches!(PIECE.decode(envelope), Ok(CheckpointPiece::Pages(headers)) if headers.matches(bodies))
             }
         }
     }

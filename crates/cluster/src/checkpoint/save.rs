@@ -1,7 +1,7 @@
 //! Saves a checkpoint part incrementally, writing only what no earlier part has written.
 //!
 //! Reuse is tracked for ranges of pages rather than whole runs, since a merge of large runs keeps most of their pages
-//! unchanged. Data with a similar lifetime shares a file: large runs, small runs, view updates and outbox chunks each
+//! unchanged. Data with a similar lifetime shares a file: large runs, small runs, indexes, view updates and outbox chunks each
 //! have one. Holes are punched where pages are no longer needed, and if half of a file is garbage all the same, its
 //! live data is written again. So the folder is little larger than the state.
 
@@ -11,14 +11,18 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::sync::{Arc, Weak};
 
-use deltaflow_dataflow::{BlockContents, Lease, Page, PageBlock, Run, STATE_VERSION, SortedRun, TraceId, WorkerState};
+use deltaflow_dataflow::{
+    BlockContents, Lease, Page, PageBlock, Run, RunDirectory, STATE_VERSION, SortedRun, TraceId, WorkerState,
+};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{ViewId, ranges_within};
 use itertools::Itertools;
 use rustix::process::{Resource, getrlimit};
 
 use super::folder::{CheckpointFolder, DataFile};
-use super::manifest::{CheckpointManifest, CheckpointPiece, Extent, FileId, PIECE, Stored, StoredHead, StoredView};
+use super::manifest::{
+    CheckpointManifest, CheckpointPiece, Extent, FileId, PIECE, Stored, StoredHead, StoredRun, StoredView,
+};
 use super::{CheckpointHead, CheckpointPart, PartId};
 use crate::exchange::OutboxChunk;
 use crate::feed::{History, Update};
@@ -32,8 +36,8 @@ const PIECE_BYTES: usize = 4 << 20;
 /// Records where the contents of the last saved or loaded part are stored, so that the next save can reuse them.
 #[derive(Default)]
 pub(crate) struct CheckpointLedger {
-    /// Where views' bases, runs, groups of updates and outbox chunks are stored, by the address of the object (for a
-    /// group, of its last update). The `Weak` keeps the allocator from reusing that address.
+    /// Where everything but pages is stored, by the address of the object (for a group of updates, of its last, and for
+    /// indexes, of their run). The `Weak` keeps the allocator from reusing that address.
     stored: HashMap<usize, (Weak<dyn Any + Send + Sync>, Stored)>,
     /// The ranges of pages that have been written, by the address of their first page.
     stretches: HashMap<usize, Arc<SavedPages>>,
@@ -67,6 +71,8 @@ struct Saving<'a> {
 enum FileClass {
     Large,
     Small,
+    /// The indexes of large runs, and directories. Both are replaced long before the pages are.
+    Indexes,
     Updates,
     Messages,
 }
@@ -121,11 +127,16 @@ impl CheckpointLedger {
 
 impl Saving<'_> {
     fn write(mut self, id: PartId, part: CheckpointPart) -> io::Result<CheckpointLedger> {
+        // The directories come first, since they keep a run's entries only until the run is dropped.
+        let runs = part.workers.iter().flat_map(|state| &state.traces).flat_map(|(_, runs)| runs);
+        let directories = runs.filter_map(|run| Some(&run.membership()?.directory)).unique_by(|it| Arc::as_ptr(it));
+        let directories = Vec::from_iter(directories.cloned());
         let manifest = CheckpointManifest {
             state_version: STATE_VERSION,
             part: id,
             backfills: part.workers.first().map(|state| state.backfills.clone()).unwrap_or_default(),
-            workers: part.workers.into_iter().map(|state| self.worker(state)).collect::<io::Result<_>>()?,
+            directories: directories.iter().map(|directory| self.directory(directory)).try_collect()?,
+            traces: part.workers.into_iter().map(|state| self.worker(state, &directories)).try_collect()?,
             head: part.head.map(|head| self.head(head)).transpose()?,
         };
         self.open_files.into_values().try_for_each(DataFile::finish)?;
@@ -147,17 +158,45 @@ impl Saving<'_> {
         Ok(StoredHead { place, build, position, views, released: messages.released, messages: stored })
     }
 
+    /// Saves those stripes of a `directory` that have changed.
+    fn directory(&mut self, directory: &RunDirectory) -> io::Result<Vec<Stored>> {
+        let stripes = (0..directory.stripe_count()).map(|stripe| directory.save_stripe(stripe));
+        stripes
+            .map(|(version, stripe)| self.store(&version, FileClass::Indexes, || CheckpointPiece::Stripe(stripe)))
+            .collect()
+    }
+
     /// Saves one worker's runs. Each is dropped once it is written, since the worker may have merged it away by now.
-    fn worker(&mut self, state: WorkerState) -> io::Result<Vec<(TraceId, Vec<Stored>)>> {
-        let mut runs = |runs: Vec<Arc<Run>>| runs.into_iter().map(|run| self.run(&run)).collect::<io::Result<_>>();
+    fn worker(
+        &mut self,
+        state: WorkerState,
+        directories: &[Arc<RunDirectory>],
+    ) -> io::Result<Vec<(TraceId, Vec<StoredRun>)>> {
+        let mut runs =
+            |runs: Vec<Arc<Run>>| runs.into_iter().map(|run| self.run(&run, directories)).collect::<io::Result<_>>();
         state.traces.into_iter().map(|(trace, its_runs)| Ok((trace, runs(its_runs)?))).collect()
     }
 
-    /// Saves a run as a sequence of pieces, reusing each range of pages that an earlier part wrote.
+    /// Saves a run, which may be listed in one of `directories`.
+    fn run(&mut self, run: &Arc<Run>, directories: &[Arc<RunDirectory>]) -> io::Result<StoredRun> {
+        let listed_in = run.membership().map(|member| {
+            let position = directories.iter().position(|directory| Arc::ptr_eq(directory, &member.directory));
+            (position.expect("every run's directory has been saved"), member.id)
+        });
+        let pages = self.pages_of(run)?;
+        let class = if run.bytes() < LARGE_BYTES { FileClass::Small } else { FileClass::Indexes };
+        let indexes = self.store_with(run, |saving| {
+            let pieces = run.indexes(PIECE_BYTES).into_iter();
+            pieces.map(|indexes| saving.append(class, &CheckpointPiece::Indexes(indexes), &[])).collect()
+        })?;
+        Ok(StoredRun { pages, indexes, listed_in })
+    }
+
+    /// Saves a run's pages as a sequence of pieces, reusing each range of them that an earlier part wrote.
     ///
     /// For example, if pages `a b c` were saved as one piece and a merge produced the run `x a b c y`, then `x` and `y`
     /// are written as new pieces, and the manifest points to the old piece between them.
-    fn run(&mut self, run: &Run) -> io::Result<Stored> {
+    fn pages_of(&mut self, run: &Run) -> io::Result<Stored> {
         let mut rest = run.pages();
         let mut stored = Stored::new();
         while !rest.is_empty() {
@@ -179,9 +218,9 @@ impl Saving<'_> {
     }
 
     fn pages(&mut self, pages: &[Arc<Page>], class: FileClass) -> io::Result<Extent> {
-        let PageBlock { directory, bodies } = PageBlock::new(pages)?;
-        let contents = directory.contents();
-        let extent = self.append(class, &CheckpointPiece::Pages(directory), &bodies)?;
+        let PageBlock { headers, bodies } = PageBlock::new(pages)?;
+        let contents = headers.contents();
+        let extent = self.append(class, &CheckpointPiece::Pages(headers), &bodies)?;
         let lease = self.folder.leases.grant(&self.open_files[&class].file, extent);
         self.new.note_pages(pages, extent, Arc::clone(&lease));
         self.page_blocks.push((contents, lease));

@@ -140,9 +140,14 @@ async fn each_checkpoint_writes_only_what_is_new_and_the_folder_levels_off() {
 
 /// Builds the pages of a table of many serial numbers, each beside a random number.
 fn pages() -> (TraceId, Vec<Arc<Page>>) {
+    pages_keyed_by(0)
+}
+
+/// The same, with the serial number (0) or the random number (1) as the key.
+fn pages_keyed_by(column: usize) -> (TraceId, Vec<Arc<Page>>) {
     const ROWS: usize = 4_000_000;
     let table = Table {
-        key: vec![0],
+        key: vec![column],
         ..Table::new(TableId(1), "", vec![Field { name: String::new(), ty: Type::Int8, nullable: false }; 2])
     };
     let (sender, reports) = std::sync::mpsc::channel();
@@ -163,8 +168,8 @@ fn pages() -> (TraceId, Vec<Arc<Page>>) {
 }
 
 fn encoded(pages: &[Arc<Page>]) -> Vec<u8> {
-    let PageBlock { directory, bodies } = PageBlock::new(pages).unwrap();
-    [postcard::to_stdvec(&directory).unwrap(), bodies].concat()
+    let PageBlock { headers, bodies } = PageBlock::new(pages).unwrap();
+    [postcard::to_stdvec(&headers).unwrap(), bodies].concat()
 }
 
 #[tokio::test]
@@ -190,6 +195,39 @@ async fn a_run_that_takes_over_most_of_anothers_pages_is_mostly_not_written_agai
             bench.ledger = ledger;
         }
     }
+}
+
+#[tokio::test]
+async fn listed_runs_are_opened_from_their_directory_and_it_is_written_only_once() {
+    let mut bench = Bench::new();
+    let spill = TempDir::new().unwrap();
+    let (trace, pages) = pages_keyed_by(1);
+    // With so little memory, each run is listed as soon as it has been made.
+    let memory = MemoryBudget::new(1 << 20, spill.path().into());
+    let mut runs = Vec::new();
+    for pages in pages.chunks(50).take(4) {
+        let mut run = Run::new(&memory);
+        pages.iter().for_each(|page| run.push_page(page.clone()));
+        runs.push(Arc::new(run));
+        Run::make_room_for_loading(&mut runs);
+    }
+    let ids = |runs: &[Arc<Run>]| Vec::from_iter(runs.iter().map(|run| run.membership().unwrap().id));
+    let saved_ids = ids(&runs);
+
+    let mut written = Vec::new();
+    for id in [1, 2].map(|time| part(time, REPLICA, 0)) {
+        let before = bench.data_bytes();
+        let workers = vec![WorkerState { traces: vec![(trace, runs)], ..WorkerState::default() }];
+        bench.ledger.save(&bench.folder, id, CheckpointPart { workers, head: None }).unwrap();
+        written.push(bench.data_bytes() - before);
+
+        let loading = PartLoader::begin(&bench.folder, id, None).await.unwrap();
+        let (mut loaded, ledger) = loading.finish(MemoryBudget::unbounded()).await.unwrap();
+        bench.ledger = ledger;
+        runs = loaded.workers.remove(0).traces.remove(0).1;
+        assert_eq!(ids(&runs), saved_ids);
+    }
+    assert!(written[0] > 0 && written[1] == 0, "{written:?}");
 }
 
 /// There is nowhere to spill to, so whatever leaves memory can only be in the checkpoint.

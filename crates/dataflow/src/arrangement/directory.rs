@@ -25,6 +25,7 @@ use std::sync::{Arc, Weak};
 
 use deltaflow_model::{PackedWords, prefetch};
 use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
 
 use super::memory::{Charge, MemoryBudget};
 use super::rank::KeyRank;
@@ -39,11 +40,13 @@ const MAX_STRIPES: usize = 256;
 
 /// The directory of one arrangement on one worker.
 #[derive(Debug)]
-pub(super) struct RunDirectory {
+pub struct RunDirectory {
     stripes: RwLock<Vec<Stripe>>,
     /// How many of a hash's leading bits pick its stripe.
     stripe_bits: u32,
-    /// The memory of the stripes. Its lock is held while one of them is rewritten.
+    /// This is held from when a stripe is read until its new content is in place.
+    rewriting: Mutex<()>,
+    /// The memory of the stripes.
     charge: Mutex<Charge>,
     entries: AtomicUsize,
     bytes: AtomicUsize,
@@ -51,8 +54,11 @@ pub(super) struct RunDirectory {
 
 /// A run's membership of a directory. Once it is dropped, the run's entries go when their stripes are next rewritten.
 #[derive(Debug)]
-pub(super) struct Membership {
-    pub(super) directory: Arc<RunDirectory>,
+pub struct Membership {
+    /// The directory that has the run's ranks.
+    pub directory: Arc<RunDirectory>,
+    /// The random number by which a checkpoint refers to this member.
+    pub id: u64,
 }
 
 /// Identifies a member of a directory, by the address of its [`Membership`]. Stripes hold weak references, which keep
@@ -66,6 +72,17 @@ pub(super) type LooseEntry = u64;
 struct Stripe {
     /// Neighbouring stripes share this list if it is the same, which keeps it in the CPU cache.
     runs: Arc<[Weak<Membership>]>,
+    packed: PackedEntries,
+    version: Arc<StripeVersion>,
+}
+
+/// Stands for one content of one stripe. A checkpoint tells by its address whether it has saved that content before.
+#[derive(Debug)]
+pub struct StripeVersion;
+
+/// The entries of a stripe, which refer to runs by their positions in a list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct PackedEntries {
     remainder_bits: u32,
     /// The position of each bucket's first entry, and then the number of entries.
     starts: PackedWords,
@@ -75,6 +92,10 @@ struct Stripe {
 }
 
 impl Membership {
+    pub(super) fn new(directory: &Arc<RunDirectory>) -> Arc<Self> {
+        Arc::new(Self { directory: Arc::clone(directory), id: fastrand::u64(..) })
+    }
+
     pub(super) fn tag(self: &Arc<Self>) -> MemberTag {
         Arc::as_ptr(self).addr()
     }
@@ -82,18 +103,31 @@ impl Membership {
 
 impl RunDirectory {
     pub(super) fn new(memory: &Arc<MemoryBudget>) -> Arc<Self> {
-        let stripe_bits = (memory.budget_bytes() / BUDGET_BYTES_PER_STRIPE).clamp(2, MAX_STRIPES).ilog2();
+        Self::with_stripes(memory, (memory.budget_bytes() / BUDGET_BYTES_PER_STRIPE).clamp(2, MAX_STRIPES).ilog2())
+    }
+
+    /// Creates an empty directory of two to the power of `stripe_bits` stripes.
+    pub(super) fn with_stripes(memory: &Arc<MemoryBudget>, stripe_bits: u32) -> Arc<Self> {
+        let empty = |_| Stripe { runs: Arc::default(), packed: PackedEntries::new(&[]), version: StripeVersion.into() };
         Arc::new(Self {
-            stripes: RwLock::new((0..1 << stripe_bits).map(|_| Stripe::new(Arc::default(), &[])).collect()),
+            stripes: RwLock::new((0..1 << stripe_bits).map(empty).collect()),
             stripe_bits,
+            rewriting: Mutex::new(()),
             charge: Mutex::new(Charge::new(memory)),
             entries: AtomicUsize::new(0),
             bytes: AtomicUsize::new(0),
         })
     }
 
-    pub(super) fn stripe_count(&self) -> usize {
+    /// The number of stripes, which is a power of two.
+    pub fn stripe_count(&self) -> usize {
         1 << self.stripe_bits
+    }
+
+    /// The present version of a `stripe`, with its list of runs and its entries.
+    pub(super) fn stripe(&self, stripe: usize) -> (Arc<StripeVersion>, Arc<[Weak<Membership>]>, PackedEntries) {
+        let Stripe { runs, packed, version } = &self.stripes.read()[stripe];
+        (Arc::clone(version), Arc::clone(runs), packed.clone())
     }
 
     /// The number of entries, including those of runs that are gone.
@@ -124,19 +158,19 @@ impl RunDirectory {
                 prefetch(&stripes[stripe]);
                 probes.push((&stripes[stripe], hash, 0..0));
             }
-            for (stripe, hash, _) in &probes {
-                stripe.starts.prefetch(stripe.bucket(*hash)..stripe.bucket(*hash) + 2);
+            for (Stripe { packed, .. }, hash, _) in &probes {
+                packed.starts.prefetch(packed.bucket(*hash)..packed.bucket(*hash) + 2);
             }
-            for (stripe, hash, entries) in &mut probes {
-                let bucket = stripe.bucket(*hash);
-                *entries = stripe.starts.get(bucket) as usize..stripe.starts.get(bucket + 1) as usize;
-                stripe.entries.prefetch(entries.clone());
+            for (Stripe { packed, .. }, hash, entries) in &mut probes {
+                let bucket = packed.bucket(*hash);
+                *entries = packed.starts.get(bucket) as usize..packed.starts.get(bucket + 1) as usize;
+                packed.entries.prefetch(entries.clone());
             }
-            for (index, (stripe, hash, entries)) in (first..).zip(probes.drain(..)) {
-                let mask = stripe.remainder_mask();
-                for entry in entries.map(|at| stripe.entries.get(at) as u64) {
+            for (index, (Stripe { runs, packed, .. }, hash, entries)) in (first..).zip(probes.drain(..)) {
+                let mask = packed.remainder_mask();
+                for entry in entries.map(|at| packed.entries.get(at) as u64) {
                     if (entry ^ u64::from(hash)) & mask == 0 {
-                        found(index, stripe.runs[(entry >> stripe.remainder_bits) as usize].as_ptr().addr());
+                        found(index, runs[(entry >> packed.remainder_bits) as usize].as_ptr().addr());
                     }
                 }
             }
@@ -146,30 +180,43 @@ impl RunDirectory {
     /// Rewrites one `stripe` with the entries that are `added`, which refer to runs by their positions in `members`,
     /// and without the entries of runs that are gone.
     pub(super) fn rewrite(&self, stripe: usize, members: &[Arc<Membership>], mut added: Vec<LooseEntry>) {
-        let mut charge = self.charge.lock();
+        let _rewriting = self.rewriting.lock();
         // The members come first in the new list of runs, so the added entries need no renumbering.
         let mut runs = Vec::from_iter(members.iter().map(Arc::downgrade));
-        let mut entries = self.stripes.read()[stripe].live_entries(&mut runs, added.len());
+        let (_, old_runs, old) = self.stripe(stripe);
+        let mut entries = old.of_living(&old_runs, &mut runs, added.len());
         added.sort_unstable();
         added.dedup();
         entries.append(&mut added);
         // This sort finds the two sorted stretches, and merges them.
         entries.sort_by_key(|entry| entry >> 32);
+        self.replace(stripe, runs, PackedEntries::new(&entries));
+    }
 
+    /// Gives a `stripe` new entries, which refer to `runs`, and returns its new version.
+    pub(super) fn replace(
+        &self,
+        stripe: usize,
+        runs: Vec<Weak<Membership>>,
+        packed: PackedEntries,
+    ) -> Arc<StripeVersion> {
+        let mut charge = self.charge.lock();
         let previous = Arc::clone(&self.stripes.read()[stripe.saturating_sub(1)].runs);
         let is_same = previous.iter().map(Weak::as_ptr).eq(runs.iter().map(Weak::as_ptr));
-        let new = Stripe::new(if is_same { previous } else { runs.into() }, &entries);
-        let new_bytes = new.bytes();
-        let old = std::mem::replace(&mut self.stripes.write()[stripe], new);
-        self.entries.store(self.entries() + entries.len() - old.len, Relaxed);
-        self.bytes.store(self.bytes() + new_bytes - old.bytes(), Relaxed);
+        let version = Arc::new(StripeVersion);
+        let runs = if is_same { previous } else { runs.into() };
+        let new = Stripe { runs, packed: packed.clone(), version: Arc::clone(&version) };
+        let old = std::mem::replace(&mut self.stripes.write()[stripe], new).packed;
+        self.entries.store(self.entries() + packed.len - old.len, Relaxed);
+        self.bytes.store(self.bytes() + packed.bytes() - old.bytes(), Relaxed);
         charge.set(self.bytes());
+        version
     }
 }
 
-impl Stripe {
-    /// Packs `entries`, which are in order of hash, and refer to `runs`.
-    fn new(runs: Arc<[Weak<Membership>]>, entries: &[LooseEntry]) -> Self {
+impl PackedEntries {
+    /// Packs `entries`, which are in order of hash.
+    fn new(entries: &[LooseEntry]) -> Self {
         let bucket_bits = (entries.len() / MIN_BUCKET_ENTRIES).max(1).ilog2();
         let remainder_bits = 32 - bucket_bits;
         let mut starts = vec![0; (1 << bucket_bits) + 1];
@@ -180,7 +227,7 @@ impl Stripe {
             (remainder | u64::from(entry as u32) << remainder_bits) as i64
         };
         let packed = PackedWords::new(&Vec::from_iter(entries.iter().map(pack)));
-        Self { runs, remainder_bits, starts: PackedWords::new(&starts), entries: packed, len: entries.len() }
+        Self { remainder_bits, starts: PackedWords::new(&starts), entries: packed, len: entries.len() }
     }
 
     #[inline]
@@ -193,16 +240,21 @@ impl Stripe {
         (1 << self.remainder_bits) - 1
     }
 
-    /// Unpacks the entries of the runs that still exist, in order of hash, with room for `more`. They refer to `runs`,
-    /// to which those runs are added unless they are there.
-    fn live_entries(&self, runs: &mut Vec<Weak<Membership>>, more: usize) -> Vec<LooseEntry> {
+    /// Unpacks the entries of those of its `own_runs` that still exist, in order of hash, with room for `more`. They
+    /// refer to `runs`, to which those runs are added unless they are there.
+    fn of_living(
+        &self,
+        own_runs: &[Weak<Membership>],
+        runs: &mut Vec<Weak<Membership>>,
+        more: usize,
+    ) -> Vec<LooseEntry> {
         const GONE: u32 = u32::MAX;
         let mut position_of = |run: &Weak<Membership>| {
             let known = runs.iter().position(|other| other.ptr_eq(run));
             runs.extend(known.is_none().then(|| Weak::clone(run)));
             known.unwrap_or(runs.len() - 1) as u32
         };
-        let positions = self.runs.iter().map(|run| if run.strong_count() > 0 { position_of(run) } else { GONE });
+        let positions = own_runs.iter().map(|run| if run.strong_count() > 0 { position_of(run) } else { GONE });
         let positions = Vec::from_iter(positions);
 
         // Count the buckets that begin at each entry. The running sum is then the entry's bucket, with no branch.
@@ -234,7 +286,7 @@ mod tests {
 
     /// Lists a run that holds `ranks`.
     fn list(directory: &Arc<RunDirectory>, ranks: &[KeyRank]) -> Arc<Membership> {
-        let member = Arc::new(Membership { directory: Arc::clone(directory) });
+        let member = Membership::new(directory);
         let mut added = vec![Vec::new(); directory.stripe_count()];
         for (stripe, hash) in ranks.iter().map(|&rank| directory.hash(rank)) {
             added[stripe].push(u64::from(hash) << 32);

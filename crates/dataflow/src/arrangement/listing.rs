@@ -73,7 +73,7 @@ impl RunListing {
             chosen_keys < batch_keys
         };
         let runs = Vec::from_iter(unlisted.take_while_inclusive(has_room).cloned());
-        let members = runs.iter().map(|_| Arc::new(Membership { directory: Arc::clone(&directory) })).collect();
+        let members = runs.iter().map(|_| Membership::new(&directory)).collect();
         let batch = vec![Vec::new(); directory.stripe_count()];
         let progress = Mutex::new(ListingProgress { run: 0, page: 0, batch, gathered_keys: 0, stripe: 0 });
         // The last run may pass the end of the batch, and a second rewrite for those few keys would be wasteful.
@@ -144,7 +144,7 @@ pub(super) fn directory_of(runs: &[Arc<Run>]) -> Option<&Arc<RunDirectory>> {
 
 impl Run {
     /// Keeps the indexes of `runs`, which are those of one arrangement that have been loaded so far, from filling the
-    /// memory. Usually that needs nothing, and the workers list the runs in the background while they answer.
+    /// memory. That needs nothing unless the checkpoint was taken with a larger budget.
     pub fn make_room_for_loading(runs: &mut [Arc<Self>]) {
         let is_short = |run: &Arc<Self>| run.memory().used_bytes() > run.memory().budget_bytes() / 2;
         while runs.first().is_some_and(is_short)

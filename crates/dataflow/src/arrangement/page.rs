@@ -40,6 +40,8 @@ pub struct Page {
     /// only the rank.
     pub(super) last: RowMark,
     pub(super) len: usize,
+    /// The number of distinct ranks.
+    pub(super) keys: usize,
     /// How many rows have a negative diff.
     pub(super) retractions: usize,
     /// How many rows have a diff of zero, which in a unique format means that they replace an older row.
@@ -71,7 +73,6 @@ pub struct Page {
 /// The part of a page that can leave memory. It is not evicted while anyone but the page holds it.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct PageBody {
-    /// This is encoded first, so that it can be decoded without the rows.
     pub(super) index: Arc<Index>,
     #[serde(deserialize_with = "Packed::deserialize_own")]
     pub(super) rows: Packed,
@@ -87,6 +88,7 @@ impl Page {
             first_rank: ranks[range.start],
             last,
             len: range.len(),
+            keys: body.index.distinct(),
             retractions: diffs.clone().filter(|&&diff| diff < 0).count(),
             replacements: diffs.filter(|&&diff| diff == 0).count(),
             weight: body.rows.weight(),
@@ -126,7 +128,7 @@ impl Page {
         self.index.get().and_then(Weak::upgrade).unwrap_or_else(|| Arc::clone(&self.body().index))
     }
 
-    /// Gives a page that was deserialized the `index` that was saved beside it.
+    /// Gives a page that was deserialized the `index` that was saved for it.
     pub(super) fn restore_index(&self, index: &Arc<Index>) {
         self.index.get_or_init(|| Arc::downgrade(index));
     }
@@ -155,15 +157,10 @@ impl Page {
         }
     }
 
-    /// The index, and the body in its on-disk encoding. This does not bring the body back into memory.
-    pub(super) fn index_and_encoded_body(&self) -> io::Result<(Arc<Index>, Vec<u8>)> {
+    /// The body in its on-disk encoding. This does not bring it back into memory.
+    pub(super) fn encoded_body(&self) -> io::Result<Vec<u8>> {
         let body = self.body.lock().clone();
-        if let Some(body) = body {
-            return Ok((Arc::clone(&body.index), self.encode(&body)));
-        }
-        let encoded = self.memory().read_spilled(&self.on_disk())?;
-        let (index, _) = postcard::take_from_bytes(&encoded).expect("a body that passes its checksum can be decoded");
-        Ok((index, encoded))
+        body.map_or_else(|| self.memory().read_spilled(&self.on_disk()), |body| Ok(self.encode(&body)))
     }
 
     /// Records that the body is on disk at `place`, and releases any earlier copy on disk.

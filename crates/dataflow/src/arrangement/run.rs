@@ -75,17 +75,27 @@ impl Run {
 
     /// Does what [`push_page`](Self::push_page) does, given the page's index.
     pub(super) fn push_indexed(&mut self, page: Arc<Page>, index: Arc<Index>) {
+        self.push_unindexed(page);
+        let RankFinder::Indexes(indexes, charge) = &mut self.finder else { panic!("a listed run is complete") };
+        charge.set(charge.bytes() + index.heap_bytes());
+        indexes.push(index);
+    }
+
+    fn push_unindexed(&mut self, page: Arc<Page>) {
         page.settle(&self.memory);
         let Page { len: rows, retractions, replacements, .. } = *page;
         self.size += Size { rows, retractions, replacements, bytes: page.pinned_bytes() + page.body_bytes() };
         self.weight += page.weight();
-        self.keys += index.distinct();
+        self.keys += page.keys;
         self.outlines.push(PageOutline { first: page.first_rank, last: page.last.rank, end: self.size.rows });
         self.pages.push(page);
+    }
 
-        let RankFinder::Indexes(indexes, charge) = &mut self.finder else { panic!("a listed run is complete") };
-        charge.set(charge.bytes() + index.heap_bytes());
-        indexes.push(index);
+    /// Creates a run of `pages`, all of whose ranks are in the directory of which it is a `member`.
+    pub fn listed(memory: &Arc<MemoryBudget>, pages: Vec<Arc<Page>>, member: Arc<Membership>) -> Self {
+        let mut run = Self { finder: RankFinder::Directory(member), ..Self::new(memory) };
+        pages.into_iter().for_each(|page| run.push_unindexed(page));
+        run
     }
 
     /// The same rows as a `member` of a directory that has all their ranks, so that their indexes may leave memory.
@@ -101,7 +111,7 @@ impl Run {
 
     /// The run's membership of a directory, if it is listed.
     #[inline]
-    pub(super) fn membership(&self) -> Option<&Arc<Membership>> {
+    pub fn membership(&self) -> Option<&Arc<Membership>> {
         if let RankFinder::Directory(member) = &self.finder { Some(member) } else { None }
     }
 

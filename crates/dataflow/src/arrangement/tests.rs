@@ -378,11 +378,11 @@ fn a_merge_that_meets_a_lost_page_fails_the_worker_but_never_a_destructor() {
     let saved = Arrangement::new(format(), &memory, CommitTime(0), Vec::new());
     saved.apply(CommitTime(1), &serial_numbers(0..100));
     // The run is opened from a file that has none of its bodies.
-    let directory = PageBlock::new(saved.latest().runs[0].pages()).unwrap().directory;
-    let directory: PageDirectory = postcard::from_bytes(&postcard::to_stdvec(&directory).unwrap()).unwrap();
+    let run = Arc::clone(&saved.latest().runs[0]);
+    let headers = PageBlock::new(run.pages()).unwrap().headers;
+    let headers: PageHeaders = postcard::from_bytes(&postcard::to_stdvec(&headers).unwrap()).unwrap();
     let lease = Lease { file: PageFile::new(tempfile::tempfile().unwrap(), Default::default()), start: 0 };
-    let mut run = Run::new(&memory);
-    directory.open(&Arc::new(lease), &mut run);
+    let run = Run::indexed(&memory, headers.open(&Arc::new(lease)), run.indexes(usize::MAX)).unwrap();
 
     let arrangement = Arrangement::new(format(), &memory, CommitTime(1), vec![Arc::new(run)]);
     let reader = arrangement.reader(CommitTime(1));

@@ -91,7 +91,8 @@ impl Trace {
         // Runs that had retired must not go back into the spine, which would merge them all.
         let total_bytes = runs.iter().map(|run| run.bytes()).sum();
         let least_bytes = retiring_bytes(total_bytes, self.memory.budget_bytes());
-        let retired = runs.iter().rposition(|run| run.bytes() >= least_bytes).filter(|_| self.can_retire());
+        let had_retired = |run: &Arc<Run>| run.bytes() >= least_bytes || run.membership().is_some();
+        let retired = runs.iter().rposition(had_retired).filter(|_| self.can_retire());
         self.own.aged.replace(AgedRuns::restored(runs.drain(..retired.map_or(0, |last| last + 1)).collect()));
         runs.into_iter().for_each(|run| self.append(time, run));
     }

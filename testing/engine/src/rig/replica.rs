@@ -1,13 +1,13 @@
 //! One replica of one shard. Its engines all run in the test's process, and are joined by real sockets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
 use deltaflow_dataflow::{
-    Command, Engine, EngineReport, Lease, MemoryBudget, Opening, PageBlock, PageDirectory, PageFile, Run, Shape,
+    Command, DirectoryLoader, Engine, EngineReport, Lease, MemoryBudget, Opening, PageBlock, PageFile, Run, Shape,
     WorkerState,
 };
 use deltaflow_ir::Place;
@@ -15,6 +15,8 @@ use deltaflow_model::{CommitTime, ViewId};
 use deltaflow_plan::Migration;
 use deltaflow_wire::Duplex;
 use itertools::Itertools;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::{Entry, Position};
 
@@ -139,17 +141,30 @@ fn mesh(processes: usize) -> Vec<Vec<Option<Duplex>>> {
 fn through_bytes(mut state: WorkerState, memory: &Arc<MemoryBudget>) -> WorkerState {
     let file = PageFile::new(tempfile::tempfile().expect("a temporary file"), PathBuf::new());
     let mut start = 0;
-    for run in state.traces.iter_mut().flat_map(|(_, runs)| runs) {
-        let PageBlock { directory, bodies } = PageBlock::new(run.pages()).expect("the pages can be read");
-        file.handle.write_all_at(&bodies, start).expect("the disk has room");
-        let lease = Arc::new(Lease { file: Arc::clone(&file), start });
-        start += bodies.len() as u64;
-
-        let encoded = postcard::to_stdvec(&directory).expect("it encodes");
-        let directory: PageDirectory = postcard::from_bytes(&encoded).expect("it decodes");
-        let mut copy = Run::new(memory);
-        directory.open(&lease, &mut copy);
-        *run = Arc::new(copy);
+    for (_, runs) in &mut state.traces {
+        let mut directories = HashMap::new();
+        let mut reopen = |run: &Arc<Run>| {
+            let PageBlock { headers, bodies } = PageBlock::new(run.pages()).expect("the pages can be read");
+            file.handle.write_all_at(&bodies, start).expect("the disk has room");
+            let pages = recoded(&headers).open(&Arc::new(Lease { file: Arc::clone(&file), start }));
+            start += bodies.len() as u64;
+            let Some(member) = run.membership() else {
+                return Run::indexed(memory, pages, recoded(&run.indexes(1000))).expect("each page has an index");
+            };
+            let directory = directories.entry(Arc::as_ptr(&member.directory)).or_insert_with(|| {
+                let stripes = member.directory.stripe_count();
+                let mut copy = DirectoryLoader::new(memory, stripes);
+                (0..stripes).for_each(|stripe| drop(copy.push(recoded(&member.directory.save_stripe(stripe).1))));
+                copy
+            });
+            Run::listed(memory, pages, directory.member(member.id))
+        };
+        *runs = runs.iter().map(|run| Arc::new(reopen(run))).collect();
     }
     state
+}
+
+/// A copy of `value` that has been encoded and decoded.
+fn recoded<T: Serialize + DeserializeOwned>(value: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(value).expect("it encodes")).expect("it decodes")
 }
