@@ -17,7 +17,7 @@ These were found by reading the code against what Kubernetes does, and not by a 
 | --- | --- | --- |
 | A name resolves late, or to the old address. | The node could not bind its own name, and exited. | `--listen`. Listening everywhere whenever the host is a name would have widened what existing clusters expose. |
 | The name server stops answering. | Each lost peer is dialled ten times a second, and each lookup held one of the blocking threads that also do the disk's work. A small worker has four. | One lookup of an address at a time, on its own thread. |
-| An address passes from one pod to another. | The greeting names the cluster but not the node, so a client of `store-1` could reach `store-2`, and count one disk as two. | Each node has ports of its own. |
+| An address passes from one pod to another. | The greeting named the cluster but not the node, so a client of `store-1` could reach `store-2`, and count one disk as two. | Stores and witnesses now greet with their own names. Each node also has ports of its own. |
 | All pods of a role share a template. | A probe's command cannot use the pod's ordinal, and the image has no shell. | `DELTAFLOW_NODE`, and one `nodes.pem` for all hosts. |
 | A liveness probe fails. | With `--check` as the probe, one dead worker would have had its peer restarted, and a mistake in the ConfigMap every pod. | `--check-alive` fails only if a restart would help. |
 | A service has a memory limit. | Only the root cgroup was read, which is right in a container but not under systemd. | The process's cgroup and its ancestors are read. |

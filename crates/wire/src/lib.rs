@@ -79,7 +79,9 @@ pub enum WireError {
     #[error("the peer gave no answer")]
     Unanswered,
     /// The peer stated a different [`ClusterId`].
-    #[error("the peer belongs to another cluster, or its configuration differs from this node's")]
+    #[error(
+        "the peer is another node than expected, or belongs to another cluster, or its configuration differs from this node's"
+    )]
     ClusterMismatch,
     /// The TLS handshake failed, for example because of a certificate.
     #[error("no secure link could be set up: {0}")]

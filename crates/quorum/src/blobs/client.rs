@@ -158,7 +158,7 @@ impl StoreSet {
     }
 
     pub(super) async fn ask(&self, store: usize, request: &BlobRequest) -> Result<BlobResponse> {
-        let client = self.stores.connections.to(&self.layout.stores[store]);
+        let client = self.stores.connections.to(&self.layout.stores[store], &store.to_string());
         match timeout(CALL_TIMEOUT, client.call(&(self.layout.version, request.clone()))).await {
             Ok(Ok(Ok(BlobResponse::Outdated(later)))) => {
                 self.stores.layout().adopt(&later);

@@ -90,8 +90,9 @@ impl Store {
     /// Serves requests, repairs and scrubs, until the future is dropped.
     pub async fn run(self: Arc<Self>, listener: impl Accept, cluster: ClusterId) {
         let store = self.clone();
+        let own_id = cluster.qualified(self.number.to_string().as_bytes());
         let serving =
-            deltaflow_wire::serve(listener, cluster, move |(version, request), replies: Replies<StoreProtocol>| {
+            deltaflow_wire::serve(listener, own_id, move |(version, request), replies: Replies<StoreProtocol>| {
                 let store = store.clone();
                 async move { replies.send(&store.answer_under(version, request).await).await }
             });

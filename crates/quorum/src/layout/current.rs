@@ -23,10 +23,10 @@ pub struct CurrentLayout {
     resolve: AddressResolver,
 }
 
-/// A client for each node that has been called, by its address.
+/// A client for each node that has been called, by its address and its name.
 pub(crate) struct Connections<P: Protocol> {
     pub(crate) layout: CurrentLayout,
-    clients: Mutex<HashMap<String, Client<P>>>,
+    clients: Mutex<HashMap<(String, String), Client<P>>>,
     /// The runtime for the clients' tasks. The runtime of the first caller may not last.
     runtime: Handle,
 }
@@ -94,13 +94,14 @@ impl<P: Protocol> Connections<P> {
     }
 
     /// The client for the node at `address`, which connects on demand.
-    pub(crate) fn to(&self, address: &str) -> Client<P> {
-        let mut clients = self.clients.lock();
-        if let Some(client) = clients.get(address) {
-            return client.clone();
-        }
-        let _runtime = self.runtime.enter();
-        let client = Client::on_demand((self.layout.resolve)(address), self.layout.cluster);
-        clients.entry(address.to_owned()).or_insert(client).clone()
+    ///
+    /// The node must greet with this `name`. An IP address can pass from one node to another, and a quorum must never
+    /// count one disk twice.
+    pub(crate) fn to(&self, address: &str, name: &str) -> Client<P> {
+        let connect = || {
+            let _runtime = self.runtime.enter();
+            Client::on_demand((self.layout.resolve)(address), self.layout.cluster.qualified(name.as_bytes()))
+        };
+        self.clients.lock().entry((address.to_owned(), name.to_owned())).or_insert_with(connect).clone()
     }
 }

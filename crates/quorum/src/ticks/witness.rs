@@ -84,7 +84,8 @@ impl Witness {
     /// Serves requests and keeps up with the other witnesses, until the future is dropped.
     pub async fn run(self: Arc<Self>, listener: impl Accept, cluster: ClusterId) {
         let witness = self.clone();
-        let serving = deltaflow_wire::serve(listener, cluster, move |request, replies: Replies<WitnessProtocol>| {
+        let own_id = cluster.qualified(self.address.as_bytes());
+        let serving = deltaflow_wire::serve(listener, own_id, move |request, replies: Replies<WitnessProtocol>| {
             let witness = witness.clone();
             async move { replies.send(&witness.answer(request).await).await }
         });

@@ -90,7 +90,7 @@ impl Witnesses {
     pub(super) fn offer(&self, index: TickIndex, tick: Bytes) {
         let layout = self.layout().get();
         for address in (0..Self::COUNT).filter_map(|witness| layout.witness(witness)) {
-            let client = self.0.to(address);
+            let client = self.0.to(address, address);
             let request = WitnessRequest::Offer(index, tick.clone());
             tokio::spawn(async move { timeout(CALL_TIMEOUT, client.call(&request)).await });
         }
@@ -107,7 +107,9 @@ impl Witnesses {
 
     /// Asks the witness that has this number in the current layout, and adopts the layout that it knows of.
     pub(super) async fn ask(&self, witness: usize, request: &WitnessRequest) -> Option<WitnessStatus> {
-        let client = self.0.to(self.layout().get().witness(witness)?);
+        let layout = self.layout().get();
+        let address = layout.witness(witness)?;
+        let client = self.0.to(address, address);
         let status = client.call(request).await.ok()?;
         self.layout().adopt(&status.layout);
         Some(status)

@@ -349,3 +349,13 @@ async fn a_store_that_is_catching_up_says_how_far_it_has_got() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_store_that_answers_at_the_addresses_of_others_is_counted_once() {
+    let rig = Rig::new().await;
+    let layout = ClusterLayout { stores: rig.addresses.to_vec(), ..ClusterLayout::default() };
+    let only_store = rig.addresses[0].clone();
+    let misled = CurrentLayout::new(layout, ClusterId::named("test")).resolving(move |_| only_store.clone());
+    let name = BlobName::new("segments/test", "txt", b"once");
+    assert!(Stores::connect(&misled).put(&name, Bytes::from("once")).await.is_err());
+}
