@@ -40,5 +40,6 @@ A replacement costs a backfill and the view's history, so an unchanged model mus
 means more columns, and would overwrite the user's comment. The adapter instead runs the statement under a savepoint, reads the catalog, and rolls back. That is free,
 since a definition does nothing until it commits. The same trial tells whether a dependent view would break, and what an input table has gained.
 
-**Left out.** pg_dump reads some sixty catalog tables, and its dump would lack sources, sinks and roles. Advisory locks would need a lease in the log, and a lock that
-locks nothing is worse than an error. Migrations in knex and Django need sequences, which [we refuse](ordinary-types.md).
+**Left out.** pg_dump restores with an empty search path, so it needs each view's query printed with full names, and we keep only the text as it was written. A dump that
+does not restore is worse than none. Advisory locks would need a lease in the log, and a lock that
+locks nothing is worse than an error. Django's migrations need sequences, which [we refuse](ordinary-types.md).

@@ -127,6 +127,15 @@ column = catalog["nodes"]["model.marrow.parcel_status"]["columns"]["parcel_id"]
 assert (column["type"], column["comment"]) == ("bigint", "The number on the parcel's label."), column
 assert "source.marrow.erp.routes" in catalog["sources"]
 
+# A snapshot keeps a seed's history, and leaves no staging table behind.
+Path("snapshots").mkdir()
+Path("snapshots/hubs.yml").write_text('''snapshots: [{name: history, relation: "ref('hubs')", config: {unique_key: hub_id, strategy: check, check_cols: all}}]''')
+dbt("snapshot")
+flow("UPDATE marrow.hubs SET region = 'west' WHERE hub_id = 3")
+dbt("snapshot")
+assert flow("SELECT count(*), count(dbt_valid_to) FROM marrow.history") == [(4, 1)]
+assert flow("SELECT tablename FROM pg_tables WHERE schemaname = 'marrow' ORDER BY 1") == [("history",), ("hubs",), ("scans",)]
+
 # A full refresh drops what is in its way, and builds it again.
 flow("DROP SINK marrow_boards")
 edit("models/marts/parcels_per_hub.sql", "select hub,", "select depot as hub,")

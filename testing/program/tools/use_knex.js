@@ -1,15 +1,38 @@
-// knex: its query builder, a transaction, and what its schema builder can ask.
+// knex: migrations, its schema and query builders, and a transaction.
 const knex = require("knex")({ client: "pg", connection: {} });
+const migrations = {
+  "1_notes": {
+    up: (knex) =>
+      knex.schema.createTable("notes", (table) => {
+        table.uuid("id").primary().defaultTo(knex.fn.uuid());
+        table.string("words").notNullable();
+        table.timestamps(true, true);
+      }),
+    down: (knex) => knex.schema.dropTable("notes"),
+  },
+  "2_index": {
+    up: (knex) => knex.schema.alterTable("notes", (table) => table.index("words")),
+    down: (knex) => knex.schema.alterTable("notes", (table) => table.dropIndex("words")),
+  },
+};
+const migrationSource = {
+  getMigrations: async () => Object.keys(migrations),
+  getMigrationName: (name) => name,
+  getMigration: async (name) => migrations[name],
+};
 
 (async () => {
   console.log(await knex.schema.hasTable("hubs"), await knex("hubs").columnInfo("name"));
-  await knex.schema.createTable("notes", (table) => {
-    table.uuid("id").primary().defaultTo(knex.fn.uuid());
-    table.string("words").notNullable();
-    table.timestamps(true, true);
-  });
+  // knex would give these tables `serial` keys. It needs only that the ids of migrations rise.
+  await knex.raw(`
+    CREATE TABLE knex_migrations (
+      id bigint DEFAULT extract(epoch FROM clock_timestamp()) * 1000, name text PRIMARY KEY, batch int, migration_time timestamptz
+    );
+    CREATE TABLE knex_migrations_lock (index int PRIMARY KEY DEFAULT 1, is_locked int)`);
+  console.log(await knex.migrate.latest({ migrationSource }), await knex.migrate.latest({ migrationSource }));
   await knex.transaction(async (knex) => console.log(await knex("notes").insert({ words: "wet" }).returning("words")));
   console.log(await knex("stock").join("hubs", "hubs.hub_id", "stock.hub_id").select("name", "parcels").orderBy("name"));
-  await knex.schema.dropTable("notes");
+  console.log(await knex.migrate.rollback({ migrationSource }));
+  await knex.raw("DROP TABLE knex_migrations, knex_migrations_lock");
   await knex.destroy();
 })();

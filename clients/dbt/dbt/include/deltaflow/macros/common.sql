@@ -56,11 +56,16 @@
   {% call statement('truncate_relation') %}delete from {{ relation }}{% endcall %}
 {% endmacro %}
 
-{# There are no temporary tables. dbt drops those that it makes, so ordinary ones serve. #}
+{# There are no temporary tables. Ordinary ones serve, and are dropped once they have been used. #}
 {% macro deltaflow__make_temp_relation(base_relation, suffix) %}
   {{ return(postgres__make_relation_with_suffix(base_relation, suffix, dstring=true)) }}
 {% endmacro %}
 
 {% macro deltaflow__create_table_as(temporary, relation, sql) %}
   {{ postgres__create_table_as(false, relation, sql) }}
+{% endmacro %}
+
+{% macro deltaflow__post_snapshot(staging_relation) %}
+  {% call statement('drop_staging') %}drop table {{ staging_relation }}{% endcall %}
+  {% do adapter.commit() %}
 {% endmacro %}
