@@ -3,8 +3,8 @@ SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ UNCOMMITTED;
 SHOW timezone;
 
 -- The tables, with their comments, sizes and privileges.
-SELECT nspname, c.relname, relkind, description, s.relid IS NOT NULL AS has_statistics,
-  has_table_privilege(current_user, format('"%s"."%s"', nspname, c.relname), 'select') AS may_read,
+SELECT nspname AS schema, c.relname AS table, relkind, description, s.relid IS NOT NULL AS has_statistics,
+  has_table_privilege(current_user, format('"%s"."%s"', nspname, c.relname), 'select') AS select,
   has_any_column_privilege(current_user, c.oid, 'select') AS may_read_some, has_schema_privilege(current_user, nspname, 'usage')
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
   LEFT JOIN pg_description ON objoid = c.oid AND objsubid = 0 AND classoid = 'pg_class'::regclass

@@ -10,7 +10,11 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     let mut spelled: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     let mut rest = tokens;
     while let Some(token) = take_operator(&mut rest).or_else(|| rest.split_off_first()) {
-        match respelling(&token.token, spelled.last().map(|before| &before.token)) {
+        match respelling(
+            &token.token,
+            spelled.last().map(|before| &before.token),
+            rest.first().map(|after| &after.token),
+        ) {
             Some(others) => spelled.extend(others.into_iter().map(|other| TokenWithSpan::new(other, token.span))),
             None => spelled.push(token.clone()),
         }
@@ -181,11 +185,15 @@ fn enclose_frame_offset(tokens: &mut Vec<TokenWithSpan>, at: usize) {
     }
 }
 
-fn respelling(token: &Token, before: Option<&Token>) -> Option<Vec<Token>> {
+fn respelling(token: &Token, before: Option<&Token>, after: Option<&Token>) -> Option<Vec<Token>> {
     let word = Token::make_keyword;
     match token {
-        // `sqlparser` loses the quotes around the name in `TABLE "T"`.
-        Token::Word(table) if table.keyword == Keyword::TABLE && before.is_none_or(may_precede_query) => {
+        // `sqlparser` loses the quotes around the name in `TABLE "T"`. In `x AS table`, the word is a column's name.
+        Token::Word(table)
+            if table.keyword == Keyword::TABLE
+                && before.is_none_or(may_precede_query)
+                && after.is_some_and(may_name_table) =>
+        {
             Some(vec![word("SELECT"), Token::Mul, word("FROM")])
         }
         // `sqlparser` takes `ISNULL` for an alias.
@@ -201,6 +209,11 @@ fn respelling(token: &Token, before: Option<&Token>) -> Option<Vec<Token>> {
         Token::CustomBinaryOperator(operator) => operator_and_signs(operator),
         _ => None,
     }
+}
+
+fn may_name_table(token: &Token) -> bool {
+    use Keyword::{EXCEPT, FROM, INTERSECT, LIMIT, ORDER, UNION, WHERE};
+    matches!(token, Token::Word(word) if !matches!(word.keyword, EXCEPT | FROM | INTERSECT | LIMIT | ORDER | UNION | WHERE))
 }
 
 fn may_precede_query(token: &Token) -> bool {
