@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 use deltaflow_ir::{Graph, Node, NodeId, Route, Slice, SliceBound};
 use deltaflow_model::{Chunk, CommitTime, ViewId};
+use deltaflow_plan::staging_node;
 
 use super::slice_proposals::SlicePace;
 use super::sliced_scan::{PinnedSources, SlicedScan};
@@ -69,6 +70,11 @@ pub(super) struct GateHandle {
 /// Whether a node can be backfilled in slices. A recursion cannot, since it may never end if retractions are deferred.
 pub(super) fn is_sliceable(node: &Node) -> bool {
     only_adds_up(node) || node.route().is_some() && !matches!(node, Node::Recursion { .. })
+}
+
+/// Whether `node` only gathers the rows that a view begins with.
+fn is_staging(graph: &Graph, node: NodeId) -> bool {
+    graph.node(node).inputs().into_iter().any(|input| staging_node(graph, input).is_some_and(|it| it.id() == node))
 }
 
 /// Whether a node's state is the sum of what each change would make of it alone, so that their order does not matter.
@@ -165,6 +171,8 @@ impl Worker {
     /// this shard feeds such a node, and so this shard alone reads its sources again, as they are now.
     pub(super) fn resume_backfills(&mut self, saved: SavedBackfills, routes: &mut RescalingRoutes) -> Vec<NodeId> {
         let wanted = BTreeSet::from_iter(self.wanted.nodes.iter().copied());
+        // Each worker drops a staging node as soon as it has read its own share, and so might never send its former rows.
+        routes.retain(|&node, _| !wanted.contains(&node) || !is_staging(&self.wanted.graph, node));
         for mut position in saved.positions.into_iter().filter(|position| wanted.contains(&position.node)) {
             let node = position.node;
             let graph = &self.wanted.graph;
