@@ -1,13 +1,15 @@
 //! The dataflow nodes that a view or an ad-hoc query is charged for.
 
 use deltaflow_ir::{Graph, Node, NodeId, Place, Tier, ViewPlan};
-use deltaflow_model::ViewId;
+use deltaflow_model::{TableId, ViewId};
 
 pub(super) struct Footprint {
     /// The nodes that the view keeps alive, other than tables.
     pub(super) nodes: Vec<NodeId>,
     /// The nodes that supply the view's input: tables, or in a root shard the nodes that other shards send rows to.
     pub(super) sources: Vec<NodeId>,
+    /// The tables that the view reads, in whichever shard.
+    pub(super) tables: Vec<TableId>,
 }
 
 impl Footprint {
@@ -20,11 +22,13 @@ impl Footprint {
             let reachable = graph.reachable(plan.nodes()).into_iter();
             let (mut sources, mut nodes): (Vec<_>, Vec<_>) =
                 reachable.partition(|&node| matches!(graph.node(node), Node::Table(_)));
+            let table_of = |&node| if let Node::Table(table) = graph.node(node) { Some(table.id) } else { None };
+            let tables = sources.iter().filter_map(table_of).collect();
             sources.extend(
                 nodes.iter().filter(|&&node| !place.is_in(Tier::Leaves) && graph.shard_exchange(node).is_some()),
             );
             nodes.extend(plan.nodes().filter_map(|root| Some(deltaflow_plan::staging_node(&graph, root)?.id())));
-            (view, Self { nodes, sources })
+            (view, Self { nodes, sources, tables })
         };
         views.into_iter().map(footprint).collect()
     }

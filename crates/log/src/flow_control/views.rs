@@ -1,14 +1,15 @@
 //! Decides how far a replica may read ahead of its views, and which views input waits for.
 //!
 //! A view may lag because the replica is overloaded, in which case input should be held back, or because of its own
-//! cost, in which case it must hold back nothing. The worker's scheduler shares time equally, so a costly view does not
+//! cost, in which case it must hold back nothing. The worker's scheduler serves cheap views first, so a costly view does not
 //! make the others lag. What tells the two cases apart is therefore how many views lag, and how they came to:
 //!
 //! - A view is **left behind** from its creation, or from when it is stuck on one tick or is a straggler, until it next
 //!   catches up. Input does not wait for it.
 //! - Input does not wait for the slowest view in a hundred either.
 //! - But input always waits for the median view, since a replica on which most views lag is overloaded.
-//! - A bulk load has no deadline, so it also waits for every view that is not a straggler.
+//! - A bulk load has no deadline, so it also waits for every view that has some of it to work through and is not a
+//!   straggler.
 //!
 //! See `journal/which-views-input-waits-for.md`.
 
@@ -51,6 +52,8 @@ struct ViewProgress {
     /// When the view last completed a tick, or had none to work on.
     advanced_at: Duration,
     is_left_behind: bool,
+    /// Whether many rows of its own tables are waiting for the view.
+    is_loaded: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -109,6 +112,7 @@ impl ViewBackpressure {
     /// Decides which ticks count as applied, and whether there is room for another.
     ///
     /// The tables are complete at `applied`. `views` has the complete time of each view that has finished its backfill.
+    /// `loaded_at` gives the last tick that brought many rows to the tables of a view.
     ///
     /// For example, take five views, and tables at 100 s. If the views are at 92, 100, 100, 100 and 100, the one slow
     /// view is ignored and 100 counts as applied. At 92, 95, 100, 100 and 100 it is 95, unless both slow views are left
@@ -118,11 +122,15 @@ impl ViewBackpressure {
         now: Duration,
         applied: CommitTime,
         views: impl Iterator<Item = (ViewId, CommitTime)>,
+        loaded_at: impl Fn(ViewId) -> CommitTime,
         others: OtherShards,
     ) -> BackpressureDecision {
         let overdue = self.overdue(now);
         let before = std::mem::take(&mut self.views);
-        let follow = |(view, complete)| (view, self.follow(before.get(&view), complete, applied, overdue, now));
+        let follow = |(view, complete)| {
+            let is_loaded = complete < applied && complete < loaded_at(view);
+            (view, ViewProgress { is_loaded, ..self.follow(before.get(&view), complete, applied, overdue, now) })
+        };
         self.views = views.map(follow).collect();
 
         // Find the slowest view that input waits for, and the median view.
@@ -135,7 +143,7 @@ impl ViewBackpressure {
         let keeping_up = nth_slowest(count.div_ceil(LONE_IN), &|view| !view.is_left_behind);
         let tables = self.at(applied.min(others.applied));
         let done = self.at(keeping_up.min(nth_slowest(count / 2, &|_| true)).min(tables.time));
-        let slow = self.at(nth_slowest(0, &|view| view.complete >= overdue).min(done.time));
+        let slow = self.at(nth_slowest(0, &|view| view.is_loaded && view.complete >= overdue).min(done.time));
 
         // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
         let has_room = self.is_within(applied, TABLES_WINDOW) && self.is_within(keeping_up, VIEWS_WINDOW);
@@ -166,7 +174,7 @@ impl ViewBackpressure {
         };
         let is_left_behind = applied.since(complete) > CAUGHT_UP_LAG
             && (before.is_none_or(|before| before.is_left_behind) || complete < overdue || is_stuck());
-        ViewProgress { complete, advanced_at, is_left_behind }
+        ViewProgress { complete, advanced_at, is_left_behind, is_loaded: false }
     }
 
     /// The latest time that a view should have completed by now.

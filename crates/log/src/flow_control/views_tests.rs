@@ -15,7 +15,7 @@ fn run(seconds: u64, tables: fn(u64) -> u64, views: &[fn(u64) -> u64]) -> Backpr
         let applied = at(tables(second));
         backpressure.note_sent(now, at(second), second, 50_000);
         let times: Vec<_> = (0..).map(ViewId).zip(views.iter().map(|view| at(view(second)))).collect();
-        decision = Some(backpressure.review(now, applied, times.into_iter(), OtherShards::NONE));
+        decision = Some(backpressure.review(now, applied, times.into_iter(), |_| at(second), OtherShards::NONE));
     }
     decision.unwrap()
 }
@@ -37,6 +37,20 @@ fn only_a_bulk_load_waits_for_views_that_have_never_caught_up() {
     let decision = run(300, PROMPT, &[PROMPT, PROMPT, PROMPT, NEW_AND_BEHIND, NEW_AND_BEHIND]);
     assert_eq!(decision.applied, AppliedTicks { by_tables: 300, by_most_views: 300, by_slow_views: 292 });
     assert_eq!(run(300, PROMPT, &[NEW_AND_BEHIND]).done, at(292));
+}
+
+#[test]
+fn a_bulk_load_does_not_wait_for_a_view_of_other_tables() {
+    let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
+    (1..=5).for_each(|second| backpressure.note_sent(Duration::from_secs(second), at(second), second, 50_000));
+    let mut awaited = |loaded_at| {
+        let views = (0..).map(ViewId).zip([at(5), at(5), at(2)]);
+        backpressure
+            .review(Duration::from_secs(5), at(5), views, |_| loaded_at, OtherShards::NONE)
+            .applied
+            .by_slow_views
+    };
+    assert_eq!([at(3), at(2)].map(&mut awaited), [2, 5]);
 }
 
 #[test]

@@ -256,7 +256,7 @@ impl FlowSimulation {
         self.measured.max_staleness = self.measured.max_staleness.max(START.saturating_add(now).since(applied));
         self.measured.max_slow_view_lag = self.measured.max_slow_view_lag.max(START.saturating_add(now).since(slow));
 
-        let decision = self.backpressure.review(now, applied, views.into_iter(), OtherShards::NONE);
+        let decision = self.backpressure.review(now, applied, views.into_iter(), |_| applied, OtherShards::NONE);
         let report = Report { replica: 1, shard: 0, applied: Some(decision.applied), keep_from: None };
         self.proposer.receive(Message::Progress(report), self.now());
 

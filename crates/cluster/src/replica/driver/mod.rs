@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{AdHocQuery, Build, Edit};
 use deltaflow_dataflow::{Command, Opening, statistics_of};
-use deltaflow_ir::{Graph, ViewPlan};
+use deltaflow_ir::{Graph, Tier, ViewPlan};
 use deltaflow_log::flow_control::{BackpressureDecision, ViewBackpressure};
 use deltaflow_log::{LogReader, Position, Progress, Tick, Writer};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Code, CommitTime, Error, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, TableId, ViewId};
 use deltaflow_plan::{Migration, Planner, tables_to_measure};
 use deltaflow_scalar::meter;
+use itertools::Itertools;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
@@ -38,6 +39,8 @@ const MAX_WAKE_GAP: Duration = Duration::from_secs(2);
 const MAX_CONSTANT_BYTES: usize = 16 << 20;
 /// How often a query that waits for a sliced backfill is tried again. A backfill takes about this long at the least.
 const POSTPONE_FOR: Duration = Duration::from_millis(500);
+/// A tick *loads* a table if it brings it rows of this weight. It is a fifth of the least that a bulk load is admitted in.
+const LOADING_WEIGHT: usize = 10_000;
 
 /// Work that the driver starts between two ticks.
 pub(super) enum DriverRequest {
@@ -58,6 +61,8 @@ pub(super) struct Driver {
     /// The dataflow nodes of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
     backpressure: ViewBackpressure,
+    /// The last tick that loaded each table.
+    loaded_at: HashMap<TableId, CommitTime>,
     log_volume: LogVolume,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
     running: Duration,
@@ -98,6 +103,7 @@ impl Driver {
             checkpointed_at: position.time,
             publisher,
             backpressure: ViewBackpressure::new(position.time, position.next),
+            loaded_at: HashMap::new(),
             log_volume: LogVolume::default(),
             position,
             planner,
@@ -178,14 +184,22 @@ impl Driver {
         let views = views.filter_map(|(&id, view)| Some((id, view.complete()?)));
         // Whether a slow view is an exception or in the majority depends on the views of all owner shards.
         let others = self.publisher.exchange.other_shards(applied);
-        self.backpressure.review(self.running, applied, views, others)
+        let loaded_at = |view| match self.footprints.get(&view).filter(|_| self.host.place.is_in(Tier::Leaves)) {
+            Some(view) => view.tables.iter().filter_map(|it| self.loaded_at.get(it).copied()).max().unwrap_or_default(),
+            // A root shard does not see the tables' rows.
+            None => applied,
+        };
+        self.backpressure.review(self.running, applied, views, loaded_at, others)
     }
 
     /// Sends one tick to the engine, followed by the changes to the dataflow that its catalog change calls for.
     async fn apply(&mut self, Tick { position, batches, change }: Tick) {
         assert!(position.time > self.position.time, "tick {} follows tick {}", position.time, self.position.time);
         let batches = self.lookahead.without_purged_rows(&self.position.catalog, batches).await;
-        let weight = batches.iter().map(|(.., rows)| rows.weight()).sum();
+        let weights = batches.iter().map(|(table, _, rows)| (*table, rows.weight())).into_grouping_map().sum();
+        let loaded = weights.iter().filter(|&(_, &weight)| weight >= LOADING_WEIGHT);
+        self.loaded_at.extend(loaded.map(|(&table, _)| (table, position.time)));
+        let weight = weights.values().sum();
         self.backpressure.note_sent(self.running, position.time, position.next, weight);
         self.log_volume.note_tick(position.time, batches.iter().map(|(.., rows)| rows.value_bytes()).sum());
         let pool = self.host.pool();
@@ -211,6 +225,7 @@ impl Driver {
         if change.is_none() {
             return self.publisher.feed.list(self.position.time, None);
         }
+        self.loaded_at.retain(|&table, _| self.position.catalog.table(table).is_some());
         let mut planner = std::mem::take(&mut self.planner);
         let mut lookahead = std::mem::take(&mut self.lookahead);
         let position = self.position.clone();
