@@ -116,7 +116,31 @@ CASES = {
 }
 
 
-class Engine:
+class Client:
+    """Calls one gateway."""
+
+    def __init__(self, address):
+        self.address = address
+
+    def call(self, path, body=None, timeout=120):
+        """Returns the answer as JSON, or `None` if there was none."""
+        with contextlib.closing(http.client.HTTPConnection(self.address, timeout=timeout)) as connection:
+            with contextlib.suppress(OSError, http.client.HTTPException, ValueError):
+                connection.request("POST" if body else "GET", path, body)
+                return json.load(connection.getresponse())
+
+    def sql(self, statement):
+        while (answer := self.call("/v1/sql", statement)) is None or "error" in answer:
+            if answer and answer["error"]["code"] not in ("unavailable", "overloaded"):
+                raise RuntimeError(answer["error"].get("detail") or answer["error"]["message"])
+            time.sleep(0.1)
+        return answer
+
+    def materialized_views(self):
+        return [name for (name,) in self.sql("SELECT matviewname FROM pg_matviews")["rows"]]
+
+
+class Engine(Client):
     """One server or a cluster on this machine, with a watchdog for its memory."""
 
     def __init__(self, options, folder):
@@ -168,20 +192,6 @@ class Engine:
                     if mib > self.limit_mib:
                         print(f"process {pid} took {mib} MiB, and was KILLED", flush=True)
                         os.kill(pid, signal.SIGKILL)
-
-    def call(self, path, body=None, timeout=120):
-        """Returns the answer as JSON, or `None` if there was none."""
-        with contextlib.closing(http.client.HTTPConnection(self.address, timeout=timeout)) as connection:
-            with contextlib.suppress(OSError, http.client.HTTPException, ValueError):
-                connection.request("POST" if body else "GET", path, body)
-                return json.load(connection.getresponse())
-
-    def sql(self, statement):
-        while (answer := self.call("/v1/sql", statement)) is None or "error" in answer:
-            if answer and answer["error"]["code"] not in ("unavailable", "overloaded"):
-                raise RuntimeError(answer["error"].get("detail") or answer["error"]["message"])
-            time.sleep(0.1)
-        return answer
 
 
 class Subscriber:
@@ -299,10 +309,7 @@ def crash(engine, subscriber, pids, label):
 
 
 def run(engine, options):
-    def loaded_views():
-        return [name for (name,) in engine.sql("SELECT matviewname FROM pg_matviews")["rows"]]
-
-    while not (views := loaded_views()):
+    while not (views := engine.materialized_views()):
         time.sleep(1)
     time.sleep(options.seconds)
     subscriber = Subscriber(engine, views)
@@ -311,13 +318,12 @@ def run(engine, options):
     time.sleep(2 * options.seconds)
     print(f"worst age {subscriber.take_worst_age_ms():6} ms of {len(views)} views with no careless one", flush=True)
 
-    names = options.cases or list(CASES)
-    for name in [] if options.only_together else names:
+    for name in [] if options.only_together else CASES:
         with careless(engine, subscriber, [name]):
             time.sleep(options.seconds)
     crash_at = options.crash_at or time.time() + 2 * options.seconds
     sleep_until(crash_at - 2 * options.seconds)
-    with careless(engine, subscriber, names):
+    with careless(engine, subscriber, options.together):
         sleep_until(crash_at)
         crash(engine, subscriber, engine.pids("worker"), "every worker")
         time.sleep(2 * options.seconds)
@@ -337,7 +343,7 @@ def main():
     parser.add_argument("--scratch", help="where to make the engine's folder")
     parser.add_argument("--memory", type=int, required=True, help="each process's budget, in MiB")
     parser.add_argument("--seconds", type=int, default=10, help="how long each view runs alone")
-    parser.add_argument("--cases", nargs="+", choices=CASES)
+    parser.add_argument("--together", nargs="+", choices=CASES, default=list(CASES), help="the views of the crash")
     parser.add_argument("--only-together", action="store_true", help="leave out the runs of each view alone")
     parser.add_argument("--crash-at", type=int, help="when to kill every worker, in Unix seconds")
     parser.add_argument("--silent", action="store_true", help="only run, guard and crash this machine's nodes")
