@@ -46,6 +46,8 @@ const RETIRING_FRACTION: usize = 96;
 const RETIRING_BUDGET_FRACTION: usize = 4096;
 /// How many of a run's rows are looked for in the older runs, to see where its retractions belong.
 const SAMPLES: usize = 256;
+/// Fewer are taken if they would weigh more than this, which is 2 MiB of wide rows. The worker reads them in one step.
+const MAX_SAMPLED_WEIGHT: usize = crate::PIECE_WEIGHT;
 /// A merge of the oldest runs may produce a run of up to this multiple of the size at which runs retire.
 const MAX_GROWTH: usize = 8;
 /// A run that has just retired is merged with its neighbours if that drops one row for at most this many that it
@@ -262,9 +264,10 @@ impl Overlap {
     /// Finds where the keys are that some of `run`'s retractions and replacements change. No page of `older` is
     /// read from disk.
     fn sample(format: &Arc<RunFormat>, older: &[Arc<Run>], run: &Arc<Run>) -> Self {
-        let step = run.len().div_ceil(SAMPLES);
+        let samples = (MAX_SAMPLED_WEIGHT * run.len() / run.weight()).clamp(1, SAMPLES);
+        let step = run.len().div_ceil(samples);
         let mut ranks = Vec::new();
-        for start in (0..run.len()).step_by(step) {
+        for start in (0..run.len()).step_by(step).filter(|_| run.size().undone_rows() > 0) {
             // Evenly spaced rows could all be of one kind, such as the second of each pair.
             let position = fastrand::usize(start..run.len().min(start + step));
             let mut cursor = MergeCursor::new(format, std::slice::from_ref(run), |_| position..position + 1);
