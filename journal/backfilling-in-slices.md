@@ -56,6 +56,16 @@ In the last run the 600 views were never over 0.5 s old once they had recovered,
 
 A worker also adds up a slice's partial sums before it sends them to another shard, while they fall in fewer than about 200,000 groups. That was in the run on two shards, and was not measured against a build without it.
 
+## Half a billion scans
+
+`bench/scripts/new_views.py` created the same three views over 500 million scans, at 400,000 a second, with [scheduling by cost](scheduling-by-cost.md). There were four shards, and each of the eight workers had three threads, 10 GiB and a virtual
+machine of 4 cores. Every worker was killed after 50 s, when the views were 19 to 45% done. This is one run.
+
+- The 600 were at most 0.21 s old before, and 0.78 s during the backfills. No batch was deferred except around the crash.
+- After the crash they were at most 9.3 s old, and fresh within 15 s. The join went back from 45% to 32%, and the others not at all.
+- The oldest checkpoint was at most 31 s old, but after the crash it reached 72 s before every replica had taken another.
+- All three views were done after 133 s. Both counts added up to the table's 566,736,086 rows, and the join to all of those that have a manifest.
+
 ## What is not solved
 
 - A replica that restarts from an older checkpoint must replay the slices that the other has had, and takes no checkpoint until it has caught up. In the last run that took one replica 110 s, and on two shards a minute. Rests end with the backfill, which does not wait for it.
@@ -69,3 +79,5 @@ A worker also adds up a slice's partial sums before it sends them to another sha
 - The process passed the budget while it loaded its checkpoint, and peaked at 1,777 MiB. Filters always stay in memory, and those of one arrangement of 151 million rows took about 420 MiB.
 - The tables expired their rows as fast as their fastest reader took them, so up to 10 GB waited for slower ones. With 8 GB of disk left, views were suspended for that.
 - Other views were suspended as exploding, since the tables whose rows they were retracting were empty by then. Only this has been fixed: a view's work is now compared with the largest size of its tables while it has stood still.
+
+[Another entry](expiry-after-an-outage.md) has what was done about the rest.

@@ -27,7 +27,7 @@ little by little, and go on completing ticks. A careless view never catches up a
 up, and input does not wait for it. Input does not wait for the slowest view in a hundred either, but always waits for the median.
 
 Two more rules cover the ends of the range. Light input, under 20,000 rows in the last forty ticks, waits only for the tables, so five careless views cannot stop
-the one writer of an unrelated table. A bulk load has no deadline, so it waits for every view that is less than ten seconds behind. Otherwise a
+the one writer of an unrelated table. A bulk load has no deadline, so it waits for every view of its tables that is less than ten seconds behind. Otherwise a
 long load would outrun the dearest view of a small catalog and have it suspended. The replica therefore reports three positions, and not one.
 
 In the simulation, one slow view or four stuck views out of ten now cause no refusal at any load. Four views that are a quarter too slow are treated as an overload, and none is suspended.

@@ -10,7 +10,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-/// A view is costly if it needs more than this fraction of a worker. The dearest of the benchmark's 600 needs a tenth.
+/// A view is costly if it needs more than this fraction of a worker. A worker can keep only three such views fresh.
 const COSTLY_FROM: f64 = 0.25;
 /// Cheaper views than this get equal shares, so that an overload slows them alike and input waits for them all.
 const MIN_COST: f64 = 0.05;

@@ -137,8 +137,9 @@ impl Worker {
         }
         let unfinished = self.sliced.values().filter(|backfill| !backfill.has_all_slices()).count();
         let work = (self.slice_work / unfinished.max(1) as u32).max(MIN_SLICE_WORK);
-        // The scheduler favours whatever was idle most recently. So a node that needs longer than the others would be
-        // starved by their new slices, and checkpoints would wait for it. No backfill therefore gets two slices ahead.
+        // The scheduler favours what has done the least work on its present time. So a node that needs longer than the
+        // others would be slowed by their new slices, and checkpoints would wait for it. No backfill therefore gets two
+        // slices ahead.
         let is_working = |&(&id, backfill): &(&NodeId, &SlicedBackfill)| {
             let SlicePace { last_slice, backlog_end, .. } = backfill.pace;
             self.frontier_of(id) <= backlog_end.unwrap_or(CommitTime::END) && self.now.since(last_slice) < STUCK_AFTER
