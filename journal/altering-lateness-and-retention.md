@@ -27,6 +27,9 @@ sorted by the time of expiry, a filter that outlasts the retention is left out, 
 
 We chose the last, which needed only an order among versions. The rows that expired under a former retention are dropped by the table's operator, so no file is rewritten for them.
 
+With 20 million rows and one view, on two workers of a development build, setting `lateness` took under 0.1 s. Setting `retention` and reading the view took 3.1 s, and 4.4 s of
+CPU. That is one run on a busy machine.
+
 **A trap.** A transaction that alters the retention and then reads the table would have installed the new version on the workers, and a `ROLLBACK` would not have brought the
 rows back. Such a read now goes to the committed version.
 

@@ -30,4 +30,7 @@ sink has caught up, like any error in a row.
 cluster for longer than the retention and empties every worker's disk, pauses the sink until its rows have expired, raises the retention, and restores a backup into another shape.
 Two planted bugs show that the tests notice rows that are discarded too soon, and rows that return.
 
+**Cost.** On `deltaflow serve` with two workers and a development build, 20 million expired scans of three columns became 3,600 totals in 1.6 s of CPU, or 12 million rows a
+core-second, and resident memory did not rise. That is one run on a busy machine. By arithmetic, Marrow's 11.5 billion scans would take about 16 minutes.
+
 **Not built.** A view that groups by `date_trunc` cannot be archived, since only `TUMBLE` and `HOP` are known to stop changing. The recomputation runs on one core of one gateway.

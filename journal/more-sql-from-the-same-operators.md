@@ -21,12 +21,16 @@ can be merged, so it is a rewrite for the planner, and it has not been written.
 
 | files | equal before | equal after |
 | --- | --- | --- |
-| 14 of queries | 726 of 1,041 | 924 of 1,025 |
-| those, and 19 of types and functions | 2,220 of 3,928 | 3,206 of 3,911 |
+| 14 of queries | 726 of 1,041 | 943 of 1,042 |
+| those, and 19 of types and functions | 2,220 of 3,928 | 3,241 of 3,944 |
 
-Fewer are judged now, because some queries that used to be refused have an answer that SQL leaves open. Most of the rest are refused: for NaN and
+The number that is judged varies, because some queries have an answer that SQL leaves open. Of the 31 that differ, 19 only print `bytea` in hex. Most of the rest are refused: for NaN and
 infinity, arrays of several dimensions, JSON paths, back-references in regular expressions, and types that we lack.
 [The manual](../docs/reference/sql.md#differences-from-postgresql) has the differences.
 
 All 99 queries of TPC-DS stood as materialized views at once, at scale 0.1 with primary keys. Each equalled PostgreSQL's answer, and did
 again after deletes and updates in six tables. Of those answers 18 were empty the first time, and 21 the second.
+
+**Telling what we lack from a misspelling.** A list of clauses that `sqlparser` cannot read missed 15 of about 90 valid statements that we then tried. So a statement that fails to parse is
+now given to a parser that is generated from PostgreSQL's grammar, and is "not supported" if that accepts it. The list remains only to name the commoner clauses. We took
+`postgresql-cst-parser`, which is Rust and a megabyte of tables, over `pg_query`, which needs a C compiler's library to build. The list of functions is now all of `pg_proc`.

@@ -25,6 +25,9 @@ const PERMITTED: [&str; 13] = [
     "Zlib",
 ];
 
+/// The packages that give their licence only as a file, and what that file says.
+const READ_FROM_FILE: [(&str, &str); 1] = [("postgresql-cst-parser", "MIT")];
+
 #[test]
 fn every_crate_is_permitted() {
     let mut cargo = Command::new(env!("CARGO"));
@@ -54,7 +57,8 @@ fn one_good_choice_is_enough_but_every_part_must_be_good() {
 
 fn check<'a>(packages: impl ExactSizeIterator<Item = (&'a str, &'a Value)>) {
     assert!(packages.len() > 1, "no dependencies were found");
-    let licences = packages.map(|(name, package)| (name, package["license"].as_str().unwrap_or_default()));
+    let read = |name| READ_FROM_FILE.iter().find(|(known, _)| *known == name).map_or("", |(_, licence)| licence);
+    let licences = packages.map(|(name, package)| (name, package["license"].as_str().unwrap_or_else(|| read(name))));
     assert_eq!(Vec::from_iter(licences.filter(|(_, licence)| !is_permitted(licence))), []);
 }
 

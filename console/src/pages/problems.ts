@@ -94,20 +94,22 @@ export function viewProblems(views: ViewStatus[]): Problem[] {
 export function connectorProblem(connector: Connector): Problem | undefined {
   const { name, kind, status, error, lag_ms, address } = connector;
   const subject = `${kind === "source" ? "Source" : "Sink"} ${name}`;
-  const other = `${connector.system === "kafka" ? "Kafka" : "PostgreSQL"}${address ? ` at ${address}` : ""}`;
+  const system = { kafka: "Kafka", postgres: "PostgreSQL", archive: "the log" }[connector.system];
+  const other = `${system}${address ? ` at ${address}` : ""}`;
+  const cost = connector.system === "archive" ? " Meanwhile the log keeps expired rows for it, and so grows." : "";
   const href = link(`${kind}s`, name);
   if (status === "paused") {
     const action = { label: "Resume", sql: `ALTER ${kind.toUpperCase()} ${identifier(name)} RESUME` };
     return {
       tone: "warn",
       title: `${subject} is paused`,
-      advice: "It moves no rows until it is resumed.",
+      advice: `It moves no rows until it is resumed.${cost}`,
       action,
       href,
     };
   }
   if (status === "failing") {
-    const advice = `Fix what the error names, or check ${other}. It retries by itself, and resumes where it stopped.`;
+    const advice = `Fix what the error names, or check ${other}. It retries by itself, and resumes where it stopped.${cost}`;
     return { tone: "bad", title: `${subject} is failing`, evidence: error, advice, href };
   }
   if (connector.is_stalled) {

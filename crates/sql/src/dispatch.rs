@@ -221,7 +221,7 @@ impl Syntax {
             }),
             Syntax::Object(object) => define::object(catalog, object, time),
             Syntax::Access(access) => define::access(catalog, access, time),
-            Syntax::Connector(statement) => define::connector(catalog, statement),
+            Syntax::Connector(statement) => define::connector(catalog, statement, time),
             &Syntax::ListConnectors(kind) => {
                 Ok(Statement::ListConnectors { kind, fields: show::connector_fields(kind) })
             }

@@ -86,7 +86,10 @@ pub(crate) fn time_precision(name: &DataType) -> Option<u8> {
 pub(crate) fn enum_named(catalog: &Catalog, name: &ObjectName) -> Result<&'static EnumType> {
     let types = &catalog.namespace().types;
     let found = names::search(catalog, &names::parts(name), |name| types.contains_key(name));
-    found.ok().and_then(|found| types.get(&found).copied()).ok_or_else(|| unknown(&names::builtin(name)))
+    found.ok().and_then(|found| types.get(&found).copied()).ok_or_else(|| match names::relation(catalog, name) {
+        Ok(relation) if catalog.get(&relation).is_some() => unsupported(format_args!("the row type of \"{relation}\"")),
+        _ => unknown(&names::builtin(name)),
+    })
 }
 
 /// As in PostgreSQL, the size and the number of dimensions in the name of an array type mean nothing.

@@ -271,6 +271,26 @@ ALTER TABLE clicks SET (retention = '4 hours')
 ---
 ok
 
+# A sink that has never run is behind too, once a window begins to expire.
+INSERT INTO clicks VALUES ('22:30');
+CREATE SINK idle FROM hourly INTO ARCHIVE;
+ALTER SINK idle PAUSE
+---
+23:00 hourly +1 (22:00, 1)
+
+SELECT * FROM idle
+---
+hour timestamp with time zone, count bigint
+(22:00, 1)
+
+ALTER TABLE clicks SET (retention = '5 hours')
+---
+ok
+
+SELECT * FROM idle
+---
+ERROR:  sink "idle" is behind, and has yet to archive the windows from 0001-01-01 00:00:00+00 [raise_exception]
+
 DROP TABLE clicks CASCADE
 ---
 hourly ends: the view has been dropped
@@ -278,6 +298,8 @@ hourly ends: the view has been dropped
 SHOW TABLES
 ---
 name text
+(idle_archive)
+(idle_progress)
 (kept_archive)
 (kept_progress)
 (notes)

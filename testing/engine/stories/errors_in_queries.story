@@ -249,3 +249,38 @@ SELECT * FROM jsonb_path_query('[]', '$')
 ---
 ERROR:  function jsonb_path_query is not supported [not_supported]
 HINT:   PostgreSQL has it, but DeltaFlow does not. docs/reference/functions.md lists the functions.
+
+# What PostgreSQL can read and we cannot is no syntax error, and a function that it has is no misspelling.
+CREATE TABLE copied (LIKE lacking INCLUDING ALL)
+---
+ERROR:  the syntax near "INCLUDING" at Line: 1, Column: 35 is not supported [not_supported]
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
+
+SELECT 'é'; UPDATE lacking
+SET marks[1] = 2
+---
+ERROR:  the syntax at Line: 2, Column: 10 is not supported [not_supported]
+HINT:   docs/reference/sql.md lists the SQL that DeltaFlow accepts.
+
+SELECT 1 FROM lacking WHERE
+---
+ERROR:  syntax error: Expected: an expression, found: EOF [syntax_error]
+
+SELECT int4mul(1, 2)
+---
+ERROR:  function int4mul is not supported [not_supported]
+HINT:   PostgreSQL has it, but DeltaFlow does not. docs/reference/functions.md lists the functions.
+
+SELECT width_bucket(1, ARRAY[1, 2])
+---
+ERROR:  function width_bucket(integer, integer[]) is not supported [not_supported]
+
+SELECT current_time
+---
+ERROR:  function current_time is not supported [not_supported]
+HINT:   PostgreSQL has it, but DeltaFlow does not. docs/reference/functions.md lists the functions.
+
+CREATE TABLE lacking (id int) WITH (fillfactor = 70)
+---
+ERROR:  the storage parameter fillfactor is not supported [not_supported]
+HINT:   Leave it out.

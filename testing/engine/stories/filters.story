@@ -46,3 +46,10 @@ SELECT "T".Parcel AS "Id", public.parcels.GRAMS FROM parcels "T", public.parcels
 ---
 Id integer, grams integer
 (1, 10)
+
+# A quoted text may go on after the end of a line.
+SELECT 'one, '
+  'two' AS text
+---
+text text
+(one, two)

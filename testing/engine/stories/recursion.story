@@ -67,3 +67,20 @@ origin,destination
 WITH RECURSIVE n (i) AS (SELECT 3 UNION ALL SELECT i - 1 FROM n WHERE 6 / i > 0) TABLE n
 ---
 ERROR:  division by zero [division_by_zero]
+
+# A path in an array keeps a recursion out of cycles.
+CREATE TABLE roads (origin int, destination int);
+INSERT INTO roads VALUES (1, 2), (2, 3), (3, 1);
+CREATE MATERIALIZED VIEW trips AS
+  WITH RECURSIVE trip (last, path) AS (
+    SELECT 1, ARRAY[1]
+    UNION ALL SELECT destination, path || destination FROM trip JOIN ONLY roads ON origin = last WHERE NOT destination = ANY (path))
+  SELECT path::text FROM trip
+---
+09:00 trips +1 ({1,2,3})
+09:00 trips +1 ({1,2})
+09:00 trips +1 ({1})
+
+UPDATE roads SET destination = 1 WHERE origin = 2
+---
+09:00 trips -1 ({1,2,3})

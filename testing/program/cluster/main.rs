@@ -23,6 +23,7 @@ mod secure;
 mod servers;
 mod shards;
 mod tools;
+mod tpcds;
 
 use std::fs;
 

@@ -154,7 +154,12 @@ impl Signature {
             [only] if is_operator => format!("operator {problem}: {name} {only}"),
             _ => format!("function {name}({}) {problem}", types.join(", ")),
         };
-        if forms::named(name).is_empty() && super::missing::is_in_postgres(name) {
+        if super::missing::is_lacking_overload(name, arguments) {
+            return Err(Error::new(
+                Code::NotSupported,
+                format!("function {name}({}) is not supported", types.join(", ")),
+            ));
+        } else if forms::named(name).is_empty() && super::missing::is_in_postgres(name) {
             return Err(Error::new(
                 Code::NotSupported,
                 format!("{} {name} is not supported", if is_operator { "operator" } else { "function" }),

@@ -55,8 +55,7 @@ impl Binder<'_> {
             }
             Expr::Literal(..) => vec![Expr::null(element).into()],
             list if how == Comparison::Eq
-                && is_integer(element)
-                && value.ty().is_some_and(is_integer)
+                && value.ty().is_some_and(|ty| compare_alike(ty, element))
                 && !self.has_subquery(&list) =>
             {
                 return self.is_element(value, list.into());
@@ -177,10 +176,6 @@ impl Binder<'_> {
     }
 }
 
-fn is_integer(ty: Type) -> bool {
-    matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid)
-}
-
 /// The text of a value as an element of an array literal. Rows are aggregated into an array by way of this text.
 pub(super) fn written(value: Expr) -> Result<Expr> {
     let value = if value.ty() == Type::Record { value.relabel(Type::Text) } else { value };
@@ -198,4 +193,12 @@ pub(super) fn read(joined: Expr, element: Type) -> Result<Expr> {
         }
         _ => text.cast(array::type_of(element)?, Coercion::Explicit),
     }
+}
+
+/// Whether `=` between these types is the equality of the type that holds them both.
+fn compare_alike(this: Type, that: Type) -> bool {
+    let is_exact = |ty| matches!(ty, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric(_));
+    let is_text = |ty| matches!(ty, Type::Text | Type::Varchar(_));
+    this == that && this != Type::Record
+        || [is_exact, is_text].iter().any(|is_of_kind| is_of_kind(this) && is_of_kind(that))
 }

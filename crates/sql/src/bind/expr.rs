@@ -221,6 +221,7 @@ impl Binder<'_> {
             BinaryOperator::PGNotLikeMatch => Ok(!self.call("like", [left, right])?),
             BinaryOperator::PGNotILikeMatch => Ok(!self.call("ilike", [left, right])?),
             BinaryOperator::Overlaps => self.overlaps(left, right),
+            BinaryOperator::PGCustomBinaryOperator(_) => Err(unsupported(operator)),
             BinaryOperator::PGStartsWith => self.call("starts_with", [left, right]),
             _ => self.call(&operator.to_string(), [left, right]),
         }

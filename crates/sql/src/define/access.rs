@@ -180,6 +180,9 @@ fn role(access: &Access, name: &str) -> Result<Role> {
 }
 
 fn no_role(name: &str) -> Error {
+    if name == "public" {
+        return crate::errors::unsupported("the role PUBLIC").with_hint("Name each role.");
+    }
     Error::new(Code::UndefinedObject, format!("role \"{name}\" does not exist"))
 }
 

@@ -11,7 +11,7 @@ use deltaflow_catalog::{
     Archive, ArchivedWindows, Catalog, Connector, ConnectorEndpoint, ConnectorId, Edit, Flow, Item, View, full_name,
     split_name,
 };
-use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, Field, Result, Table, TableId, Type};
+use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, EventTime, Field, Result, Table, TableId, Type};
 use itertools::Itertools;
 use sqlparser::ast::Ident;
 
@@ -24,10 +24,14 @@ use crate::parse::{ConnectorOptionValue, with_view_syntax};
 
 /// How long a sealed window must at least stay whole in its view, so that the sink can move to another gateway meanwhile.
 const MIN_SLACK: Duration = Duration::from_secs(10);
+/// The starts of the years 1 and 10,000, which stand for no bound in a query.
+const EARLIEST_MICROS: i64 = -62_135_596_800_000_000;
+const LATEST_MICROS: i64 = 253_402_300_800_000_000;
 
 /// The edits that create the archive called `name` of `view`, with its tables and its view.
 pub(super) fn create(
     catalog: &Catalog,
+    now: CommitTime,
     name: String,
     view: &View,
     options: &[(String, ConnectorOptionValue)],
@@ -52,7 +56,8 @@ pub(super) fn create(
     add(&mut draft, Edit::Create(Item::Table(Arc::new(table))))?;
     let progress = progress_table(&draft, &archive, view);
     add(&mut draft, Edit::Create(Item::Table(Arc::new(progress))))?;
-    let union = union_view(&draft, &name, &archive)?;
+    let first = Archive { since: now, ..archive.clone() }.first_window(catalog);
+    let union = union_view(&draft, &name, &archive, (first, archive.windows.deadline(catalog, first)))?;
     add(&mut draft, Edit::Create(Item::View(Arc::new(union))))?;
     let connector = Connector {
         id: ConnectorId(draft.next_id()),
@@ -73,7 +78,8 @@ pub(super) fn follow_limits(mut draft: Catalog, table: &String, is_revised: bool
     for (sink, archive) in draft.clone().archives().filter(|(_, archive)| archive.windows.tables.contains(table)) {
         check_slack(&draft, archive)?;
         if is_revised {
-            let replacements = replace(&draft, union_view(&draft, &sink.name, archive)?)?;
+            let replacements =
+                replace(&draft, union_view(&draft, &sink.name, archive, (EventTime(i64::MIN), CommitTime(0)))?)?;
             replacements.iter().try_for_each(|edit| draft.edit(edit))?;
             edits.extend(replacements);
         }
@@ -167,8 +173,8 @@ fn progress_table(catalog: &Catalog, archive: &Archive, view: &View) -> Table {
 /// The view of all windows. While the next window has lost rows in the live view, reading it is an error and not a gap.
 ///
 /// The deadline in the progress table is too late if the retention has been shortened since the sink last ran, so the
-/// query has the retention too. That also leaves out a partial first window, until the sink has first run.
-fn union_view(catalog: &Catalog, sink: &str, archive: &Archive) -> Result<View> {
+/// query has the retention too. Until the sink has first run, `initial` stands in for the next window and its deadline.
+fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventTime, CommitTime)) -> Result<View> {
     let quoted = |name: &str| Ident::with_quote('"', name).to_string();
     let [live, table, progress] = [&archive.view, &archive.table, &archive.progress]
         .map(|name| <[&str; 2]>::from(split_name(name)).map(quoted).join("."));
@@ -176,19 +182,20 @@ fn union_view(catalog: &Catalog, sink: &str, archive: &Archive) -> Result<View> 
     let columns = fields.iter().map(|field| quoted(&field.name)).join(", ");
     let start = quoted(&fields[archive.windows.start_column].name);
     let retention = archive.windows.tables_in(catalog).filter_map(|table| table.retention).min();
-    let has_expired = |start: &str| {
-        retention
-            .map_or("false".into(), |span| format!("{start} + INTERVAL '{} microseconds' <= now()", span.as_micros()))
+    let has_expired = retention
+        .map_or("false".into(), |span| format!("next_window + INTERVAL '{} microseconds' <= now()", span.as_micros()));
+    let literal = |time: EventTime| {
+        format!("TIMESTAMPTZ 'epoch' + INTERVAL '{} microseconds'", time.0.clamp(EARLIEST_MICROS, LATEST_MICROS))
     };
-    let complaint =
-        format!("sink \"{sink}\" is behind, and has yet to archive the window that starts at ").replace('\'', "''");
+    let [first, deadline] = [initial.0, initial.1.as_event_time()].map(literal);
+    let complaint = format!("sink \"{sink}\" is behind, and has yet to archive the windows from ").replace('\'', "''");
     let sql = format!(
-        "SELECT * FROM (SELECT {columns} FROM {table} UNION ALL SELECT {columns} FROM {live} WHERE NOT ({}) \
-           AND {start} >= (SELECT coalesce(max(next_window), '0001-01-01') FROM {progress})) AS windows \
-         WHERE NOT EXISTS (SELECT FROM {progress} \
-           WHERE CASE WHEN deadline <= now() OR {} THEN raise_error('{complaint}' || next_window) END)",
-        has_expired(&start),
-        has_expired("next_window"),
+        "WITH progress AS (SELECT next_window, deadline FROM {progress} \
+           UNION ALL SELECT {first}, {deadline} WHERE NOT EXISTS (SELECT FROM {progress})) \
+         SELECT * FROM (SELECT {columns} FROM {table} UNION ALL \
+           SELECT {columns} FROM {live} WHERE {start} >= (SELECT max(next_window) FROM progress)) AS windows \
+         WHERE NOT EXISTS (SELECT FROM progress \
+           WHERE CASE WHEN deadline <= now() OR {has_expired} THEN raise_error('{complaint}' || next_window) END)"
     );
     with_view_syntax(&sql, false, |syntax, _| bind_view(catalog, &archive.union, &syntax, false))
 }

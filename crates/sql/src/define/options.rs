@@ -14,6 +14,10 @@ use crate::names;
 const OPTIONS: [&str; 8] =
     ["append_only", "earliness", "event_time", "lateness", "max_row_size", "partition_by", "replicated", "retention"];
 
+/// The options of PostgreSQL's tables, other than those that begin with `autovacuum_`.
+const STORAGE_PARAMETERS: &str = "fillfactor log_autovacuum_min_duration oids parallel_workers toast_tuple_target \
+    user_catalog_table vacuum_index_cleanup vacuum_truncate";
+
 /// The maximum lateness, earliness or retention. It exceeds any real need, and can be added to any time without
 /// overflow.
 const MAX_SPAN: Duration = Duration::from_secs(1_000 * 365 * 24 * 60 * 60);
@@ -42,6 +46,9 @@ pub(super) fn set(table: &mut Table, options: &[(String, String)]) -> Result<()>
             "lateness" => table.lateness = Some(span(name, text)?),
             "earliness" => table.earliness = Some(span(name, text)?),
             "retention" => table.retention = Some(span(name, text)?),
+            _ if name.starts_with("autovacuum_") || STORAGE_PARAMETERS.split(' ').contains(&&**name) => {
+                return Err(unsupported(format_args!("the storage parameter {name}")).with_hint("Leave it out."));
+            }
             _ => {
                 let hint = format!("The options are {}.", OPTIONS.join(", "));
                 return Err(invalid(format!("unrecognized option \"{name}\"")).with_hint(hint));

@@ -11,6 +11,7 @@ mod dialect;
 mod excerpt;
 mod objects;
 mod operator_command;
+mod postgres_grammar;
 mod respell;
 mod session;
 mod stack;
@@ -121,12 +122,16 @@ pub(crate) enum Listing {
 /// The statements of `script`, leaving out empty ones. A syntax error anywhere fails them all.
 pub fn parse(script: &str) -> Result<Vec<Parsed>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, script).tokenize_with_location();
-    let mut tokens = tokens.map_err(|error| syntax_error(error.into()))?;
+    let mut tokens = tokens.map_err(|error| postgres_grammar::reconsider(syntax_error(error.into()), script, &[]))?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     let statements = tokens.split(|token| token.token == Token::SemiColon);
     let mut cursor = ScriptCursor::new(script);
     budget::for_parsing(tokens.len() * TOKEN_UNITS + script.len(), || {
-        statements.filter(|tokens| !tokens.is_empty()).map(|tokens| parse_one(tokens, cursor.excerpt(tokens))).collect()
+        let parse = |tokens| {
+            parse_one(tokens, cursor.excerpt(tokens))
+                .map_err(|error| postgres_grammar::reconsider(error, script, tokens))
+        };
+        statements.filter(|tokens| !tokens.is_empty()).map(parse).collect()
     })
 }
 

@@ -10,6 +10,15 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     let mut spelled: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     let mut rest = tokens;
     while let Some(token) = take_operator(&mut rest).or_else(|| rest.split_off_first()) {
+        // A quoted text continues in one that begins on a later line.
+        if let (Some(TokenWithSpan { token: Token::SingleQuotedString(start), span }), Token::SingleQuotedString(more)) =
+            (spelled.last_mut(), &token.token)
+            && span.end.line < token.span.start.line
+        {
+            start.push_str(more);
+            span.end = token.span.end;
+            continue;
+        }
         match respelling(
             &token.token,
             spelled.last().map(|before| &before.token),
@@ -200,6 +209,8 @@ fn respelling(token: &Token, before: Option<&Token>, after: Option<&Token>) -> O
         Token::Word(test) if test.quote_style.is_none() && test.value.eq_ignore_ascii_case("isnull") => {
             Some(vec![word("IS"), word("NULL")])
         }
+        // No table inherits from another, so `ONLY` before a table's name means nothing.
+        Token::Word(only) if only.keyword == Keyword::ONLY && before.is_some_and(may_precede_table) => Some(Vec::new()),
         // `top` is a keyword only in other dialects.
         Token::Word(top) if top.keyword == Keyword::TOP => {
             Some(vec![Token::Word(Word { keyword: Keyword::NoKeyword, ..top.clone() })])
@@ -214,6 +225,10 @@ fn respelling(token: &Token, before: Option<&Token>, after: Option<&Token>) -> O
 fn may_name_table(token: &Token) -> bool {
     use Keyword::{EXCEPT, FROM, INTERSECT, LIMIT, ORDER, UNION, WHERE};
     matches!(token, Token::Word(word) if !matches!(word.keyword, EXCEPT | FROM | INTERSECT | LIMIT | ORDER | UNION | WHERE))
+}
+
+fn may_precede_table(token: &Token) -> bool {
+    matches!(keyword(token), Keyword::FROM | Keyword::JOIN | Keyword::UPDATE)
 }
 
 fn may_precede_query(token: &Token) -> bool {

@@ -44,6 +44,11 @@ struct Group {
 }
 
 impl StackSize {
+    /// The stack for a concrete syntax tree of a text of this length. Its lists nest too, by a small frame for each item.
+    pub(super) fn for_tree_of(text_bytes: usize) -> Self {
+        Self { bytes: BASE_BYTES + text_bytes * BYTES_PER_LEVEL / 8 }
+    }
+
     /// The stack for a statement of these tokens, or an error if it may be nested too deeply.
     ///
     /// In `f(a + b, c)` the longest run outside the brackets has two tokens and the longest inside has three, so the

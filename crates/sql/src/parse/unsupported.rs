@@ -109,6 +109,8 @@ pub(super) fn check_variant(parser: &Parser<'_>) -> Result<()> {
         Err(unsupported("SHOW CREATE").with_hint("Read the definition from pg_views or pg_matviews."))
     } else if is(0, "alter") && (3..10).any(|at| is(at, "owner") && is(at + 1, "to")) {
         Err(unsupported("OWNER TO").with_hint("Administrators own everything. Give pg_dump the option --no-owner."))
+    } else if is(0, "set") && is(1, "constraints") {
+        Err(unsupported("SET CONSTRAINTS"))
     } else if is(1, "sequence") && (is(0, "create") || is(0, "alter")) {
         Err(no_sequences())
     } else if is(0, "alter") && is(1, "materialized") && !names_our_action() {

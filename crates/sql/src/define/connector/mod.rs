@@ -11,7 +11,7 @@ use deltaflow_catalog::{
     Catalog, Connector, ConnectorEndpoint, ConnectorId, ConnectorKind, Edit, Envelope, Flow, Inflow, Item, Outflow,
     PostgresInflow, PostgresOutflow, SinkFormat, split_name,
 };
-use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use itertools::Itertools;
 use sqlparser::ast::Ident;
 
@@ -26,7 +26,7 @@ const REFUSED_COLUMNS: &str = "key text, value text, code text NOT NULL, message
 const KAFKA_ORIGIN_COLUMNS: &str = "kafka_partition int NOT NULL, kafka_offset bigint NOT NULL";
 const POSTGRES_ORIGIN_COLUMNS: &str = "upstream_table text NOT NULL, lsn text NOT NULL";
 
-pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Result<Statement> {
+pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement, now: CommitTime) -> Result<Statement> {
     let kind = statement.kind;
     let name = names::unqualified(&statement.name)?;
     let existing = catalog.connector(&name);
@@ -42,7 +42,7 @@ pub(crate) fn connector(catalog: &Catalog, statement: &ConnectorStatement) -> Re
         {
             let view = names::relation(catalog, view)?;
             check_view(catalog, &view, &[])?;
-            archive::create(catalog, name, catalog.require_materialized_view(&view)?, options)?
+            archive::create(catalog, now, name, catalog.require_materialized_view(&view)?, options)?
         }
         (Action::Create { relations, system, options, .. }, None) => {
             let relations = relations.iter().map(|name| names::relation(catalog, name)).collect::<Result<_>>()?;
