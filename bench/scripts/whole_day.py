@@ -35,6 +35,8 @@ FIXED_NODES = 5
 PORTS_PER_NODE = 3
 # A lost machine stays away for long enough that every replica that it had a part in is formed again without it.
 MACHINE_AWAY_S = 30
+# The check can read views only for as long as the engine keeps their history, and needs no cluster after that.
+HISTORY_S = 60
 # The first machine creates these tables to tell the others that the stream has begun, and that the run is over.
 BEGUN, ENDED = "whole_day_begun", "whole_day_ended"
 
@@ -68,6 +70,12 @@ def say(text):
     print(f"{time.time():.1f} {text}", flush=True)
 
 
+def after(seconds, action):
+    timer = threading.Timer(seconds, action)
+    timer.daemon = True
+    timer.start()
+
+
 class Machine:
     """This machine's part in a run."""
 
@@ -94,16 +102,32 @@ class Machine:
         first = options.index * options.lanes
         count = options.loaders * options.lanes
         lanes = [self.start_lane(lane, count) for lane in range(first, first + options.lanes)]
-        if first == 0:
-            for line in lanes[0].stdout:
-                say(line.rstrip())
-                if line.startswith("sending"):
-                    self.sql(f"CREATE TABLE {BEGUN} (unused int)")
-            for lane in lanes[1:]:
-                lane.terminate()
-            with suppress(OSError):
-                self.sql(f"CREATE TABLE {ENDED} (unused int)")
-        return [lane.wait() for lane in lanes][0]
+        if first > 0:
+            return max(lane.wait() for lane in lanes)
+        for line in lanes[0].stdout:
+            say(line.rstrip())
+            if line.startswith("sending"):
+                self.sql(f"CREATE TABLE {BEGUN} (unused int)")
+                if self.is_day:
+                    after(WARMUP_S + 0.8 * options.seconds, self.create_view_of_all_scans)
+            elif line.startswith("checking"):
+                after(HISTORY_S, self.end_run)
+        for lane in lanes[1:]:
+            lane.terminate()
+        self.end_run()
+        return lanes[0].wait()
+
+    def create_view_of_all_scans(self):
+        """Creates a view that must read every scan, which none of the benchmark's own new views does."""
+        say("creating a view of all scans")
+        began = time.monotonic()
+        self.sql("CREATE MATERIALIZED VIEW scans_by_device AS SELECT device_id, kind, count(*) FROM scans GROUP BY 1, 2")
+        self.wait_until_answered("SELECT 1 FROM scans_by_device LIMIT 1")
+        say(f"the view of all scans answered after {time.monotonic() - began:.0f} s")
+
+    def end_run(self):
+        with suppress(OSError):
+            self.sql(f"CREATE TABLE {ENDED} (unused int)")
 
     def start_lane(self, lane, count):
         options = self.options
@@ -154,7 +178,7 @@ class Machine:
         """
         names = [node["name"] for node in self.nodes()]
         if self.is_day:
-            return [(share, [name]) for share, name in [(0.2, "worker-0"), (0.7, "store-1")] if name in names]
+            return [(share, [name]) for share, name in [(0.2, "worker-0"), (0.6, "store-1")] if name in names]
         return [(0.5, names)] if "store-1" in names else []
 
     def replace(self, names):
