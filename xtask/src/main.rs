@@ -13,6 +13,7 @@ usage: cargo xtask CHORE
   check            everything that CI checks: lint, then the tests
   lint             formatting, clippy and the links in doc comments
   bless [FILTER]   records the story scripts' output anew; read the diff before you commit it
+  fixtures         records this release's formats, and a data folder and a backup that it wrote
   fuzz TARGET      searches for five minutes for an input that breaks a parser; libFuzzer's options may follow
   mutants [FILTER] plants each bug of testing/mutants in a copy of the last commit, and expects it to be caught";
 
@@ -27,6 +28,7 @@ const LINT: [Step; 3] = [
         Some(("RUSTDOCFLAGS", "--deny warnings")),
     ),
 ];
+const FIXTURES: Step = ("test --workspace --test formats --test api _release", Some(("RECORD_FIXTURES", "1")));
 const TEST: Step = ("test --workspace --locked --no-fail-fast", None);
 
 fn main() -> ExitCode {
@@ -37,6 +39,7 @@ fn main() -> ExitCode {
         Some(("bless", filter)) => {
             run_all([(&*format!("test --workspace {}", filter.join(" ")), Some(("BLESS", "1")))])
         }
+        Some(("fixtures", [])) => run_all([FIXTURES]),
         Some(("fuzz", [target, options @ ..])) => verdict(fuzz::finds_nothing(target, options)),
         Some(("mutants", filter)) => verdict(mutants::all_are_caught(filter)),
         _ => {

@@ -53,7 +53,7 @@ impl Deref for Engine {
 #[derive(Clone)]
 pub(crate) struct Client {
     http: reqwest::Client,
-    address: SocketAddr,
+    pub address: SocketAddr,
     token: Option<String>,
 }
 

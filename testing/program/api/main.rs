@@ -15,6 +15,7 @@ mod operations;
 mod other_customers;
 mod planning;
 mod postgres;
+mod releases;
 mod restart;
 mod roles;
 mod routes;
