@@ -10,12 +10,13 @@ use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 
 use crate::client::{Client, send};
-use crate::restart::launch;
+use crate::restart::launch_with;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_deltaflow");
+const TOKEN: &str = "the-administrators-own-token";
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/fixtures");
 const SCHEMA: &str = include_str!("../../fixtures/schema.sql");
 /// Changes that the backup lacks, and that the data folder has only in its latest ticks.
@@ -67,15 +68,14 @@ async fn open_data(archive: &Path, state_is_foreign: bool) {
     for manifest in checkpoint_manifests(&data).iter().filter(|_| state_is_foreign) {
         fs::write(manifest, Format::new("checkpoint manifest", u16::MAX).seal(b"unknown")).unwrap();
     }
-    let (_server, client) = launch(Command::new(PROGRAM), &data).await;
+    let (_server, client) = serve(&data, &[]).await;
     check(&client, &answers, &answers.at_end).await;
 }
 
 async fn open_backup(archive: &Path) {
     let (folder, answers) = unpack(archive).await;
-    let mut restoring = Command::new("sh");
-    restoring.args(["-c", r#"exec "$@" --restore "$0""#]).arg(folder.path().join("backup")).arg(PROGRAM);
-    let (_server, client) = launch(restoring, &folder.path().join("restored")).await;
+    let restore = format!("--restore={}", folder.path().join("backup").display());
+    let (_server, client) = serve(&folder.path().join("restored"), &[&restore]).await;
     check(&client, &answers, &answers.at_backup).await;
 }
 
@@ -92,14 +92,18 @@ async fn check(client: &Client, answers: &Answers, expected: &[(String, Value)])
     client.sql(NEXT_CHANGES).await.expect(200);
     for (name, definition) in definitions(client).await {
         let maintained = client.rows(&listing(&name)).await;
-        assert_eq!(maintained, client.rows(&listing(&format!("({definition})"))).await, "{name}");
+        assert_eq!(
+            maintained,
+            client.rows(&listing(&format!("({})", definition.trim_end_matches(';')))).await,
+            "{name}"
+        );
     }
 }
 
 async fn record(archive: &Path) {
     let folder = TempDir::new().unwrap();
     let data = folder.path().join("data");
-    let (mut server, client) = launch(Command::new(PROGRAM), &data).await;
+    let (mut server, client) = serve(&data, &[]).await;
     for script in SCHEMA.split("\n\n") {
         client.sql(script).await.expect(200);
     }
@@ -107,7 +111,8 @@ async fn record(archive: &Path) {
     let batch_stamp = send(client.numbered_csv("scans", RESENT_BATCH, 1)).await.time();
     let at_backup = read_everything(&client).await;
     let address = client.address.to_string();
-    run(Command::new(PROGRAM).args(["backup", "backup", "--http", &address]).current_dir(&folder)).await;
+    run(Command::new(PROGRAM).args(["backup", "backup", "--token", TOKEN, "--http", &address]).current_dir(&folder))
+        .await;
     while checkpoint_manifests(&data).is_empty() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
@@ -145,6 +150,11 @@ fn listing(relation: &str) -> String {
 fn checkpoint_manifests(data: &Path) -> Vec<PathBuf> {
     let files = fs::read_dir(data.join("checkpoints")).unwrap().map(|entry| entry.unwrap().path());
     files.filter(|file| file.extension().is_some_and(|it| it == "manifest")).collect()
+}
+
+async fn serve(data: &Path, flags: &[&str]) -> (Child, Client) {
+    let (server, client) = launch_with(Command::new(PROGRAM), data, &[&["--token", TOKEN], flags].concat()).await;
+    (server, client.bearing(TOKEN))
 }
 
 async fn unpack(archive: &Path) -> (TempDir, Answers) {

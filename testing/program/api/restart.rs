@@ -19,8 +19,12 @@ async fn serve(data: &Path) -> (Child, Client) {
 }
 
 /// `command` runs the program with whatever arguments it is given.
-pub(crate) async fn launch(mut command: Command, data: &Path) -> (Child, Client) {
-    command.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--data"]).arg(data);
+pub(crate) async fn launch(command: Command, data: &Path) -> (Child, Client) {
+    launch_with(command, data, &[]).await
+}
+
+pub(crate) async fn launch_with(mut command: Command, data: &Path, flags: &[&str]) -> (Child, Client) {
+    command.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--data"]).arg(data).args(flags);
     command.env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG");
     let mut child = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut log = BufReader::new(child.stderr.take().unwrap()).lines();
