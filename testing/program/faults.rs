@@ -59,6 +59,15 @@ fn a_cluster_is_upgraded_and_rolled_back_amid_failures() {
 }
 
 #[test]
+fn a_backup_of_one_process_is_restored_into_a_cluster_amid_failures() {
+    keeps_its_promises(Options {
+        faults: vec!["restore-into-cluster".into()],
+        seconds: 5,
+        ..options(Shape::Serve, 21)
+    });
+}
+
+#[test]
 fn one_process_does_not_follow_a_clock_that_jumps_ahead() {
     keeps_its_promises(Options { faults: vec!["clock-jump".to_owned()], seconds: 0, ..options(Shape::Serve, 9) });
 }

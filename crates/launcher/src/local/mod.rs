@@ -253,7 +253,8 @@ impl LocalCluster {
 
     async fn wait_for_one(&self, name: NodeName) -> Result<()> {
         let mut restarts = if name.role == NodeRole::Etcd { ETCD_RESTARTS } else { 0 };
-        let mut report_at = Instant::now() + REPORT_EVERY;
+        let began = Instant::now();
+        let mut report_at = began + REPORT_EVERY;
         // A worker answers for its whole shard, and a standby pool takes minutes, so one worker of each shard reports.
         let is_repeat = self.config.standby.as_ref().is_some_and(|pool| pool.index_of(name) >= Some(pool.shards()));
         let report = |why_not: &str| {
@@ -280,7 +281,8 @@ impl LocalCluster {
                 }
                 report_at = Instant::now() + REPORT_EVERY;
             }
-            sleep(POLL_EVERY).await;
+            // Asking about ten workers ten times a second took a sixth of a core from a pool that was catching up.
+            sleep((began.elapsed() / 50).clamp(POLL_EVERY, 10 * POLL_EVERY)).await;
         }
         Ok(())
     }

@@ -7,12 +7,43 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 use super::{ANY_ROLE, Nemesis};
-use crate::record::{Millis, Promise, Violation};
+use crate::record::{Line, Millis, Promise, Violation};
 use crate::system::{Stray, disk};
 use crate::{TIMEOUT, stalled, wait_until};
 
-/// All the run's backups go to one place, so each builds on the last, and on what a killed one left.
 pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
+    let Backup { name, time, began_after } = back_up(nemesis)?;
+    let (_restored, address) = nemesis.system.restore(&name)?;
+    Ok(nemesis.load.read_restored(&address, time, began_after)?)
+}
+
+/// Restores a backup of one process into a cluster of two shards. The command and every node are killed up to twice
+/// meanwhile.
+pub(super) fn restore_into_cluster(nemesis: &mut Nemesis) -> Result<()> {
+    let Backup { name, time, began_after } = back_up(nemesis)?;
+    let mut cluster = nemesis.system.cluster_beside()?;
+    let arguments = [cluster.creation_arguments(), vec![format!("--restore={name}")]].concat();
+    for _ in 0..nemesis.rng.u8(1..3) {
+        let limit = Duration::from_millis(nemesis.rng.u64(..2_500));
+        cluster.operate_and_kill("up", &arguments, limit)?;
+        nemesis.note(format!("the restore and its nodes were killed after {limit:?}"));
+    }
+    let status = cluster.operate("up", &arguments, TIMEOUT)?.ok_or_else(|| stalled("a restore to end"))?;
+    let what = "a restore into a cluster failed; see beside/launcher.log".to_owned();
+    ensure!(status.success(), Violation { promise: Promise::Progress, what });
+    Ok(nemesis.load.read_restored(&cluster.gateways[0], time, began_after)?)
+}
+
+/// A backup that has been completed.
+struct Backup {
+    /// What `--restore` takes.
+    name: String,
+    time: Millis,
+    began_after: Line,
+}
+
+/// All the run's backups go to one place, so each builds on the last, and on what a killed one left.
+fn back_up(nemesis: &mut Nemesis) -> Result<Backup> {
     let node = nemesis.victim(ANY_ROLE);
     let place = nemesis.system.scratch("safe");
     if nemesis.rng.bool() {
@@ -31,8 +62,7 @@ pub(super) fn back_up_and_restore(nemesis: &mut Nemesis) -> Result<()> {
 
     let times = fs::read_dir(place.join("backups"))?.flatten().filter_map(|entry| time_in(entry.file_name().to_str()?));
     let time = times.max().unwrap_or(0);
-    let (_restored, address) = nemesis.system.restore(&format!("{}@{time}", place.display()))?;
-    Ok(nemesis.load.read_restored(&address, time, began_after)?)
+    Ok(Backup { name: format!("{}@{time}", place.display()), time, began_after })
 }
 
 /// Waits until a backup is under way: usually until it writes its first file, and otherwise while it still waits for a

@@ -20,6 +20,7 @@ pub(super) enum Needs {
     Nothing,
     Drives,
     DrivesInCluster,
+    OneProcess,
     Cluster,
     /// A cluster whose nodes have no drives of their own, since a drive stays with one node for the whole run.
     NoDrives,
@@ -118,6 +119,8 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("replace-store", Needs::StoresWithoutDrives, 0, reshaping::replace_store),
     fault("move-etcd", Needs::NoDrives, 0, reshaping::move_etcd),
     fault("upgrade", Needs::NoDrives, 0, reshaping::upgrade),
+    // This starts a whole cluster beside the server, so it is dealt only when asked for.
+    fault("restore-into-cluster", Needs::OneProcess, 0, backups::restore_into_cluster),
     // Nothing survives these. They are here to show that the checks can fail.
     fault("lose-every-disk", Needs::Nothing, 0, disks::roll_back_all),
     fault("lying-disks", Needs::Drives, 0, drives::lie),

@@ -103,6 +103,7 @@ impl<'a> Nemesis<'a> {
             Needs::DrivesInCluster => self.has_drives() && self.is_cluster(),
             Needs::Kafka => self.system.broker.is_some(),
             Needs::Tokens => self.system.is_secure,
+            Needs::OneProcess => !self.is_cluster(),
             Needs::Cluster => self.is_cluster(),
             Needs::NoDrives => self.is_cluster() && !self.has_drives(),
             Needs::StoresWithoutDrives => self.is_cluster() && !self.has_drives() && self.system.bucket.is_none(),

@@ -237,6 +237,48 @@ impl System {
         Ok((Stray(serve.args(["--restore", backup]).spawn()?), http))
     }
 
+    /// A cluster of two shards that has yet to be created, on the ports that a single server leaves free.
+    pub(crate) fn cluster_beside(&self) -> Result<Self> {
+        let folder = self.scratch("beside");
+        disk::empty(&folder)?;
+        fs::create_dir_all(&folder)?;
+        if self.is_secure {
+            std::os::unix::fs::symlink(self.certificates(), folder.join("certificates"))?;
+        }
+        Ok(Self {
+            binary: self.binary.clone(),
+            other_binary: None,
+            base_port: self.base_port + 10,
+            memory: self.memory.clone(),
+            bystander_limit: self.bystander_limit,
+            bucket: None,
+            server: None,
+            shape: Shape::Shards,
+            is_isolated: false,
+            is_secure: self.is_secure,
+            shim: Shim::install(&folder)?,
+            broker: None,
+            nodes: Vec::new(),
+            drives: Vec::new(),
+            gateways: Vec::new(),
+            folder,
+        })
+    }
+
+    /// Runs `deltaflow cluster VERB` until it has started its nodes and `limit` has passed, and then kills it and them.
+    pub(crate) fn operate_and_kill(&mut self, verb: &str, arguments: &[String], limit: Duration) -> Result<()> {
+        let process_ids = |system: &Self| Vec::from_iter(system.nodes.iter().map(|node| node.pid));
+        let before = process_ids(self);
+        let command = Stray(self.cluster_command(verb)?.args(arguments).spawn()?);
+        let has_started = wait_until(TIMEOUT, || self.reread_listing().is_ok() && process_ids(self) != before);
+        ensure!(has_started, stalled(&format!("`cluster {verb}` to start its nodes")));
+        std::thread::sleep(limit);
+        drop(command);
+        self.reread_listing()?;
+        self.nodes.iter().for_each(Node::kill);
+        Ok(())
+    }
+
     /// With a bucket the sequencers are the witnesses, and so suffer what is meant for the stores.
     pub(crate) fn with_role(&self, role: &str) -> Vec<usize> {
         let role = if role == "store" && self.bucket.is_some() { "sequencer" } else { role };
@@ -269,7 +311,7 @@ impl System {
         self.is_secure.then(|| format!("--tls={}", self.certificates().display()))
     }
 
-    fn creation_arguments(&self) -> Vec<String> {
+    pub(crate) fn creation_arguments(&self) -> Vec<String> {
         let layout = self.shape.layout();
         let mut arguments = self.size_arguments(layout);
         arguments.extend([format!("--shards={}", layout.shards), format!("--root-shards={}", layout.root_shards)]);
