@@ -40,7 +40,7 @@ minutes with views still backfilling, which is right for a restart and wrong her
 
 ## Measured
 
-One run on virtual machines, with `deltaflow bench --rate 400000 --hold 100000000 --steady --seconds 480`, so 103 million scans were held and expired as fast as
+The first run was on virtual machines, with `deltaflow bench --rate 400000 --hold 100000000 --steady --seconds 480`, so 103 million scans were held and expired as fast as
 they came. Two shards of 4 threads had two machines of 8 cores, and used 13 cores with the other roles. The standby pool of five shards had two more such machines, and 4 GiB for each worker.
 
 | seconds after the command | the standby pool's first replicas |
@@ -60,7 +60,17 @@ etcd node was moved, which took 1 s.
 | 7 | it is destroyed, and the new store begins to copy | 341, 564, 662 |
 | 8 | the store and the etcd node are replaced | 321, 623, 712 |
 
-No row took a second, and all 600 views were right. We have not measured a takeover at this size.
+No row took a second, and all 600 views were right.
+
+The second run had the same load for 660 s, and gave each worker a machine of its own. It began with two shards on machines of 6 cores. The machines' tunnels and agents took about 0.4 cores of each.
+
+| standby pool, and the cores of its first replicas' machines | every view computed | then | p99 and worst of live rows, ms |
+| --- | --- | --- | --- |
+| 5 shards, 5 × 3 cores | after 180 s, 233 s behind | fell further behind, by 0.7 s a second, and was abandoned | at most 454 and 700 |
+| 5 shards, 5 × 8 cores | after 60 s, 97 s behind | gained 3.5 s a second, and **took over 114 s after the command** | at most 456 and 527, and afterwards 163 and 229 |
+| 3 shards, 3 × 6 cores | after 80 s, 122 s behind | gained at most 0.6 s a second, and was still 110 to 128 s behind when the load ended 90 s later | at most 163 and 229 |
+
+No row took over 700 ms, and all 600 views were right. **So 2 shards became 5 at this size, but 5 did not become 3 within the run.**
 
 **Wrong guesses.**
 
