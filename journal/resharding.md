@@ -76,7 +76,12 @@ No row took over 700 ms, and all 600 views were right. **So 2 shards became 5 at
 
 - We sized the new pool like the old one. But the old one was near its limit, and a pool that serves has a relief that a standby lacks: when it lags, ticks come less often.
 - A second replica started from the first's earliest checkpoint, 106 s behind, and replayed all that again on the same machines. It now waits until the first has caught up.
-  That change came after the run, and is not measured.
+  In the second run the second replicas took 25 s.
+- We thought that views catch up slowly because the tables run far ahead of them, and tried keeping a standby replica within 2.5 s of its slowest view. On 3 × 8 cores, with 24 million scans held, it gained
+  1.4 s a second, which is about what the runs above predict without it. It then stayed 1 to 2 s behind once the second replicas shared its machines, so we left it out.
+
+**A standby pool therefore needs far more cores than serving does.** The serving pool used about 8 cores for each replica. With 18 the standby barely gained, and with 40 it gained quickly. We have not found
+where that time goes. A pool that is begun again within a minute of being abandoned also starts from the abandoned pool's snapshot, and so further behind than it need be.
 
 **Look again** when computing every view takes too long to wait for. Loading the new pool's tables and partitioned indexes from the old checkpoints would
 shorten it, and would change nothing about taking over.

@@ -37,3 +37,25 @@ The workers' state and the rows that shards exchange have no tags, and are not c
 [resharding](resharding.md). Gateways compare both pools' answers meanwhile. Rolling back is the same command, run with the old program.
 
 Workers with different versions of state refuse to form a replica or to exchange rows. A worker that dies during an upgrade is therefore started again with the program of its pool.
+
+## Measured
+
+`testing/fixtures/next_release.py` made the second build. It has another version of state, another encoding of checkpoints and of exchanged rows, the variants and fields of seven logged or sent types in
+reverse order, and a new field in `Table`. The load was `deltaflow bench --rate 400000 --lateness 50 --retention 60 --seconds 240`, on virtual machines: three of 4 cores for the log and the gateways,
+and three of 8 cores for each pool of three shards. It was one run.
+
+| minute | what happened | p50, p99 and worst of live rows, ms |
+| --- | --- | --- |
+| 1 | An upgrade took 27 s, and the rollback began. | 115, 265, 357 |
+| 2 | The rollback ended after 41 s, and a second upgrade restarted the stores, sequencers and gateways. | 140, 339, 487 |
+| 3 and 4 | Both pools ran. With expiry running and two replicas on three machines, the new one stayed 1 to 2 s behind, and took over only once the load had ended. | at most 131, 222, 282 |
+
+No row took over 487 ms, and all 600 views were right. The second build also had an experiment with [catching up](resharding.md#measured) that we did not keep.
+
+**Wrong guesses.**
+
+- We assumed that whatever postcard could write and read back, any serde format could. A dictionary wrote its strings as lists of numbers and read them as bytes, which are the same only by position.
+  The fault suite found it, as an ad-hoc query that was never answered.
+- The first make-believe release crashed whenever it restored a checkpoint. That was a fair test: its pool never took over, and the old program's `upgrade` put everything back in 9 s.
+
+**Look again** if computing every view takes too long to do for each release. A release that keeps the state version can already be restarted in place.

@@ -89,6 +89,12 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8], unknown_fields: UnknownFields) 
     TaggedReader::run(bytes, unknown_fields)
 }
 
+/// Runs one step of a recursion, on a new stack if need be. An expression may be thousands of levels deep.
+fn with_room_on_stack<T>(step: impl FnOnce() -> T) -> T {
+    // The first figure is room for the frames between two steps, in a build without optimization.
+    stacker::maybe_grow(128 << 10, 2 << 20, step)
+}
+
 impl<'a> Tag<'a> {
     /// The name of the struct or the enum.
     pub fn owner(self) -> &'a str {

@@ -11,11 +11,6 @@ use crate::{BYTES, EMPTY, END, LIST, NUMBER, SOME, STRUCT, Tag, TaggedError, Unk
 
 type ReadResult<T> = Result<T, TaggedError>;
 
-/// A type can contain itself only through an enum, so the stack is checked at each variant. This is room for the
-/// frames between two checks, in a build without optimization.
-const MIN_STACK_BYTES: usize = 128 << 10;
-const NEW_STACK_BYTES: usize = 2 << 20;
-
 pub(crate) struct TaggedReader<'de> {
     rest: &'de [u8],
     unknown_fields: UnknownFields,
@@ -290,7 +285,7 @@ impl<'de> Deserializer<'de> for &mut TaggedReader<'de> {
         visitor: V,
     ) -> ReadResult<V::Value> {
         let variant = self.variant(owner, variants)?;
-        stacker::maybe_grow(MIN_STACK_BYTES, NEW_STACK_BYTES, || visitor.visit_enum(variant))
+        crate::with_room_on_stack(|| visitor.visit_enum(variant))
     }
 
     fn is_human_readable(&self) -> bool {

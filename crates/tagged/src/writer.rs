@@ -90,7 +90,7 @@ impl OpenCompound<'_, '_> {
     /// Writes a member, and returns whether it is anything but empty.
     fn member<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<bool, TaggedError> {
         let start = self.writer.bytes.len();
-        value.serialize(&mut *self.writer)?;
+        crate::with_room_on_stack(|| value.serialize(&mut *self.writer))?;
         Ok(self.writer.bytes[start] != EMPTY)
     }
 
@@ -209,7 +209,7 @@ impl<'w, 'v> Serializer for &'w mut TaggedWriter<'v> {
         value: &T,
     ) -> WriteResult {
         self.variant(owner, variant);
-        value.serialize(self)
+        crate::with_room_on_stack(|| value.serialize(self))
     }
 
     fn serialize_seq(self, _: Option<usize>) -> Result<OpenCompound<'w, 'v>, TaggedError> {

@@ -45,6 +45,22 @@ async fn each_call_gets_its_own_answer() {
 }
 
 #[tokio::test]
+async fn a_request_of_a_later_release_goes_unanswered_and_ends_no_other() {
+    /// The same protocol, in a release that accepts larger numbers.
+    struct LaterCountdown;
+    impl Protocol for LaterCountdown {
+        const FORMAT: Format = Countdown::<1>::FORMAT;
+        type Request = u64;
+        type Response = u32;
+    }
+    let (listener, address) = listen().await;
+    let _server = count_down(listener);
+    let client = Client::<LaterCountdown>::new(address, ours());
+    let (unknown, known) = tokio::join!(client.call(&u64::MAX), client.call(&1));
+    assert!(matches!((unknown, known), (Err(WireError::Unanswered), Ok(1))));
+}
+
+#[tokio::test]
 async fn a_damaged_length_ends_the_link_though_bytes_keep_coming() {
     let (listener, address) = listen().await;
     let _server = count_down(listener);

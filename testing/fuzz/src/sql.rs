@@ -9,6 +9,7 @@ use deltaflow_ir::{Graph, Node, Sharding};
 use deltaflow_model::{Chunk, Code, CommitTime, Op, Result, Table, Value};
 use deltaflow_plan::{ExplainOptions, Planner, choose_plans, explain};
 use deltaflow_sql::{Parsed, SelectSource, Statement, WriteStatement, parse};
+use deltaflow_tagged::UnknownFields;
 
 use crate::cost::SMALL_INPUT_BYTES;
 
@@ -84,7 +85,8 @@ fn run(statement: &Parsed, catalog: &mut Catalog) -> Result<()> {
         Statement::Define { edits, .. } => {
             edits.iter().try_for_each(|edit| catalog.edit(edit))?;
             choose_plans(catalog, &Default::default());
-            let stored: Catalog = postcard::from_bytes(&postcard::to_stdvec(catalog).unwrap()).unwrap();
+            let stored: Catalog =
+                deltaflow_tagged::decode(&deltaflow_tagged::encode(catalog), UnknownFields::Refuse).unwrap();
             install(planner(&stored).graph());
         }
         Statement::Select { source: SelectSource::Query { relation, .. }, .. }
