@@ -22,6 +22,7 @@ mod protocol;
 mod row_set;
 mod shard_exchange;
 mod table_sketch;
+mod tick_gaps;
 mod wiring;
 mod worker;
 mod worker_commands;

@@ -14,7 +14,7 @@ use deltaflow_model::{Layout, SortKey, Table, Value};
 use deltaflow_scalar::{Expr, Map, work};
 use serde::{Deserialize, Serialize};
 
-use crate::{AssignedWorker, Band, Framing, Percentile, Ranking, Route, Top};
+use crate::{AssignedWorker, Band, Expiry, Framing, Percentile, Ranking, Route, Top};
 
 /// One operator of a physical plan. Each variant's comment describes the rows that it outputs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +85,8 @@ pub enum Node {
         input: RoutedInput,
         /// The columns by which rows can be looked up.
         key: Vec<usize>,
+        /// The time by which each row is certain to be retracted, if there is one. Those retractions are not stored.
+        expiry: Option<Expiry>,
     },
     /// Matches the rows that two [arranged](crate::Graph::arranged_by) nodes hold on the same worker. It has no state.
     Join {

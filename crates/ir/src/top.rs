@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deltaflow_model::{Chunk, CommitTime, EventTime, SortKey};
+use deltaflow_model::{Chunk, CommitTime, EventTime, SortKey, Table};
 use serde::{Deserialize, Serialize};
 
 /// Keeps the rows whose rank in their group is at most `limit`.
@@ -18,6 +18,8 @@ pub struct Top {
     pub ranking: Ranking,
     /// Which of the rows beyond the limit must be stored.
     pub losers: Losers,
+    /// The time by which each input row is certain to be retracted, if there is one.
+    pub expiry: Option<Expiry>,
 }
 
 /// How rows that tie under an order are ranked. The examples rank three rows, of which the first two tie.
@@ -38,7 +40,7 @@ pub enum Losers {
     /// of such a `Top` on each worker.
     Forgotten,
     /// Rows are retracted only when they expire, so a loser is stored only if it expires after the rows that beat it.
-    Outlasting(Expiry),
+    Outlasting,
     /// Every loser is stored, since any row may be retracted at any time.
     Kept,
 }
@@ -54,9 +56,9 @@ pub struct Expiry {
 
 impl Top {
     /// The second phase of a two-phase top-k, which chooses among the outputs of several operators like this one. Its
-    /// input rows are also retracted when they are beaten, so it cannot rely on their expiry.
+    /// input rows are also retracted when they are beaten, so it cannot prune them by their expiry.
     pub fn among_winners(&self) -> Self {
-        let losers = if let Losers::Outlasting(_) = self.losers { Losers::Kept } else { self.losers };
+        let losers = if self.losers == Losers::Outlasting { Losers::Kept } else { self.losers };
         Self { losers, ..self.clone() }
     }
 
@@ -67,6 +69,11 @@ impl Top {
 }
 
 impl Expiry {
+    /// When the rows of `table` expire, if it has a retention.
+    pub fn of_table(table: &Table) -> Option<Self> {
+        table.event_time.zip(table.retention).map(|(column, retention)| Self { column, retention })
+    }
+
     /// The first time at which a row with this value in the column is gone.
     pub fn of(self, micros: i64) -> CommitTime {
         EventTime(micros).saturating_add(self.retention).reached_at()

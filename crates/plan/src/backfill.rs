@@ -39,7 +39,8 @@ pub fn choose_backfills(draft: &Catalog, views: &[ViewId], measured: &Statistics
 /// are left are first stored in an arrangement, which is backfilled like any other and dropped once the view has begun.
 pub fn staging_node(graph: &Graph, root: NodeId) -> Option<Node> {
     let key = (0..graph.layouts(root).len()).collect();
-    drops_rows(graph, root).then_some(Node::Arrange { input: RoutedInput { node: root, route: Route::Stay }, key })
+    let input = RoutedInput { node: root, route: Route::Stay };
+    drops_rows(graph, root).then_some(Node::Arrange { input, key, expiry: None })
 }
 
 /// Whether reading the content of a node may take many more rows of arrangements than it yields.

@@ -158,7 +158,7 @@ impl Facts {
             worker: None,
             keys: if table.key.is_empty() { Vec::new() } else { vec![table.key.iter().copied().collect()] },
             nullable: table.fields.iter().map(|field| field.nullable).collect(),
-            expiry: table.event_time.zip(table.retention).map(|(column, retention)| Expiry { column, retention }),
+            expiry: Expiry::of_table(table),
             only_expires: table.only_grows(),
             small: table.replicated || is_small_reference(table, statistics),
             estimate: Estimate::nothing(),

@@ -121,5 +121,5 @@ fn add_failed_steps(graph: &mut Graph, recursion: NodeId) -> Source {
 }
 
 fn arranged(graph: &mut Graph, input: RoutedInput) -> NodeId {
-    graph.add(Node::Arrange { input, key: Vec::new() })
+    graph.add(Node::Arrange { input, key: Vec::new(), expiry: None })
 }

@@ -6,7 +6,9 @@
 use std::collections::HashMap;
 
 use deltaflow_catalog::{Catalog, DeclaredIndex, View};
-use deltaflow_ir::{Graph, IndexShape, JoinType, Node, NodeId, Operator, Relation, Route, RoutedInput, TableIndex};
+use deltaflow_ir::{
+    Expiry, Graph, IndexShape, JoinType, Node, NodeId, Operator, Relation, Route, RoutedInput, TableIndex,
+};
 use deltaflow_model::{Field, SortKey, Table};
 use deltaflow_scalar::Map;
 use itertools::Itertools;
@@ -50,15 +52,19 @@ fn shape_of(index: &DeclaredIndex, order: &[SortKey], fields: &[Field]) -> Index
 pub(crate) fn add_index(graph: &mut Graph, table: NodeId, index: &TableIndex) -> NodeId {
     let mut key = index.shape.key.clone();
     let mut node = table;
+    let Node::Table(definition) = graph.node(table) else { unreachable!("an index is of a table") };
+    let mut expiry = Expiry::of_table(definition);
     if !index.shape.order.is_empty() {
         let columns = opaque_columns(graph.layouts(table));
-        let project = index.stored_columns(columns.len()).into_iter().map(|at| columns[at].clone()).collect();
+        let stored = index.stored_columns(columns.len());
+        let project = stored.iter().map(|&at| columns[at].clone()).collect();
+        expiry = expiry.and_then(|it| Some(Expiry { column: stored.iter().position(|&at| at == it.column)?, ..it }));
         node = graph.add(Node::Map { input: table, map: Map { filter: Vec::new(), project } });
         key = (0..key.len()).collect();
     } else if graph.arranged_by(table).as_ref() == Some(&key) {
         return table;
     }
-    graph.add(Node::Arrange { input: RoutedInput { node, route: Route::Stay }, key })
+    graph.add(Node::Arrange { input: RoutedInput { node, route: Route::Stay }, key, expiry })
 }
 
 /// The indexes that a materialized view may have, the preferred ones first: the declared ones, and then those by its

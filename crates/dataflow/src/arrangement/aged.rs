@@ -17,6 +17,8 @@
 //!   [+d]                          [+e +f]  [+g +h]  [-g +i +j]        after the merge
 //! ```
 //!
+//! A [self-expiring](super::expiry) arrangement has no such retractions, and its oldest runs are simply dropped.
+//!
 //! Invariant: in a unique format a row is moved only past runs that do not have its key, so each key's changes stay in
 //! their order. In any other format the order does not matter, since the runs are added up. Every reader is past all of
 //! these runs, so none can tell. See `journal/runs-by-age.md`.
@@ -28,13 +30,13 @@ use deltaflow_model::CommitTime;
 use itertools::Itertools;
 
 use super::cursor::MergeCursor;
+use super::expiry::drop_expired_runs;
 use super::format::RunFormat;
 use super::listing::{RunListing, directory_of};
 use super::merge::Merge;
 use super::merge_thread::BackgroundJob;
 use super::run::Run;
 use super::search::RunSearch;
-use super::waste::is_worth_merging;
 use super::{Size, merge_thread};
 
 /// A run retires once it is this fraction of its arrangement, and is then between one and four times that. So there are
@@ -58,6 +60,9 @@ const MAX_REWRITES_PER_MOVED_ROW: usize = 8;
 /// If this much of all the runs is waste, keys of every age are changing and their order is of no use, so all are
 /// merged. It is well above what updates to young keys can leave between neighbours, which is at most a half.
 const MAX_WASTE: f64 = 0.6;
+/// A run that has partly expired is rewritten only once this much of all the runs has expired. Usually only the oldest
+/// one or two have expired rows, and they will soon be dropped whole.
+const MAX_EXPIRED: f64 = 0.25;
 
 /// The runs that have left an arrangement's spine, and come before all of its batches.
 #[derive(Default)]
@@ -146,11 +151,12 @@ impl AgedRuns {
         if self.job.is_some() || self.failure.is_some() {
             return;
         }
-        let Some(job) =
-            self.examine(format).or_else(|| self.next_merge(format, retiring_bytes, since).map(AgedJob::Merge))
-        else {
-            return;
+        self.drop_expired(since);
+        let merge = |aged: &Self| {
+            let undoing = || aged.runs_to_cancel(retiring_bytes).filter(|_| !is_undone_by_expiry(format));
+            undoing().or_else(|| aged.small_neighbours(retiring_bytes)).or_else(|| aged.run_to_thin(since))
         };
+        let Some(job) = self.examine(format).or_else(|| merge(self).map(AgedJob::Merge)) else { return };
         let merge = Arc::new(match &job {
             AgedJob::Merge(inputs) => Merge::new(format, &self.runs[inputs.clone()], since),
             &AgedJob::Split { at, to } => {
@@ -182,6 +188,18 @@ impl AgedRuns {
         self.directory_bytes = directory_of(&self.runs).map_or(0, |directory| directory.bytes());
     }
 
+    /// Drops the runs whose rows have all expired before `since`. There must be no job in progress.
+    fn drop_expired(&mut self, since: CommitTime) {
+        let unexamined = &self.runs[self.runs.len() - self.unexamined..];
+        self.unexamined = unexamined.iter().filter(|run| run.last_expiry() >= since).count();
+        drop_expired_runs(&mut self.runs, since);
+        self.size = self.runs.iter().map(|run| run.size()).sum();
+        if self.runs.is_empty() {
+            self.listing = None;
+            self.directory_bytes = 0;
+        }
+    }
+
     /// Puts a job's output in place.
     fn finish(&mut self, job: AgedJob, merge: &Merge) {
         let inputs = match job {
@@ -210,7 +228,7 @@ impl AgedRuns {
             let overlap = Overlap::sample(format, &self.runs[..at], &self.runs[at]);
             if let Some(start) = overlap.first_neighbour_to_merge() {
                 return Some(AgedJob::Merge(start..at + 1));
-            } else if let Some(to) = overlap.place_to_push_down_to() {
+            } else if let Some(to) = overlap.place_to_push_down_to().filter(|_| !is_undone_by_expiry(format)) {
                 return Some(AgedJob::Split { at, to });
             }
             self.unexamined -= 1;
@@ -218,7 +236,8 @@ impl AgedRuns {
         None
     }
 
-    fn next_merge(&self, format: &RunFormat, retiring_bytes: usize, since: CommitTime) -> Option<Range<usize>> {
+    /// The oldest runs, if enough of their rows would cancel.
+    fn runs_to_cancel(&self, retiring_bytes: usize) -> Option<Range<usize>> {
         // All that the first runs undo is among them, since none comes before. They are merged once half is waste,
         // unless that would make a run that holds a long stretch of history, or keep one from shrinking.
         let max_bytes = (MAX_GROWTH * retiring_bytes).max(self.runs.first()?.bytes() / 4 * 3) as f64;
@@ -230,21 +249,30 @@ impl AgedRuns {
         let worthwhile = prefixes.skip(1).filter(|&(_, waste, live_bytes)| waste >= 0.5 && live_bytes <= max_bytes);
         if let Some((last, ..)) = worthwhile.max_by(|this, that| this.1.total_cmp(&that.1)) {
             return Some(0..last + 1);
-        } else if self.runs.len() > 1 && waste(self.size) >= MAX_WASTE {
-            return Some(0..self.runs.len());
         }
+        (self.runs.len() > 1 && waste(self.size) >= MAX_WASTE).then_some(0..self.runs.len())
+    }
 
-        // Neighbours become small as their rows cancel, or by comparison as the arrangement grows.
+    /// Two neighbours that have become small, as their rows cancelled or by comparison as the arrangement grew.
+    fn small_neighbours(&self, retiring_bytes: usize) -> Option<Range<usize>> {
         let bytes_of_pair = |&first: &usize| self.runs[first].bytes() + self.runs[first + 1].bytes();
         let smallest_pair = (0..self.runs.len().saturating_sub(1)).min_by_key(bytes_of_pair);
-        if let Some(first) = smallest_pair.filter(|first| bytes_of_pair(first) <= 2 * retiring_bytes) {
-            return Some(first..first + 2);
-        }
-
-        // Rows that expire without being retracted go when their own run is rewritten.
-        let oldest = 0..self.runs.len().min(1);
-        is_worth_merging(format, &self.runs[oldest.clone()], since, 2).then_some(oldest)
+        smallest_pair.filter(|first| bytes_of_pair(first) <= 2 * retiring_bytes).map(|first| first..first + 2)
     }
+
+    /// A run that is mostly expired, if such runs are piling up, as they do where a few rows in each are dated far ahead.
+    fn run_to_thin(&self, since: CommitTime) -> Option<Range<usize>> {
+        let expired = Vec::from_iter(self.runs.iter().map(|run| run.expired_rows(since)));
+        let is_piling_up = expired.iter().sum::<usize>() as f64 > MAX_EXPIRED * self.size.rows as f64;
+        let mostly_expired = (0..self.runs.len()).filter(|&at| is_piling_up && 2 * expired[at] > self.runs[at].len());
+        mostly_expired.max_by_key(|&at| expired[at]).map(|at| at..at + 1)
+    }
+}
+
+/// Whether the rows that a run replaces may have been dropped already, so that its counts say nothing of waste. Those in
+/// old runs are left to expire, which they do no later than the rows that replace them.
+fn is_undone_by_expiry(format: &RunFormat) -> bool {
+    format.is_unique && format.expiry.is_some()
 }
 
 /// The first of so many `older` runs that a new run's retraction may pass even if they have its key.

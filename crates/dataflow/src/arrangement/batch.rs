@@ -5,7 +5,7 @@
 //! large merge runs in the background, and readers use its input runs until it is done. To the spine, every merge
 //! appears instant.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
@@ -17,6 +17,7 @@ use differential_dataflow::trace::implementations::spine_fueled::{Merger, SpineB
 use timely::progress::frontier::AntichainRef;
 
 use super::Size;
+use super::expiry::drop_expired_runs;
 use super::format::RunFormat;
 use super::merge::Merge;
 use super::merge_thread::{self, BackgroundJob};
@@ -49,8 +50,8 @@ pub(super) struct RunList {
     /// The merges in progress, each with the range of `runs` that it will replace.
     merging: Vec<(Range<usize>, Arc<Merge>)>,
     format: Arc<RunFormat>,
-    /// Merges may drop a schedule's changes that were due before this time.
-    since: CommitTime,
+    /// Merges may drop what expired or was due before this time, which the trace advances.
+    since: Rc<Cell<CommitTime>>,
     /// Whether every reader is past these runs, as it is once the spine has joined their batch to another.
     pub(super) is_compactable: bool,
     /// Why a merge failed. The runs are then left as they were, which is still correct, and are never merged again.
@@ -61,7 +62,7 @@ pub(super) struct RunList {
 }
 
 impl RunBatch {
-    pub(super) fn new(run: Arc<Run>, format: &Arc<RunFormat>) -> Self {
+    pub(super) fn new(run: Arc<Run>, format: &Arc<RunFormat>, since: &Rc<Cell<CommitTime>>) -> Self {
         let size = run.size();
         let format = Arc::clone(format);
         RunList {
@@ -69,7 +70,7 @@ impl RunBatch {
             size,
             merging: Vec::new(),
             format,
-            since: CommitTime::default(),
+            since: Rc::clone(since),
             is_compactable: false,
             failure: None,
             disk_failure: None,
@@ -83,6 +84,14 @@ impl RunBatch {
         assert!(!run_list.is_merging(), "a merge would put its output in the place of runs that have gone");
         run_list.size = Size::default();
         std::mem::take(&mut run_list.runs)
+    }
+
+    /// Drops the runs that have expired, and starts to merge the others if that would drop half of their rows. Nothing
+    /// else would, since rows that expire bring no new runs.
+    pub(super) fn drop_expired(&self) {
+        if self.run_list().can_merge() {
+            self.0.borrow_mut().without_unwinding(RunList::drop_expired);
+        }
     }
 
     /// The batch's runs, after the inputs of every finished merge have been replaced by its output.
@@ -147,24 +156,36 @@ impl RunList {
         self.merge_if_due();
     }
 
+    fn can_merge(&self) -> bool {
+        self.merging.is_empty() && self.failure.is_none() && self.disk_failure.is_none()
+    }
+
     fn merge_if_due(&mut self) {
-        let Self { runs, format, since, .. } = self;
+        let Self { runs, format, since, .. } = &*self;
         let is_due = || {
             let is_lazy = format.write_lead.is_ahead() && !runs[0].memory().may_have_spilled();
             let fan_in = if is_lazy { LAZY_FAN_IN } else { format.fan_in };
             let price = if is_lazy { LAZY_REWRITES_PER_DEAD_ROW } else { MAX_REWRITES_PER_DEAD_ROW };
-            runs.len() >= fan_in || is_worth_merging(format, runs, *since, price)
+            runs.len() >= fan_in || is_worth_merging(format, runs, since.get(), price)
         };
-        if self.merging.is_empty()
-            && self.failure.is_none()
-            && self.disk_failure.is_none()
-            && runs.len() > 1
-            && is_due()
-        {
-            let merge = Arc::new(Merge::new(format, runs, *since));
-            self.merging.push((0..runs.len(), Arc::clone(&merge)));
-            if merge.weight() < MIN_BACKGROUND_WEIGHT { self.finish(0) } else { merge_thread::hand_over(&merge) }
+        if self.can_merge() && runs.len() > 1 && is_due() {
+            self.merge_all();
         }
+    }
+
+    fn drop_expired(&mut self) {
+        let since = self.since.get();
+        drop_expired_runs(&mut self.runs, since);
+        self.size = self.runs.iter().map(|run| run.size()).sum();
+        if 2 * self.runs.iter().map(|run| run.expired_rows(since)).sum::<usize>() > self.size.rows {
+            self.merge_all();
+        }
+    }
+
+    fn merge_all(&mut self) {
+        let merge = Arc::new(Merge::new(&self.format, &self.runs, self.since.get()));
+        self.merging.push((0..self.runs.len(), Arc::clone(&merge)));
+        if merge.weight() < MIN_BACKGROUND_WEIGHT { self.finish(0) } else { merge_thread::hand_over(&merge) }
     }
 
     fn finish(&mut self, at: usize) {
@@ -181,11 +202,11 @@ impl RunList {
 }
 
 /// The spine's merger: it combines two batches into one for the next level.
-pub(super) struct JoinedBatches(CommitTime, Option<RunList>);
+pub(super) struct JoinedBatches(Option<RunList>);
 
 impl Merger<RunBatch> for JoinedBatches {
-    fn new(_: &RunBatch, _: &RunBatch, since: AntichainRef<Moment>) -> Self {
-        Self(CommitTime(since.first().map_or(0, |&(time, _)| time)), None)
+    fn new(_: &RunBatch, _: &RunBatch, _: AntichainRef<Moment>) -> Self {
+        Self(None)
     }
 
     /// Does all the work at once. It leaves the fuel untouched, which tells the spine that the work is done.
@@ -195,12 +216,12 @@ impl Merger<RunBatch> for JoinedBatches {
         let after_older = |(runs, merge): &(Range<usize>, Arc<Merge>)| {
             (older.runs.len() + runs.start..older.runs.len() + runs.end, Arc::clone(merge))
         };
-        let run_list = self.1.insert(RunList {
+        let run_list = self.0.insert(RunList {
             runs: [&older.runs[..], &newer.runs].concat(),
             size: older.size + newer.size,
             merging: older.merging.iter().cloned().chain(newer.merging.iter().map(after_older)).collect(),
             format: Arc::clone(&older.format),
-            since: self.0,
+            since: Rc::clone(&older.since),
             is_compactable: true,
             failure: older.failure.clone().or_else(|| newer.failure.clone()),
             disk_failure: older.disk_failure.clone().or_else(|| newer.disk_failure.clone()),
@@ -209,6 +230,6 @@ impl Merger<RunBatch> for JoinedBatches {
     }
 
     fn done(self) -> Option<RunBatch> {
-        self.1.filter(|run_list| !run_list.runs.is_empty()).map(RunBatch::from)
+        self.0.filter(|run_list| !run_list.runs.is_empty()).map(RunBatch::from)
     }
 }

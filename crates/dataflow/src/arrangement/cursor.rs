@@ -17,10 +17,10 @@ use std::cmp::Ordering;
 use std::ops::Range;
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Unpacker};
+use deltaflow_model::{Chunk, CommitTime, Unpacker};
 use itertools::Itertools;
 
-use super::format::{RunFormat, with_words};
+use super::format::{RunFormat, Sorted, with_words};
 use super::mark::RowMark;
 use super::page::{PAGE_ROWS, Page};
 use super::rank::KeyRank;
@@ -36,6 +36,8 @@ const PIECES_AHEAD: usize = 3;
 pub(crate) struct MergeCursor {
     format: Arc<RunFormat>,
     cursors: Vec<RunCursor>,
+    /// The rows that expire before this time are left out.
+    expired_before: CommitTime,
 }
 
 /// The position in one run. The rows at `start..passed` belong to the next piece, and those at `passed..end` remain.
@@ -57,7 +59,15 @@ impl MergeCursor {
             let Range { start, end } = positions(run);
             (start < end).then(|| RunCursor { run: Arc::clone(run), start, passed: start, end })
         };
-        Self { format: Arc::clone(format), cursors: runs.iter().filter_map(cursor).collect() }
+        let cursors = runs.iter().filter_map(cursor).collect();
+        Self { format: Arc::clone(format), cursors, expired_before: CommitTime::default() }
+    }
+
+    /// Makes the cursor leave out the rows that expire before `time`.
+    pub(super) fn without_expired(mut self, time: CommitTime) -> Self {
+        self.expired_before = time;
+        self.begin_piece();
+        self
     }
 
     /// Returns the next piece, to which each run contributes rows of at most about this `weight`. A piece is empty if
@@ -68,8 +78,10 @@ impl MergeCursor {
         let (ranks, piece) = self.take_passed();
         let has = |sign: i64| piece.diffs().iter().any(|diff| diff.signum() == sign);
         Some(if self.format.is_unique && (has(0) || has(-1)) {
-            // Summed over all runs, a key's diff is its number of rows, so this leaves only the keys that exist.
-            self.format.merge(&piece, &ranks).rows
+            // A key's diffs add up to its number of rows, unless the first of them has expired and so is missing.
+            let latest = self.format.merge(&piece, &ranks).rows;
+            let existing = latest.filter(|row| latest.diffs()[row] >= 0);
+            existing.with_diffs(vec![1; existing.len()])
         } else if has(-1) && has(1) {
             piece.consolidate()
         } else {
@@ -98,7 +110,7 @@ impl MergeCursor {
             }
             self.pass(boundaries);
             if lone_page.is_some() {
-                self.cursors.iter_mut().for_each(|cursor| cursor.start = cursor.passed);
+                self.begin_piece();
                 return lone_page;
             }
         }
@@ -119,8 +131,10 @@ impl MergeCursor {
         }
         let mut ranks = Vec::with_capacity(self.passed_rows());
         let mut unpacker = Unpacker::new(self.format.layouts.iter().copied().enumerate(), self.passed_rows());
-        for cursor in &mut self.cursors {
-            for (page, rows) in cursor.run.extents(std::mem::replace(&mut cursor.start, cursor.passed)..cursor.passed) {
+        let mut has_expired_rows = false;
+        for cursor in &self.cursors {
+            for (page, rows) in self.unexpired_extents(cursor, cursor.passed) {
+                has_expired_rows |= page.expiries.first < self.expired_before;
                 let body = page.body();
                 body.index.unpack(rows.clone(), &mut ranks);
                 unpacker.push(&body.rows, rows);
@@ -131,14 +145,35 @@ impl MergeCursor {
             (rows, Some(key)) => with_words(&rows, key, ranks.clone()),
             (rows, None) => rows,
         };
+        self.begin_piece();
+        let piece = Sorted { ranks, rows };
+        let unexpired = has_expired_rows.then(|| self.format.without_expired(&piece, self.expired_before));
+        let Sorted { ranks, rows } = unexpired.flatten().unwrap_or(piece);
         (ranks, rows)
+    }
+
+    /// Makes the next piece begin after the rows that have been passed, and after any expired pages that follow them.
+    fn begin_piece(&mut self) {
+        for cursor in &mut self.cursors {
+            cursor.passed = cursor.run.skip_expired_pages(cursor.passed..cursor.end, self.expired_before);
+            cursor.start = cursor.passed;
+        }
+    }
+
+    /// The rows of `cursor` from the start of the next piece to `end`, by page, without the pages that have expired.
+    fn unexpired_extents<'a>(
+        &self,
+        cursor: &'a RunCursor,
+        end: usize,
+    ) -> impl Iterator<Item = (&'a Arc<Page>, Range<usize>)> {
+        cursor.run.extents(cursor.start..end).filter(|(page, _)| page.expiries.last >= self.expired_before)
     }
 
     /// Starts disk reads for the pages that the next few pieces are likely to need.
     fn read_ahead(&self) {
         for cursor in &self.cursors {
             let end = cursor.end.min(cursor.passed + PIECES_AHEAD * (cursor.passed - cursor.start));
-            cursor.run.extents(cursor.start..end).for_each(|(page, _)| page.start_reading());
+            self.unexpired_extents(cursor, end).for_each(|(page, _)| page.start_reading());
         }
     }
 
@@ -166,8 +201,8 @@ impl MergeCursor {
         Some(self.cursors.iter().map(boundary).collect())
     }
 
-    /// Returns the page that advancing to `boundaries` would pass, if nothing else would be passed and the page is at
-    /// least half full.
+    /// Returns the page that advancing to `boundaries` would pass, if nothing else would be passed, and the page is at
+    /// least half full and has no expired row.
     fn lone_page(&self, boundaries: &[usize]) -> Option<Arc<Page>> {
         let (cursor, &boundary) = self
             .cursors
@@ -177,7 +212,8 @@ impl MergeCursor {
             .exactly_one()
             .ok()?;
         let (page, rows) = cursor.run.extents(cursor.passed..boundary).next()?;
-        (rows.len() == page.len && page.weight() >= PAGE_ROWS / 2).then(|| Arc::clone(page))
+        let is_whole = rows.len() == page.len && page.expiries.first >= self.expired_before;
+        (is_whole && page.weight() >= PAGE_ROWS / 2).then(|| Arc::clone(page))
     }
 
     fn pass(&mut self, boundaries: Vec<usize>) {

@@ -27,23 +27,16 @@ pub(crate) struct RunFormat {
     pub(crate) order: Vec<SortKey>,
     /// Whether the key is a commit time, and a row may be forgotten once that has passed.
     pub(crate) is_schedule: bool,
-    /// The pruning rule, if this arrangement keeps only the rows that can still enter a top k.
-    pub(crate) candidates: Option<TopKCandidates>,
+    /// When rows leave without a retraction being stored, if the arrangement is [self-expiring](super::expiry).
+    pub(crate) expiry: Option<Expiry>,
+    /// The k of a top-k, if this arrangement keeps only the [rows that can still enter it](super::candidates).
+    pub(crate) candidates_for: Option<u64>,
     /// Whether, after each insertion, no key has more than one row.
     pub(super) is_unique: bool,
     /// How many runs are merged at once, where few rows cancel. Each run makes every lookup slower.
     pub(super) fan_in: usize,
     /// How the arrangement is being used. It is kept here, since both the writer and every snapshot have the format.
     pub(super) write_lead: WriteLead,
-}
-
-/// The rule that decides which rows of a top-k's input are worth keeping.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct TopKCandidates {
-    /// The k of the top-k.
-    pub(crate) places: u64,
-    /// When a row expires.
-    pub(crate) expiry: Expiry,
 }
 
 /// Consolidated rows in the order of a [`RunFormat`].
@@ -75,7 +68,8 @@ impl RunFormat {
             key: key.to_vec(),
             order,
             is_schedule: false,
-            candidates: None,
+            expiry: None,
+            candidates_for: None,
             is_unique: false,
             fan_in: 4,
             write_lead: WriteLead::default(),
@@ -92,9 +86,15 @@ impl RunFormat {
         Self { fan_in: 8, ..self }
     }
 
-    /// Declares that merges keep only these top-k `candidates`.
-    pub(crate) fn only(self, candidates: TopKCandidates) -> Self {
-        Self { candidates: Some(candidates), ..self }
+    /// Declares that every row is retracted by its `expiry`, if there is one.
+    pub(crate) fn expiring(self, expiry: Option<Expiry>) -> Self {
+        Self { expiry, ..self }
+    }
+
+    /// Declares that merges keep only the rows that can yet take one of the first `places` under their key.
+    pub(crate) fn only_candidates_for(self, places: u64) -> Self {
+        assert!(self.expiry.is_some(), "candidates leave only by expiring");
+        Self { candidates_for: Some(places), ..self }
     }
 
     /// The format of a schedule: rows of these `layouts`, each followed by the commit time at which it is due, which is
@@ -265,7 +265,7 @@ pub(super) fn with_words(rows: &Chunk, column: usize, words: Vec<i64>) -> Chunk 
 ///
 /// ```text
 /// diffs of one set, oldest first     without `replaces`     with `replaces`
-/// +1 +1                              +2                     (cannot occur)
+/// +1 +1                              +2                     the last row, with +1 (the first has expired)
 /// +1 -1                              dropped                dropped
 /// -1 +1                              dropped                the last row, with 0
 /// ```
@@ -277,10 +277,11 @@ fn add_up(rows: &Chunk, ranks: &[KeyRank], order: SortedPositions, replaces: boo
     let mut sums = vec![0; picked.len()];
     let mut sum = 0 as Diff;
     let mut len = 0;
+    let max_sum = if replaces { 1 } else { Diff::MAX };
     // The output overwrites the front of `picked`, since `len` never passes `at`. The loop has no branches.
     for (at, is_last) in is_last.into_iter().enumerate() {
         let diff = diffs[picked[at] as usize];
-        sum = diffs::add(sum, diff);
+        sum = diffs::add(sum, diff).min(max_sum);
         // Write the running sum to the next output slot, and keep that slot only if the set ends here and survives.
         (picked[len], sums[len]) = (picked[at], sum);
         len += usize::from(is_last & ((sum != 0) | (replaces & (diff >= 0))));

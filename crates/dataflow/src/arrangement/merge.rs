@@ -23,7 +23,6 @@ pub(super) struct Merge {
     weight: usize,
     memory: Arc<MemoryBudget>,
     format: Arc<RunFormat>,
-    since: CommitTime,
     progress: Mutex<MergeProgress>,
     is_done: AtomicBool,
     /// Why the runs cannot be merged, for example because a row's count overflows.
@@ -46,15 +45,15 @@ struct Split {
 }
 
 impl Merge {
-    /// Prepares to merge `runs`, which are given oldest first. The merge drops a schedule's changes that were due
-    /// before `since`, and the top-k candidates that can no longer win.
+    /// Prepares to merge `runs`, which are given oldest first. The merge drops the rows that expire before
+    /// `since`, a schedule's changes that were due before it, and the top-k candidates that can no longer win.
     pub(super) fn new(format: &Arc<RunFormat>, runs: &[Arc<Run>], since: CommitTime) -> Self {
         let unmerged = MergeCursor::new(format, runs, |run| forgotten_rows(format, run, since)..run.len());
+        let unmerged = unmerged.without_expired(since);
         Self {
             weight: runs.iter().map(|run| run.weight()).sum(),
             memory: Arc::clone(runs[0].memory()),
             format: Arc::clone(format),
-            since,
             progress: Mutex::new(MergeProgress { unmerged, merged: Run::new(runs[0].memory()), split: None }),
             is_done: false.into(),
             failure: OnceLock::new(),
@@ -99,9 +98,10 @@ impl Merge {
             let (moving, staying): (Vec<u32>, Vec<u32>) = piece.rows.positions().partition(|&row| moves[row as usize]);
             moved.push_rows(&self.format, &piece.gather(&moving));
             merged.push_rows(&self.format, &piece.gather(&staying));
-        } else if let Some(candidates) = self.format.candidates {
+        } else if self.format.candidates_for.is_some() {
             let rows = self.format.sort(&unmerged.next().expect("some rows are left"));
-            merged.push_rows(&self.format, &candidates.thin(&self.format, rows, self.since));
+            let candidates = self.format.candidates_among(&self.format.groups(rows.clone()), 1);
+            merged.push_rows(&self.format, &rows.gather(&candidates.expect("the format keeps candidates")));
         } else if let Some(page) = unmerged.pass_until_page(4 * PAGE_ROWS) {
             // Where rows arrive nearly in order, as serial numbers and due times do, whole pages are reused unchanged.
             merged.push_page(page);

@@ -11,6 +11,7 @@ mod candidates;
 mod cursor;
 mod directory;
 mod disk;
+mod expiry;
 mod format;
 mod index;
 mod listing;
@@ -45,7 +46,7 @@ use self::cache::{Cache, CachedRows};
 pub use self::directory::{Membership, RunDirectory, StripeVersion};
 pub(crate) use self::disk::Spilled;
 pub use self::disk::{Lease, PageFile};
-pub(crate) use self::format::{Groups, Picks, RunFormat, Sorted, TopKCandidates};
+pub(crate) use self::format::{Groups, Picks, RunFormat, Sorted};
 pub(crate) use self::mark::RowMark;
 use self::memory::Charge;
 pub use self::memory::MemoryBudget;
@@ -60,6 +61,7 @@ pub(crate) use self::snapshot::{Found, Snapshot};
 pub(crate) use self::trace::ArrangementReader;
 use self::trace::Trace;
 use crate::PIECE_WEIGHT;
+use crate::tick_gaps::TickGaps;
 
 /// Deferred changes are written as a run once there are this many chunks of them, however small.
 const MAX_DEFERRED: usize = 32;
@@ -77,11 +79,11 @@ struct WriterState {
     cache: Cache,
     deferred: Vec<Chunk>,
     deferred_size: Size,
-    /// The time of the last change that was cached or deferred.
+    /// The last insertion's changes to rows that have expired. Only a further step at the same time needs them.
+    expired: Option<Sorted>,
+    /// The time of the last change.
     changed_at: CommitTime,
     cache_charge: Charge,
-    /// A schedule's changes that were due before this time are no longer needed.
-    released_before: CommitTime,
 }
 
 /// The size of some runs, counting updates that will cancel when they are merged.
@@ -109,16 +111,25 @@ impl Arrangement {
         let mut trace = Trace::new(&format, memory);
         let cache = Cache::new(&format, runs.is_empty());
         trace.restore(time, runs);
+        if format.expiry.is_some() {
+            trace.forget_before(time.next());
+        }
         let writer = WriterState {
             trace,
             cache,
             deferred: Vec::new(),
             deferred_size: Size::default(),
+            expired: None,
             changed_at: time,
             cache_charge,
-            released_before: CommitTime::default(),
         };
         Self { format, memory: Arc::clone(memory), writer: Rc::new(RefCell::new(writer)) }
+    }
+
+    /// Declares that the writer may step within these `gaps` between ticks.
+    pub(crate) fn minding(self, gaps: &TickGaps) -> Self {
+        self.writer.borrow_mut().trace.mind(gaps);
+        self
     }
 
     pub(crate) fn format(&self) -> &Arc<RunFormat> {
@@ -126,8 +137,26 @@ impl Arrangement {
     }
 
     /// Adds changes that happen at `time`, which must not be earlier than that of any previous change.
+    ///
+    /// The writer's own snapshots show the rows that expire at `time` until it has inserted their retractions.
     pub(crate) fn insert(&self, time: CommitTime, changes: &Sorted) {
-        self.write(time, self.format.for_run(changes).as_ref().unwrap_or(changes));
+        self.begin(time);
+        self.write_expired();
+        let for_run = self.format.for_run(changes);
+        let changes = for_run.as_ref().unwrap_or(changes);
+        let expired = self.format.only_expired(changes, self.expired_before(time));
+        self.write_unexpired(time, changes);
+        self.writer.borrow_mut().expired = expired;
+    }
+
+    /// Declares that the writer has made all its changes before `time`. From then on, its own snapshots hide the rows
+    /// that expired at those times.
+    pub(crate) fn complete_before(&self, time: CommitTime) {
+        let WriterState { trace, changed_at, expired, .. } = &mut *self.writer.borrow_mut();
+        if self.format.expiry.is_some() && *changed_at < time {
+            trace.forget_before(trace.expired_before(*changed_at));
+            *expired = None;
+        }
     }
 
     /// Adds `changes` that are unlikely to be read soon. They are buffered until there are enough for a run, or until
@@ -136,8 +165,8 @@ impl Arrangement {
         // A checkpoint may write these changes, outside any operator's step, and there their sums must not overflow. So
         // large diffs are written at once. It would take 2^32 smaller ones to overflow.
         let has_large_diff = changes.diffs().iter().any(|diff| diff.unsigned_abs() >= 1 << 31);
+        self.begin(time);
         let mut writer = self.writer.borrow_mut();
-        writer.changed_at = time;
         writer.deferred_size += Size { rows: changes.len(), bytes: changes.heap_bytes(), ..Size::default() };
         writer.deferred.extend(Some(changes).filter(|changes| !changes.is_empty()));
         let is_enough =
@@ -177,15 +206,18 @@ impl Arrangement {
         self.writer.borrow().trace.is_read()
     }
 
-    /// Sorts and inserts `changes`, and returns them consolidated.
+    /// Sorts and inserts `changes`, and returns them consolidated. Unlike [`insert`](Self::insert), this keeps no change to
+    /// a row that has expired, even for the writer.
     pub(crate) fn apply(&self, time: CommitTime, changes: &Chunk) -> Chunk {
         let changes = self.format.sort(changes);
-        self.insert(time, &changes);
+        self.begin(time);
+        self.write_unexpired(time, self.format.for_run(&changes).as_ref().unwrap_or(&changes));
         changes.rows
     }
 
     /// A snapshot with every change that has been added.
     pub(crate) fn latest(&self) -> Snapshot {
+        self.write_expired();
         self.write_back();
         self.written()
     }
@@ -222,29 +254,31 @@ impl Arrangement {
         if self.memory.may_have_spilled() { self.written().runs.iter().map(|run| run.spilled_bytes()).sum() } else { 0 }
     }
 
-    /// Allows merges to drop a schedule's changes that were due before `time`, and top-k candidates that expired before
-    /// it.
+    /// Allows merges to drop a schedule's changes that were due before `time`.
     pub(crate) fn forget_before(&self, time: CommitTime) {
-        self.writer.borrow_mut().released_before = time;
+        self.writer.borrow().trace.forget_before(time);
     }
 
     /// Starts a full merge of a large arrangement if much of it is dead. On its own, the spine merges its largest batch
     /// only when the rest is as large, and never once a table is idle.
     pub(crate) fn tidy(&self) {
         const MAX_REWRITES_PER_DEAD_ROW: usize = 2;
-        let WriterState { trace, released_before, .. } = &mut *self.writer.borrow_mut();
-        trace.maintain_aged_runs(*released_before);
-        if trace.size().rows >= 8 * PIECE_WEIGHT && !trace.is_merging_most() {
-            trace.forget_before(*released_before);
-            if waste::is_worth_merging(
-                &self.format,
-                &trace.runs_in_spine(),
-                *released_before,
-                MAX_REWRITES_PER_DEAD_ROW,
-            ) {
-                while trace.exert() {}
-            }
+        let trace = &mut self.writer.borrow_mut().trace;
+        let since = trace.forget_unneeded();
+        trace.maintain_aged_runs();
+        trace.drop_expired();
+        if trace.size().rows >= 8 * PIECE_WEIGHT
+            && !trace.is_merging_most()
+            && waste::is_worth_merging(&self.format, &trace.runs_in_spine(), since, MAX_REWRITES_PER_DEAD_ROW)
+        {
+            while trace.exert() {}
         }
+    }
+
+    /// Notes that the writer has changes at `time`.
+    fn begin(&self, time: CommitTime) {
+        self.complete_before(time);
+        self.writer.borrow_mut().changed_at = time;
     }
 
     fn write_back(&self) {
@@ -258,6 +292,21 @@ impl Arrangement {
         if !deferred.is_empty() {
             self.apply(time, &Chunk::concat(&deferred));
         }
+    }
+
+    fn expired_before(&self, time: CommitTime) -> CommitTime {
+        self.writer.borrow().trace.expired_before(time)
+    }
+
+    fn write_expired(&self) {
+        let expired = self.writer.borrow_mut().expired.take();
+        let time = self.writer.borrow().changed_at;
+        expired.inspect(|rows| self.write(time, rows));
+    }
+
+    fn write_unexpired(&self, time: CommitTime, rows: &Sorted) {
+        self.write(time, self.format.without_expired(rows, self.expired_before(time)).as_ref().unwrap_or(rows));
+        self.writer.borrow_mut().trace.note_expiry(time);
     }
 
     fn write(&self, time: CommitTime, rows: &Sorted) {

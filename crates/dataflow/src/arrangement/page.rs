@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::disk::{SpillDisk, Spilled};
+use super::expiry::PageExpiries;
 use super::index::Index;
 use super::mark::RowMark;
 use super::memory::MemoryBudget;
@@ -46,6 +47,7 @@ pub struct Page {
     pub(super) retractions: usize,
     /// How many rows have a diff of zero, which in a unique format means that they replace an older row.
     pub(super) replacements: usize,
+    pub(super) expiries: PageExpiries,
     /// The weight of the rows once they are unpacked.
     weight: usize,
     /// The size of the body when it is in memory.
@@ -80,7 +82,13 @@ pub(super) struct PageBody {
 
 impl Page {
     /// Packs a `range` of the sorted `rows`. The range has between one and [`PAGE_ROWS`] rows.
-    pub(super) fn new(ranks: &[KeyRank], rows: &Chunk, range: Range<usize>, last: RowMark) -> Self {
+    pub(super) fn new(
+        ranks: &[KeyRank],
+        rows: &Chunk,
+        range: Range<usize>,
+        last: RowMark,
+        expiries: PageExpiries,
+    ) -> Self {
         let diffs = rows.diffs()[range.clone()].iter();
         let index = Arc::new(Index::new(&ranks[range.clone()]));
         let body = Arc::new(PageBody { index, rows: Packed::of_rows(rows, range.clone()) });
@@ -91,6 +99,7 @@ impl Page {
             keys: body.index.distinct(),
             retractions: diffs.clone().filter(|&&diff| diff < 0).count(),
             replacements: diffs.filter(|&&diff| diff == 0).count(),
+            expiries,
             weight: body.rows.weight(),
             body_bytes: size_of::<PageBody>() + size_of::<Index>() + body.index.heap_bytes() + body.rows.heap_bytes(),
             index: Arc::downgrade(&body.index).into(),

@@ -6,7 +6,6 @@ use std::ops::Range;
 use deltaflow_ir::{Probe, ProbeBound, ProbeLimit};
 use deltaflow_model::{Chunk, Value};
 
-use super::cursor::MergeCursor;
 use super::mark::RowMark;
 use super::rank::{KeyRank, ranks};
 use super::run::Run;
@@ -54,7 +53,7 @@ impl Snapshot {
         room.checked_sub(positions.iter().map(Range::len).sum())?;
         *room = room.checked_sub(self.runs.iter().zip(positions).map(|(run, at)| run.weight_of(at.clone())).sum())?;
         let mut positions = positions.iter().cloned();
-        let pieces = MergeCursor::new(&self.format, &self.runs, |_| positions.next().expect("each run has a range"));
+        let pieces = self.cursor(|_| positions.next().expect("each run has a range"));
         Some(Chunk::concat(&Vec::from_iter(pieces.chain([Chunk::empty(&self.format.layouts)]))).consolidate())
     }
 
@@ -114,6 +113,7 @@ impl MarkedRange {
             return 0..0;
         }
         let start = run.seek(&snapshot.format, 0..run.len(), first, *before_start);
-        start..run.seek(&snapshot.format, start..run.len(), last, *before_end)
+        let end = run.seek(&snapshot.format, start..run.len(), last, *before_end);
+        run.skip_expired_pages(start..end, snapshot.expired_before)..end
     }
 }

@@ -33,7 +33,7 @@ impl RowMark {
 impl Snapshot {
     /// Reads the rows in `range`.
     pub(crate) fn read_range(&self, range: &Range<RowCut>) -> MergeCursor {
-        MergeCursor::new(&self.format, &self.runs, |run| self.positions(run, range))
+        self.cursor(|run| self.positions(run, range))
     }
 
     /// How many updates a read of `range` would go through. It costs one search of each run.

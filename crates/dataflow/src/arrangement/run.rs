@@ -5,10 +5,11 @@ use std::cmp::Ordering;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, prefetch};
+use deltaflow_model::{Chunk, CommitTime, prefetch};
 
 use super::Size;
 use super::directory::Membership;
+use super::expiry::PageExpiries;
 use super::format::{RunFormat, Sorted};
 use super::index::{Index, bisect, gallop};
 use super::mark::RowMark;
@@ -32,6 +33,8 @@ pub struct Run {
     size: Size,
     /// The [weight](deltaflow_model::weight) of all the rows.
     weight: usize,
+    first_expiry: CommitTime,
+    last_expiry: CommitTime,
     memory: Arc<MemoryBudget>,
 }
 
@@ -62,6 +65,8 @@ impl Run {
             keys: 0,
             size: Size::default(),
             weight: 0,
+            first_expiry: CommitTime::END,
+            last_expiry: CommitTime::default(),
             memory: Arc::clone(memory),
         }
     }
@@ -86,6 +91,8 @@ impl Run {
         let Page { len: rows, retractions, replacements, .. } = *page;
         self.size += Size { rows, retractions, replacements, bytes: page.pinned_bytes() + page.body_bytes() };
         self.weight += page.weight();
+        self.first_expiry = self.first_expiry.min(page.expiries.first);
+        self.last_expiry = self.last_expiry.max(page.expiries.last);
         self.keys += page.keys;
         self.outlines.push(PageOutline { first: page.first_rank, last: page.last.rank, end: self.size.rows });
         self.pages.push(page);
@@ -166,6 +173,16 @@ impl Run {
         self.weight
     }
 
+    /// When the first of the run's rows expires, or [`CommitTime::END`] if none does.
+    pub(super) fn first_expiry(&self) -> CommitTime {
+        self.first_expiry
+    }
+
+    /// When the last of the run's rows expires.
+    pub(super) fn last_expiry(&self) -> CommitTime {
+        self.last_expiry
+    }
+
     /// Whether any page weighs more than its number of rows.
     pub(super) fn has_wide_rows(&self) -> bool {
         self.weight > self.size.rows
@@ -215,7 +232,7 @@ impl Run {
         let Sorted { ranks, rows } = sorted;
         let last = RowMark::of_row(format, ranks[range.end - 1], rows, range.end - 1, format.stored_order().len());
         let last = last.without_wide_values();
-        let page = Page::new(ranks, stored, range.clone(), last);
+        let page = Page::new(ranks, stored, range.clone(), last, PageExpiries::of(format.expiry, rows, range.clone()));
         match page.pages_needed() {
             1 => self.push_page(Arc::new(page)),
             pages => {

@@ -18,7 +18,7 @@ use super::snapshot::Snapshot;
 impl Snapshot {
     /// Reads the rows that have these `ranks`.
     pub(crate) fn scan_ranks(&self, ranks: RangeInclusive<KeyRank>) -> MergeCursor {
-        MergeCursor::new(&self.format, &self.runs, |run| self.positions_in(run, &ranks))
+        self.cursor(|run| self.positions_in(run, &ranks))
     }
 
     /// The number of updates that have these `ranks`, including those that cancel.

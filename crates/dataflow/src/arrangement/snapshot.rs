@@ -28,6 +28,8 @@ pub(crate) struct Snapshot {
     pub(super) format: Arc<RunFormat>,
     /// The runs, oldest first.
     pub(crate) runs: Vec<Arc<Run>>,
+    /// In a [self-expiring](super::expiry) format, the rows that expire before this time are hidden.
+    pub(super) expired_before: CommitTime,
 }
 
 /// The rows that a lookup found under the keys of some [`Groups`].
@@ -46,9 +48,14 @@ struct Hit<'a> {
 }
 
 impl Snapshot {
-    /// Creates a snapshot of `runs`, which are given oldest first.
-    pub(crate) fn new(format: RunFormat, runs: Vec<Arc<Run>>) -> Self {
-        Self { format: Arc::new(format), runs }
+    /// Creates a snapshot of `runs`, which are given oldest first, as of the tick at `time`.
+    pub(crate) fn new(format: RunFormat, runs: Vec<Arc<Run>>, time: CommitTime) -> Self {
+        Self { format: Arc::new(format), runs, expired_before: time.next() }
+    }
+
+    /// This snapshot without the rows that have expired by `time`, even if their retractions have yet to come.
+    pub(crate) fn unexpired_at(self, time: CommitTime) -> Self {
+        Self { expired_before: self.expired_before.max(time.next()), ..self }
     }
 
     pub(crate) fn format(&self) -> &Arc<RunFormat> {
@@ -60,14 +67,19 @@ impl Snapshot {
         self.runs.iter().map(|run| run.len()).sum()
     }
 
+    /// Reads these `positions` of each run.
+    pub(super) fn cursor(&self, positions: impl FnMut(&Run) -> Range<usize>) -> MergeCursor {
+        MergeCursor::new(&self.format, &self.runs, positions).without_expired(self.expired_before)
+    }
+
     /// Reads every row.
     pub(crate) fn scan(&self) -> MergeCursor {
-        MergeCursor::new(&self.format, &self.runs, |run| 0..run.len())
+        self.cursor(|run| 0..run.len())
     }
 
     /// Reads the rows from `first` through `last`.
     pub(crate) fn between(&self, first: &RowMark, last: &RowMark) -> MergeCursor {
-        MergeCursor::new(&self.format, &self.runs, |run| {
+        self.cursor(|run| {
             if first.rank == last.rank && !run.may_hold(first.rank) {
                 return 0..0;
             }
@@ -184,8 +196,9 @@ impl Snapshot {
         let mut weeded_hits = 0;
         let mut has_cold_hits = false;
         for (number, run) in self.runs.iter().enumerate().rev() {
+            let has_expired_rows = run.first_expiry() < self.expired_before;
             search.in_run(run, |at, page, rows| {
-                if found_in[at] <= number {
+                if found_in[at] <= number && !(has_expired_rows && page.expiries.last < self.expired_before) {
                     found_in[at] = if only_newest { number } else { 0 };
                     has_cold_hits |= rows.is_none();
                     if !hits.last().is_some_and(|last: &Hit<'_>| Arc::ptr_eq(last.page, page)) {
@@ -218,9 +231,28 @@ impl Snapshot {
         hits
     }
 
+    /// Reads `columns` of the rows at `hits`, leaving out those that have expired.
+    fn resolve(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> Found {
+        // After a collision, a unique key's row may come from a page that is not among the hits.
+        let may_have_expired = |hit: &Hit<'_>| self.format.is_unique || hit.page.expiries.first < self.expired_before;
+        let Some(expiry) = self.format.expiry.filter(|_| hits.iter().any(may_have_expired)) else {
+            return self.resolve_stored(groups, hits, columns);
+        };
+        let mut read = columns.to_vec();
+        let at = read.iter().position(|&column| column == expiry.column).unwrap_or_else(|| {
+            read.push(expiry.column);
+            columns.len()
+        });
+        let found = self.resolve_stored(groups, hits, &read);
+        let times = found.rows.column(at).words();
+        let is_unexpired = |row: usize| expiry.of(times[row]) >= self.expired_before;
+        let wanted = Found { rows: found.rows.project(0..columns.len()), groups: found.groups };
+        if (0..times.len()).all(is_unexpired) { wanted } else { wanted.filter(is_unexpired) }
+    }
+
     /// Reads the rows at `hits`. For a unique format, `hits` come from the newest runs only, and deleted keys are left
     /// out.
-    fn resolve(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> Found {
+    fn resolve_stored(&self, groups: &Groups, hits: &[Hit<'_>], columns: &[usize]) -> Found {
         let (mut found, collided) = self.read(groups, hits, columns);
         if !self.format.is_unique {
             return found;
@@ -327,7 +359,7 @@ fn find_rows_on_disk(groups: &Groups, hits: &mut [Hit<'_>]) {
 
 impl Found {
     /// Keeps the rows for whose positions `keep` holds.
-    pub(crate) fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
+    fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
         self.gather(&self.rows.positions().filter(|&row| keep(row as usize)).collect_vec())
     }
 

@@ -5,6 +5,8 @@ use fastrand::Rng;
 
 use super::*;
 
+mod expiry;
+
 const LAYOUTS: [Layout; 3] = [Layout::Bytes, Layout::Word, Layout::Word];
 
 type ExpectedRows = BTreeMap<Vec<Value>, Diff>;
@@ -436,5 +438,5 @@ fn runs_that_are_loaded_into_little_memory_are_listed_as_they_come() {
         assert!(runs.iter().map(|run| run.index_bytes()).sum::<usize>() < 3 << 20);
     }
     let keys = format.groups(format.sort(&scattered_numbers(0..80 * KEYS_IN_RUN)));
-    assert_eq!(Snapshot::new(format, runs).lookup(&keys).rows, keys.rows);
+    assert_eq!(Snapshot::new(format, runs, CommitTime(0)).lookup(&keys).rows, keys.rows);
 }

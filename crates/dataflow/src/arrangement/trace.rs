@@ -5,7 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -20,11 +20,13 @@ use timely::progress::{Antichain, Stamp};
 use super::Size;
 use super::aged::{AgedRuns, retiring_bytes};
 use super::batch::{RunBatch, RunList};
+use super::expiry::drop_expired_runs;
 use super::format::RunFormat;
 use super::memory::MemoryBudget;
 use super::merge::Merge;
 use super::run::Run;
 use super::snapshot::Snapshot;
+use crate::tick_gaps::TickGaps;
 
 /// A commit time, and the number of earlier runs at that time. A node's initial content arrives as many runs.
 pub(super) type Moment = (u64, u64);
@@ -36,8 +38,10 @@ pub(super) struct Trace {
     /// Whether the spine had anything to merge when it was last asked to merge without new input.
     exerted: Arc<AtomicBool>,
     memory: Arc<MemoryBudget>,
-    /// What [`maintain_aged_runs`](Self::maintain_aged_runs) was last given.
-    aged_since: CommitTime,
+    /// The [`needs_from`](ArrangementReader::needs_from) of each reader other than `own`.
+    readers: RefCell<Vec<Weak<Cell<CommitTime>>>>,
+    /// Neither the writer nor any reader needs what expired or was due before this time.
+    forgotten_before: Rc<Cell<CommitTime>>,
 }
 
 /// The right to read an arrangement from some time on. Later runs are not merged until the reader advances or is
@@ -50,6 +54,9 @@ pub(crate) struct ArrangementReader {
     since: CommitTime,
     /// The compaction frontier that the agent was last given.
     holds: Moment,
+    /// The reader needs no row that expired before this time, and no change of a schedule that was due before it.
+    needs_from: Rc<Cell<CommitTime>>,
+    gaps: TickGaps,
     /// The end of the trace, which all its readers share.
     upper: Rc<Cell<Moment>>,
     /// For each time before `holds` at which the rows changed and that may yet be read, the rows just before it.
@@ -77,13 +84,26 @@ impl Trace {
                 aged: Rc::default(),
                 since: CommitTime::default(),
                 holds: (0, 0),
+                needs_from: Rc::default(),
+                gaps: TickGaps::default(),
                 upper: Rc::default(),
                 detached: VecDeque::new(),
             },
             exerted,
             memory: Arc::clone(memory),
-            aged_since: CommitTime::default(),
+            readers: RefCell::default(),
+            forgotten_before: Rc::default(),
         }
+    }
+
+    /// Makes the trace, which has no readers yet, allow for these `gaps` between ticks.
+    pub(super) fn mind(&mut self, gaps: &TickGaps) {
+        self.own.gaps = gaps.clone();
+    }
+
+    /// See [`TickGaps::expired_before`].
+    pub(super) fn expired_before(&self, time: CommitTime) -> CommitTime {
+        self.own.gaps.expired_before(time)
     }
 
     /// Fills an empty trace with the `runs` of a checkpoint, oldest first, as of `time`.
@@ -95,32 +115,50 @@ impl Trace {
         let retired = runs.iter().rposition(had_retired).filter(|_| self.can_retire());
         self.own.aged.replace(AgedRuns::restored(runs.drain(..retired.map_or(0, |last| last + 1)).collect()));
         runs.into_iter().for_each(|run| self.append(time, run));
+        self.note_expiry(time);
+    }
+
+    /// Records that rows may have expired at `time`, so that readers can tell it from earlier times even if it has no run.
+    pub(super) fn note_expiry(&mut self, time: CommitTime) {
+        if self.own.format.expiry.is_some() && self.own.upper.get() <= start_of(time) {
+            self.append_span(time, None);
+        }
     }
 
     /// Adds the changes of `time`, which must not be earlier than that of any previous change.
     pub(super) fn append(&mut self, time: CommitTime, run: Arc<Run>) {
+        self.append_span(time, Some(RunBatch::new(run, &self.own.format, &self.forgotten_before)));
+    }
+
+    fn append_span(&mut self, time: CommitTime, batch: Option<RunBatch>) {
+        self.forget_unneeded();
         let lower = self.own.upper.get();
         assert!(lower.0 <= time.0, "changes at {time} came after changes at {}", lower.0);
         let upper = (time.0, lower.max(start_of(time)).1 + 1);
         self.own.upper.set(upper);
         let [from, until, since] = [lower, upper, (0, 0)].map(Antichain::from_elem);
-        let batch = RunBatch::new(run, &self.own.format);
-        self.writer.insert(Span::new(Description::new(from, until, since), Some(batch)), Stamp::new());
+        self.writer.insert(Span::new(Description::new(from, until, since), batch), Stamp::new());
         self.own.hold(upper);
         if self.can_retire() {
             self.retire_large_runs();
         }
         if self.own.aged.borrow().has_finished_a_job() {
-            self.maintain_aged_runs(self.aged_since);
+            self.maintain_aged_runs();
         }
     }
 
-    /// Carries on with the merging of the runs that have retired. Rows that expired before `since` may go.
-    pub(super) fn maintain_aged_runs(&mut self, since: CommitTime) {
-        self.aged_since = since;
+    /// Carries on with the merging of the runs that have retired.
+    pub(super) fn maintain_aged_runs(&mut self) {
         if !self.own.aged.borrow().runs().is_empty() {
             let least_bytes = retiring_bytes(self.size().bytes, self.memory.budget_bytes());
-            self.own.aged.borrow_mut().maintain(&self.own.format, least_bytes, since);
+            self.own.aged.borrow_mut().maintain(&self.own.format, least_bytes, self.forgotten_before.get());
+        }
+    }
+
+    /// Lets the spine's batches drop the rows that have expired, and that no one needs.
+    pub(super) fn drop_expired(&self) {
+        if self.own.format.expiry.is_some() {
+            self.own.agent.map_spans(|span| span.inner.iter().for_each(RunBatch::drop_expired));
         }
     }
 
@@ -139,13 +177,14 @@ impl Trace {
         runs
     }
 
+    /// A snapshot of all the runs. It hides only the rows that the writer has [given up](Self::forget_before).
     pub(super) fn latest(&self) -> Snapshot {
-        self.own.snapshot(self.own.upper.get())
+        self.own.snapshot_hiding(self.own.upper.get(), self.own.needs_from.get())
     }
 
     /// Creates a reader of the times after `time`. No later change may have been appended yet.
     pub(super) fn reader(&self, time: CommitTime) -> ArrangementReader {
-        let ArrangementReader { format, agent, aged, holds, upper, .. } = &self.own;
+        let ArrangementReader { format, agent, aged, holds, needs_from, gaps, upper, .. } = &self.own;
         assert!(upper.get() <= start_of(time.next()), "a reader at {time} came after changes at {}", upper.get().0);
         let mut reader = ArrangementReader {
             format: Arc::clone(format),
@@ -153,12 +192,15 @@ impl Trace {
             aged: Rc::clone(aged),
             since: time.next(),
             holds: *holds,
+            needs_from: Rc::new(Cell::new(needs_from.get())),
+            gaps: gaps.clone(),
             upper: Rc::clone(upper),
             detached: VecDeque::new(),
         };
         // A new node's content has yet to arrive, at `time`. If it were held back, its thousands of runs would merge
         // all at once.
         reader.hold(start_of(time.next()));
+        self.readers.borrow_mut().push(Rc::downgrade(&reader.needs_from));
         reader
     }
 
@@ -198,9 +240,18 @@ impl Trace {
         4 * merging_rows > self.size().rows
     }
 
-    /// Promises that no future reader will ask for a schedule's changes that were due before `time`.
-    pub(super) fn forget_before(&mut self, time: CommitTime) {
-        self.own.agent.set_logical_compaction(Antichain::from_elem(start_of(time)).borrow());
+    /// Promises that neither the writer nor a future reader will ask for what expired or was due before `time`.
+    pub(super) fn forget_before(&self, time: CommitTime) {
+        self.own.needs_from.update(|old| old.max(time));
+    }
+
+    /// Lets merges drop what the writer and all readers have given up, and returns the time before which they may.
+    pub(super) fn forget_unneeded(&self) -> CommitTime {
+        let readers = &mut *self.readers.borrow_mut();
+        readers.retain(|reader| reader.strong_count() > 0);
+        let needs = readers.iter().filter_map(Weak::upgrade).map(|needs_from| needs_from.get());
+        self.forgotten_before.set(needs.fold(self.own.needs_from.get(), Ord::min));
+        self.forgotten_before.get()
     }
 
     /// Takes one step towards having all runs in one batch, and returns whether there was a step to take.
@@ -279,9 +330,14 @@ impl ArrangementReader {
         }
     }
 
+    /// The rows as they were before `until`, which is the start of a time.
+    fn snapshot(&self, until: Moment) -> Snapshot {
+        self.snapshot_hiding(until, self.expired_before(until))
+    }
+
     /// The runs before `until`. A span begins where the previous one ended, but all its changes are at its end, so it
     /// is either wholly included or wholly excluded.
-    fn snapshot(&self, until: Moment) -> Snapshot {
+    fn snapshot_hiding(&self, until: Moment, expired_before: CommitTime) -> Snapshot {
         let aged = self.aged.borrow();
         let mut runs = Vec::with_capacity(aged.runs().len() + 16);
         runs.extend_from_slice(aged.runs());
@@ -290,17 +346,30 @@ impl ArrangementReader {
                 runs.extend_from_slice(&batch.run_list().runs);
             }
         });
-        Snapshot { format: Arc::clone(&self.format), runs }
+        if self.format.expiry.is_some() {
+            drop_expired_runs(&mut runs, expired_before);
+        }
+        Snapshot { format: Arc::clone(&self.format), runs, expired_before }
+    }
+
+    /// The time before which rows had expired when the writer finished its last step before `until`.
+    ///
+    /// That is not `until` itself. A row that expires between the ticks at 10 and 20 is retracted at 20, and so a join
+    /// that reads the rows as they were before 20 must still find it.
+    fn expired_before(&self, until: Moment) -> CommitTime {
+        let mut last_step = None;
+        if self.format.expiry.is_some() {
+            self.agent.map_spans(|span| last_step = span.upper().iter().copied().find(|&it| it <= until).or(last_step));
+        }
+        last_step.map_or_else(CommitTime::default, |(time, _)| self.gaps.expired_before(CommitTime(time)))
     }
 
     fn hold(&mut self, moment: Moment) {
         self.holds = moment;
-        let frontier = Antichain::from_elem(moment);
-        // Only merges that forget by time look at the logical frontier.
-        if self.format.is_schedule || self.format.candidates.is_some() {
-            self.agent.set_logical_compaction(frontier.borrow());
-        }
-        self.agent.set_physical_compaction(frontier.borrow());
+        let time = CommitTime(moment.0);
+        let needs_from = if self.format.is_schedule { time } else { self.expired_before(start_of(time)) };
+        self.needs_from.update(|old| old.max(needs_from));
+        self.agent.set_physical_compaction(Antichain::from_elem(moment).borrow());
     }
 }
 

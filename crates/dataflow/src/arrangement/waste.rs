@@ -24,8 +24,8 @@ pub(super) fn is_worth_merging(format: &RunFormat, runs: &[Arc<Run>], since: Com
     // live rows of the oldest run here could account for.
     let oldest = runs.first().map(|oldest| oldest.size()).unwrap_or_default();
     let at_risk = 2 * oldest.rows.saturating_sub(oldest.undone_rows());
-    let past_rows = |run: &Arc<Run>| match format.candidates {
-        Some(candidates) => candidates.expired_rows(format, run, since),
+    let past_rows = |run: &Arc<Run>| match format.expiry {
+        Some(_) => run.expired_rows(since),
         None => forgotten_rows(format, run, since),
     };
     let dead_rows =
@@ -33,7 +33,7 @@ pub(super) fn is_worth_merging(format: &RunFormat, runs: &[Arc<Run>], since: Com
     let affordable_rows = dead_rows * price;
     let is_noticed = dead_rows >= MIN_DEAD_ROWS && 4 * affordable_rows >= size.rows;
     // Pages that no other run overlaps are reused, not rewritten, except when top-k candidates are pruned.
-    let takes_pages_over = format.candidates.is_none();
+    let takes_pages_over = format.candidates_for.is_none();
     is_noticed
         && (affordable_rows >= size.rows || takes_pages_over && affordable_rows >= overlapping_rows(runs, size.rows))
 }

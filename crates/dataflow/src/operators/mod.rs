@@ -126,7 +126,7 @@ pub(crate) fn formats(graph: &Graph, id: NodeId) -> Vec<RunFormat> {
             let layouts = graph.layouts(*input);
             vec![RunFormat::new(layouts, &(0..layouts.len()).collect::<Vec<_>>(), &[]).seldom_read()]
         }
-        Node::Arrange { key, .. } => vec![RunFormat::new(layouts, key, &[])],
+        Node::Arrange { key, expiry, .. } => vec![RunFormat::new(layouts, key, &[]).expiring(*expiry)],
         Node::Distinct { .. } => vec![distinct::format(layouts)],
         Node::Sum { keys, .. } => vec![sum::format(layouts, *keys)],
         Node::List { .. } => list::formats(layouts),
@@ -276,11 +276,7 @@ pub(crate) fn input(graph: &Graph, id: NodeId, now: CommitTime, state: Vec<Snaps
     match graph.node(id) {
         Node::Table(table) => table::content(table, &state[0], now),
         Node::Arrange { .. } | Node::Distinct { .. } | Node::Sum { .. } | Node::List { .. } => Box::new(fullest.scan()),
-        Node::Percentiles { .. } => Box::new(fullest.scan()),
-        Node::Top { .. } => {
-            let format = Arc::clone(fullest.format());
-            Box::new(fullest.scan().map(move |rows| top::present(&format, rows, now)))
-        }
+        Node::Percentiles { .. } | Node::Top { .. } => Box::new(fullest.scan()),
         Node::Number { .. } => Box::new(fullest.scan().map(|rows| rows.project(0..rows.width() - 1))),
         Node::Window { input, .. } => {
             let width = graph.layouts(input.node).len();

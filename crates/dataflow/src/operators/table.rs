@@ -110,10 +110,8 @@ impl PhysicalOperator for TableOperator {
 
 impl TableOperator {
     pub(super) fn new(table: &model::Table, arrangements: &[Arrangement], now: CommitTime) -> Self {
-        let expiries = table.retention.map(|retention| {
-            let column = table.event_time.expect("a table with a retention has an event time");
-            (Expiry { column, retention }, Schedule::new(&arrangements[arrangements.len() - 1], now))
-        });
+        let expiries =
+            Expiry::of_table(table).map(|expiry| (expiry, Schedule::new(&arrangements[arrangements.len() - 1], now)));
         let rows = (!is_only_a_schedule(table)).then(|| arrangements[0].clone());
 
         // A schedule holds one retraction for each row, and none of them undoes another.

@@ -17,7 +17,7 @@ use super::ranking::PlaceCounter;
 use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
 use super::{PhysicalOperator, Pieces, Preparation, first_input};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot, TopKCandidates};
+use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot};
 
 #[derive(Clone)]
 pub(super) struct TopOperator {
@@ -39,18 +39,12 @@ pub(super) struct TopOperator {
 pub(super) fn formats(layouts: &[Layout], top: &ir::Top) -> Vec<RunFormat> {
     let format = || RunFormat::new(layouts, &top.group, &top.order);
     let winners = if top.limit == 1 && top.ranking == Ranking::RowNumber { format().unique() } else { format() };
+    let retained = format().expiring(top.expiry);
     match top.losers {
-        Losers::Forgotten => vec![winners],
-        Losers::Outlasting(expiry) => vec![winners, format().only(TopKCandidates { places: top.limit, expiry })],
-        Losers::Kept => vec![winners, format().seldom_read()],
-    }
-}
-
-/// Filters out the `rows` of the `retained` arrangement that have expired by `now`.
-pub(super) fn present(retained: &RunFormat, rows: Chunk, now: CommitTime) -> Chunk {
-    match retained.candidates {
-        Some(candidates) => candidates.expiry.unexpired(&rows, now),
-        None => rows,
+        // Only here does a winner never expire sooner than the one that it replaces.
+        Losers::Forgotten => vec![winners.expiring(top.expiry)],
+        Losers::Outlasting => vec![winners, retained.only_candidates_for(top.limit)],
+        Losers::Kept => vec![winners, retained.seldom_read()],
     }
 }
 
@@ -60,11 +54,10 @@ impl PhysicalOperator for TopOperator {
         let changes = format.groups(format.sort(&first_input(&changes)));
         // Record the changes for later refills. They are deferred, since most steps never read them.
         if let Some(retained) = &self.retained {
-            let candidate_rows = retained.format().candidates.map(|candidates| candidates.among(&changes, time));
-            retained
-                .defer(time, candidate_rows.map_or_else(|| changes.rows.clone(), |rows| changes.rows.gather(&rows)));
-            retained.forget_before(time);
+            let candidates = retained.format().candidates_among(&changes, 1);
+            retained.defer(time, candidates.map_or_else(|| changes.rows.clone(), |rows| changes.rows.gather(&rows)));
         }
+        self.winners.complete_before(time);
         let top = self.clone();
         let purpose = "the first rows of one group, which LIMIT or a bound on a rank keeps,";
         self.workspace
@@ -79,7 +72,7 @@ impl PhysicalOperator for TopOperator {
         }
         // A row is often replaced by one that differs only in columns that have been projected away. Consolidating
         // cancels the two before they are routed and sorted.
-        let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates.is_none());
+        let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates_for.is_none());
         Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
     }
 }
@@ -87,9 +80,10 @@ impl PhysicalOperator for TopOperator {
 /// Drops from the large groups of a batch the changes that cannot affect the first `limit` rows, given that rows leave
 /// only by expiring. `format` is that of the retained rows, or of the winners if no loser is kept.
 ///
-/// An insertion is dropped if `limit` others of the batch sort before it and last as long. A retraction is dropped if
-/// `limit` others sort before it, since its row was then no winner. Which rows are dropped depends on how the batch was
-/// divided, but the winners do not.
+/// A change is dropped if `limit` others of its sign sort before it and last as long, since its row is then never a
+/// winner. Sorting before it is not enough even for a retraction: a refill passes over rows that have expired, and in a
+/// leap of the clock their retractions may come later. Which rows are dropped depends on how the batch was divided, but
+/// the winners do not.
 fn prune(format: &RunFormat, limit: usize, rows: Chunk) -> Chunk {
     /// The rows that are kept are sorted twice, so a group is pruned only if it has this many for each place.
     const MIN_ROWS_PER_PLACE: usize = 8;
@@ -108,12 +102,9 @@ fn prune(format: &RunFormat, limit: usize, rows: Chunk) -> Chunk {
         let of_group = move |rows: Range<usize>| rows.filter(move |&row| diffs[row].signum() == sign).take(limit);
         (0..large.len()).map(|group| large.rows_of(group)).flat_map(of_group).map(|row| row as u32)
     };
-    let mut kept = match format.candidates {
-        Some(candidates) => candidates.among(&large, CommitTime::default()),
-        None => first_of_each(1).collect(),
-    };
-    kept.extend(first_of_each(-1));
-    Chunk::concat(&[small, large.rows.gather(&kept)])
+    let kept =
+        [1, -1].map(|sign| format.candidates_among(&large, sign).unwrap_or_else(|| first_of_each(sign).collect()));
+    Chunk::concat(&[small, large.rows.gather(&kept.concat())])
 }
 
 impl TopOperator {
@@ -170,7 +161,8 @@ impl TopOperator {
         let output = match self.retained.as_ref().filter(|_| !underfull.is_empty()) {
             None => format.as_sorted(settled),
             Some(retained) => {
-                let filled = selection.fill_all(underfull, &retained.latest(), changes, time, allowance)?;
+                let retained = retained.latest().unexpired_at(time);
+                let filled = selection.fill_all(underfull, &retained, changes, allowance)?;
                 format.sort(&Chunk::concat(&[filled, vec![settled]].concat()))
             }
         };
@@ -280,7 +272,6 @@ impl<'a> WinnerSelection<'a> {
         mut underfull: Vec<UnderfullGroup>,
         retained: &Snapshot,
         changes: &Groups,
-        now: CommitTime,
         allowance: &mut PieceAllowance<'_>,
     ) -> Result<Vec<Chunk>, BatchTooLarge> {
         const MANY_GROUPS: usize = 4;
@@ -293,11 +284,7 @@ impl<'a> WinnerSelection<'a> {
             let mut sizes = retained.updates(&keys(&underfull)).into_iter();
             let small: Vec<_> =
                 underfull.extract_if(.., |_| sizes.next().is_some_and(|rows| rows <= SMALL_ROWS)).collect();
-            let mut found = allowance.lookup(retained, &keys(&small))?;
-            if let Some(TopKCandidates { expiry, .. }) = retained.format().candidates {
-                let times = found.rows.column(expiry.column).words();
-                found = found.filter(|row| expiry.of(times[row]) > now);
-            }
+            let found = allowance.lookup(retained, &keys(&small))?;
             let selection = WinnerSelection::new(self.top, &found.rows);
             let mut winners = Picks::with_capacity(small.len());
             for rows in found.by_group(small.len()) {
@@ -309,7 +296,7 @@ impl<'a> WinnerSelection<'a> {
         const SEARCH_BYTES: usize = 8 << 10;
         allowance.take(underfull.len() * SEARCH_BYTES)?;
         for underfull in underfull {
-            filled.push(self.fill(underfull, retained, changes, now, allowance)?);
+            filled.push(self.fill(underfull, retained, changes, allowance)?);
         }
         Ok(filled)
     }
@@ -320,7 +307,6 @@ impl<'a> WinnerSelection<'a> {
         UnderfullGroup { group, winners, changed }: UnderfullGroup,
         retained: &Snapshot,
         changes: &Groups,
-        now: CommitTime,
         allowance: &mut PieceAllowance<'_>,
     ) -> Result<Chunk, BatchTooLarge> {
         let format = retained.format();
@@ -335,7 +321,7 @@ impl<'a> WinnerSelection<'a> {
         // Read ever larger pieces until the places are full or the group ends.
         let mut read_weight = 4;
         loop {
-            let more = rest.next_piece(read_weight).map(|rows| present(format, rows, now));
+            let more = rest.next_piece(read_weight);
             more.iter().try_for_each(|rows| allowance.take_rows(rows))?;
             let exhausted = more.is_none();
             known = format.sort(&Chunk::concat(&[known].into_iter().chain(more).collect::<Vec<_>>())).rows;
@@ -359,12 +345,12 @@ mod tests {
     use super::*;
 
     /// Prunes for a top 2 a batch in which group 0 gains the values from 100 and loses those from 200, and group 1
-    /// gains three. Returns the values that are left. Only 110 expires later than the rest.
+    /// gains three. Returns the values that are left. Only 110 and 210 expire later than the rest.
     fn pruned(losers: Losers) -> Vec<i64> {
         let values = Vec::from_iter((100..120).rev().chain(200..220).chain(1..4));
         let column = |of: fn(i64) -> i64| Vec::from_iter(values.iter().copied().map(of));
         let groups = column(|value| i64::from(value < 100));
-        let times = column(|value| if value == 110 { 9_000 } else { 5_000 });
+        let times = column(|value| if value % 100 == 10 { 9_000 } else { 5_000 });
         let diffs = column(|value| if value < 200 { 1 } else { -1 });
         let rows = Chunk::new(vec![groups.into(), values.clone().into(), times.into()], diffs);
         let top = ir::Top {
@@ -373,6 +359,7 @@ mod tests {
             limit: 2,
             ranking: Ranking::RowNumber,
             losers,
+            expiry: Some(ir::Expiry { column: 2, retention: Duration::from_secs(1) }),
         };
         prune(formats(&rows.layouts(), &top).last().unwrap(), 2, rows).column(1).words().to_vec()
     }
@@ -380,7 +367,6 @@ mod tests {
     #[test]
     fn a_large_group_keeps_only_the_changes_that_can_affect_its_winners() {
         assert_eq!(pruned(Losers::Forgotten), [1, 2, 3, 100, 101, 200, 201]);
-        let expiry = ir::Expiry { column: 2, retention: Duration::from_secs(1) };
-        assert_eq!(pruned(Losers::Outlasting(expiry)), [1, 2, 3, 100, 101, 110, 200, 201]);
+        assert_eq!(pruned(Losers::Outlasting), [1, 2, 3, 100, 101, 110, 200, 201, 210]);
     }
 }

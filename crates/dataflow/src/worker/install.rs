@@ -85,7 +85,7 @@ impl Worker {
             && !self.restored.contains_key(&TraceId { node: id, index: 0 });
         let restore = |(index, format)| {
             let runs = self.restored.remove(&TraceId { node: id, index }).unwrap_or_default();
-            Arrangement::new(format, &self.memory, now, runs)
+            Arrangement::new(format, &self.memory, now, runs).minding(&self.gaps)
         };
         let arrangements: Vec<_> = formats.into_iter().enumerate().map(restore).collect();
 

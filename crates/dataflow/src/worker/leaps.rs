@@ -59,7 +59,7 @@ impl Worker {
             return;
         }
         let remaining = self.now.next()..time;
-        self.events.borrow_mut().note_leap(remaining.clone());
+        self.gaps.note(remaining.clone());
         // Rows from other shards come only at ticks, so the nodes that need them cannot follow the steps.
         let is_awaited = |&id: &NodeId| {
             let node = &self.nodes[&id];

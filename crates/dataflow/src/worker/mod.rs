@@ -46,6 +46,7 @@ use crate::context::EngineContext;
 use crate::crash_record::StepRecorder;
 use crate::operators::{ScanProgress, WorkingMemory};
 use crate::shard_exchange::Arrival;
+use crate::tick_gaps::TickGaps;
 use crate::wiring::{Multiplexer, Network, Outlet, Running, Scheduler};
 use crate::{
     EngineReport, MemoryBudget, Opening, RescalingState, Run, SavedBackfills, TableSketches, TraceId, WorkerState,
@@ -113,6 +114,7 @@ struct Worker {
     /// The clock sends an empty chunk at every tick, for the operators that must step even if they have no input.
     clock: Outlet,
     leaps: Leaps,
+    gaps: TickGaps,
     memory: Arc<MemoryBudget>,
     working_memory: Arc<WorkingMemory>,
     place: Place,
@@ -180,7 +182,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
         if Instant::now() >= next_maintenance {
             next_maintenance = Instant::now() + MAINTENANCE_EVERY;
             context.publish(stats::gather(&worker, started.elapsed()));
-            worker.nodes.values().flat_map(|node| &node.arrangements).for_each(Arrangement::tidy);
+            worker.nodes.values().for_each(InstalledNode::tidy);
             worker.report_failures();
             worker
                 .scheduler
@@ -195,12 +197,14 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
 impl Worker {
     fn new(index: usize, network: &mut Network, context: &EngineContext, state: WorkerState) -> Self {
         let pool = BufferPool::for_worker(&context.memory, context.threads);
+        let gaps = TickGaps::default();
         Self {
             index,
             multiplexer: Multiplexer::new(index, network.channel(), &pool),
             now: CommitTime::default(),
             clock: Outlet::default(),
             leaps: Leaps::default(),
+            gaps: gaps.clone(),
             memory: Arc::clone(&context.memory),
             working_memory: Arc::clone(&context.working_memory),
             place: context.place,
@@ -224,7 +228,7 @@ impl Worker {
             installs: 0,
             scan_progress: Rc::default(),
             backfills: Vec::new(),
-            events: Rc::new(RefCell::new(SinkOutbox::new(index, pool.queue_bytes()))),
+            events: Rc::new(RefCell::new(SinkOutbox::new(index, pool.queue_bytes(), gaps))),
             scheduler: Scheduler::new(pool, StepRecorder::new(context.crash_record.clone(), index % context.threads)),
             costs: ViewCosts::new(),
             retired_updates: 0,
@@ -344,5 +348,12 @@ impl Worker {
 impl InstalledNode {
     fn outlet(&self) -> &Rc<Outlet> {
         &self.running.outlet
+    }
+
+    fn tidy(&self) {
+        for arrangement in &self.arrangements {
+            arrangement.complete_before(self.outlet().frontier());
+            arrangement.tidy();
+        }
     }
 }

@@ -24,7 +24,7 @@ impl Worker {
             let deferred = self.deferred_format(id).map(|format| (formats.len(), format));
             let snapshot = |(index, format)| {
                 let trace = state.traces.iter().find(|(trace, _)| *trace == TraceId { node: id, index });
-                Snapshot::new(format, trace.expect("every worker saved the same nodes").1.clone())
+                Snapshot::new(format, trace.expect("every worker saved the same nodes").1.clone(), self.now)
             };
             let rows = operators::input(&self.graph, id, self.now, formats.map(snapshot).collect());
             // A sliced backfill's retractions go with the rows, unless they have been released already.

@@ -3,7 +3,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::rc::Rc;
 
 use deltaflow_model::{Chunk, CommitTime, Layout, Value, ViewId};
@@ -13,6 +12,7 @@ use super::combiner::Combiner;
 use crate::PIECE_WEIGHT;
 use crate::collector::{CollectorEvent, Purpose, SinkId, SinkLane};
 use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
+use crate::tick_gaps::TickGaps;
 use crate::wiring::{Credit, Harness, Inlet, Meter, Running, Scheduler};
 
 /// A running sink, which serves all the views that select from one node.
@@ -44,24 +44,12 @@ pub(super) struct SinkOutbox {
     events: Vec<CollectorEvent>,
     /// The credit of each [`SinkLane`].
     credits: [Credit; 2],
-    /// The start of each [leap](super::leaps), by the tick that ends it. There is one for each outage that the process
-    /// has replayed or lived through.
-    leaps: BTreeMap<CommitTime, CommitTime>,
+    gaps: TickGaps,
 }
 
 impl SinkOutbox {
-    pub(super) fn new(worker: usize, window_bytes: usize) -> Self {
-        Self { worker, events: Vec::new(), credits: [window_bytes; 2].map(Credit::new), leaps: BTreeMap::new() }
-    }
-
-    /// Notes that there is no tick among these `times`, although operators may have changes at them.
-    pub(super) fn note_leap(&mut self, times: Range<CommitTime>) {
-        self.leaps.insert(times.end, times.start);
-    }
-
-    /// The tick at which the changes of `time` are reported.
-    fn tick_of(&self, time: CommitTime) -> CommitTime {
-        self.leaps.range(time..).next().filter(|&(_, &start)| start <= time).map_or(time, |(&tick, _)| tick)
+    pub(super) fn new(worker: usize, window_bytes: usize, gaps: TickGaps) -> Self {
+        Self { worker, events: Vec::new(), credits: [window_bytes; 2].map(Credit::new), gaps }
     }
 
     pub(super) fn push(&mut self, event: CollectorEvent) {
@@ -130,7 +118,7 @@ impl WorkerSink {
 
 impl PhysicalOperator for SinkOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let time = self.events.borrow().tick_of(time);
+        let time = self.events.borrow().gaps.tick_of(time);
         for rows in changes.into_iter().flatten() {
             let Some(rows) = self.wanted(rows) else { continue };
             match &mut self.combiner {

@@ -215,7 +215,7 @@ impl Worker {
         if is_new {
             self.snapshots.pin(&scan, self.now, sources.iter().map(|source| (*source, &self.nodes[source])));
         } else {
-            let shares = self.saved_sources(node, &sources);
+            let shares = self.saved_sources(node, &sources, pinned_at);
             self.snapshots.resume(&scan, shares);
         }
         self.sliced.get_mut(&node).expect("it was just read").scan = Some(scan);
@@ -314,13 +314,18 @@ impl Worker {
     }
 
     /// The `sources` that a checkpoint has pinned for `node`: one set for each worker whose share this worker reads.
-    fn saved_sources(&self, node: NodeId, sources: &BTreeSet<NodeId>) -> Vec<BTreeMap<NodeId, Snapshot>> {
+    fn saved_sources(
+        &self,
+        node: NodeId,
+        sources: &BTreeSet<NodeId>,
+        pinned_at: CommitTime,
+    ) -> Vec<BTreeMap<NodeId, Snapshot>> {
         let former = self.rescaling.iter().flat_map(|rescaling| &rescaling.states).map(|(_, state)| &state.traces);
         let former = former.flatten().map(|(trace, runs)| (trace, runs));
         let is_pinned = |(trace, _): &(&TraceId, _)| trace.node == node && trace.index >= FIRST_PINNED_TRACE;
         let traces = Vec::from_iter(self.restored.iter().chain(former).filter(is_pinned));
         let snapshot = |(&source, &(_, runs)): (&NodeId, &(_, &Vec<Arc<Run>>))| {
-            (source, Snapshot::new(operators::formats(&self.graph, source).swap_remove(0), runs.clone()))
+            (source, Snapshot::new(operators::formats(&self.graph, source).swap_remove(0), runs.clone(), pinned_at))
         };
         traces.chunks(sources.len().max(1)).map(|share| sources.iter().zip(share).map(snapshot).collect()).collect()
     }

@@ -1,7 +1,7 @@
 //! Describes one node of a plan in one line, without its inputs.
 
 use deltaflow_ir::{
-    BandEdge, Edge, Fold, Framed, Framing, Graph, JoinKind, Losers, Node, NodeId, Ranking, Route, Tier,
+    BandEdge, Edge, Expiry, Fold, Framed, Framing, Graph, JoinKind, Losers, Node, NodeId, Ranking, Route, Tier, Top,
 };
 use deltaflow_model::{SortKey, Value};
 use deltaflow_scalar::{Expr, Map};
@@ -102,7 +102,11 @@ impl<'a> NodeLabels<'a> {
             }
         };
         let route = node.route().map(|route| input.route(route)).unwrap_or_default();
-        let state = if let Node::Top { top, .. } = node { input.retained(top.losers) } else { String::new() };
+        let state = match node {
+            Node::Top { top, .. } => input.retained(top),
+            Node::Arrange { expiry, .. } => input.expiring(*expiry),
+            _ => String::new(),
+        };
         operator + &route + &state
     }
 }
@@ -194,14 +198,19 @@ impl InputNames {
         }
     }
 
-    /// Which rows a top-k operator keeps in its state. It is empty if the operator keeps them all.
-    fn retained(&self, losers: Losers) -> String {
-        match losers {
-            Losers::Forgotten => ", storing only the top rows".to_owned(),
-            Losers::Outlasting(expiry) => {
+    /// The column by which an operator's state expires of its own accord, if there is one.
+    fn expiring(&self, expiry: Option<Expiry>) -> String {
+        expiry.map(|expiry| format!(", expiring by {}", self.0[expiry.column])).unwrap_or_default()
+    }
+
+    /// Which rows a top-k operator keeps in its state, and for how long.
+    fn retained(&self, top: &Top) -> String {
+        match (top.losers, top.expiry) {
+            (Losers::Forgotten, expiry) => format!(", storing only the top rows{}", self.expiring(expiry)),
+            (Losers::Outlasting, Some(expiry)) => {
                 format!(", storing only rows that can reach the top before {} expires", self.0[expiry.column])
             }
-            Losers::Kept => String::new(),
+            (_, expiry) => self.expiring(expiry),
         }
     }
 }

@@ -128,7 +128,7 @@ impl Lowering<'_> {
         let (rows, window) = self.with_expiry(&rows, window);
         let (rows, mut input, Window { group, order, ranking }) = self.gather_ranked(&rows, &window);
         let losers = losers(self.facts(&rows), &order, ranking);
-        let mut top = Top { group, order, limit, ranking, losers };
+        let mut top = Top { group, order, limit, ranking, losers, expiry: self.facts(&rows).expiry };
 
         // Add the first phase, which runs where the rows are.
         if matches!(input.route, Route::Hash(_)) && !self.facts(&rows).small && !top.can_prune_batches() {
@@ -177,10 +177,9 @@ fn losers(facts: &Facts, order: &[SortKey], ranking: Ranking) -> Losers {
     match (facts.expiry, order.first()) {
         _ if !facts.only_expires => Losers::Kept,
         (None, _) => Losers::Forgotten,
-        // With the newest first, no loser expires after a row that beats it. With the oldest first, every loser does.
+        // With the newest first, no loser expires after a row that beats it.
         (Some(expiry), Some(key)) if key.column == expiry.column && key.descending => Losers::Forgotten,
-        (Some(expiry), Some(key)) if key.column == expiry.column => Losers::Kept,
-        (Some(expiry), _) if ranking == Ranking::RowNumber => Losers::Outlasting(expiry),
+        (Some(_), _) if ranking == Ranking::RowNumber => Losers::Outlasting,
         (Some(_), _) => Losers::Kept,
     }
 }

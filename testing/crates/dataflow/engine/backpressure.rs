@@ -23,7 +23,14 @@ fn start(processes: usize, threads: usize, folder: &tempfile::TempDir) -> Replic
     let numbers = graph.add(Node::Table(table));
     let series = graph.add(Node::Series { input: numbers, count: 0 });
     let order = vec![SortKey { column: 1, descending: true, nulls_first: true }];
-    let top = Top { group: Vec::new(), order, limit: 1, ranking: Ranking::RowNumber, losers: Losers::Forgotten };
+    let top = Top {
+        group: Vec::new(),
+        order,
+        limit: 1,
+        ranking: Ranking::RowNumber,
+        losers: Losers::Forgotten,
+        expiry: None,
+    };
     let greatest = graph.add(Node::Top { input: RoutedInput { node: series, route: Route::Hash(Vec::new()) }, top });
 
     let view = |id, node: NodeId| {

@@ -44,7 +44,8 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     let mut views = vec![events, keyed, multiset];
 
     let timely = graph.add(Node::Temporal { input: multiset });
-    let arranged = graph.add(Node::Arrange { input: by(events, &[0]), key: vec![0] });
+    let expiry = Some(Expiry { column: EVENT_TIME, retention: RETENTION });
+    let arranged = graph.add(Node::Arrange { input: by(events, &[0]), key: vec![0], expiry });
     let sums = graph.add(Node::Sum { input: by(timely, &[0]), keys: 1, widened: 0 });
     views.extend([timely, sums, graph.add(Node::Distinct { input: by(timely, &[0, 1]) })]);
     for is_start in [false, true] {
@@ -63,16 +64,24 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     for kind in [JoinKind::Inner, JoinKind::Semi, JoinKind::Anti, JoinKind::Left] {
         views.extend([keyed, sums].map(|right| graph.add(Node::Join { left: arranged, right, kind })));
     }
-    let outlasting = Losers::Outlasting(Expiry { column: EVENT_TIME, retention: RETENTION });
-    let kinds = [(multiset, 1, Losers::Kept), (events, 1, outlasting), (events, EVENT_TIME, Losers::Forgotten)];
-    for (input, column, losers) in kinds {
+    // Both sides of this join expire, and the rows of one are also replaced and deleted.
+    let left = graph.add(Node::Arrange { input: by(events, &[0, 1]), key: vec![0, 1], expiry });
+    let right = graph.add(Node::Arrange { input: by(keyed, &[0, 1]), key: vec![0, 1], expiry });
+    views.push(graph.add(Node::Join { left, right, kind: JoinKind::Inner }));
+    let kinds = [
+        (multiset, 1, true, Losers::Kept),
+        (events, 1, true, Losers::Outlasting),
+        (events, EVENT_TIME, false, Losers::Outlasting),
+        (events, EVENT_TIME, true, Losers::Forgotten),
+    ];
+    for (input, column, descending, losers) in kinds {
         for (ranking, limit) in
             [(Ranking::RowNumber, 1), (Ranking::RowNumber, 4), (Ranking::Rank, 3), (Ranking::DenseRank, 2)]
         {
             let group = vec![0];
-            let order = vec![SortKey { column, descending: true, nulls_first: true }];
-            let top = |losers| Top { group: group.clone(), order: order.clone(), limit, ranking, losers };
-            let among_winners = if losers == outlasting { Losers::Kept } else { losers };
+            let order = vec![SortKey { column, descending, nulls_first: true }];
+            let top = |losers| Top { group: group.clone(), order: order.clone(), limit, ranking, losers, expiry };
+            let among_winners = if losers == Losers::Outlasting { Losers::Kept } else { losers };
             let own = if ranking == Ranking::RowNumber { losers } else { among_winners };
             let local = graph.add(Node::Top { input: RoutedInput { node: input, route: Route::Stay }, top: top(own) });
             let global = graph.add(Node::Top { input: by(local, &[0]), top: top(among_winners) });
@@ -105,8 +114,9 @@ fn random_batch(random: &mut Rng, table: &Table, held: &Rows, now: CommitTime) -
     (Op::Upsert, (0..count).map(|_| row()).collect())
 }
 
-/// Views are added halfway, and the replica is twice replaced by one restored from a checkpoint.
-fn check(seed: u64, processes: usize, threads: usize) {
+/// Views are added halfway, and the replica is twice replaced by one restored from a checkpoint. Every seventh tick comes
+/// after an outage.
+fn check(seed: u64, processes: usize, threads: usize, outage_ms: u64) {
     let mut random = Rng::with_seed(seed);
     let folder = tempfile::tempdir().unwrap();
     let memory = MemoryBudget::new(if seed.is_multiple_of(2) { 1 << 20 } else { usize::MAX }, folder.path().into());
@@ -126,7 +136,7 @@ fn check(seed: u64, processes: usize, threads: usize) {
     let mut contents = BTreeMap::<ViewId, Rows>::new();
     let mut replica = Replica::start(processes, threads, &memory, Vec::new());
     for tick in 0..40 {
-        now = CommitTime(now.0 + random.u64(1..100));
+        now = CommitTime(now.0 + random.u64(1..100) + if tick % 7 == 6 { outage_ms } else { 0 });
         let mut batches = Vec::new();
         for table in definitions.iter().cycle().take(if tick == 0 { 0 } else { 6 }) {
             let (op, rows) = random_batch(&mut random, table, held.rows(table.id), now);
@@ -164,17 +174,22 @@ fn check(seed: u64, processes: usize, threads: usize) {
 
 #[test]
 fn one_worker_is_right_at_every_time() {
-    check(1, 1, 1);
+    check(1, 1, 1, 0);
 }
 
 #[test]
 fn several_workers_are_right_at_every_time() {
-    check(2, 1, 4);
+    check(2, 1, 4, 0);
 }
 
 #[test]
 fn several_processes_are_right_at_every_time() {
-    check(3, 3, 2);
+    check(3, 3, 2, 0);
+}
+
+#[test]
+fn workers_that_each_take_their_own_steps_through_an_outage_are_right_after_it() {
+    check(4, 1, 4, 60_000);
 }
 
 #[test]

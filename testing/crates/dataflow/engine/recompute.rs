@@ -52,10 +52,12 @@ pub(crate) fn recompute(graph: &Graph, id: NodeId, tables: &Tables, now: CommitT
         })),
         Node::Join { left, right, kind } => {
             let nulls = vec![Value::Null; graph.layouts(*right).len()];
+            let key = graph.arranged_by(*left).unwrap();
             let right = groups(of(*right));
             sum(of(*left).into_iter().flat_map(|(row, copies)| match (kind, right.get(&row[0])) {
                 (JoinKind::Inner | JoinKind::Left, Some(others)) => {
-                    others.iter().map(|other| ([&row[..], other].concat(), copies)).collect()
+                    let matches = others.iter().filter(|other| key.iter().all(|&column| other[column] == row[column]));
+                    matches.map(|other| ([&row[..], other].concat(), copies)).collect()
                 }
                 (JoinKind::Semi, Some(_)) | (JoinKind::Anti, None) => vec![(row, copies)],
                 (JoinKind::Left, None) => vec![([row, nulls.clone()].concat(), copies)],

@@ -292,7 +292,7 @@ impl Lowering<'_> {
             Route::Cover(positions) => Route::Cover(columns(positions)),
             other => other.clone(),
         };
-        self.add(Node::Arrange { input: RoutedInput { node, route }, key })
+        self.add(Node::Arrange { input: RoutedInput { node, route }, key, expiry: self.facts[&node].expiry })
     }
 
     /// The deferred maps of both sides, restated over the columns of their join. The left key stands for the right one
