@@ -30,7 +30,7 @@ impl Tables {
     }
 }
 
-/// Every key and group is the first column, and every order is one column, descending.
+/// Every key and group begins with the first column, and every order is one column.
 pub(crate) fn recompute(graph: &Graph, id: NodeId, tables: &Tables, now: CommitTime) -> Rows {
     let of = |input: NodeId| recompute(graph, input, tables, now);
     match graph.node(id) {
@@ -81,7 +81,10 @@ pub(crate) fn recompute(graph: &Graph, id: NodeId, tables: &Tables, now: CommitT
 fn place(rows: Rows, key: SortKey, ranking: Ranking) -> Vec<(Vec<Value>, i64)> {
     let mut placed = Vec::new();
     for mut rows in groups(rows).into_values() {
-        rows.sort_by(|left, right| right[key.column].cmp(&left[key.column]));
+        rows.sort_by(|left, right| {
+            let rising = left[key.column].cmp(&right[key.column]);
+            if key.descending { rising.reverse() } else { rising }
+        });
         let mut before = 0;
         for (ties, dense) in rows.chunk_by(|left, right| left[key.column] == right[key.column]).zip(1..) {
             placed.extend(ties.iter().zip(before + 1..).map(|(row, number)| match ranking {
