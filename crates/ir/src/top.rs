@@ -18,7 +18,7 @@ pub struct Top {
     pub ranking: Ranking,
     /// Which of the rows beyond the limit must be stored.
     pub losers: Losers,
-    /// The time by which each input row is certain to be retracted, if there is one.
+    /// The time by which each input row is certain to be retracted, if there is one. Those retractions are not stored.
     pub expiry: Option<Expiry>,
 }
 
@@ -40,7 +40,7 @@ pub enum Losers {
     /// of such a `Top` on each worker.
     Forgotten,
     /// Rows are retracted only when they expire, so a loser is stored only if it expires after the rows that beat it.
-    Outlasting,
+    Outlasting(Expiry),
     /// Every loser is stored, since any row may be retracted at any time.
     Kept,
 }
@@ -58,7 +58,7 @@ impl Top {
     /// The second phase of a two-phase top-k, which chooses among the outputs of several operators like this one. Its
     /// input rows are also retracted when they are beaten, so it cannot prune them by their expiry.
     pub fn among_winners(&self) -> Self {
-        let losers = if self.losers == Losers::Outlasting { Losers::Kept } else { self.losers };
+        let losers = if let Losers::Outlasting(_) = self.losers { Losers::Kept } else { self.losers };
         Self { losers, ..self.clone() }
     }
 

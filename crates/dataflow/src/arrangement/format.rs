@@ -91,10 +91,10 @@ impl RunFormat {
         Self { expiry, ..self }
     }
 
-    /// Declares that merges keep only the rows that can yet take one of the first `places` under their key.
-    pub(crate) fn only_candidates_for(self, places: u64) -> Self {
-        assert!(self.expiry.is_some(), "candidates leave only by expiring");
-        Self { candidates_for: Some(places), ..self }
+    /// Declares that rows leave only at their `expiry`, and that merges keep only those that can yet take one of the
+    /// first `places` under their key.
+    pub(crate) fn only_candidates_for(self, places: u64, expiry: Expiry) -> Self {
+        Self { expiry: Some(expiry), candidates_for: Some(places), ..self }
     }
 
     /// The format of a schedule: rows of these `layouts`, each followed by the commit time at which it is due, which is

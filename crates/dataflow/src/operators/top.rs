@@ -39,12 +39,11 @@ pub(super) struct TopOperator {
 pub(super) fn formats(layouts: &[Layout], top: &ir::Top) -> Vec<RunFormat> {
     let format = || RunFormat::new(layouts, &top.group, &top.order);
     let winners = if top.limit == 1 && top.ranking == Ranking::RowNumber { format().unique() } else { format() };
-    let retained = format().expiring(top.expiry);
     match top.losers {
         // Only here does a winner never expire sooner than the one that it replaces.
         Losers::Forgotten => vec![winners.expiring(top.expiry)],
-        Losers::Outlasting => vec![winners, retained.only_candidates_for(top.limit)],
-        Losers::Kept => vec![winners, retained.seldom_read()],
+        Losers::Outlasting(expiry) => vec![winners, format().only_candidates_for(top.limit, expiry)],
+        Losers::Kept => vec![winners, format().expiring(top.expiry).seldom_read()],
     }
 }
 
@@ -359,7 +358,7 @@ mod tests {
             limit: 2,
             ranking: Ranking::RowNumber,
             losers,
-            expiry: Some(ir::Expiry { column: 2, retention: Duration::from_secs(1) }),
+            expiry: None,
         };
         prune(formats(&rows.layouts(), &top).last().unwrap(), 2, rows).column(1).words().to_vec()
     }
@@ -367,6 +366,7 @@ mod tests {
     #[test]
     fn a_large_group_keeps_only_the_changes_that_can_affect_its_winners() {
         assert_eq!(pruned(Losers::Forgotten), [1, 2, 3, 100, 101, 200, 201]);
-        assert_eq!(pruned(Losers::Outlasting), [1, 2, 3, 100, 101, 110, 200, 201, 210]);
+        let expiry = ir::Expiry { column: 2, retention: Duration::from_secs(1) };
+        assert_eq!(pruned(Losers::Outlasting(expiry)), [1, 2, 3, 100, 101, 110, 200, 201, 210]);
     }
 }

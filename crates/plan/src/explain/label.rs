@@ -205,12 +205,12 @@ impl InputNames {
 
     /// Which rows a top-k operator keeps in its state, and for how long.
     fn retained(&self, top: &Top) -> String {
-        match (top.losers, top.expiry) {
-            (Losers::Forgotten, expiry) => format!(", storing only the top rows{}", self.expiring(expiry)),
-            (Losers::Outlasting, Some(expiry)) => {
+        match top.losers {
+            Losers::Forgotten => format!(", storing only the top rows{}", self.expiring(top.expiry)),
+            Losers::Outlasting(expiry) => {
                 format!(", storing only rows that can reach the top before {} expires", self.0[expiry.column])
             }
-            (_, expiry) => self.expiring(expiry),
+            Losers::Kept => self.expiring(top.expiry),
         }
     }
 }

@@ -179,7 +179,7 @@ fn losers(facts: &Facts, order: &[SortKey], ranking: Ranking) -> Losers {
         (None, _) => Losers::Forgotten,
         // With the newest first, no loser expires after a row that beats it.
         (Some(expiry), Some(key)) if key.column == expiry.column && key.descending => Losers::Forgotten,
-        (Some(_), _) if ranking == Ranking::RowNumber => Losers::Outlasting,
+        (Some(expiry), _) if ranking == Ranking::RowNumber => Losers::Outlasting(expiry),
         (Some(_), _) => Losers::Kept,
     }
 }

@@ -68,10 +68,11 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     let left = graph.add(Node::Arrange { input: by(events, &[0, 1]), key: vec![0, 1], expiry });
     let right = graph.add(Node::Arrange { input: by(keyed, &[0, 1]), key: vec![0, 1], expiry });
     views.push(graph.add(Node::Join { left, right, kind: JoinKind::Inner }));
+    let outlasting = Losers::Outlasting(expiry.unwrap());
     let kinds = [
         (multiset, 1, true, Losers::Kept),
-        (events, 1, true, Losers::Outlasting),
-        (events, EVENT_TIME, false, Losers::Outlasting),
+        (events, 1, true, outlasting),
+        (events, EVENT_TIME, false, outlasting),
         (events, EVENT_TIME, true, Losers::Forgotten),
     ];
     for (input, column, descending, losers) in kinds {
@@ -81,7 +82,7 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
             let group = vec![0];
             let order = vec![SortKey { column, descending, nulls_first: true }];
             let top = |losers| Top { group: group.clone(), order: order.clone(), limit, ranking, losers, expiry };
-            let among_winners = if losers == Losers::Outlasting { Losers::Kept } else { losers };
+            let among_winners = if losers == outlasting { Losers::Kept } else { losers };
             let own = if ranking == Ranking::RowNumber { losers } else { among_winners };
             let local = graph.add(Node::Top { input: RoutedInput { node: input, route: Route::Stay }, top: top(own) });
             let global = graph.add(Node::Top { input: by(local, &[0]), top: top(among_winners) });
