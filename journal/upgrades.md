@@ -52,6 +52,9 @@ and three of 8 cores for each pool of three shards. It was one run.
 
 No row took over 487 ms, and all 600 views were right. The second build also had an experiment with [catching up](resharding.md#measured) that we did not keep.
 
+The referee watched the same two builds through an upgrade, a rollback, a second upgrade and its finalization, at 5,000 scans a second. All six promises held, in 2,409 comparisons. The machine was so busy that
+the referee itself sent 16 s late and declared the run invalid, so that run says nothing of freshness. The fault suite upgraded and rolled back between the two builds for five minutes, with no violation.
+
 **Wrong guesses.**
 
 - We assumed that whatever postcard could write and read back, any serde format could. A dictionary wrote its strings as lists of numbers and read them as bytes, which are the same only by position.
