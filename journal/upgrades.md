@@ -52,8 +52,11 @@ and three of 8 cores for each pool of three shards. It was one run.
 
 No row took over 487 ms, and all 600 views were right. The second build also had an experiment with [catching up](resharding.md#measured) that we did not keep.
 
-The referee watched the same two builds through an upgrade, a rollback, a second upgrade and its finalization, at 5,000 scans a second. All six promises held, in 2,409 comparisons. The machine was so busy that
-the referee itself sent 16 s late and declared the run invalid, so that run says nothing of freshness. The fault suite upgraded and rolled back between the two builds for five minutes, with no violation.
+The referee watched the same two builds through an upgrade, a rollback, a second upgrade and its finalization, at 5,000 scans a second on a busy machine. All six promises held in each of three runs.
+It declared the first two invalid, since it had itself sent late, by 16 s and by 59 ms. The third passed, with a p99 of 268 ms and no row over 474 ms. An earlier run at 10,000 a second, at a load average
+near 200, had right answers too, but its input fell a minute behind soon after a rollback. We put that down to the machine, and did not see it again.
+
+The fault suite upgraded and rolled back between the two builds for five minutes, with no violation.
 
 **Wrong guesses.**
 
