@@ -53,3 +53,9 @@ SELECT 'one, '
 ---
 text text
 (one, two)
+
+# A subscript may be any number.
+SELECT (ARRAY[10, 20, 30])[2::bigint] AS element, ((ARRAY[10, 20, 30])[1.6:3::bigint])::text AS slice
+---
+element integer, slice text
+(20, {20,30})

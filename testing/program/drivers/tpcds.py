@@ -32,6 +32,26 @@ FACTS = {
     "web_returns": "wr_order_number",
     "inventory": "inv_item_sk",
 }
+# At this scale many queries look for a store, an item or a date that no sale has. These statements give them some.
+MATCHES = [
+    "UPDATE store SET s_store_name = 'ese', s_market_id = 8, s_county = 'Williamson County', s_state = 'TN', s_zip = '89436'",
+    "INSERT INTO store (s_store_sk, s_store_id, s_store_name, s_zip) VALUES (4, 'fourth', 'able', '30868')",
+    "UPDATE store_sales SET ss_store_sk = 4 WHERE ss_ticket_number % 20 = 0",
+    "UPDATE store_sales SET ss_sales_price = ss_sales_price / 100 WHERE ss_item_sk % 50 = 0",
+    "UPDATE call_center SET cc_county = 'Williamson County'",
+    "UPDATE web_site SET web_company_name = 'pri'",
+    "UPDATE web_page SET wp_char_count = 5100 WHERE wp_web_page_sk % 2 = 0",
+    "UPDATE reason SET r_reason_desc = 'reason 28' WHERE r_reason_sk = 1",
+    "UPDATE catalog_sales SET cs_warehouse_sk = 2 WHERE cs_item_sk % 5 = 0",
+    "UPDATE web_sales SET ws_warehouse_sk = 2 WHERE ws_item_sk % 5 = 0",
+    "UPDATE item SET i_manufact_id = (ARRAY[977, 350, 677, 129, 740])[i_item_sk / 8 % 5 + 1], i_current_price = 70 WHERE i_item_sk % 8 = 1",
+    "UPDATE item SET i_category = 'Women', i_class = 'maternity', i_color = 'powder', i_units = 'Oz', i_size = 'medium' WHERE i_item_sk % 16 = 1",
+    "UPDATE item SET i_color = (ARRAY['peach', 'purple'])[i_item_sk / 4 % 2 + 1], i_current_price = 70 WHERE i_item_sk % 4 = 2",
+    "UPDATE customer_address SET ca_zip = '89436', ca_county = 'Williamson County', ca_state = 'TN' WHERE ca_address_sk % 8 = 1",
+    "UPDATE customer_address SET ca_gmt_offset = -7, ca_state = (ARRAY['IL', 'GA', 'OH'])[ca_address_sk % 3 + 1] WHERE ca_address_sk % 4 = 3",
+    "UPDATE customer_demographics SET cd_marital_status = 'M', cd_education_status = 'Unknown' WHERE cd_demo_sk % 8 = 0",
+    "UPDATE customer_demographics SET cd_marital_status = 'S', cd_education_status = 'College' WHERE cd_demo_sk % 8 = 1",
+]
 UPDATES = [
     "UPDATE store_sales SET ss_quantity = 101 - ss_quantity, ss_sales_price = ss_sales_price + 1 WHERE ss_item_sk % 5 = 0",
     "UPDATE catalog_sales SET cs_sold_date_sk = cs_sold_date_sk + 30 WHERE cs_order_number % 6 = 0",
@@ -153,7 +173,7 @@ def main(our_dsn, their_dsn):
     for table, column in FACTS.items():
         comparison.load(table, f"{column} % 2 = 1")
     comparison.check("after inserting the rest")
-    for stage, statements in ("after updates", UPDATES), ("after deletes", DELETES):
+    for stage, statements in ("after making matches", MATCHES), ("after updates", UPDATES), ("after deletes", DELETES):
         for statement in statements:
             comparison.run(statement)
         comparison.check(stage)

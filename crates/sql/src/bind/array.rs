@@ -124,7 +124,8 @@ impl Binder<'_> {
                     return Err(unsupported("an array of several dimensions"));
                 }
                 if whole.ty() != Type::Jsonb {
-                    return self.apply("subscript", vec![whole.into(), index]);
+                    let index = self.coerce(index, Type::Int4, Coercion::Assignment)?;
+                    return self.apply("subscript", vec![whole.into(), index.into()]);
                 }
                 let step = self.coerce(index, Type::Text, Coercion::Explicit)?;
                 Expr::call("jsonb_extract_path", vec![whole, step])
@@ -137,7 +138,8 @@ impl Binder<'_> {
                 let whole = self.deeper(|binder| binder.access(root, earlier))?;
                 let mut bound = |bound: &Option<ast::Expr>, default: i32| {
                     bound.as_ref().map_or(Ok(Expr::Literal(i64::from(default).into(), Type::Int4).into()), |bound| {
-                        self.operand(bound)
+                        let bound = self.operand(bound)?;
+                        self.coerce(bound, Type::Int4, Coercion::Assignment).map(BoundOperand::from)
                     })
                 };
                 let arguments = vec![whole.into(), bound(lower_bound, 0)?, bound(upper_bound, i32::MAX)?];
