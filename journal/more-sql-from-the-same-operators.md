@@ -28,8 +28,9 @@ The number that is judged varies, because some queries have an answer that SQL l
 infinity, arrays of several dimensions, JSON paths, back-references in regular expressions, and types that we lack.
 [The manual](../docs/reference/sql.md#differences-from-postgresql) has the differences.
 
-All 99 queries of TPC-DS stood as materialized views at once, at scale 0.1 with primary keys. Each equalled PostgreSQL's answer, and did
-again after deletes and updates in six tables. Of those answers 18 were empty the first time, and 21 the second.
+`./test --tpcds` keeps all 99 queries of TPC-DS as materialized views at once, at scale 0.1 with primary keys, on a cluster of two shards. Each equals PostgreSQL's answer after
+a backfill, after inserts, after two rounds of updates and after deletes. At that scale 26 answers never changed, so one round moves stores, items and customers to the values
+that the queries look for. Only q58 and q85 are left without a change. The backfill took 77 s on a busy machine, and 8 minutes when that was overloaded six times.
 
 **Telling what we lack from a misspelling.** A list of clauses that `sqlparser` cannot read missed 15 of about 90 valid statements that we then tried. So a statement that fails to parse is
 now given to a parser that is generated from PostgreSQL's grammar, and is "not supported" if that accepts it. The list remains only to name the commoner clauses. We took

@@ -34,7 +34,7 @@ FACTS = {
 }
 # At this scale many queries look for a store, an item or a date that no sale has. These statements give them some.
 MATCHES = [
-    "UPDATE store SET s_store_name = 'ese', s_market_id = 8, s_county = 'Williamson County', s_state = 'TN', s_zip = '89436'",
+    "UPDATE store SET s_store_name = 'ese', s_market_id = 8, s_county = 'Williamson County', s_state = 'TN', s_zip = '24128'",
     "INSERT INTO store (s_store_sk, s_store_id, s_store_name, s_zip) VALUES (4, 'fourth', 'able', '30868')",
     "UPDATE store_sales SET ss_store_sk = 4 WHERE ss_ticket_number % 20 = 0",
     "UPDATE store_sales SET ss_sales_price = ss_sales_price / 100 WHERE ss_item_sk % 50 = 0",
@@ -47,10 +47,20 @@ MATCHES = [
     "UPDATE item SET i_manufact_id = (ARRAY[977, 350, 677, 129, 740])[i_item_sk / 8 % 5 + 1], i_current_price = 70 WHERE i_item_sk % 8 = 1",
     "UPDATE item SET i_category = 'Women', i_class = 'maternity', i_color = 'powder', i_units = 'Oz', i_size = 'medium' WHERE i_item_sk % 16 = 1",
     "UPDATE item SET i_color = (ARRAY['peach', 'purple'])[i_item_sk / 4 % 2 + 1], i_current_price = 70 WHERE i_item_sk % 4 = 2",
-    "UPDATE customer_address SET ca_zip = '89436', ca_county = 'Williamson County', ca_state = 'TN' WHERE ca_address_sk % 8 = 1",
+    "UPDATE customer_address SET ca_zip = '24128', ca_county = 'Williamson County', ca_state = 'TN' WHERE ca_address_sk % 8 = 1",
     "UPDATE customer_address SET ca_gmt_offset = -7, ca_state = (ARRAY['IL', 'GA', 'OH'])[ca_address_sk % 3 + 1] WHERE ca_address_sk % 4 = 3",
     "UPDATE customer_demographics SET cd_marital_status = 'M', cd_education_status = 'Unknown' WHERE cd_demo_sk % 8 = 0",
     "UPDATE customer_demographics SET cd_marital_status = 'S', cd_education_status = 'College' WHERE cd_demo_sk % 8 = 1",
+    "UPDATE store_sales SET ss_customer_sk = ss_item_sk % 200 WHERE ss_item_sk % 10 = 1",
+    "UPDATE store_returns SET sr_customer_sk = sr_item_sk % 200 WHERE sr_item_sk % 10 = 1",
+    "UPDATE catalog_sales SET cs_bill_customer_sk = cs_item_sk % 200 WHERE cs_item_sk % 10 = 1",
+    "UPDATE web_sales SET ws_bill_customer_sk = ws_item_sk % 200 WHERE ws_item_sk % 10 = 1",
+    "UPDATE store_returns SET sr_returned_date_sk = 2451726 WHERE sr_item_sk % 50 = 3",
+    "UPDATE catalog_returns SET cr_returned_date_sk = 2451726 WHERE cr_item_sk % 50 = 3",
+    "UPDATE web_returns SET wr_returned_date_sk = 2451726 WHERE wr_item_sk % 50 = 3",
+    "UPDATE web_returns SET wr_returning_cdemo_sk = wr_refunded_cdemo_sk",
+    "UPDATE web_sales SET ws_net_profit = 175, ws_sales_price = 75 WHERE ws_item_sk % 3 = 0",
+    "UPDATE store_sales SET ss_hdemo_sk = NULL WHERE ss_ticket_number % 3 = 0 AND ss_item_sk % 4 > 0",
 ]
 UPDATES = [
     "UPDATE store_sales SET ss_quantity = 101 - ss_quantity, ss_sales_price = ss_sales_price + 1 WHERE ss_item_sk % 5 = 0",
