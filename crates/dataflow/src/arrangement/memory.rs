@@ -22,6 +22,8 @@ use crate::row_set::RowSetAccounts;
 /// The page to evict is the least recently used of so many, drawn at random. So using a page takes no lock.
 const CANDIDATES: usize = 16;
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
+/// Bursts of memory are short, and only one review in ten or twenty falls within one. This spans sixty reviews.
+const BURST_REMEMBERED: Duration = Duration::from_secs(3);
 /// Writing no more between syncs keeps each burst short, for the sake of the log's own syncs on the same disk.
 const BURST_BYTES: usize = 8 << 20;
 /// The allocator keeps freed blocks of less than this size for a while, to use them again. This is its own default.
@@ -187,12 +189,15 @@ impl MemoryBudget {
         body_bytes > (self.budget_bytes / 4096).min(1024)
     }
 
-    fn review_share(&self) {
+    /// Sets the arrangements' share. `last_burst` is when a review last found the process in a burst.
+    fn review_share(&self, last_burst: &mut Option<Instant>) {
         let budget = self.budget_bytes;
         let used = self.used_bytes();
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
         let sample = MemorySample { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
-        self.share_bytes.store(sample.next_share(self.share_bytes.load(Relaxed)), Relaxed);
+        *last_burst =
+            sample.is_in_burst().then(Instant::now).or(last_burst.filter(|at| at.elapsed() < BURST_REMEMBERED));
+        self.share_bytes.store(sample.next_share(self.share_bytes.load(Relaxed), last_burst.is_some()), Relaxed);
         if sample.excess() > 0 || sample.is_near_limit() {
             // The program's allocator would give back only whole huge pages, which is faster, but pages die one here,
             // one there.
@@ -287,10 +292,11 @@ fn resident_bytes() -> Option<usize> {
 fn start_eviction_thread(memory: Weak<MemoryBudget>) {
     let keep = move || {
         let mut next_review = Instant::now();
+        let mut last_burst = None;
         while let Some(memory) = memory.upgrade() {
             if Instant::now() >= next_review {
                 next_review = Instant::now() + EVICTION_INTERVAL;
-                memory.review_share();
+                memory.review_share(&mut last_burst);
             }
             if !memory.keep() {
                 drop(memory);

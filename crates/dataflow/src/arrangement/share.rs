@@ -37,13 +37,19 @@ impl MemorySample {
     /// Whether the process could pass its budget by a tenth in a burst, or is well above its target.
     pub(super) fn is_near_limit(self) -> bool {
         let limit = self.budget.saturating_add(self.budget / 10);
-        self.resident > limit.saturating_sub(GROWTH_BYTES).max(self.budget / 2)
-            || self.excess() > self.budget / SLACK / 2
+        self.resident > limit.saturating_sub(GROWTH_BYTES).max(self.budget / 2) || self.is_in_burst()
     }
 
-    /// What the arrangements should be brought down to, or may grow to, if that was `share` until now.
-    pub(super) fn next_share(self, share: usize) -> usize {
+    /// Whether the process is so far above its target that it must be in a burst, of which more are likely to follow.
+    pub(super) fn is_in_burst(self) -> bool {
+        self.excess() > self.budget / SLACK / 2
+    }
+
+    /// What the arrangements should be brought down to, or may grow to, if that was `share` until now. Between bursts
+    /// there seems to be room, so the share does not grow `after_burst`, or each would begin from the target.
+    pub(super) fn next_share(self, share: usize, after_burst: bool) -> usize {
         let next = match self.target().checked_sub(self.resident) {
+            Some(room) if after_burst => share.min(self.used + room),
             Some(room) => self.used + room,
             None => share.min(self.used).saturating_sub(self.excess() / SHRINK_DIVISOR),
         };
@@ -82,7 +88,8 @@ mod tests {
 
     #[test]
     fn state_may_grow_into_whatever_is_free() {
-        assert_eq!(ROOMY.next_share(300), 1000);
+        assert_eq!(ROOMY.next_share(300, false), 1000);
+        assert_eq!(ROOMY.next_share(600, true), 600, "but not between bursts");
     }
 
     #[test]
@@ -90,7 +97,7 @@ mod tests {
         let settled_mib = |resident: usize| {
             let sample =
                 MemorySample { budget: 2048 << 20, resident: resident << 20, used: 1300 << 20, pinned: 700 << 20 };
-            (0..1000).fold(usize::MAX, |share, _| sample.next_share(share)) >> 20
+            (0..1000).fold(usize::MAX, |share, _| sample.next_share(share, false)) >> 20
         };
         assert_eq!([2048, 2080, 2150, 4000].map(settled_mib), [700 + 512, 700 + 384, 700 + 128, 700 + 128]);
     }
@@ -113,7 +120,7 @@ mod tests {
     #[test]
     fn a_lasting_excess_squeezes_state_by_degrees_but_leaves_room_for_rows() {
         let tight = MemorySample { resident: 1580, ..ROOMY };
-        assert_eq!(tight.next_share(1000), 690);
-        assert_eq!((0..1000).fold(1000, |share, _| tight.next_share(share)), 500);
+        assert_eq!(tight.next_share(1000, false), 690);
+        assert_eq!((0..1000).fold(1000, |share, _| tight.next_share(share, false)), 500);
     }
 }
