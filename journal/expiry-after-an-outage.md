@@ -36,11 +36,14 @@ test noticed.
 | --- | --- | --- | --- | --- | --- |
 | With that bug, and so unpaced | 4.5 GiB | not within 190 s | 4,959 MiB | 7.9 GB | Two views were suspended for lack of disk. |
 | Paced | 4.5 GiB | 150 s | 4,587 MiB | 3.0 GB | `VERIFY` passed for all 600. |
+| Paced, with saved directories | 2.5 GiB | | 2,820 MiB | 1.5 GB by then | Killed after two minutes, for passing its budget by a tenth. |
+| The same | 690 MiB, a tenth of the state | | 1,981 MiB within 12 s | | Over its budget while it loaded the checkpoint. |
 
 The disk that is still added holds retractions that have yet to be merged, while the last checkpoint keeps the rows that they undo.
 
 ## What is not solved
 
+- State of ten times the budget still does not come back within the budget. Over 1 GB is resident before any row has expired.
 - No checkpoint is taken within a leap, so a crash begins it again.
 - Rows cross between shards only at ticks, so the operators behind such an exchange still get the whole leap at once.
 - Rows that all have one event time cannot be divided.

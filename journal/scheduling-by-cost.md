@@ -46,6 +46,7 @@ right.
 | --- | --- | --- | --- | --- |
 | `serve`, before | 0.37 s | 2.8 s, and 1.2 s with another | 1.03 s | 11.6 s, and over a minute after a restart |
 | `serve`, with the scheduler alone | 0.18 s | 0.99 s | 0.45 s | 1.9 s |
+| `serve`, with all of it | 0.39 s | 0.96 s | 0.54 s | 2.5 s, with only five of the worst |
 | 12 nodes | 0.29 s | 0.73 s | 0.35 s | 4.9 s |
 | Two shards | 0.28 s | **1.11 s** with the wide map, and otherwise 0.90 s | 0.29 s | 3.4 s |
 | 12 nodes with 12 GiB and less history | 0.32 s | | | 0.89 s |
@@ -59,8 +60,9 @@ cores were 0.8 to 1.1 s behind with no careless view, and fell further behind wi
 **A restart is still slow.** No checkpoint is taken while a view lags, so a crash replays all that came since. Twenty seconds after the views were created, killing every
 worker cost 17 to 27 s. Killing one worker of a cluster gave a worst age of 0.9 s in one run and 3.0 s in another, and its replica caught up after 60 to 98 s.
 
-After such a crash the producers' rows are late, and count as a backlog. That was admitted at only about 350,000 rows a second, so the producers never caught up. A backlog
-waited for every view that was less than ten seconds behind, even one of other tables, and now waits only for views that read it.
+After such a crash the producers' rows are late, and count as a backlog. Beside careless views that was admitted at about the rate at which rows came, so the producers stayed
+20 to 35 s behind. **Wrong guess.** A backlog waited for every view that was less than ten seconds behind, even one of other tables. It now waits only for views that read it,
+but the producers caught up no sooner. The next suspect is the backlog's window, which the views must apply before another is admitted, so that longer turns lower the rate.
 
 ## Random expensive views
 
@@ -71,9 +73,13 @@ The fault `expensive-views` ran under `--memory 1GiB` on virtual machines of 8 c
 | `serve` | 3 | 2,040 | 887 | 1,021 |
 | 12 nodes | 3 | 1,360 | **1,118** and **1,077** in two rounds, and otherwise 806 | 958 |
 | Two shards | 1 | 160 | 428 | **1,288, and killed** |
+| Two shards, with fewer samples | 1 | 160 | 450 | **1,130, and killed** |
+| Two shards, with bursts remembered too | 1 | 340 | 756 | 988 |
 
-The kill came amid a recursion over strings of up to 750 kB, whose turns took up to a second. To place a run that retires, the worker read 256 of its rows however wide they
-were, and it now reads 2 MiB at most. That view alone peaked at 1,097 MiB before and 1,106 MiB after, so this was not the cause of the kill, which has not been found.
+The runs on two shards had one seed, and both kills came in the same round, amid a recursion over strings of up to 750 kB. We found two causes. To place a run that retires,
+the worker read 256 of its rows in one step, however wide they were, and it now reads 2 MiB at most. And the arrangements' share grew to fill whatever was free between the
+recursion's bursts, so that each burst began from the target. It now stays put for 3 s after a burst, and that round took 988 MiB. What this costs Marrow under a small budget
+has not been measured.
 
 The wide `DISTINCT` that crosses shards now delayed its bystander for 0.40 to 0.64 s in five trials, against 0.82 to 1.16 s before the collector's queue and the wait for the
 disk. With two such clusters on one disk it was still up to 5.2 s, against 14.5 s. Most of that is spent on the bystander's *write*, so the disk is the cause, and not the
