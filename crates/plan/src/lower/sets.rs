@@ -1,6 +1,6 @@
 //! Lowers `DISTINCT`, `EXCEPT` and `INTERSECT`.
 
-use deltaflow_ir::{Node, Relation};
+use deltaflow_ir::{Node, Ranking, Relation, Window};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
@@ -45,9 +45,33 @@ impl Lowering<'_> {
         if self.is_unique_on(&rows, &rows.columns()) {
             return rows;
         }
+        if self.is_worth_keeping_latest_copies(&rows) {
+            // The top-k breaks ties by the time at which rows expire, with the latest first.
+            let window = Window { group: (0..rows.width()).collect(), order: Vec::new(), ranking: Ranking::RowNumber };
+            return self.top(&rows, &window, 1);
+        }
         let (stored, map) = rows.each_column_once();
         let input = self.gather(&stored, &Vec::from_iter(0..stored.width()));
         Stream { node: self.add(Node::Distinct { input }), map }
+    }
+
+    /// Whether to keep the copy of each of `rows` that expires last, rather than count the copies.
+    ///
+    /// That is possible if rows leave only by expiring, and then an expiry costs no write. But a count absorbs frequent
+    /// rows more cheaply. So this is for rows that include the columns by which they are placed, which have many values
+    /// unless statistics say otherwise.
+    fn is_worth_keeping_latest_copies(&mut self, rows: &Stream) -> bool {
+        /// With more copies than this of the average row, most changes to a count are made in its cache.
+        const MAX_COPIES: f64 = 64.0;
+        let rows = self.with_window_time(rows);
+        let estimate = self.estimate(&rows);
+        let distinct_rows = estimate.combinations(&Vec::from_iter(0..rows.width()));
+        let columns = rows.node_columns(&rows.columns());
+        let facts = self.facts(&rows);
+        facts.only_expires
+            && facts.expiry.is_some_and(|expiry| !columns.contains(&expiry.column))
+            && facts.is_placed_within(&columns)
+            && distinct_rows.is_none_or(|distinct_rows| distinct_rows * MAX_COPIES >= estimate.rows)
     }
 
     /// Computes a set operation by counting each row's copies on both sides in one `Sum`.

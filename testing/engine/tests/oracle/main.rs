@@ -11,6 +11,7 @@
 mod actual;
 mod check;
 mod expected;
+mod expiry;
 mod generate;
 mod live;
 mod script;
