@@ -48,7 +48,9 @@ impl Lowering<'_> {
         if self.is_worth_keeping_latest_copies(&rows) {
             // The top-k breaks ties by the time at which rows expire, with the latest first.
             let window = Window { group: (0..rows.width()).collect(), order: Vec::new(), ranking: Ranking::RowNumber };
-            return self.top(&rows, &window, 1);
+            let latest = self.top(&rows, &window, 1);
+            // The time is dropped at once, or a reader that shares the whole node would take each new copy for a change.
+            return self.settle(&latest);
         }
         let (stored, map) = rows.each_column_once();
         let input = self.gather(&stored, &Vec::from_iter(0..stored.width()));
