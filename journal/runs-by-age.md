@@ -11,7 +11,7 @@ age, so the pages in use are few. With unordered keys, the parcels that are trav
 **Sort by time first, and then by key.** A lookup by key would have to probe every time bucket, and not every arrangement has a time column.
 
 **Drop whole runs at expiry,** as a time-windowed compaction does. This works for a table's own rows, which already expire without being retracted. An
-arrangement further down learns of expiry only as retractions, and has no column that says when a row will go.
+arrangement further down learns of expiry only as retractions, and has no column that says when a row will go. Where it does have one, this has [since been built](self-expiring-arrangements.md).
 
 **Stop merging a run once it is large, and keep such runs in order of age.** This needs no knowledge of the query. The keys in use were written recently, and rows that
 expire together were written together, so only the two ends of the list are read. Per-page filters keep lookups out of the middle. This is what was built.

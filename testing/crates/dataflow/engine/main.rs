@@ -44,7 +44,8 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     let mut views = vec![events, keyed, multiset];
 
     let timely = graph.add(Node::Temporal { input: multiset });
-    let expiry = Some(Expiry { column: EVENT_TIME, retention: RETENTION });
+    let by_event_time = Expiry { column: EVENT_TIME, retention: RETENTION };
+    let expiry = Some(by_event_time);
     let arranged = graph.add(Node::Arrange { input: by(events, &[0]), key: vec![0], expiry });
     let sums = graph.add(Node::Sum { input: by(timely, &[0]), keys: 1, widened: 0 });
     views.extend([timely, sums, graph.add(Node::Distinct { input: by(timely, &[0, 1]) })]);
@@ -68,7 +69,7 @@ fn plan(tables: &[Table; 3]) -> (Graph, Vec<NodeId>, Vec<NodeId>) {
     let left = graph.add(Node::Arrange { input: by(events, &[0, 1]), key: vec![0, 1], expiry });
     let right = graph.add(Node::Arrange { input: by(keyed, &[0, 1]), key: vec![0, 1], expiry });
     views.push(graph.add(Node::Join { left, right, kind: JoinKind::Inner }));
-    let outlasting = Losers::Outlasting(expiry.unwrap());
+    let outlasting = Losers::Outlasting(by_event_time);
     let kinds = [
         (multiset, 1, true, Losers::Kept),
         (events, 1, true, outlasting),
