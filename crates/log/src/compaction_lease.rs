@@ -4,8 +4,9 @@
 //! lease has a higher epoch. So the blobs that were written under an earlier epoch, and are not published yet, never
 //! will be.
 //!
-//! The lease outlasts a change of leader, so that a snapshot is not thrown away whenever a tick is late. The lease's
-//! duration matters only to progress: safety rests on the epoch alone.
+//! A holder that loses the lead keeps the lease by writing a tick now and then, so that a snapshot is not thrown away
+//! whenever a tick is late. The lease's duration matters only to progress: safety rests on the epoch alone. See
+//! `journal/the-whole-day.md`.
 
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use serde::{Deserialize, Serialize};
 /// a busy leader loses the lead, and short enough compared with the time between snapshots that a dead holder is hardly
 /// noticed.
 const DURATION: Duration = Duration::from_secs(3);
+/// A holder that does not lead renews its lease when this much is left, which gives it some thirty ticks to race for.
+const RENEW_WITHIN: Duration = Duration::from_millis(1500);
 /// A lease is doubled up to about an hour, which is far longer than any compaction.
 const MAX_DOUBLINGS: u32 = 10;
 
@@ -26,6 +29,18 @@ pub(crate) struct CompactionLease {
     pub epoch: u64,
     holder: u64,
     expires: CommitTime,
+}
+
+impl CompactionLease {
+    /// Whether the holder should write a tick to renew the lease, if the last tick was at `time`.
+    pub(crate) fn needs_renewal(self, time: CommitTime) -> bool {
+        time.saturating_add(RENEW_WITHIN) >= self.expires
+    }
+
+    /// Whether this is the `earlier` lease, renewed.
+    pub(crate) fn extends(self, earlier: Self) -> bool {
+        self.epoch == earlier.epoch && self.expires > earlier.expires
+    }
 }
 
 /// Decides how one sequencer takes, renews and gives up the lease.

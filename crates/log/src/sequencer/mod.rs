@@ -2,7 +2,8 @@
 //!
 //! Invariant: a new tick is later than every tick before it, even after a restart or a change of leader. There is no
 //! election. Every sequencer receives the same notices and follows the same log. The one that wrote the last tick
-//! writes the next, the others step in when that is overdue, and the tick store's compare-and-swap settles any race.
+//! writes the next, the others step in when that is overdue, and the tick store's compare-and-swap settles any race. The
+//! sequencer that compacts the log need not lead, and slips in a tick of its own when it must.
 //!
 //! `journal/every-answer-is-a-tick.md` has the reasons and the figures.
 

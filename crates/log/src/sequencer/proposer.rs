@@ -52,7 +52,7 @@ pub(crate) struct Proposer {
     /// A finished snapshot, waiting to be published.
     offer: Option<SnapshotOffer>,
     candidate: CompactionCandidate,
-    /// Whether this sequencer wrote the last tick.
+    /// Whether this sequencer wrote the last tick, apart from those that were written for the sake of compaction.
     leading: bool,
     /// When this sequencer last proposed a tick, or read one from another sequencer.
     quiet_since: Instant,
@@ -129,6 +129,13 @@ impl Proposer {
         offer.filter(|offer| offer.compaction.generation == compaction.generation + 1)
     }
 
+    /// Whether this sequencer has a snapshot to publish or a lease to renew, which only a tick of its own can do.
+    fn needs_tick_for_compaction(&self) -> bool {
+        let Ledger { compaction_lease, position, .. } = &self.ledger;
+        let must_renew = self.candidate.holds(*compaction_lease) && compaction_lease.needs_renewal(position.time);
+        must_renew || self.publishable().is_some()
+    }
+
     /// When to call [`propose`](Self::propose), if nothing happens first.
     pub(crate) fn due(&self, now: Instant) -> Instant {
         let position = &self.ledger.position;
@@ -141,8 +148,7 @@ impl Proposer {
         let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
         let wait = if is_overlooked && !self.proposed {
             PROMPT
-        } else if !self.leading && !self.proposed && self.publishable().is_some() {
-            // Only this sequencer knows of its snapshot, so it takes the lead to publish it.
+        } else if !self.leading && !self.proposed && self.needs_tick_for_compaction() {
             PROMPT
         } else if !self.leading {
             longest + OVERDUE + OVERDUE_PER_RANK * self.rank
@@ -212,13 +218,19 @@ impl Proposer {
     /// Applies a tick that was read from the log. `headers` has one header for each of its segments.
     pub(crate) fn apply(&mut self, entry: &TickEntry, headers: &[Arc<Header>], now: Instant) {
         let is_published = entry.compaction.generation > self.ledger.compaction.generation;
-        self.candidate.observe(self.ledger.compaction_lease, entry.compaction_lease, is_published);
+        let lease = self.ledger.compaction_lease;
+        let is_renewal = entry.compaction_lease.extends(lease) && lease.needs_renewal(self.ledger.position.time);
+        self.candidate.observe(lease, entry.compaction_lease, is_published);
         self.ledger.apply(entry, headers);
         self.admission.record(entry, headers, now);
         self.empty_ticks = if headers.is_empty() { self.empty_ticks.saturating_add(1) } else { 0 };
         let admitted = &self.ledger.dedup.admitted;
         self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
-        self.leading = entry.author == self.id;
+        // A tick that was written for compaction leaves the lead where it is. So a sequencer that compaction has made
+        // late, or that cannot hear some writer, does not keep taking the lead back.
+        if !is_published && !is_renewal {
+            self.leading = entry.author == self.id;
+        }
         self.proposed = false;
         if !self.leading {
             self.quiet_since = now;

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
 use tokio::time::sleep;
 
 use super::*;
@@ -36,6 +38,26 @@ async fn a_snapshot_is_published_though_the_lead_moves_more_often_than_one_can_b
         }
         assert!(generation(&stores).await >= 1, "no snapshot while the lead moved every {lead_lasts:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compactor_that_loses_the_lead_keeps_its_lease_and_leaves_the_lead_to_the_other() {
+    let clock = RuntimeClock::from(START);
+    let stores = log_with_a_row(clock.clone()).await;
+    let first = stores.slow_to_compact(Duration::from_secs(3));
+    let _first = Sequencer::start(first.log(), clock.clone(), 0);
+    sleep(Duration::from_secs(5)).await;
+    let _second = Sequencer::start(stores.slow_to_compact(Duration::from_hours(1)).log(), clock, 1);
+    first.cannot_append.store(true, Relaxed);
+    sleep(Duration::from_millis(500)).await;
+    first.cannot_append.store(false, Relaxed);
+
+    let log = stores.log();
+    let ticks: Vec<_> = log.entries(log.head().await.unwrap()).take(600).try_collect().await.unwrap();
+    assert!(generation(&stores).await >= 2);
+    assert!(ticks.iter().map(|tick| tick.compaction_lease.epoch).all_equal());
+    let renewals = ticks.iter().dedup_by(|earlier, later| earlier.compaction_lease == later.compaction_lease).count();
+    assert!(renewals < ticks.len() / 10, "the holder wrote {renewals} of {} ticks", ticks.len());
 }
 
 #[tokio::test(start_paused = true)]
