@@ -60,6 +60,7 @@ def parse_options():
     add("--lanes", type=int, default=4, help="how many processes make the load on each of them")
     add("--stores", type=int, default=3)
     add("--gateways", type=int, default=2)
+    add("--processes-per-replica", type=int, default=1, help="how many machines make a replica in `day`")
     add("--nodes", type=int, default=1000, help="how many nodes `thousand` runs")
     add("--cluster-flags", type=shlex.split, default=[], help="more flags for `deltaflow cluster up`")
     add("--bench-flags", type=shlex.split, default=[], help="more flags for `deltaflow bench`")
@@ -166,7 +167,8 @@ class Machine:
         if self.is_day:
             nodes = FIXED_NODES + options.stores + options.gateways + len(self.workers)
             command += ["--worker-machines", ",".join(self.workers), "--nodes", nodes]
-            command += ["--shards", len(self.workers) // 2, "--processes-per-replica", 1]
+            command += ["--shards", len(self.workers) // (2 * options.processes_per_replica)]
+            command += ["--processes-per-replica", options.processes_per_replica]
         else:
             command += ["--nodes", options.nodes]
         subprocess.run(map(str, command + options.cluster_flags), check=True)
