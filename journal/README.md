@@ -8,7 +8,7 @@ the project has since replaced: [this table](words.md) translates them.
 
 | | |
 | --- | --- |
-| **Start here** | [the model](the-model.md) · [the baseline](baseline.md) · [the benchmark](benchmark.md) · [a long run](a-long-run.md) · [old words and new](words.md) · [every measured run](measurements.md) |
+| **Start here** | [the model](the-model.md) · [the baseline](baseline.md) · [the benchmark](benchmark.md) · [a long run](a-long-run.md) · [the whole day](the-whole-day.md) · [old words and new](words.md) · [every measured run](measurements.md) |
 | **SQL** | [a binder of our own](a-binder-of-our-own.md) · [no DataFusion](no-datafusion.md) · [scalars](scalars.md) · [subqueries](decorrelating-subqueries.md) · [the order of a subquery](inner-order.md) · [window functions](windows.md) · [recursion](recursion.md) · [a catalog in SQL](a-catalog-in-sql.md) · [other people's tools](other-peoples-tools.md) · [types and defaults](ordinary-types.md) · [more SQL from the same operators](more-sql-from-the-same-operators.md) |
 | **Plans** | [families](families.md) · [shared expressions and thresholds](shared-expressions-and-thresholds.md) · [sharing and narrowing](sharing-and-narrowing.md) · [`now()`](planning-now.md) · [hot keys in joins](hot-keys-in-joins.md) · [a crowd of queries](a-crowd-of-queries.md) · [unread columns](unread-columns.md) · [dimensions are joined last](dimensions-are-joined-last.md) · [unseen queries](unseen-queries.md) · [winning back CPU](winning-back-cpu.md) · [plans follow from the catalog](plans-follow-from-the-catalog.md) · [adding a column](adding-a-column.md) · [altering lateness and retention](altering-lateness-and-retention.md) · [replacing a view](replacing-a-view.md) · [planning from statistics](planning-from-statistics.md) · [splitting the planner](splitting-the-planner.md) · [everyday numerics](everyday-numerics.md) |
 | **The dataflow** | [arrangements](arrangements.md) · [keys in order](keys-in-order.md) · [hot state](hot-state.md) · [top-k](top-k.md) · [reading in order](reading-in-order.md) · [spilling](spilling.md) · [merging aside](merging-aside.md) · [runs by age](runs-by-age.md) · [state in files](state-in-files.md) · [one probe for all runs](one-probe-for-all-runs.md) · [self-expiring arrangements](self-expiring-arrangements.md) · [reusing warm blocks](reusing-warm-blocks.md) · [bounded work](bounded-work.md) · [backfilling in slices](backfilling-in-slices.md) · [large views](large-views.md) · [bounded steps](bounded-steps.md) · [keeping the budget](keeping-the-budget.md) · [what delays a bystander](what-delays-a-bystander.md) · [scheduling by cost](scheduling-by-cost.md) · [expiry after an outage](expiry-after-an-outage.md) · [bounding the shard exchange](bounding-the-shard-exchange.md) · [tracking progress](progress-tracking.md) · [the length of a tick](tick-length.md) · [where a row waits](where-a-row-waits.md) |
