@@ -74,7 +74,7 @@ The fault `expensive-views` ran under `--memory 1GiB` on virtual machines of 8 c
 | 12 nodes | 3 | 1,360 | **1,118** and **1,077** in two rounds, and otherwise 806 | 958 |
 | Two shards | 1 | 160 | 428 | **1,288, and killed** |
 | Two shards, with fewer samples | 1 | 160 | 450 | **1,130, and killed** |
-| Two shards, with bursts remembered too | 1 | 340 | 756 | 988 |
+| Two shards, with bursts remembered too | 1 | 460 | 852 | 988 |
 
 The runs on two shards had one seed, and both kills came in the same round, amid a recursion over strings of up to 750 kB. We found two causes. To place a run that retires,
 the worker read 256 of its rows in one step, however wide they were, and it now reads 2 MiB at most. And the arrangements' share grew to fill whatever was free between the
