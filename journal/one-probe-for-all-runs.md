@@ -21,7 +21,10 @@ The counts are by arithmetic. Only the first and the last were built.
 
 A directory must serve snapshots of any age while it changes. Its entries are only hints, so adding one harms no reader, and an entry is removed only once nothing refers
 to its run. Adding a run rewrites the whole directory, so runs are added a sixteenth at a time. Until then a run keeps its pages' exact indexes in memory, as all runs did in the first
-version. The directory is not saved. A restart loads the indexes, answers from them, and lists the runs in the background, or at once if memory is short.
+version.
+
+At first the directory was not saved. A restart loaded every page's index and listed every key again, which takes time in proportion to the state on disk. A checkpoint now saves each stripe that has
+changed, and the indexes only of the runs that are not listed. A restart therefore reads what was in memory, and no more. The price is that the whole directory is written each time that a sixteenth has been added.
 
 ## The first result was disappointing
 
