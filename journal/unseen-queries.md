@@ -39,6 +39,24 @@ rewrites every string. Yet many of those arrangements hold the stream for a join
 The three are within the noise of each other, so we took the one without a constant to tune. Each arrangement counts its own use, so the planner needs no hint. Once state has spilled to disk, merges
 are as eager as before, since each run may then cost a read.
 
+## Judged from outside, the goals are still missed
+
+These are single runs of the referee, at 400,000 scans a second for 60 s unless noted, with every view checked at one time. They ran on 8-core VMs, with one replica of two processes and
+six threads each, and the other roles on a third VM. Rows thus crossed a slow network between threads, which they do not in one process. One process was not measured.
+
+| workload | p50, ms | p99 | worst | the workers' cores | result |
+| --- | --- | --- | --- | --- | --- |
+| `depot_dashboards` | 236 | 2,455 | 3,041 | 9.2 | It kept up, and the answers were right. The worst rows came with the two new price lists. |
+| `unhinted_operations` | 474 | 1,088 | 1,307 | 10.2 | It kept up, and the answers were right. |
+| `text_keyed_network` | 1,911 | 3,600 | 3,916 | 12.6 | It was saturated, and the answers were right. |
+| `unlike_views`, at 100,000 for 300 s | 49,847 | 180,634 | 184,574 | 10 to 12 | It fell behind, and took 88,000 rows a second. The subscriber lost its place with 410. |
+
+A new price list changes a rounded charge of every booking, in six views that each compute it for themselves, and twice, since it can overflow. The other workloads have no such
+peak in their profiles: no operator takes over 5%, and no function over 7%. With 40,000 rows a second and a retention of 30 s, `unlike_views` on one VM took 5.9 cores and at worst 709 ms,
+in a run that was invalid because the referee itself sent 2 ms too late. Much of its cost is therefore for each tick of its 5,000 operators, and not for each row.
+
+`marrow_replanned.py` passed on a cluster of twelve nodes, on three such VMs and with six threads in each replica: p50 103 ms, p99 172 and at worst 488.
+
 ## Options that we did not build
 
 - **Bands for windows of several lengths.** Each row would be aggregated once in place of once for each length, which looks like a large gain in a run that is shorter than the windows.
