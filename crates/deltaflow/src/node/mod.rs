@@ -14,7 +14,7 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use clap::builder::NonEmptyStringValueParser;
 use deltaflow_launcher::{
-    Address, CertificateWatch, Certificates, ClusterConfig, NodeName, NodeRole, Security, health,
+    Address, CertificateWatch, Certificates, ClusterConfig, LocalCluster, NodeName, NodeRole, Security, health,
 };
 
 use self::configuration::LiveConfiguration;
@@ -100,6 +100,7 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     if options.check_alive {
         return check_alive(&options).await;
     }
+    LocalCluster::wait_until_listed(options.node)?;
     let (cluster_config, address) = options.configure()?;
     let NodeOptions { node: name, data, listen, token, token_file, refound, config, .. } = options;
     let identity = cluster_config.security.certificates().map(|it| watch_identity(&it, &address.host)).transpose()?;

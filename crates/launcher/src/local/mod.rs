@@ -7,6 +7,9 @@
 //! DIR/worker-0/       a node's data
 //! DIR/worker-0.log    that node's output
 //! ```
+//!
+//! Invariant: a process that was started here acts as a node only once `cluster.json` lists it, so a command that is
+//! killed leaves no node that later commands do not know of.
 
 mod reshaping;
 mod upgrading;
@@ -30,7 +33,7 @@ use itertools::Itertools;
 use rustix::process::Signal;
 use tokio::time::{Instant, sleep};
 
-use crate::network::IsolatedNetwork;
+use crate::network::{IsolatedNetwork, NetworkLock};
 use crate::status::NodeStatus;
 use crate::{
     Address, ClusterConfig, ClusterListing, ClusterShape, LaunchedProcess, ListedNode, NodeName, NodeRole, Status,
@@ -38,6 +41,8 @@ use crate::{
 };
 
 const CONFIG_FILE: &str = "cluster.toml";
+/// Tells a node the folder of the listing that must name it. It is no flag, since an earlier release would refuse that.
+const LAUNCHED_FROM_VARIABLE: &str = "DELTAFLOW_LAUNCHED_FROM";
 const GATEWAYS_HOST: &str = "127.0.0.1";
 /// Connections within a machine all come from 127.0.0.1, so none can take a port at this address while its node is down.
 const OTHERS_HOST: &str = "127.0.0.2";
@@ -77,7 +82,8 @@ impl LocalCluster {
         if !folder.join(CONFIG_FILE).try_exists()? {
             let random = || format!("deltaflow-{:08x}", RandomState::new().hash_one(folder) as u32);
             let name = shape.name.clone().unwrap_or_else(random);
-            let network = shape.isolate.then(|| IsolatedNetwork::unused(&name)).transpose()?;
+            let lock = shape.isolate.then(NetworkLock::take).transpose()?;
+            let network = lock.as_ref().map(|lock| IsolatedNetwork::unused(&name, lock)).transpose()?;
             let host = |node| match &network {
                 Some(network) => network.host(node),
                 None if node < shape.gateways => GATEWAYS_HOST.into(),
@@ -91,6 +97,9 @@ impl LocalCluster {
             }
             fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
             write_config(folder, &config)?;
+            if let Some((network, lock)) = network.zip(lock) {
+                network.reserve(&lock)?;
+            }
         }
         let mut cluster = Self::open(folder)?;
         if shape.security.insecure && !cluster.config.security.insecure {
@@ -174,12 +183,24 @@ impl LocalCluster {
         let gone = Vec::from_iter(listing.nodes.extract_if(.., is_gone));
         self.remove_namespaces(&gone)?;
         if let Some(network) = &self.network {
-            network.create(&self.config)?;
+            network.create(&self.config, |name| listing.is_alive(name))?;
         }
         let dead = names.iter().filter(|&&name| !listing.is_alive(name)).collect_vec();
         let spawned =
             dead.into_iter().try_for_each(|&name| self.spawn(name, &listing).map(|node| listing.record(node)));
         listing.write(&self.folder).and(spawned)
+    }
+
+    /// If this process was [started](Self::start) by a command, waits until that has listed it as the node `name`. Fails
+    /// if the command ended without doing so.
+    pub fn wait_until_listed(name: NodeName) -> Result<()> {
+        let Some(folder) = std::env::var_os(LAUNCHED_FROM_VARIABLE).map(PathBuf::from) else { return Ok(()) };
+        // The command holds the lock from before it starts the process until it has written the listing.
+        File::open(&folder)?.lock_shared()?;
+        let own = LaunchedProcess::with_id(std::process::id());
+        let is_listed = ClusterListing::read(&folder)?.node(name).is_some_and(|node| node.process == own);
+        ensure!(is_listed, "the command that started {name} was interrupted; run it again");
+        Ok(())
     }
 
     /// Returns once each of these nodes has caught up, and fails if one exits instead.
@@ -310,7 +331,8 @@ impl LocalCluster {
             .args(["node", &name.to_string(), "--config"])
             .arg(self.folder.join(CONFIG_FILE))
             .arg("--data")
-            .arg(&data);
+            .arg(&data)
+            .env(LAUNCHED_FROM_VARIABLE, &self.folder);
         let token = listing.token.as_deref().filter(|_| name.role == NodeRole::Gateway);
         command.env_remove("DELTAFLOW_TOKEN").envs(token.map(|token| ("DELTAFLOW_TOKEN", token)));
         // Only gateways run connectors, so no other node is given their secrets.
