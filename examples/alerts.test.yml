@@ -19,6 +19,7 @@ tests:
       - { series: 'deltaflow_checkpoint_age_seconds{node="worker-0"}', values: 5x40 20+15x60 }
       - { series: 'deltaflow_checkpoint_age_seconds{node="worker-1"}', values: Inf Inf 5x38 Inf+0x60 }
       - { series: 'deltaflow_connector_stalled{connector="feed"}', values: 0x20 1 0x18 1x60 }
+      - { series: 'deltaflow_source_refused_rows{connector="erp"}', values: 0x40 1x60 }
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[10m])
         eval_time: 10m
@@ -84,6 +85,11 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, node: worker-1 }
             exp_annotations: { summary: "worker-1 has no checkpoint to restart from" }
+      - alertname: SourceRowsSetAside
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: warning, connector: erp }
+            exp_annotations: { summary: "erp has set rows aside, which no view has" }
       - alertname: ConnectorStalled
         eval_time: 12m
         exp_alerts:

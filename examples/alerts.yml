@@ -56,6 +56,10 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.connector }} is not running" }
+      - alert: SourceRowsSetAside
+        expr: max by (connector) (deltaflow_source_refused_rows) > 0
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.connector }} has set rows aside, which no view has" }
       - alert: WorkerSaturated
         expr: max by (node) (rate(deltaflow_worker_busy_seconds_total[2m])) > 0.85
         for: 10m

@@ -690,6 +690,8 @@ components:
               system: { type: string, enum: [kafka, postgres, archive] }
               relations: { type: array, items: { type: string }, description: The tables that it writes or the views that it reads. }
               status: { type: string, enum: [starting, snapshotting, running, failing, paused] }
+              refused_table: { type: [string, "null"], description: A source's dead-letter table. }
+              refused_rows: { type: [integer, "null"], description: How many rows that table has. }
               lag_records: { type: [integer, "null"] }
               lag_bytes: { type: [integer, "null"] }
               lag_ms: { type: [integer, "null"] }

@@ -49,6 +49,8 @@ export type Connector = {
   relations: string[];
   status: "starting" | "snapshotting" | "running" | "failing" | "paused";
   is_stalled: boolean;
+  refused_table: string | null;
+  refused_rows: number | null;
   lag_records: number | null;
   lag_bytes: number | null;
   lag_ms: number | null;

@@ -120,6 +120,11 @@ export function connectorProblem(connector: Connector): Problem | undefined {
     const advice = `It reports no error. Unless its views are late, ${other} is slow, paused, or holding a lock that it needs.`;
     return { tone: "bad", title: `${subject} is ${span(lag_ms!)} behind`, advice, href };
   }
+  if (connector.refused_rows) {
+    const title = `${subject} has set aside ${plural(connector.refused_rows, "row")}`;
+    const advice = `No view has them. The table ${connector.refused_table} says why. Fix the cause, and then delete them from that table.`;
+    return { tone: "warn", title, advice, href: link("tables", connector.refused_table!) };
+  }
 }
 
 function absentNodes(nodes: ClusterNode[]): Problem[] {

@@ -1,7 +1,7 @@
 // Says in a few words how a view or a connector is doing.
 
 import type { Connector, Status, ViewStatus } from "../api/types";
-import { roughly, span } from "../format";
+import { plural, roughly, span } from "../format";
 import { STALE_MS } from "../parts/figures";
 import { connectorProblem } from "./problems";
 
@@ -25,5 +25,8 @@ export function backfillProgress({ absorbed_rows, backfill_percent }: ViewStatus
 
 export function connectorStanding(connector: Connector): Standing {
   const tone = connectorProblem(connector)?.tone ?? "good";
+  if (connector.status === "running" && connector.refused_rows) {
+    return { text: `running, ${plural(connector.refused_rows, "row")} set aside`, tone, needsAttention: true };
+  }
   return { text: connector.status === "running" && tone === "bad" ? "behind" : connector.status, tone };
 }

@@ -28,6 +28,8 @@ pub(crate) struct ConnectorReport {
     pub error: Option<String>,
     /// For a source, how much it has yet to commit.
     pub behind: Option<SourceLag>,
+    /// For a source, how many rows its table of refused records had when they were last counted.
+    pub refused_rows: Option<u64>,
     /// For a sink, the time up to which it has delivered the view's changes.
     pub delivered: Option<CommitTime>,
 }
@@ -62,14 +64,17 @@ impl StatusReporter {
 
     /// Reports that a source is running, and has this much yet to commit.
     pub(crate) fn behind(&self, lag: SourceLag) {
-        *self.0.lock() =
-            ConnectorReport { state: ConnectorState::Running, behind: Some(lag), ..ConnectorReport::default() };
+        self.progress(ConnectorReport { state: ConnectorState::Running, behind: Some(lag), ..Default::default() });
+    }
+
+    /// Reports how many rows a source's table of refused records has.
+    pub(crate) fn refused_rows(&self, rows: u64) {
+        self.0.lock().refused_rows = Some(rows);
     }
 
     /// Reports that a sink is running, and has delivered all changes up to `time`.
     pub(crate) fn delivered(&self, time: CommitTime) {
-        *self.0.lock() =
-            ConnectorReport { state: ConnectorState::Running, delivered: Some(time), ..ConnectorReport::default() };
+        self.progress(ConnectorReport { state: ConnectorState::Running, delivered: Some(time), ..Default::default() });
     }
 
     /// Reports that the connector has reached the external system but has a long recovery ahead. It stops counting as
@@ -80,7 +85,7 @@ impl StatusReporter {
 
     /// Reports that a source has reached the external system and is loading a snapshot.
     pub(crate) fn snapshotting(&self) {
-        *self.0.lock() = ConnectorReport { state: ConnectorState::Snapshotting, ..ConnectorReport::default() };
+        self.progress(ConnectorReport { state: ConnectorState::Snapshotting, ..Default::default() });
     }
 
     /// Reports a failure, and returns whether it is the first since the connector last made progress.
@@ -88,5 +93,11 @@ impl StatusReporter {
         let mut report = self.0.lock();
         report.state = ConnectorState::Failing;
         report.error.replace(message[..message.floor_char_boundary(MAX_ERROR_BYTES)].into()).is_none()
+    }
+
+    /// Replaces the report, except for the count of refused rows, which no progress makes untrue.
+    fn progress(&self, next: ConnectorReport) {
+        let mut report = self.0.lock();
+        *report = ConnectorReport { refused_rows: report.refused_rows, ..next };
     }
 }

@@ -15,7 +15,7 @@ use crate::context::ConnectorContext;
 use crate::kafka;
 use crate::lease::LeaseCandidate;
 use crate::report::StatusReporter;
-use crate::{archive, postgres};
+use crate::{archive, postgres, refused};
 
 /// How often the catalog is checked for connectors that were created, changed or dropped.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -51,9 +51,11 @@ async fn stand_by(context: ConnectorContext, connector: Arc<Connector>, candidat
     loop {
         let reporter = candidate.win(&context.writer, connector.id).await;
         tracing::info!("running {} \"{}\"", connector.kind(), connector.name);
+        let counting = async { Some(refused::keep_counting(&context, connector.refused()?, &reporter).await) };
         tokio::select! {
             () = candidate.hold(&context.writer, connector.id, &reporter) => {}
             never = run_with_retries(&context, &connector, &reporter) => match never {},
+            Some(never) = counting => match never {},
         }
         tracing::info!("leaving {} \"{}\" to another gateway", connector.kind(), connector.name);
     }

@@ -49,6 +49,11 @@ impl ConnectorStatus {
         self.report.error.as_deref()
     }
 
+    /// How many records a source has set aside that nobody has dealt with, or `None` until it has counted them.
+    pub fn refused_rows(&self) -> Option<u64> {
+        self.report.refused_rows
+    }
+
     /// Whether the connector should be running and is not.
     pub fn is_stalled(&self) -> bool {
         !matches!(self.state, ConnectorState::Snapshotting | ConnectorState::Running | ConnectorState::Paused)
@@ -69,7 +74,7 @@ pub fn list(head: &Position, catalog: &Catalog, kind: ConnectorKind, fields: &[F
         let mut row = Vec::from(described.map(Value::from));
         match kind {
             ConnectorKind::Source => {
-                row.extend([status.lag_records, status.lag_bytes].map(number));
+                row.extend([status.refused_rows(), status.lag_records, status.lag_bytes].map(number));
                 row.push(text(committed_offsets(head, connector.id)));
             }
             ConnectorKind::Sink => row.extend([status.lag_ms, status.report.delivered.map(|time| time.0)].map(number)),

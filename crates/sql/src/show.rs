@@ -137,9 +137,15 @@ pub(crate) fn spelled_direction(key: &SortKey) -> &'static str {
 /// catalog.
 pub(crate) fn connector_fields(kind: ConnectorKind) -> Vec<Field> {
     let (relations, progress): (_, &[_]) = match kind {
-        ConnectorKind::Source => {
-            ("tables", &[("lag_records", Type::Int8), ("lag_bytes", Type::Int8), ("offsets", Type::Jsonb)])
-        }
+        ConnectorKind::Source => (
+            "tables",
+            &[
+                ("refused_rows", Type::Int8),
+                ("lag_records", Type::Int8),
+                ("lag_bytes", Type::Int8),
+                ("offsets", Type::Jsonb),
+            ],
+        ),
         ConnectorKind::Sink => ("views", &[("lag_ms", Type::Int8), ("complete", Type::Int8)]),
     };
     let described =

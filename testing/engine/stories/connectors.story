@@ -10,8 +10,8 @@ ok
 
 SHOW SOURCES
 ---
-name text, system text, tables text, address text, resource text, status text, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text
-(trucks, kafka, scans, kafka:9092, scans, paused, null, null, null, null, null)
+name text, system text, tables text, address text, resource text, status text, refused_rows bigint, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text
+(trucks, kafka, scans, kafka:9092, scans, paused, null, null, null, null, null, null)
 
 SHOW COLUMNS FROM trucks_refused
 ---
@@ -111,7 +111,7 @@ DROP TABLE scans CASCADE;
 DROP SINK IF EXISTS boards;
 SHOW SOURCES
 ---
-name text, system text, tables text, address text, resource text, status text, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text
+name text, system text, tables text, address text, resource text, status text, refused_rows bigint, lag_records bigint, lag_bytes bigint, offsets jsonb, gateway text, error text
 hubs ends: the view has been dropped
 
 SHOW TABLES

@@ -182,14 +182,20 @@ fn clients(page: &mut MetricsPage, gateway: &Gateway) {
 
 fn connectors(page: &mut MetricsPage, position: &Position) {
     let statuses = Vec::from_iter(position.catalog.connectors().map(|it| (it, ConnectorStatus::of(it, position))));
-    let lags = |lag: fn(&ConnectorStatus) -> Option<u64>, unit: f64| {
+    let samples = |value: fn(&ConnectorStatus) -> Option<u64>, unit: f64| {
         statuses
             .iter()
-            .filter_map(move |(it, status)| Some((labels([("connector", &it.name)]), lag(status)? as f64 * unit)))
+            .filter_map(move |(it, status)| Some((labels([("connector", &it.name)]), value(status)? as f64 * unit)))
     };
-    page.family("source_lag_records", "Records that a Kafka source has yet to commit.", lags(|it| it.lag_records, 1.0));
-    page.family("source_lag_bytes", "WAL that a PostgreSQL source has yet to commit.", lags(|it| it.lag_bytes, 1.0));
-    page.family("sink_lag_seconds", "How far a sink trails the log.", lags(|it| it.lag_ms, 0.001));
+    page.family(
+        "source_lag_records",
+        "Records that a Kafka source has yet to commit.",
+        samples(|it| it.lag_records, 1.0),
+    );
+    page.family("source_lag_bytes", "WAL that a PostgreSQL source has yet to commit.", samples(|it| it.lag_bytes, 1.0));
+    let refused = samples(ConnectorStatus::refused_rows, 1.0);
+    page.family("source_refused_rows", "Rows in a source's dead-letter table, which no view has.", refused);
+    page.family("sink_lag_seconds", "How far a sink trails the log.", samples(|it| it.lag_ms, 0.001));
     let stalled =
         statuses.iter().map(|(it, status)| (labels([("connector", &it.name)]), f64::from(status.is_stalled())));
     page.family("connector_stalled", "A source or sink that is neither running nor paused.", stalled);

@@ -178,6 +178,32 @@ async fn what_the_stream_cannot_give_comes_from_a_snapshot_at_one_time() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_source_reports_the_rows_that_it_has_set_aside_until_they_are_dealt_with() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let schema = "
+        CREATE TABLE prices (id int PRIMARY KEY, valid_to timestamptz, price numeric, sizes int[]);
+        CREATE TABLE offers (valid_to date); ALTER TABLE offers REPLICA IDENTITY FULL;
+        INSERT INTO prices SELECT generate_series(1, 4); INSERT INTO offers VALUES ('2027-01-01');
+        CREATE PUBLICATION erp FOR TABLE prices, offers";
+    database.run(schema).await;
+    sql.run(&database.source()).await;
+    sql.shows("erp", |line| line["status"] == "running" && line["refused_rows"] == 0).await;
+
+    let changes = "
+        UPDATE prices SET valid_to = 'infinity' WHERE id = 1; UPDATE prices SET price = 'NaN' WHERE id = 2;
+        UPDATE prices SET sizes = '{{1},{2}}' WHERE id = 3; UPDATE offers SET valid_to = 'infinity'";
+    database.run(changes).await;
+    sql.shows("erp", |line| line["refused_rows"] == 4).await;
+    // No earlier version of those rows is left, with a key or without.
+    assert_eq!(sql.rows("SELECT id FROM prices").await, json!([[4]]));
+    assert_eq!(sql.rows("TABLE offers").await, json!([]));
+
+    sql.run("DELETE FROM erp_refused").await;
+    sql.shows("erp", |line| line["refused_rows"] == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rows_that_do_not_fit_are_set_aside_and_a_lost_slot_is_explained() {
     let database = Database::start().await;
     let Engine { sql, .. } = &database.engine(&[]);

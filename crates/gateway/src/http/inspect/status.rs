@@ -139,6 +139,8 @@ fn connector(connector: &Connector, latest: &Position, is_admin: bool) -> Value 
         "relations": connector.relations(),
         "status": status.state_name(),
         "is_stalled": status.is_stalled(),
+        "refused_table": connector.refused(),
+        "refused_rows": status.refused_rows(),
         "lag_records": status.lag_records,
         "lag_bytes": status.lag_bytes,
         "lag_ms": status.lag_ms,
