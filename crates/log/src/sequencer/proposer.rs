@@ -146,9 +146,7 @@ impl Proposer {
             is_change || conflicts.is_awaited(header, position.time.next())
         };
         let longest = if self.empty_ticks >= IDLE_AFTER_TICKS { self.tick.max(IDLE_TICK) } else { self.tick };
-        let wait = if is_overlooked && !self.proposed {
-            PROMPT
-        } else if !self.leading && !self.proposed && self.needs_tick_for_compaction() {
+        let wait = if !self.proposed && (is_overlooked || !self.leading && self.needs_tick_for_compaction()) {
             PROMPT
         } else if !self.leading {
             longest + OVERDUE + OVERDUE_PER_RANK * self.rank
