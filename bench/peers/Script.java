@@ -4,7 +4,11 @@ import java.util.Properties;
 import org.apache.flink.configuration.ConfigurationUtils;
 import org.apache.flink.table.api.TableEnvironment;
 
-/** Runs a SQL script on a Flink cluster inside this process, all its INSERTs as one job. Arguments: SETTINGS SCRIPT. */
+/**
+ * Runs a SQL script on a Flink cluster inside this process, all its INSERTs as one job. Arguments: SETTINGS SCRIPT.
+ *
+ * <p>Prints the job's milliseconds, and then every view's rows.
+ */
 public class Script {
   public static void main(String[] arguments) throws Exception {
     var settings = new Properties();
@@ -19,7 +23,8 @@ public class Script {
       }
     }
     var job = inserts.execute().getJobClient().orElseThrow();
-    System.out.println("job_ms=" + job.getJobExecutionResult().get().getNetRuntime());
+    System.out.println(job.getJobExecutionResult().get().getNetRuntime());
+    System.out.print(SumOfChanges.contents());
     System.out.flush();
     Runtime.getRuntime().halt(0);
   }

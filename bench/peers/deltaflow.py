@@ -1,7 +1,9 @@
 """DeltaFlow's side of the comparison: as a server with its durable log, and as a recording for the dataflow alone."""
 
 import json
+import os
 import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -16,7 +18,8 @@ import pyarrow as pa
 from queries import COLUMNS, HELPERS, KEYS
 from traffic import EPOCH_MS, STEP_MS, Traffic
 
-ADDRESS = "127.0.0.1:27400"
+# Each comparison has a loopback address of its own, so that several can run at once.
+ADDRESS = f"127.1.{os.getpid() // 256 % 256}.{os.getpid() % 256}:27400"
 STEPS_PER_ROUND, ROWS_PER_BATCH = 20, 100_000
 LATEST = "SELECT DISTINCT ON (parcel_id) parcel_id, hub_id, kind, scanned_at FROM scans ORDER BY parcel_id, scanned_at DESC"
 
@@ -63,7 +66,8 @@ def run(program: Path, traffic: Traffic, views: dict[str, str]) -> tuple[float, 
 @contextmanager
 def serving(program: Path):
     with tempfile.TemporaryDirectory() as folder:
-        engine = subprocess.Popen([program, "serve", "--data", folder, "--http", ADDRESS, "--pg", "127.0.0.1:0", "--workers", "8"])
+        command = [program, "serve", "--data", folder, "--http", ADDRESS, "--pg", "127.0.0.1:0", "--workers", "8"]
+        engine = subprocess.Popen(command, stdout=sys.stderr)
         try:
             while engine.poll() is None:
                 with suppress(OSError), call("/readyz"):

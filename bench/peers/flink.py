@@ -2,7 +2,7 @@
 
 import re
 import subprocess
-from collections import Counter, defaultdict
+import tempfile
 from pathlib import Path
 
 from queries import COLUMNS, HELPERS, KEYS
@@ -29,22 +29,30 @@ SETTINGS = {
 }
 # At a parallelism of 8, six hundred queries make 15,000 threads, and run many times slower.
 FOR_FEW, FOR_MANY = {"parallelism.default": 8}, {"parallelism.default": 2, "execution.buffer-timeout.interval": "250ms"}
-PRINTED = re.compile(r"^(\w+)(?::\d+)?> ([+-])[IUD]\[(.*)\]$", re.MULTILINE)
 
 
-def run(jars: Path, heap: str, data: Path, views: dict[str, str], columns: dict[str, str], sink: str) -> str:
-    """Returns what the job printed. `columns` describes the rows of each view."""
+def run(jars: Path, heap: str, data: Path, views: dict[str, str], columns: dict[str, str]) -> str:
+    """Returns what Script.java printed. `columns` describes the rows of each view."""
     settings = SETTINGS | (FOR_MANY if len(views) > 100 else FOR_FEW)
-    (data / "flink.properties").write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
-    (data / "flink.sql").write_text(";\n".join(script(data, views, columns, sink)).replace("TEXT", "STRING"))
-    command = ["java", f"-Xms{heap}", f"-Xmx{heap}", "-XX:+UseParallelGC", "-XX:+UseTransparentHugePages"]
-    command += ["-XX:ReservedCodeCacheSize=1g", "-XX:MaxDirectMemorySize=4g", "-cp", f"{jars}/*"]
-    command += [f"--add-opens=java.base/java.{package}=ALL-UNNAMED" for package in ("util", "lang")]
-    command += [Path(__file__).with_name("Script.java"), data / "flink.properties", data / "flink.sql"]
-    return subprocess.check_output(command, text=True)
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        compile_into(folder, jars)
+        (folder / "flink.properties").write_text("".join(f"{name}={value}\n" for name, value in settings.items()))
+        (folder / "flink.sql").write_text(";\n".join(script(data, views, columns)).replace("TEXT", "STRING"))
+        command = ["java", f"-Xms{heap}", f"-Xmx{heap}", "-XX:+UseParallelGC", "-XX:+UseTransparentHugePages"]
+        command += ["-XX:ReservedCodeCacheSize=1g", "-XX:MaxDirectMemorySize=4g", "-cp", f"{jars}/*:{folder}"]
+        command += [f"--add-opens=java.base/java.{package}=ALL-UNNAMED" for package in ("util", "lang")]
+        return subprocess.check_output([*command, "Script", folder / "flink.properties", folder / "flink.sql"], text=True)
 
 
-def script(data: Path, views: dict[str, str], columns: dict[str, str], sink: str):
+def compile_into(folder: Path, jars: Path):
+    subprocess.check_call(["javac", "-proc:none", "-cp", f"{jars}/*", "-d", folder, *Path(__file__).parent.glob("*.java")])
+    services = folder / "META-INF" / "services"
+    services.mkdir(parents=True)
+    (services / "org.apache.flink.table.factories.Factory").write_text("SumOfChanges")
+
+
+def script(data: Path, views: dict[str, str], columns: dict[str, str]):
     for table, own_columns in COLUMNS.items():
         if table == "scans":  # ordering by a time attribute gets the faster of two plans for `latest`; it keeps late rows
             own_columns += ", moment AS TO_TIMESTAMP_LTZ(scanned_at, 3), WATERMARK FOR moment AS moment - INTERVAL '6' HOUR"
@@ -55,18 +63,10 @@ def script(data: Path, views: dict[str, str], columns: dict[str, str], sink: str
         yield last_of_each(table, re.sub(r" [A-Z]+", "", COLUMNS[table]), f"{table}_sent", key, "step")
     yield from (f"CREATE VIEW {name} AS {select}" for name, select in HELPERS.items())
     for name, select in views.items():
-        label = f", 'print-identifier' = '{name}'" if sink == "print" else ""
-        yield f"CREATE TABLE {name} ({columns[name]}) WITH ('connector' = '{sink}'{label})"
+        yield f"CREATE TABLE {name} ({columns[name]}) WITH ('connector' = 'sum-of-changes')"
         yield f"INSERT INTO {name} {select}"
 
 
 def last_of_each(name: str, columns: str, table: str, key: str, order: str) -> str:
     numbered = f"SELECT *, ROW_NUMBER() OVER (PARTITION BY {key} ORDER BY {order} DESC) AS place FROM {table}"
     return f"CREATE VIEW {name} AS SELECT {columns} FROM ({numbered}) WHERE place = 1"
-
-
-def answers(printed: str) -> dict[str, Counter]:
-    contents = defaultdict(Counter)
-    for view, sign, row in PRINTED.findall(printed):
-        contents[view][row.replace(" ", "")] += int(f"{sign}1")
-    return contents

@@ -3,6 +3,7 @@
 //!
 //! `cargo bench --bench operators -- --help`. It ends with a checksum of all output, which no speed-up may change.
 
+mod answers;
 mod growth;
 mod plans;
 mod script;
@@ -20,7 +21,7 @@ use deltaflow_ir::{Graph, Node, NodeId, Route, Sharding};
 use deltaflow_marrow::MarrowSchema;
 use deltaflow_model::CommitTime;
 use deltaflow_plan::{Migration, Planner};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 
 use self::growth::Sample;
 use self::script::{START, Script, bind, decode};
@@ -72,6 +73,10 @@ struct Options {
     /// Write every view's plan to this file, with the cost of each operator
     #[arg(long, value_name = "FILE", conflicts_with_all = ["leaves", "root_shards"])]
     plans: Option<PathBuf>,
+    /// Write every view's final rows to this file. All input and output is held in memory, so that there is no pause
+    /// between ticks
+    #[arg(long, value_name = "FILE")]
+    answers: Option<PathBuf>,
     /// How many operators to list
     #[arg(long, default_value_t = 30)]
     top: usize,
@@ -91,22 +96,29 @@ fn main() {
     let sharding = Sharding { leaves: options.leaves, root_shards: options.root_shards };
     let Migration { graph, tables, views, .. } = Planner::default().follow(&catalog);
     let memory = MemoryBudget::new(options.memory.0 as usize, std::env::temp_dir());
-    let mut rig = Shards::start(sharding, options.workers, &memory, &graph, &tables, &views);
+    let mut rig = Shards::start(sharding, options.workers, &memory, &graph, &tables, &views, options.answers.is_some());
 
     let batches = batches.take_while(|batch| batch.due_ms < START.0 + 1000 * seconds);
+    let batches = batches.map(|batch| (batch.due_ms, decode(&catalog, batch)));
+    // A pause for decoding gives the merge threads time that no tick is charged with.
+    let batches = if options.answers.is_some() {
+        Either::Left(batches.collect_vec().into_iter())
+    } else {
+        Either::Right(batches)
+    };
     let mut now = START;
     let mut before = None;
     let mut latencies = Vec::new();
     let scans_table = catalog.get("scans").and_then(Item::as_table).map(|table| table.id);
     let mut scans = 0;
     let mut samples = Vec::new();
-    for (tick, batches) in &batches.chunk_by(|batch| (batch.due_ms - START.0) / options.tick_ms) {
+    for (tick, batches) in &batches.chunk_by(|(due_ms, _)| (due_ms - START.0) / options.tick_ms) {
         now = now.next().max(CommitTime(START.0 + (tick + 1) * options.tick_ms));
         if before.is_none() && now.since(START).as_secs() >= options.warmup {
             (before, latencies) = (Some(rig.stats()), Vec::new());
             rig.begin_measuring();
         }
-        let batches: Vec<_> = batches.map(|batch| decode(&catalog, batch)).collect();
+        let batches: Vec<_> = batches.map(|(_, batch)| batch).collect();
         scans += batches.iter().filter(|batch| Some(batch.0) == scans_table).map(|batch| batch.2.len()).sum::<usize>();
         latencies.push(rig.tick(now, batches));
         if options.plot.is_some() && (tick * options.tick_ms).is_multiple_of(SAMPLE_EVERY_MS) {
@@ -131,6 +143,9 @@ fn main() {
     let mean = latencies.iter().sum::<Duration>() / latencies.len() as u32;
     println!("the mean of {} ticks is {:.2} ms", latencies.len(), 1e3 * mean.as_secs_f64());
     println!("a tick takes {median:.1?}, p99 {p99:.1?}, at worst {max:.1?}; checksum {:016x}", rig.checksum);
+    if let Some((path, changes)) = options.answers.zip(rig.changes.take()) {
+        answers::write(&catalog, changes, &path).expect("the answers can be written");
+    }
 }
 
 /// For each node: its cores, its updates a second, and the rows and the bytes that it holds.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::{Duration, Instant};
 
-use deltaflow_dataflow::{Command, Engine, EngineReport, Inbox, MemoryBudget, Opening, Shape, WorkerStats};
+use deltaflow_dataflow::{ChangeSet, Command, Engine, EngineReport, Inbox, MemoryBudget, Opening, Shape, WorkerStats};
 use deltaflow_ir::{Graph, NodeId, Place, Sharding, ViewPlan};
 use deltaflow_model::{Chunk, CommitTime, Op, TableId, ViewId};
 use rustix::time::{ClockId, clock_gettime};
@@ -19,6 +19,8 @@ pub(crate) struct Shards {
     /// What the engines' threads had used when the measurement began.
     used_before: Duration,
     pub(crate) checksum: u64,
+    /// Every change of every view, if they are being kept.
+    pub(crate) changes: Option<Vec<(ViewId, ChangeSet)>>,
 }
 
 #[derive(Default)]
@@ -36,6 +38,7 @@ impl Shards {
         graph: &Graph,
         tables: &[NodeId],
         views: &[(ViewId, ViewPlan)],
+        keeps_changes: bool,
     ) -> Self {
         let (sender, reports) = mpsc::channel();
         let network = Arc::<ShardNetwork>::default();
@@ -63,8 +66,15 @@ impl Shards {
             engine.send(Command::Tick { time: START, batches: Vec::new() });
             engine.send(Command::Install { graph: graph.clone(), tables: tables.to_vec(), views });
         }
-        let mut shards =
-            Self { engines, reports, views: views.len(), network, used_before: Duration::ZERO, checksum: 0 };
+        let mut shards = Self {
+            engines,
+            reports,
+            views: views.len(),
+            network,
+            used_before: Duration::ZERO,
+            checksum: 0,
+            changes: keeps_changes.then(Vec::new),
+        };
         shards.await_views();
         Self { checksum: 0, ..shards }
     }
@@ -105,6 +115,9 @@ impl Shards {
                     awaited -= views.len();
                     let sums = views.iter().map(|(id, changes)| changes.rows.checksum().wrapping_mul(id.0 * 2 + 1));
                     self.checksum = sums.fold(self.checksum, |all, sum| all.wrapping_add(sum.wrapping_mul(time.0 | 1)));
+                    if let Some(changes) = &mut self.changes {
+                        changes.extend(views.into_iter().filter(|(_, changes)| !changes.rows.is_empty()));
+                    }
                 }
                 EngineReport::Failed(why) => panic!("{why}"),
                 EngineReport::ViewsFailed(views) => panic!("{views:?}"),
