@@ -145,6 +145,26 @@ async fn dropping_or_suspending_a_view_ends_its_subscriptions_here_and_in_mirror
 }
 
 #[tokio::test]
+async fn a_subscription_is_handed_over_to_a_replacement_that_two_pools_report() {
+    let directory = ViewDirectory::new(&RowStore::unbounded());
+    let pools = [directory.feed(), directory.feed()];
+    let list_only = |id, time| {
+        pools.iter().for_each(|feed| feed.list(CommitTime(time), Some([(ViewId(id), None)].into())));
+        let view = directory.view(ViewId(id));
+        view.begin(CommitTime(time), rows(&[(time, 1)]));
+        view
+    };
+    let mut subscription = FeedSubscription::open(vec![list_only(0, START)], CommitTime(START)).await.unwrap();
+
+    let replacement = list_only(1, START + 50);
+    let advance = subscription.hand_over(vec![(replacement, 1)], CommitTime(START + 50)).await.unwrap();
+    let ChangeSet { rows: difference, .. } = advance.updates[0].1.changes();
+    let difference = difference.chunk();
+    let changes = difference.column(0).words().iter().zip(difference.diffs()).map(|(&word, &diff)| (word as u64, diff));
+    assert_eq!(BTreeMap::from_iter(changes), [(START, -1), (START + 50, 1)].into());
+}
+
+#[tokio::test]
 async fn a_change_is_encoded_once_while_it_is_recent_and_not_kept_after() {
     let (_feed, views) = counters(1);
     let mut subscription = FeedSubscription::open(views.clone(), CommitTime(START)).await.unwrap();

@@ -275,7 +275,12 @@ impl ViewFeed {
     /// Ends a view that has been dropped. Its history stays readable, since it is still correct.
     pub(super) fn retire(&self, reason: Error) {
         let mut state = self.state.lock();
-        let past = if let ViewFeedState::Live { history, .. } = &*state { Some(history.clone()) } else { None };
+        let past = match &mut *state {
+            ViewFeedState::Backfilling => None,
+            ViewFeedState::Live { history, .. } => Some(history.clone()),
+            // Each pool's feed retires the view.
+            ViewFeedState::Ended(_, past) => past.take(),
+        };
         *state = ViewFeedState::Ended(reason, past);
         self.announce(&state);
     }
