@@ -18,6 +18,8 @@ use crate::worker::{Replica, Worker};
 
 /// How far one wrong clock may move commit time.
 const CLOCK_LIMIT: Duration = Duration::from_secs(5);
+/// How far the sealed time trails the oldest time that a table always accepts. The contract allows up to 5 s.
+const SEAL_MARGIN: Duration = Duration::from_secs(4);
 
 pub(crate) async fn record(record: &Record, history: &Arc<History>) {
     let mut reader = history.log().read_after(Position::default());
@@ -104,11 +106,16 @@ pub(crate) fn a_replica_does_without(cluster: &Cluster, machine: &Machine) -> bo
 }
 
 fn stamp_scans(tick: &Tick, stamps: &mut BTreeMap<i64, CommitTime>) {
-    let seal = tick.position.catalog.table(SCANS).and_then(|scans| scans.sealed(CommitTime(tick.position.time.0 - 1)));
+    // The seal follows from the contract alone, so that a mistake in the engine's own cannot hide a broken one.
+    let before = CommitTime(tick.position.time.0 - 1);
+    let seal = before.as_event_time().saturating_sub(LATENESS + SEAL_MARGIN);
+    if let Some(scans) = tick.position.catalog.table(SCANS) {
+        assert_eq!(scans.sealed(before), Some(seal), "the wrong time is sealed at {before}");
+    }
     for (.., rows) in tick.batches.iter().filter(|(table, ..)| *table == SCANS) {
         for (&id, &at) in rows.column(0).words().iter().zip(rows.column(1).words()) {
             assert_eq!(stamps.insert(id, tick.position.time), None, "scan {id} was applied twice");
-            assert!(seal.is_some_and(|seal| EventTime(at) > seal), "scan {id} broke a seal");
+            assert!(EventTime(at) > seal, "scan {id} broke a seal");
         }
     }
 }

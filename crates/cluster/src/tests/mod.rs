@@ -115,6 +115,11 @@ impl TestWorld {
 
     /// Moves some parcels, old and new, and returns the stamp.
     async fn churn(&mut self) -> CommitTime {
+        insist(async || self.try_churn().await).await
+    }
+
+    /// Makes one attempt to [`churn`](Self::churn). If it fails, the next attempt sends the same batch.
+    async fn try_churn(&mut self) -> Result<CommitTime> {
         let round = self.truth.len() as i64;
         let moves: BTreeMap<i64, i64> = (0..300).map(|n| ((n * 7 + round * 131) % 5000, (n * round) % 11)).collect();
         let rows = moves.iter().map(|(&id, &hub)| ([Value::Word(id), Value::Word(hub)], 1));
@@ -122,13 +127,12 @@ impl TestWorld {
         // The batch has an identity, so that it is applied only once however often it is sent.
         let rows = Chunk::from_rows(&[Layout::Word; 2], rows);
         let origin = Some(Origin { producer: "churn".into(), sequence: round, digest: 0 });
-        let batch =
-            || Batch { table, op: Op::Upsert, rows: rows.clone(), malformed: Vec::new(), origin: origin.clone() };
-        let stamp = insist(async || self.writer.submit(batch()).await).await.time;
+        let stamp =
+            self.writer.submit(Batch { table, op: Op::Upsert, rows, malformed: Vec::new(), origin }).await?.time;
         let mut hubs = self.truth.values().next_back().unwrap().clone();
         hubs.extend(moves);
         self.truth.insert(stamp, hubs);
-        stamp
+        Ok(stamp)
     }
 
     fn loads_at(&self, time: CommitTime) -> RowCounts {
@@ -210,7 +214,7 @@ async fn with_timeout<T>(work: impl Future<Output = T>) -> T {
 }
 
 /// Repeats a call to the log for as long as it is refused or left in doubt, as may happen on a busy machine.
-async fn insist<T>(call: impl AsyncFn() -> Result<T>) -> T {
+async fn insist<T>(mut call: impl AsyncFnMut() -> Result<T>) -> T {
     with_timeout(async {
         loop {
             match call().await {

@@ -184,6 +184,8 @@ async fn a_replica_that_leaves_out_a_dropped_view_still_takes_the_slices_of_the_
         workers.flat_map(|worker| worker.backfills).any(|(_, stats)| stats.rows_read > 0)
     })
     .await;
+    // Rows change between the slices. If the leaf has been away for so long that they are held back, the audit sends them.
+    _ = world.try_churn().await;
     world.define_in_slices(&format!("CREATE MATERIALIZED VIEW second AS {query}")).await;
     world.define("DROP MATERIALIZED VIEW first").await;
     layers.replicas.insert(0, start_replica(&world, 0, 2));
