@@ -3,7 +3,7 @@
 **Problem.** In a review of security, 300 wrong tokens, a refused read, a `CREATE ROLE` and a `DROP TOKEN` made no line of log. No statement listed or ended a session. Tokens and certificates
 lasted for ever, and whoever could create a view could drop any table. The console could not say whether answers had been late at 03:00, nor open at all while the log was down.
 
-These choices were made by argument and checked by tests. None was decided by a measurement.
+These choices were made by argument, and checked by tests and by [a drill](#a-drill). None was decided by a measurement.
 
 ## Where the audit log is kept
 
@@ -44,3 +44,25 @@ time is left. Files are compared every 2 s, since a signal would have to reach e
 ## Metrics
 
 We use the `prometheus` crate. `prometheus-client` writes only OpenMetrics, and programs that read our page expect the classic format.
+
+## A drill
+
+An operator who had not read the code was given three unknown faults in turn, on twelve nodes with 300 views and 2,000 scans a second. The operator had the console and the manual, and
+`cluster status` where they called for it. The times run from the complaint, which came 20 to 40 s after the fault. All three diagnoses were right.
+
+| fault | diagnosed in | how |
+| --- | --- | --- |
+| An etcd member is killed, and a sequencer is paused. | 14 s | The Cluster page named both, and `cluster status` said that the sequencer was paused. |
+| A row divides by zero, and a new sink has no broker. | about 30 s | The Cluster page named both. Finding the row took the view's query and a `SELECT`. |
+| A new view joins `scans` with itself on `kind`. | about 30 s | The Views page showed a backfill stuck at 22%, and the query explained it. **The console's own advice was wrong.** |
+
+In the third, the Cluster page listed no problem for the view, the Views page said "You need do nothing", and the SQL page showed only a spinner. That lasted until the view was suspended,
+about a minute and a half after its creation. A backfill is now listed as a problem, with advice on one that stands still. The drill and a later outage of two stores led to these changes too:
+
+- The advice for a broken view offered `PURGE` as an equal of `DELETE`, although it rebuilds every worker.
+- Routine late scans pushed a malformed batch out of sight within a minute, so refusals are now grouped.
+- The Tables page did not show that a source was failing, and the Track page did not grey out old rows.
+- With the log down, every page said "Reconnecting", which suggests a fault in the browser's own connection. It now links to the Cluster page.
+
+Three things remain. The runaway view showed 9 MB, and was then suspended for holding 1,275 MiB. While it ran, the load generator saw a p99 of 2.0 s, on a busy machine whose nodes
+shared one disk, but the console's chart stayed under 0.3 s. The chart leaves out the wait for a commit, which is the likely reason. And an error does not say which row raised it.

@@ -54,9 +54,13 @@ function Console() {
               {each}
             </a>
           ))}
-        <span class={`gateway ${head.failure ? "bad" : "quiet"}`}>
-          {head.failure ? "Reconnecting…" : new URL(client.origin).host}
-        </span>
+        {head.failure ? (
+          <a class="gateway" href="#cluster" title={head.failure.message}>
+            <span class="bad">No answer. See why.</span>
+          </a>
+        ) : (
+          <span class="gateway quiet">{new URL(client.origin).host}</span>
+        )}
         <button onClick={toggleTheme} aria-label="Switch between light and dark">
           ◐
         </button>

@@ -15,9 +15,9 @@ test("the console, from signing in to a view that falls silent", async (t) => {
     fetch(`${origin}/v1/sql`, { method: "POST", headers: { Authorization: "Bearer sesame" }, body });
   const open = (title) => page.locator("nav.top").getByRole("link", { name: title }).click();
   page.on("dialog", (dialog) => dialog.accept());
-  const send = (body, sequence) => {
+  const send = (body, sequence, producer = "scanner-7") => {
     const headers = { Authorization: "Bearer sesame", "Content-Type": "text/csv" };
-    const identity = { "Deltaflow-Producer": "scanner-7", "Deltaflow-Sequence": sequence };
+    const identity = { "Deltaflow-Producer": producer, "Deltaflow-Sequence": sequence };
     return fetch(`${origin}/v1/tables/scans/rows`, { method: "POST", headers: { ...headers, ...identity }, body });
   };
 
@@ -82,12 +82,16 @@ test("the console, from signing in to a view that falls silent", async (t) => {
     assert.equal((await send("hub,parcel\nseven,1\n", 99)).status, 422);
     await page.getByRole("link", { name: "Cluster" }).click();
     await page.locator(".refusal", { hasText: /bad_row.*scanner-7/ }).waitFor();
+    assert.equal((await send("hub,parcel\neight,1\n", 1, "scanner-8")).status, 422);
+    await page.locator(".refusal", { hasText: /bad_row.*2×.*scanner-8.*2 producers.*scanner-7/ }).waitFor();
     await see("All is well");
   });
 
   await t.test("all is not well while a source cannot reach its brokers", async () => {
     await sql("CREATE SOURCE trucks INTO scans FROM KAFKA (brokers = '127.0.0.1:1', topic = 'scans')");
     await see(/Source trucks is (failing|still starting)/);
+    await open("Tables");
+    await page.getByRole("row", { name: /^scans.*trucks (failing|starting)/ }).waitFor();
     await open("Lineage");
     assert.deepEqual(await page.locator(".stage .name").first().textContent(), "trucks");
     await page.locator(".stage.source").click();
@@ -104,6 +108,20 @@ test("the console, from signing in to a view that falls silent", async (t) => {
     await page.getByRole("button", { name: "Resume" }).click();
     await see("All is well");
     await page.locator(".trend", { hasText: /Memory of all nodes.*peak [\d.]+ [MG]B/ }).waitFor();
+  });
+
+  await t.test("a backfill that does not end is a problem, and its readers are told why they wait", async () => {
+    await sql("CREATE TABLE pieces (n int); INSERT INTO pieces SELECT generate_series(1, 100000)");
+    await sql(
+      "CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM pieces a, pieces b WHERE a.n * 7 % 11 + b.n < a.n % 5",
+    );
+    await see("View pairs is backfilling");
+    await picture(page, "backfilling");
+    await page.goto(`${origin}/#sql/pairs`);
+    await see("A view does not answer while it is backfilling");
+    await sql("DROP TABLE pieces CASCADE");
+    await open("Cluster");
+    await see("All is well");
   });
 
   await t.test("tables, sessions and the audit log have pages, and a subscriber can be stopped", async () => {

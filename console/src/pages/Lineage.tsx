@@ -119,7 +119,7 @@ export function LineageGraph({ catalog, status, focus, children }: GraphProps) {
       }
     >
       {!stages.length ? (
-        <Empty>There are no tables yet.</Empty>
+        <Empty>{focus ? `There is no table or view called ${focus}.` : "There are no tables yet."}</Empty>
       ) : (
         <svg
           class="lineage"

@@ -2,13 +2,14 @@
 
 import { client } from "../api/client";
 import { useInputs, usePoll, useStatus } from "../api/poll";
-import type { Catalog, Status, TableStatus } from "../api/types";
+import type { Catalog, Connector, Status, TableStatus } from "../api/types";
 import { count, link, roughly, span, sum } from "../format";
 import { Bar, Panel, Tile } from "../parts/figures";
 import { History } from "../parts/History";
 import { Refused } from "../parts/Refused";
 import { Empty, Waiting } from "../parts/states";
 import { LineageGraph } from "./Lineage";
+import { connectorStanding } from "./standing";
 
 export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string }) {
   const polled = usePoll(() => client.get<TableStatus[]>("/v1/tables"), 2000, catalog.version);
@@ -111,8 +112,8 @@ function TableList({ tables, catalog, status }: { tables: TableStatus[]; catalog
                     {count(catalog.items.filter(({ reads }) => reads?.includes(table.name)).length)}
                   </td>
                   <td>
-                    {sources(table.name).map(({ name }) => (
-                      <a href={link("sources", name)}>{name} </a>
+                    {sources(table.name).map((source) => (
+                      <Source source={source} />
                     ))}
                   </td>
                 </tr>
@@ -121,6 +122,15 @@ function TableList({ tables, catalog, status }: { tables: TableStatus[]; catalog
         </table>
       )}
     </Panel>
+  );
+}
+
+function Source({ source }: { source: Connector }) {
+  const { text, tone } = connectorStanding(source);
+  return (
+    <>
+      <a href={link("sources", source.name)}>{source.name}</a> <span class={`badge ${tone}`}>{text}</span>{" "}
+    </>
   );
 }
 

@@ -26,7 +26,7 @@ export function Track({ chosen }: { chosen: string }) {
   const trackNewest = async () => track((await client.sql("SELECT max(parcel_id) FROM manifests")).rows[0][0]);
   const scans = live?.rows.toSorted((a, b) => Date.parse(b.scanned_at) - Date.parse(a.scanned_at)) ?? [];
   return (
-    <main class="track">
+    <main class={`track ${live?.complete && live.stalenessMs > STALE_MS ? "stale" : ""}`}>
       <form onSubmit={submit}>
         <label>
           Parcel number <input name="parcel" key={chosen} defaultValue={chosen} required autofocus />

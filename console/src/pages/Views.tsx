@@ -13,8 +13,8 @@ import { Empty, Waiting } from "../parts/states";
 import { type Cost, Sharing } from "./costs";
 import { LineageGraph } from "./Lineage";
 import { PlanGraph } from "./PlanGraph";
-import { viewProblems } from "./problems";
-import { backfillProgress, presentOf, type Standing, viewStanding } from "./standing";
+import { BACKFILL_ADVICE, backfillProgress, isBackfilling, viewProblems } from "./problems";
+import { presentOf, type Standing, viewStanding } from "./standing";
 
 const MAX_LISTED = 100;
 const MAX_BACKFILLS = 8;
@@ -137,7 +137,7 @@ function Ranking({ lines }: { lines: Line[] }) {
 }
 
 function Backfills({ views }: { views: ViewStatus[] }) {
-  const backfills = views.filter(({ complete, trouble }) => complete === null && !trouble);
+  const backfills = views.filter(isBackfilling);
   if (!backfills.length) return null;
   return (
     <Panel title="Backfilling">
@@ -154,8 +154,8 @@ function Backfills({ views }: { views: ViewStatus[] }) {
         </div>
       ))}
       <p class="note quiet">
-        {backfills.length > MAX_BACKFILLS && `There are ${count(backfills.length - MAX_BACKFILLS)} more. `}A new view
-        reads its tables' rows first, and its readers wait until it has. You need do nothing. To stop it, drop the view.
+        {backfills.length > MAX_BACKFILLS && `There are ${count(backfills.length - MAX_BACKFILLS)} more. `}
+        {BACKFILL_ADVICE}
       </p>
     </Panel>
   );

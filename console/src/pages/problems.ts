@@ -5,7 +5,7 @@
 
 import { client } from "../api/client";
 import type { ClusterNode, Connector, Status, ViewStatus } from "../api/types";
-import { bytes, identifier, link, plural, some, span } from "../format";
+import { bytes, identifier, link, plural, roughly, some, span } from "../format";
 import { STALE_MS } from "../parts/figures";
 
 export type Problem = {
@@ -53,6 +53,7 @@ export function problemsOf(status: Status, nodes: ClusterNode[]): Problem[] {
       : catchingUp(nodes.filter((node) => !(status.wait && node.role === "gateway")))),
     ...(isLogStalled || isWorkerFaulty ? [] : replicas(status)),
     ...viewProblems(status.views),
+    ...(isLogStalled || isWorkerFaulty ? [] : backfills(status.views)),
     ...(isLogStalled ? [] : status.connectors.flatMap((connector) => connectorProblem(connector) ?? [])),
     ...(isLogStalled ? [] : lateViews(status)),
     ...certificates(nodes),
@@ -69,12 +70,22 @@ export const isLogFaulty = (nodes: ClusterNode[]) =>
 export const isDiskLow = ({ usage }: ClusterNode) =>
   usage && (usage.is_disk_full || usage.free_disk_bytes < Math.min(LOW_DISK_SHARE * usage.disk_bytes, LOW_DISK_BYTES));
 
+export const isBackfilling = ({ complete, trouble }: ViewStatus) => complete === null && !trouble;
+
+export function backfillProgress({ absorbed_rows, backfill_percent }: ViewStatus) {
+  return backfill_percent === null ? `${roughly(absorbed_rows ?? 0)} rows` : `${backfill_percent}%`;
+}
+
+export const BACKFILL_ADVICE =
+  "A new view reads its tables' rows first, and its readers wait until it has. If its progress stands still, look for a join that matches too many rows. To stop it, drop the view.";
+
 export function viewProblems(views: ViewStatus[]): Problem[] {
   return views.flatMap(({ name, trouble, is_suspended, is_broken }): Problem[] => {
     const common = { tone: "bad" as const, evidence: trouble, href: link("views", name) };
     const alter = `ALTER MATERIALIZED VIEW ${identifier(name)}`;
     if (is_suspended) {
-      const advice = "Neither it nor its readers give answers. Remove the cause and resume it, or replace it.";
+      const advice =
+        "Neither it nor its readers give answers. Remove the cause and resume it, or else replace or drop it.";
       return [
         { ...common, title: `View ${name} is suspended`, advice, action: { label: "Resume", sql: `${alter} RESUME` } },
       ];
@@ -86,7 +97,8 @@ export function viewProblems(views: ViewStatus[]): Problem[] {
         { ...common, title: `View ${name} has stopped`, advice, action: { label: "Suspend", sql: `${alter} SUSPEND` } },
       ];
     }
-    const advice = "Its page shows the error. Delete, replace or PURGE the row, and the view recovers by itself.";
+    const advice =
+      "Its page shows the error and the query. Find the row with a SELECT, and correct or delete it. The view then recovers by itself.";
     return is_broken ? [{ ...common, title: `A row breaks view ${name}`, advice }] : [];
   });
 }
@@ -200,6 +212,21 @@ function replicas({ shards }: Status): Problem[] {
         : null,
       advice: "A replica catches up by itself. Restart no other worker of its shard until it has.",
       command: "deltaflow cluster status DIR",
+    },
+  ];
+}
+
+function backfills(views: ViewStatus[]): Problem[] {
+  const waiting = views.filter(isBackfilling);
+  if (!waiting.length) return [];
+  const isOne = waiting.length === 1;
+  return [
+    {
+      tone: "warn",
+      title: isOne ? `View ${waiting[0].name} is backfilling` : `${plural(waiting.length, "view")} are backfilling`,
+      evidence: `Read so far: ${some(waiting.map((view) => `${backfillProgress(view)} for ${view.name}`))}.`,
+      advice: BACKFILL_ADVICE,
+      href: isOne ? link("views", waiting[0].name) : "#views",
     },
   ];
 }

@@ -1,9 +1,9 @@
 // Says in a few words how a view or a connector is doing.
 
 import type { Connector, Status, ViewStatus } from "../api/types";
-import { plural, roughly, span } from "../format";
+import { plural, span } from "../format";
 import { STALE_MS } from "../parts/figures";
-import { connectorProblem } from "./problems";
+import { backfillProgress, connectorProblem } from "./problems";
 
 /** `needsAttention` marks a lasting state, as opposed to a lag that comes and goes. */
 export type Standing = { text: string; tone: string; needsAttention?: true };
@@ -17,10 +17,6 @@ export function viewStanding(view: ViewStatus, time: number): Standing {
   if (view.complete === null) return { text: `backfilling: ${backfillProgress(view)}`, tone: "warn" };
   const lagMs = time - view.complete;
   return { text: span(lagMs), tone: lagMs > STALE_MS ? "bad" : "good" };
-}
-
-export function backfillProgress({ absorbed_rows, backfill_percent }: ViewStatus) {
-  return backfill_percent === null ? `${roughly(absorbed_rows ?? 0)} rows` : `${backfill_percent}%`;
 }
 
 export function connectorStanding(connector: Connector): Standing {

@@ -6,7 +6,7 @@ import { client } from "../api/client";
 import { useLive } from "../api/live";
 import { usePoll } from "../api/poll";
 import type { Answer, Column, Item, Row } from "../api/types";
-import { clock, count, plural } from "../format";
+import { clock, count, link, plural } from "../format";
 import { Freshness, isStale, Panel, Switch } from "./figures";
 import { PAGE_ROWS, RowChart, RowTable, sorted } from "./Rows";
 import { Trouble, Waiting } from "./states";
@@ -64,7 +64,19 @@ function Pager({ page, hasNext, turnTo }: Paging) {
 export function Watch({ view }: { view: Item }) {
   const measure = async () => ({ name: view.name, isLarge: !!(await readPage(view.name, MAX_COPIED_ROWS)).next });
   const { latest, failure } = usePoll(measure, Infinity, view.name);
-  if (latest?.name !== view.name) return <Waiting what={`Opening ${view.name}`} failure={failure} />;
+  if (latest?.name !== view.name) {
+    return (
+      <div>
+        <Waiting what={`Opening ${view.name}`} failure={failure} />
+        {!failure && (
+          <p class="state delayed">
+            A view does not answer while it is backfilling or behind. <a href={link("views", view.name)}>Its page</a>{" "}
+            shows how far it has got.
+          </p>
+        )}
+      </div>
+    );
+  }
   return latest.isLarge ? <PagedView key={view.name} view={view} /> : <CopiedView view={view} />;
 }
 

@@ -53,7 +53,7 @@ pub(super) struct TrafficOptions {
     /// The seed from which every row is generated.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// How many standing queries to create.
+    /// How many standing queries to create, which must be at least 300.
     #[arg(long, value_name = "N", default_value_t = 600, value_parser = value_parser!(u32).range(300..))]
     pub views: u32,
     /// Identifies parcels by barcodes, which are 14 characters of text in no order, in place of serial numbers.
