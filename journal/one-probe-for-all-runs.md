@@ -25,6 +25,7 @@ version.
 
 At first the directory was not saved. A restart loaded every page's index and listed every key again, which takes time in proportion to the state on disk. A checkpoint now saves each stripe that has
 changed, and the indexes only of the runs that are not listed. A restart therefore reads what was in memory, and no more. The price is that the whole directory is written each time that a sixteenth has been added.
+With 125 million scans held in 4 GiB on an 8-core VM, every view was fresh 28 s after `kill -9`, and 15 s after it once arrangements [expired their own rows](self-expiring-arrangements.md). We did not time the first design at that size.
 
 ## The first result was disappointing
 
