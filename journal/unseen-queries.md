@@ -41,8 +41,17 @@ are as eager as before, since each run may then cost a read.
 
 ## Judged from outside, the goals are still missed
 
-These are single runs of the referee, at 400,000 scans a second for 60 s unless noted, with every view checked at one time. They ran on 8-core VMs, with one replica of two processes and
-six threads each, and the other roles on a third VM. Rows thus crossed a slow network between threads, which they do not in one process. One process was not measured.
+These are single runs of the referee, at 400,000 scans a second for 60 s unless noted, with every view checked at one time. First, one process with its defaults on a quiet
+machine of 32 cores. Each kept up, and its answers were right. The goal is a p99 of 250 ms on 12 cores.
+
+| workload | p50, ms | p99 | worst | cores | peak memory, GB |
+| --- | --- | --- | --- | --- | --- |
+| `depot_dashboards` | 116 | 1,421 | 1,963 | 10.0 | 6.8 |
+| `unhinted_operations` | 272 | 607 | 715 | 12.3 | 6.9 |
+| `text_keyed_network` | 351 | 734 | 847 | 13.5 | 13.8 |
+
+Next, on 8-core VMs, one replica of two processes with six threads each, and the other roles on a third VM. Rows thus crossed a slow network between threads.
+`unlike_views` was run at its full rate only in this way.
 
 | workload | p50, ms | p99 | worst | the workers' cores | result |
 | --- | --- | --- | --- | --- | --- |
