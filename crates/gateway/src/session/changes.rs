@@ -134,8 +134,11 @@ pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>>
                 }
                 (these, those) => these == those,
             });
+        // Another table may have taken the name, and rows would go into its columns by position.
+        let has_names = table.fields.iter().zip(&later.fields).all(|(old, new)| old.name == new.name);
         let Table { id, fields, partition_by, precisions, event_time, retention, revision, .. } = new.clone();
         has_labels
+            && (has_names || later.id == table.id)
             && later
                 .checks
                 .iter()

@@ -144,3 +144,15 @@ fn a_materialized_view_follows_its_table_through_every_change() {
     step("INSERT INTO u VALUES ('old', 6)");
     assert_eq!(step("TABLE n"), "old,6 ~1");
 }
+
+#[test]
+fn uncommitted_rows_do_not_go_into_the_wrong_columns_of_a_table_that_takes_the_name() {
+    let server = server();
+    let [ours, theirs] = &mut [(); 2].map(|()| server.connect().unwrap());
+    ask(theirs, "CREATE TABLE t (a int, b int); CREATE TABLE next (b int, a int)").unwrap();
+    ask(ours, "BEGIN; INSERT INTO t (a, b) VALUES (1, 2)").unwrap();
+    ask(theirs, "ALTER TABLE t RENAME TO old; ALTER TABLE next RENAME TO t").unwrap();
+    assert_eq!(ask(ours, "SELECT a, b FROM t").unwrap_err(), "42P01");
+    ask(ours, "COMMIT").unwrap();
+    assert_eq!(ask(theirs, "SELECT a, b FROM t").unwrap(), ["~0"]);
+}
