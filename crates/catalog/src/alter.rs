@@ -16,9 +16,12 @@ impl Catalog {
         self.origins.get(&view).copied().unwrap_or(view)
     }
 
-    /// The view that has this name and [origin](Self::origin), unless it has been dropped.
+    /// The view that has this [origin](Self::origin), unless it has been dropped. It is found at once if it still has
+    /// this `name`.
     pub fn successor(&self, name: &str, origin: ViewId) -> Option<&Arc<View>> {
-        self.get(name)?.as_view().filter(|view| self.origin(view.id) == origin)
+        let named = self.get(name).and_then(Item::as_view).filter(|view| self.origin(view.id) == origin);
+        let replaced = || self.origins.iter().filter(|&(_, &it)| it == origin).find_map(|(&id, _)| self.view(id));
+        named.or_else(|| self.view(origin)).or_else(replaced)
     }
 
     /// A copy for binding the SQL of `view` again. It lacks the columns that tables have gained since the view was

@@ -308,3 +308,36 @@ async fn no_token_is_written_to_disk() {
 async fn an_open_server_issues_no_tokens() {
     Engine::with_token(None).await.sql("CREATE TOKEN me FOR ROLE admin").await.fails(400, "not_supported");
 }
+
+#[tokio::test]
+async fn a_subscription_and_its_grant_follow_a_renamed_view_that_is_built_again() {
+    let depot = Depot::open().await;
+    let owner = &depot.owner;
+    let schema = "CREATE TABLE t (n int); CREATE MATERIALIZED VIEW m AS TABLE t;
+        CREATE ROLE watcher; GRANT SELECT ON m TO watcher";
+    owner.sql(schema).await.expect(200);
+    let mut lines = depot.client("screen", "watcher").await.subscribe("views=m").await;
+    let swap = "ALTER MATERIALIZED VIEW m RENAME TO old;
+        CREATE MATERIALIZED VIEW m AS SELECT 0; GRANT SELECT ON m TO watcher";
+    owner.sql(swap).await.expect(200);
+
+    for n in 1..=2 {
+        owner.sql(&format!("TRUNCATE t; INSERT INTO t VALUES ({n})")).await.expect(200);
+        loop {
+            let line = lines.next().await;
+            assert!(line["error"].is_null() && (line["view"].is_null() || line["view"] == "m"), "{line}");
+            if line["changes"].as_array().is_some_and(|changes| changes.contains(&json!([1, [n]]))) {
+                break;
+            }
+        }
+    }
+
+    let revoked = owner.sql("REVOKE SELECT ON old FROM watcher").await.time();
+    loop {
+        let line = lines.next().await;
+        assert!(line["complete"].as_u64() < Some(revoked + 5_000), "the grant on the new view is not for this one");
+        if line["error"]["code"] == "forbidden" {
+            break;
+        }
+    }
+}

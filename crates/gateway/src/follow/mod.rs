@@ -218,7 +218,7 @@ impl ViewFollower {
             let rights = self.gateway.rights(&self.caller)?;
             match &self.live {
                 Some(cursor) => rights.check_live_query(cursor.view())?,
-                None => rights.check_views(&self.views)?,
+                None => rights.check_views(&self.views_as_now_named())?,
             }
         }
         let piece = match self.unfinished.take() {
@@ -228,6 +228,13 @@ impl ViewFollower {
         };
         self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
         Ok(piece)
+    }
+
+    /// The views as the latest catalog has them. Grants go by name, and follow a view that is renamed.
+    fn views_as_now_named(&self) -> Vec<Arc<View>> {
+        let catalog = self.gateway.writer.latest().catalog;
+        let views = self.views.iter().zip(&self.origins);
+        views.map(|(view, &origin)| catalog.successor(&view.name, origin).unwrap_or(view).clone()).collect()
     }
 
     /// Writes lines that are due until they fill a piece. The last of them may be left unfinished.

@@ -37,7 +37,9 @@ pub(super) async fn successors(
         if !successor.fields.iter().map(outward).eq(view.fields.iter().map(outward)) {
             return Err(start_again(format!("view \"{}\" has been replaced by one with other columns", view.name)));
         }
-        successors.push(successor.clone());
+        // The subscriber goes on knowing a renamed view by the name that it asked for.
+        let under_old_name = || Arc::new(View { name: view.name.clone(), ..View::clone(successor) });
+        successors.push(if successor.name == view.name { successor.clone() } else { under_old_name() });
     }
     if successors.iter().zip(views).all(|(new, old)| new.id == old.id) { Err(ending) } else { Ok((head, successors)) }
 }
