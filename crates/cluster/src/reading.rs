@@ -4,24 +4,32 @@ use std::time::Duration;
 
 use deltaflow_dataflow::RowStore;
 use deltaflow_model::{Code, Error, Result};
+use tokio::time::{Instant, timeout};
 
 use crate::Replicas;
 
-/// How often a waiting read checks that some replica is ready. It outlasts a failover to another replica or a short restart.
-const LIVENESS_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a read waits while no replica is ready. It outlasts a failover to another replica or a short restart.
+const MAX_WAIT_FOR_REPLICA: Duration = Duration::from_secs(5);
+const CHECK_EVERY: Duration = Duration::from_millis(250);
 
 impl Replicas {
-    /// Awaits `wait`, and fails with [`no_replica`] if no replica is ready at one of the periodic checks.
+    /// Awaits `wait`, and fails with [`no_replica`] once no replica has been ready for five seconds on end.
     ///
     /// There is no overall timeout, because a view may take long to backfill and a query may take long to run.
     pub async fn while_live<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
-        let mut wait = std::pin::pin!(wait);
-        loop {
-            match tokio::time::timeout(LIVENESS_CHECK_INTERVAL, &mut wait).await {
-                Ok(outcome) => return outcome,
-                Err(_) if self.is_ready() => {}
-                Err(_) => return Err(no_replica()),
-            }
+        unless_unready(|| self.is_ready(), wait).await
+    }
+}
+
+async fn unless_unready<T>(is_ready: impl Fn() -> bool, wait: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut wait = std::pin::pin!(wait);
+    let mut last_ready = Instant::now();
+    loop {
+        match timeout(CHECK_EVERY, &mut wait).await {
+            Ok(outcome) => return outcome,
+            Err(_) if is_ready() => last_ready = Instant::now(),
+            Err(_) if last_ready.elapsed() < MAX_WAIT_FOR_REPLICA => {}
+            Err(_) => return Err(no_replica()),
         }
     }
 }
@@ -36,4 +44,27 @@ pub fn no_replica() -> Error {
 pub fn unreadable(reason: String) -> Error {
     let code = if reason == RowStore::NO_ROOM { Code::Overloaded } else { Code::Damaged };
     Error::new(code, format!("the view cannot be read on this node: {reason}")).with_hint("Try another node.")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The outcome of a read that takes a minute, if no replica is ready during these `seconds` of it.
+    async fn read_with_outage(seconds: std::ops::Range<u64>) -> Result<()> {
+        let began = Instant::now();
+        let read = async {
+            tokio::time::sleep(Duration::from_mins(1)).await;
+            Ok(())
+        };
+        unless_unready(|| !seconds.contains(&began.elapsed().as_secs()), read).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_read_outlasts_a_short_outage_whenever_that_comes() {
+        for start in 0..20 {
+            assert_eq!(read_with_outage(start..start + 4).await, Ok(()));
+            assert_eq!(read_with_outage(start..start + 6).await, Err(no_replica()));
+        }
+    }
 }
