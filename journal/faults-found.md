@@ -180,3 +180,19 @@ held back the answer. The syncs of ticks, of rows and of folders now hang one ki
 **A lost commit would have passed.** Transactions were checked only for being whole, and one that vanishes from both its tables is
 whole. A second reading of the promises found this, and three more gaps: nothing went by the PostgreSQL protocol, status 500 passed
 for 503, and no shape had a squad that only merges, as every cluster of over 16 squads does.
+
+## Failures on a busy machine
+
+**An isolated node had no address.** `move-etcd` was killed after 525 ms, between creating a namespace and giving it an address, and later commands took the namespace's
+existence to mean that it was ready. Our first guess, a collision between two clusters, was wrong. A link's alias is now set last and marks it as finished, and changes of the
+network take a lock that an orphaned `ip` keeps.
+
+**Workers were started twice.** `upgrade` was killed between starting them and writing `cluster.json`. A launched node now waits for the listing, and exits if it is not there.
+Having the launcher release each node through a pipe would not do, since a command that is killed just after writing the listing would then take listed nodes with it.
+
+**A subscription was refused although the worker was only slow.** Readiness was sampled every 5 s, so one bad moment failed a read. It now takes 5 s on end. With six copies of
+`a_hundred_slow_subscribers_share_a_large_opening_and_a_large_update` on one core, all six failed before and none after. A worker that stays behind for longer still fails it.
+
+**A test races with backpressure.** `a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_subscription_only_pauses` kills a whole shard, and waits for a write
+before it revives the shard. Input is refused by design once a shard has been down for a few seconds, so after a stall the test waits for ever. With 40 copies on one core 3 timed
+out there, and a pause of 4 s before the write reproduced it. The test has not been changed.
