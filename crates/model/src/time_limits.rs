@@ -43,6 +43,12 @@ impl Table {
         self.former_limits.last().map_or(CommitTime::default(), |limits| limits.until)
     }
 
+    /// Like [`Self::limits_since`], but for the retention alone.
+    pub fn retention_since(&self) -> CommitTime {
+        let other = self.former_limits.iter().rfind(|limits| limits.retention != self.retention);
+        other.map_or(CommitTime::default(), |limits| limits.until)
+    }
+
     /// The oldest event time that is accepted from a batch that is judged at `time`, if there is such a limit.
     pub fn oldest_accepted(&self, time: CommitTime) -> Option<EventTime> {
         self.lateness_cutoff(time, time)

@@ -203,3 +203,25 @@ async fn pages_list_an_unchanged_row_once_and_are_of_one_time_on_request() {
     let past = format!("/v1/views/ids?as_of={}", whole["time"]);
     assert_eq!(json!(pages(&engine, &past, 200, async |_| ()).await), whole["rows"]);
 }
+
+/// The workers complete the tick of an alteration while its plans are still being made, which the views make take a while.
+#[tokio::test]
+async fn a_lookup_at_the_very_time_of_an_alteration_sees_the_altered_table() {
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT a % {n}, max(b) FROM other GROUP BY 1;");
+    let views = String::from_iter((2..100).map(view));
+    let engine = Engine::with(&format!("CREATE TABLE other (a int, b int); {views}")).await;
+    for n in 0..12 {
+        let schema = format!(
+            "CREATE TABLE t{n} (id int PRIMARY KEY, at timestamptz NOT NULL) WITH (event_time = 'at');
+             INSERT INTO t{n} VALUES (1, now() - interval '1 day'), (2, now()), (3, now()); TABLE t{n}"
+        );
+        engine.sql(&schema).await.expect(200);
+        let after = async |change: String, column: &str| {
+            engine.sql(&change).await.expect(200);
+            engine.rows(&format!("SELECT {column} FROM t{n} WHERE id IN (1, 2, 3) ORDER BY id")).await
+        };
+        assert_eq!(after(format!("ALTER TABLE t{n} SET (retention = '1 hour')"), "id").await, json!([[2], [3]]));
+        assert_eq!(after(format!("PURGE FROM t{n} WHERE id = 3"), "id").await, json!([[2]]));
+        assert_eq!(after(format!("ALTER TABLE t{n} ADD COLUMN note text"), "note").await, json!([[null]]));
+    }
+}

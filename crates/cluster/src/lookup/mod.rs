@@ -129,9 +129,10 @@ impl Replicas {
         max_weight: usize,
     ) -> ProbeOutcome {
         match probed.source {
-            LookupSource::Table { id, is_replicated } => {
+            LookupSource::Table { id, is_replicated, retention_since } => {
                 let index = TableIndex { table: id, shape: probed.shape.clone() };
-                self.probe_table(TableProbe { index, probe, when, max_weight }, is_replicated).await
+                let found = self.probe_table(TableProbe { index, probe, when, max_weight }, is_replicated).await?;
+                if found.0 > retention_since { Ok(found) } else { Err(ProbeMiss::NoIndex) }
             }
             LookupSource::View(id) => {
                 let view = self.view(id, listed_at).await.map_err(ProbeMiss::Failed)?;

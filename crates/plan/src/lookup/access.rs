@@ -37,7 +37,8 @@ pub(super) fn choose_probe(
         // A plain view may know the table from before it gained columns, whereas its indexes have them all.
         Operator::Table(known) => {
             let table = catalog.table(known.id)?;
-            let source = LookupSource::Table { id: table.id, is_replicated: table.replicated };
+            let retention_since = table.retention_since();
+            let source = LookupSource::Table { id: table.id, is_replicated: table.replicated, retention_since };
             let fields = &table.fields;
             let types = fields.iter().map(|field| field.ty).collect();
             let placement = Some(table.placement());

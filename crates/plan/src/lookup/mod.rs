@@ -17,7 +17,7 @@ mod narrow;
 
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{Graph, IndexShape, NodeId, Operator, Ranking, Relation};
-use deltaflow_model::{Chunk, Layout, SortKey, TableId, Value, ViewId};
+use deltaflow_model::{Chunk, CommitTime, Layout, SortKey, TableId, Value, ViewId};
 use deltaflow_scalar::Expr;
 
 use self::narrow::{FirstRows, Narrowing};
@@ -78,6 +78,8 @@ pub enum LookupSource {
         id: TableId,
         /// Whether every shard has all the table's rows.
         is_replicated: bool,
+        /// When the table got its retention. At that very time a probe may still find the index that had the old one.
+        retention_since: CommitTime,
     },
     /// A materialized view, whose indexes are in the gateway.
     View(ViewId),

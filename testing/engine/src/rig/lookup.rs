@@ -31,7 +31,7 @@ impl Rig {
             };
             let probed = plan.inputs[input].as_probe().expect("a constant is not probed");
             let parts = match probed.source {
-                LookupSource::Table { id, is_replicated } => self.probe_table(
+                LookupSource::Table { id, is_replicated, .. } => self.probe_table(
                     &TableIndex { table: id, shape: probed.shape.clone() },
                     &probe,
                     is_replicated,
