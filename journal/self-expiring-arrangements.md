@@ -73,6 +73,9 @@ This one is the plain main job (`--rate 400000 --retention 20 --warmup 35 --seco
   1.12 cores against 1.13, and 3.03 against 3.15. It was not kept.
 - A top-k pruned a retraction from a batch if others sorted before it. In a leap, those others may belong to rows that a refill has already passed over, and the winner
   was then never retracted. The others must now also last as long. `testing/mutants` has that bug, and the two that the rule above avoids.
+- Pruning was wrong a second time, in a view that is backfilled in slices. The better rows may not have been added yet, and if they cancel out when they are, the pruned row stays a winner for ever.
+  It takes slices that come in very small pieces, so the oracle found it only on a busy machine. With insertions left unpruned, 4 seeds of 16 failed, one with the very same rows, and none after the fix.
+  Such a view now prunes no retraction until its replica restarts, which sends every expired row to one worker.
 
 ## What is left
 

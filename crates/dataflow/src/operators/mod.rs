@@ -96,6 +96,10 @@ pub(crate) trait PhysicalOperator {
     /// Declares that from the next step on, only these output columns are read. The others may then hold anything.
     fn note_columns_read(&mut self, _columns: &BTreeSet<usize>) {}
 
+    /// Declares that the input's first rows come in slices, so that a row may be retracted before it has been added.
+    /// This is called before [`preparation`](Self::preparation).
+    fn note_sliced_backfill(&mut self) {}
+
     /// The measurements that a table's operator keeps. Other operators have none.
     fn table_sketch(&self) -> Option<SharedSketch> {
         None

@@ -30,8 +30,8 @@ pub(super) struct TopOperator {
     winners: Arrangement,
     /// The winners, and the losers that may win later. It is `None` if no loser ever can.
     retained: Option<Arrangement>,
-    /// Whether each batch is [pruned](prune) before it is routed.
-    prunes: bool,
+    /// The signs of the changes that are [pruned](prune) from each batch before it is routed.
+    pruned_signs: &'static [Diff],
     workspace: Workspace,
 }
 
@@ -64,26 +64,35 @@ impl PhysicalOperator for TopOperator {
     }
 
     fn preparation(&self) -> Preparation {
-        if self.prunes {
+        if let signs @ [_, ..] = self.pruned_signs {
             let format = Arc::clone(self.retained.as_ref().unwrap_or(&self.winners).format());
             let limit = self.limit as usize;
-            return Box::new(move |rows| prune(&format, limit, rows));
+            return Box::new(move |rows| prune(&format, limit, signs, rows));
         }
         // A row is often replaced by one that differs only in columns that have been projected away. Consolidating
         // cancels the two before they are routed and sorted.
         let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates_for.is_none());
         Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
     }
+
+    /// A retraction is pruned on the strength of better rows that leave with it. In a backfill those may not have been
+    /// added yet, and may cancel out when they are, so the row could be a winner and would then stay one for ever.
+    fn note_sliced_backfill(&mut self) {
+        if !self.pruned_signs.is_empty() {
+            self.pruned_signs = &[1];
+        }
+    }
 }
 
 /// Drops from the large groups of a batch the changes that cannot affect the first `limit` rows, given that rows leave
-/// only by expiring. `format` is that of the retained rows, or of the winners if no loser is kept.
+/// only by expiring. `format` is that of the retained rows, or of the winners if no loser is kept. Only changes with
+/// one of these `signs` are dropped.
 ///
 /// A change is dropped if `limit` others of its sign sort before it and last as long, since its row is then never a
 /// winner. Sorting before it is not enough even for a retraction: a refill passes over rows that have expired, and in a
 /// leap of the clock their retractions may come later. Which rows are dropped depends on how the batch was divided, but
 /// the winners do not.
-fn prune(format: &RunFormat, limit: usize, rows: Chunk) -> Chunk {
+fn prune(format: &RunFormat, limit: usize, signs: &[Diff], rows: Chunk) -> Chunk {
     /// The rows that are kept are sorted twice, so a group is pruned only if it has this many for each place.
     const MIN_ROWS_PER_PLACE: usize = 8;
     let (firsts, groups) = rows.group(format.key.iter().copied());
@@ -101,8 +110,10 @@ fn prune(format: &RunFormat, limit: usize, rows: Chunk) -> Chunk {
         let of_group = move |rows: Range<usize>| rows.filter(move |&row| diffs[row].signum() == sign).take(limit);
         (0..large.len()).map(|group| large.rows_of(group)).flat_map(of_group).map(|row| row as u32)
     };
-    let kept =
-        [1, -1].map(|sign| format.candidates_among(&large, sign).unwrap_or_else(|| first_of_each(sign).collect()));
+    let kept = [1, -1].map(|sign| match signs.contains(&sign) {
+        true => format.candidates_among(&large, sign).unwrap_or_else(|| first_of_each(sign).collect()),
+        false => large.rows.positions().filter(|&row| diffs[row as usize].signum() == sign).collect(),
+    });
     Chunk::concat(&[small, large.rows.gather(&kept.concat())])
 }
 
@@ -113,14 +124,15 @@ impl TopOperator {
                 || top.group.contains(&term.column)
                 || top.order.iter().any(|key| key.column == term.column)
         };
+        // What is sent to another shard must be the same from every replica, so it is not pruned.
+        let prunes = top.can_prune_batches() && matches!(route, Route::Hash(_) | Route::Assigned { .. });
         Self {
             limit: top.limit.min(Diff::MAX as u64 - 1) as Diff,
             ranking: top.ranking,
             deciding_terms: arrangements[0].format().order.iter().take_while(decides).count(),
             winners: arrangements[0].clone(),
             retained: arrangements.get(1).cloned(),
-            // What is sent to another shard must be the same from every replica, so it is not pruned.
-            prunes: top.can_prune_batches() && matches!(route, Route::Hash(_) | Route::Assigned { .. }),
+            pruned_signs: if prunes { &[1, -1] } else { &[] },
             workspace,
         }
     }
@@ -345,7 +357,7 @@ mod tests {
 
     /// Prunes for a top 2 a batch in which group 0 gains the values from 100 and loses those from 200, and group 1
     /// gains three. Returns the values that are left. Only 110 and 210 expire later than the rest.
-    fn pruned(losers: Losers) -> Vec<i64> {
+    fn pruned(losers: Losers, signs: &[Diff]) -> Vec<i64> {
         let values = Vec::from_iter((100..120).rev().chain(200..220).chain(1..4));
         let column = |of: fn(i64) -> i64| Vec::from_iter(values.iter().copied().map(of));
         let groups = column(|value| i64::from(value < 100));
@@ -360,13 +372,14 @@ mod tests {
             losers,
             expiry: None,
         };
-        prune(formats(&rows.layouts(), &top).last().unwrap(), 2, rows).column(1).words().to_vec()
+        prune(formats(&rows.layouts(), &top).last().unwrap(), 2, signs, rows).column(1).words().to_vec()
     }
 
     #[test]
     fn a_large_group_keeps_only_the_changes_that_can_affect_its_winners() {
-        assert_eq!(pruned(Losers::Forgotten), [1, 2, 3, 100, 101, 200, 201]);
+        assert_eq!(pruned(Losers::Forgotten, &[1, -1]), [1, 2, 3, 100, 101, 200, 201]);
         let expiry = ir::Expiry { column: 2, retention: Duration::from_secs(1) };
-        assert_eq!(pruned(Losers::Outlasting(expiry)), [1, 2, 3, 100, 101, 110, 200, 201, 210]);
+        assert_eq!(pruned(Losers::Outlasting(expiry), &[1, -1]), [1, 2, 3, 100, 101, 110, 200, 201, 210]);
+        assert_eq!(pruned(Losers::Forgotten, &[1]), Vec::from_iter((1..4).chain(100..102).chain(200..220)));
     }
 }
