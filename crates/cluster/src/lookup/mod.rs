@@ -131,8 +131,11 @@ impl Replicas {
         match probed.source {
             LookupSource::Table { id, is_replicated, retention_since } => {
                 let index = TableIndex { table: id, shape: probed.shape.clone() };
-                let found = self.probe_table(TableProbe { index, probe, when, max_weight }, is_replicated).await?;
-                if found.0 > retention_since { Ok(found) } else { Err(ProbeMiss::NoIndex) }
+                let request = TableProbe { index, probe, when, max_weight };
+                let (time, parts) = self.probe_table(request, is_replicated).await?;
+                // A worker may complete the tick that alters a table before it has been told to replace the index.
+                let is_old = time <= retention_since || parts.iter().any(|part| part.width() < probed.layouts.len());
+                if is_old { Err(ProbeMiss::NoIndex) } else { Ok((time, parts)) }
             }
             LookupSource::View(id) => {
                 let view = self.view(id, listed_at).await.map_err(ProbeMiss::Failed)?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use deltaflow_ir::{Probe, ProbeBound, ProbeLimit};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, Result, SortKey, Value, ValueRef};
+use deltaflow_model::{Chunk, Column, CommitTime, Diff, Result, SortKey, Value};
 use deltaflow_plan::{BoundPlan, KeyValues, LookupInput, LookupPlan, ProbePlan};
 use deltaflow_scalar::{Expr, meter, work};
 
@@ -94,13 +94,8 @@ impl LookupRun {
 
     /// Takes the rows that each shard and worker has found for the last probe, whose plan is `probed`.
     pub fn supply(&mut self, probed: &ProbePlan, parts: &[Chunk]) {
-        // A table may have gained columns since the plan was made, and they come last. And at the very time at which it
-        // gains them, a probe may still find the index that lacks them. They are null then.
-        let own_columns = |part: &Chunk| {
-            let nulls = |layout: Layout| Column::repeat(layout, ValueRef::Null, part.len());
-            let column = |(at, &layout)| part.columns().get::<usize>(at).cloned().unwrap_or_else(|| nulls(layout));
-            part.with_columns(probed.layouts.iter().enumerate().map(column).collect())
-        };
+        // A table may have gained columns since the plan was made, and they come last.
+        let own_columns = |part: &Chunk| part.project(0..probed.layouts.len());
         let mut rows = match parts {
             [] => Chunk::empty(&probed.layouts),
             parts => Chunk::concat(&Vec::from_iter(parts.iter().map(own_columns))),
