@@ -41,6 +41,19 @@ None was adopted. Neither was [jemalloc](one-probe-for-all-runs.md#what-did-not-
 **Wrong guess.** We expected smaller aged runs to shrink the pages in use. With runs of a 256th of an arrangement in place of a 96th, the load read about twice as much and had not caught up with the clock after 22 minutes,
 where the usual size took 11. The two ran on different VMs, so the test is weak.
 
+## A quarter of the goal
+
+These runs had [self-expiring arrangements](self-expiring-arrangements.md), six workers on a VM of 8 cores, and a quarter of the goal's rate and history:
+`deltaflow bench --hold 125000000 --steady --barcodes --rate 100000`. Each row is one run, and wherever it ended its answers were right.
+
+| `--memory` | live parcels | p99 and worst of each minute, ms | cores | read, MB a second | peak resident |
+| --- | --- | --- | --- | --- | --- |
+| 4 GiB | 500,000 | 114 and 209; 123 and 218; 129 and 247 | 3.6 | 22 | 1.02 times the budget |
+| 2.5 GiB | 500,000 | 3,863 and 4,186; 916 and 1,288; 982 and 1,160 | 4.9 | 360 | **1.21 times the budget** |
+| 4.5 GiB | 25 million | The load fell to 108,000 rows a second, and was stopped. | | 790 | |
+
+So 500 million scans should hold in 16 GiB, and will not in 8. Parcels that live for as long as the whole history are far from holding. Each scan then reads a page of about 30 KB for one row of it.
+
 ## What is left
 
 About 8 bytes for each scan cannot be evicted. So a budget of less than about a sixth of the state is not kept, and a whole day needs some 170 GB for its two replicas before any page is cached. These would help most, by arithmetic:
