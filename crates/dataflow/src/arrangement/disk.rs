@@ -1,8 +1,9 @@
 //! Reads pages' bodies from a checkpoint's files, and provides scratch space for what must leave memory unsaved.
 //!
 //! The blocks of a page that is gone are used for another of its size, or punched out of their file once too many lie
-//! unused. Scratch files have no names and die with the process: it is checkpoints that make state durable. The system
-//! is told not to cache either kind, since what is worth having in memory is kept there within the budget.
+//! unused. A file with no pages left is closed, which frees it at once. Scratch files have no names and die with the
+//! process: it is checkpoints that make state durable. The system is told not to cache either kind, since what is worth
+//! having in memory is kept there within the budget.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -11,9 +12,9 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Weak};
 
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -39,12 +40,14 @@ pub(super) struct SpillDisk {
 /// What takes too long for a worker to do.
 #[derive(Debug, Default)]
 struct PendingCleanup {
+    /// Every scratch file, so that the worker that drops a file's last page need not wait for it to be freed.
+    files: Vec<Arc<File>>,
     /// Files that have been written to, and so are in the system's cache.
     unsynced: Vec<Arc<File>>,
     /// Likewise, the blocks of single pages.
     cached: Vec<(Arc<File>, Range<u64>)>,
     /// Offsets, by the size of what is unused there.
-    unused: BTreeMap<u64, Vec<(Arc<File>, u64)>>,
+    unused: BTreeMap<u64, Vec<(Weak<File>, u64)>>,
 }
 
 /// One page's body, or one chunk of a queue, on disk.
@@ -168,6 +171,8 @@ impl SpillDisk {
         for (file, Range { start, end }) in cached {
             let _ = fadvise(&file, start, NonZero::new(end - start), Advice::DontNeed);
         }
+        let empty_files = self.cleanup.lock().take_empty_files();
+        drop(empty_files);
         let mut unused = self.cleanup.lock().take_surplus();
         unused.sort_by_key(|(file, blocks)| (Arc::as_ptr(file), blocks.start));
         let holes = unused.into_iter().coalesce(|this, next| {
@@ -180,14 +185,15 @@ impl SpillDisk {
     }
 
     fn reserve(&self, bytes: u64) -> Option<(Arc<File>, u64)> {
-        if let Some(place) = self.cleanup.lock().unused.get_mut(&bytes).and_then(Vec::pop) {
-            return Some(place);
+        if let Some((file, offset)) = self.cleanup.lock().unused.get_mut(&bytes).and_then(Vec::pop) {
+            return Some((file.upgrade().expect("a file's unused blocks are forgotten before it is closed"), offset));
         }
         let mut open = self.open.lock();
         if open.as_ref().is_none_or(|&(_, end)| end >= FILE_BYTES) {
-            let file = tempfile::tempfile_in(&self.folder).ok()?;
+            let file = Arc::new(tempfile::tempfile_in(&self.folder).ok()?);
             let _ = fadvise(&file, 0, None, Advice::Random);
-            *open = Some((Arc::new(file), 0));
+            self.cleanup.lock().files.push(Arc::clone(&file));
+            *open = Some((file, 0));
         }
         let (file, end) = open.as_mut()?;
         Some((Arc::clone(file), std::mem::replace(end, *end + bytes)))
@@ -195,6 +201,16 @@ impl SpillDisk {
 }
 
 impl PendingCleanup {
+    /// The files that hold no page and are not being filled. Their unused blocks are forgotten.
+    fn take_empty_files(&mut self) -> Vec<Arc<File>> {
+        let empty = Vec::from_iter(self.files.extract_if(.., |file| Arc::strong_count(file) == 1));
+        if !empty.is_empty() {
+            let is_kept = |file: &Weak<File>| empty.iter().all(|empty| Arc::as_ptr(empty) != file.as_ptr());
+            self.unused.values_mut().for_each(|places| places.retain(|(file, _)| is_kept(file)));
+        }
+        empty
+    }
+
     /// Some of the unused blocks, if there are too many: so few that punching them takes but a moment.
     fn take_surplus(&mut self) -> Vec<(Arc<File>, Range<u64>)> {
         const MAX_HOLES: usize = 1024;
@@ -204,7 +220,7 @@ impl PendingCleanup {
         let Some((&size, places)) = largest else { return Vec::new() };
         places
             .drain(places.len().saturating_sub(MAX_HOLES)..)
-            .map(|(file, start)| (file, start..start + size))
+            .filter_map(|(file, start)| Some((file.upgrade()?, start..start + size)))
             .collect()
     }
 }
@@ -248,7 +264,7 @@ impl Spilled {
 impl Drop for Spilled {
     fn drop(&mut self) {
         if let (Owner::Disk(cleanup), Range { start, end }) = (&self.owner, self.blocks()) {
-            cleanup.lock().unused.entry(end - start).or_default().push((Arc::clone(&self.file), start));
+            cleanup.lock().unused.entry(end - start).or_default().push((Arc::downgrade(&self.file), start));
         }
     }
 }
@@ -256,4 +272,22 @@ impl Drop for Spilled {
 /// Widens a range of a file to the blocks that it touches.
 fn whole_blocks(range: Range<u64>) -> Range<u64> {
     range.start / BLOCK_BYTES * BLOCK_BYTES..range.end.next_multiple_of(BLOCK_BYTES)
+}
+
+#[test]
+fn a_scratch_file_is_closed_once_its_last_page_is_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = SpillDisk::new(folder.path().into());
+    let [first, second] = [1, 2].map(|byte| disk.write(vec![byte; 100]).unwrap());
+    let file = Arc::downgrade(&first.file);
+    // The file counts as full.
+    *disk.open.lock() = None;
+    drop(first);
+    disk.tidy();
+    assert_eq!(second.read(&disk).unwrap(), [2; 100]);
+
+    drop(second);
+    disk.tidy();
+    assert!(file.upgrade().is_none());
+    assert_eq!(disk.write(vec![3; 100]).unwrap().read(&disk).unwrap(), [3; 100]);
 }
