@@ -24,6 +24,11 @@ use crate::{AppliedTicks, TickIndex};
 const TABLES_WINDOW: LagWindow = LagWindow { ticks: 64, weight: 250_000 };
 /// How far the ticks sent to the dataflow may run ahead of a view that input waits for.
 const VIEWS_WINDOW: LagWindow = LagWindow { ticks: 1024, weight: 1_000_000 };
+/// The same while the replica replays the log. Another tick is always at hand then, so the tables would take most of the
+/// workers' time, and the views would seem stuck and be left behind. These ticks take a worker less than [`STUCK_AFTER`].
+const REPLAY_WINDOW: LagWindow = LagWindow { ticks: 16, ..VIEWS_WINDOW };
+/// A replica replays the log while it has this much of it still to read, by when none of its answers is fresh.
+const REPLAYING_LAG: Duration = Duration::from_secs(2);
 /// A view that lags the tables by no more than this has caught up.
 const CAUGHT_UP_LAG: Duration = Duration::from_millis(250);
 /// A view is stuck once it has spent this long on one tick, plus [`TIME_PER_WEIGHT`] for the tick's rows. At 400,000
@@ -43,6 +48,8 @@ pub struct ViewBackpressure {
     /// The recent ticks sent to the dataflow, by rising time. There is always at least one.
     sent: VecDeque<SentTick>,
     views: HashMap<ViewId, ViewProgress>,
+    /// The time of the latest tick that the log is known to have.
+    head: CommitTime,
 }
 
 /// What was seen of a view at the last review.
@@ -99,7 +106,12 @@ impl ViewBackpressure {
     /// Starts at a position in the log, given by the `time` of its last tick and the index of the `next`.
     pub fn new(time: CommitTime, next: TickIndex) -> Self {
         let sent = [SentTick { time, next, weight_so_far: 0, at: Duration::ZERO }].into();
-        Self { sent, views: HashMap::new() }
+        Self { sent, views: HashMap::new(), head: time }
+    }
+
+    /// Records that the log has reached this `time`.
+    pub fn note_head(&mut self, time: CommitTime) {
+        self.head = time;
     }
 
     /// Records that the tick at `time`, which precedes tick `next`, was sent to the dataflow with rows of this
@@ -146,7 +158,8 @@ impl ViewBackpressure {
         let slow = self.at(nth_slowest(0, &|view| view.is_loaded && view.complete >= overdue).min(done.time));
 
         // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
-        let has_room = self.is_within(applied, TABLES_WINDOW) && self.is_within(keeping_up, VIEWS_WINDOW);
+        let views_window = if self.head.since(self.last().time) > REPLAYING_LAG { REPLAY_WINDOW } else { VIEWS_WINDOW };
+        let has_room = self.is_within(applied, TABLES_WINDOW) && self.is_within(keeping_up, views_window);
         // Forget the ticks that are both applied and overdue, except for the last of them.
         while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
             self.sent.pop_front();

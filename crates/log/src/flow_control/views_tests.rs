@@ -70,3 +70,21 @@ fn a_replica_that_is_stuck_as_a_whole_stops_taking_ticks() {
     let decision = run(300, STUCK, &[STUCK, STUCK]);
     assert!(!decision.has_room);
 }
+
+#[test]
+fn a_replay_keeps_the_tables_close_to_the_views_until_those_are_stuck() {
+    let has_room = |head, elapsed_ms| {
+        let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
+        backpressure.note_head(at(head));
+        let review = |backpressure: &mut ViewBackpressure, now, applied| {
+            let views = (0..3).map(|view| (ViewId(view), at(0)));
+            backpressure.review(now, applied, views, |_| applied, OtherShards::NONE).has_room
+        };
+        review(&mut backpressure, Duration::ZERO, at(0));
+        (1..=20).for_each(|second| backpressure.note_sent(Duration::ZERO, at(second), second, 1000));
+        review(&mut backpressure, Duration::from_millis(elapsed_ms), at(20))
+    };
+    assert!(has_room(20, 100));
+    assert!(!has_room(100, 100));
+    assert!(has_room(100, 1000));
+}

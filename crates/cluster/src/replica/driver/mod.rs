@@ -189,6 +189,7 @@ impl Driver {
             // A root shard does not see the tables' rows.
             None => applied,
         };
+        self.backpressure.note_head(self.writer.latest().time);
         self.backpressure.review(self.running, applied, views, loaded_at, others)
     }
 
