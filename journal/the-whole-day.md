@@ -57,7 +57,7 @@ all of `manifests` to [build its filters](upserts-in-no-order.md).
 | The holder writes one tick, and the lead stays where it was (chosen) | One more tick every 1.5 s. Every sequencer can tell such a tick from the log, so no format changes. |
 
 A tick that publishes a snapshot now leaves the lead alone too. So once a tick has been late, one sequencer leads and the other compacts.
-In the rehearsal the lead then moved once in 26 minutes. The lease still moved, at least once and with no change of leader, so the holder can lose every race for 1.5 s.
+In the rehearsal the lead then moved once in 26 minutes. The lease still moved, at least once and with no change of leader. We think that the holder lost every race for 1.5 s.
 
 ## A replaced worker never caught up
 
@@ -70,7 +70,15 @@ held the tables back. Checkpoints wait for the views, so every page that left me
 **Choice.** While a replica has more than 2 s of the log to read, its tables stay within 16 ticks of the views that keep up. A view that is stuck all the same is left behind as before.
 A scratch file is now closed when its last page goes, since punching out its blocks one by one had freed only 1.5 GB in a minute.
 
-ABRESULT
+We compared the builds on two shards with 60 million scans, at 80,000 a second and a budget of 2 GiB. A worker was killed and emptied, and had 26 to 40 s to replay once it had copied its state.
+
+| machine | before | after |
+| --- | --- | --- |
+| a fast one, twice each | It caught up 36 s and 17 s after the copy. | It caught up after 16 s and 22 s. |
+| a slow one, once each | After 90 s its slowest reader trailed the tables by 79 s, and its disk had grown by 3.4 GB. | After 100 s it was still 36 s behind, but no reader trailed by over 3 s, and its disk had levelled off. |
+
+So a replica with no time to spare now holds its ground, and **still does not catch up**. That needs a replay that is cheaper than live work, and with shards it must go tick by tick.
+On the fast machine some reader still trailed by up to 26 s. The fix has not been run with 144 million scans in a worker.
 
 ## A thousand nodes
 
