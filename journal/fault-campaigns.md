@@ -2,6 +2,61 @@
 
 This entry records each campaign of [the fault suite](../docs/internals/faults.md). It uses [the words of its time](words.md).
 
+## A second checker, on `81a0149` and `7bb03ff`
+
+This check was made by someone who wrote none of the code, with a checker of their own instead of the fault suite. **It found seven bugs, of which three gave a wrong answer or wrong rows, one
+ended a process, and one let a revoked role read on.** Six are mended, each with a test. **The seventh loses archived totals, and is not mended.** None needed a failing node: each came from a definition that met another operation.
+
+The fault suite strikes nodes under a schema that hardly changes. So this checker altered the schema every few seconds, while three threads killed, paused, wiped and rolled back nodes without waiting for each other.
+A fourth stopped all nodes, all workers or both sequencers for up to 35 s, and a fifth changed the cluster's shape. Only one disk of the log was emptied at a time.
+
+| promise | how it was checked |
+| --- | --- |
+| Views, lookups, stale reads and subscriptions to queries are exact at their times, which never go back. | DuckDB ran each query over the acknowledged batches. |
+| So are sliced backfills, self-expiring state and expiry after an outage. | Fourteen kinds of view were created on tables of over 100,000 rows, with retentions of 26 to 60 s. |
+| Alterations take effect at their stamps, and break no seal. | The limits, `TRUNCATE`, `RENAME`, `PURGE`, `ADD COLUMN`, indexes and replacements were part of the model. |
+| An archive has each window exactly once. | Two archives were paused for up to 95 s, and compared with all rows ever accepted. |
+| A PostgreSQL source and sink are always at one commit. | An invariant across three tables was checked at every time, and the sink's tables at their `complete`, while PostgreSQL crashed. |
+| A session sees its writes, and loses no update. | Two sessions with a `max_staleness` raised one counter. |
+| Roles keep their limits. | Ten requests at a time raced `VIEW LIMIT` and `LIVE QUERY LIMIT` over both gateways, in 44 rounds amid 82 faults. Neither was passed. |
+
+Fourteen runs of 200 to 300 s, on 14 to 19 nodes with budgets of 8 to 192 MiB, dealt 615 faults. They began with two or three shards, and ran `reshard` 36 times, `upgrade` 15 times,
+`replace-store` 27 times and `move-etcd` 7 times. A sample of 71,000 answers was recomputed, which favoured those just after a gap or an alteration. The last three runs had the six mends.
+The machine was overloaded throughout, so nothing was timed. An upgrade went to a copy of the same program.
+
+| bug | cause |
+| --- | --- |
+| **An archive lost 29 of a window's 508 rows.** | See below. |
+| A lookup just after a shorter `retention` returned expired rows, in 10 tries of 25. | Workers complete the tick of an alteration before they get its plans, and publish the old index for that time. |
+| A lookup just after `ADD COLUMN` ended the gateway. | The cause is the same: the old index's rows were too narrow. |
+| A transaction committed values into the wrong columns, after another session had swapped its table for one with the columns in another order. | The table was found again by its name and types alone. |
+| A subscription outlived the `REVOKE` on its renamed view, if a new view of the old name was granted. | Rights were checked under the old name. |
+| A renamed view's subscription ended as "dropped" when the view was built again. | Its successor was sought under the old name. |
+| While two pools ran, `TRUNCATE` or a replacement ended subscriptions as "dropped". | Each pool retired the view, and the second discarded its history. |
+
+**The archive's loss** takes four steps. Pause the sink until windows expire, alter the table's `retention` twice, add a column to the table, and resume the sink. The view still reads the narrower version of the table.
+`Planner::alone_over` adapts only the current version, so the narrower one keeps its former limits, and drops the rows that had expired under them. The short totals are then stored for good.
+
+These were seen and left.
+
+- Small budgets are not kept. With 128 MiB, workers reached 153 MiB of anonymous memory, where promise 7 allows 141.
+- A batch was accepted 491 ms after its token had been dropped, which [the manual allows](../docs/operations/security.md#roles-and-tokens) of a gateway that has yet to read the log.
+- One read just after a `PURGE` was refused as unavailable, with no node down.
+- One backfill had not ended when its run did, some 40 s later. The later runs waited, and all their backfills ended.
+- The manual did not say what `as_of` gives between two ticks, or that `TRUNCATE` removes the batches of its own stamp. It now does.
+
+### Changes to existing tests since `d61aa84`
+
+| change | is it as strict? |
+| --- | --- |
+| The simulation took its seal from `Table::sealed`. | It was not, since a wrong seal would have excused itself. It now computes its own, and compares the two. |
+| The test of a dropped view's slices sent no rows while a shard was away. | It was not. It now sends them again, unless the log is already holding input back. |
+| The assertions on runaway views are gone. | They went with that rule. The new rule has a unit test of its thresholds, but **no test has a replica suspend a view for lag, or spare it while the tables lag too**. |
+| `suspension()` has a deadline, and `churn` resends under a producer's sequence. | Yes. `churn` now also resends after `unavailable`, which the contract allows. |
+| The test of fragments has a smaller message. | Yes. It still has three fragments. |
+| A pool may be overdrawn by 16 MiB. | Yes, for the new rule, which is tested on both sides of its limit. The limit with a working disk is still asserted. |
+| The fault suite claims a subscription to a query only at the times that it names. | Yes. Views are claimed as before, and the other changes are additions. |
+
 ## The campaign from `3695c93` to `dd63c4b`
 
 This check was made by someone who wrote none of the code. **No answer was wrong, nothing that had been acknowledged was lost, and no node exited by itself.** But
