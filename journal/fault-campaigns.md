@@ -5,7 +5,7 @@ This entry records each campaign of [the fault suite](../docs/internals/faults.m
 ## A second checker, on `81a0149` and `7bb03ff`
 
 This check was made by someone who wrote none of the code, with a checker of their own instead of the fault suite. **It found seven bugs, of which three gave a wrong answer or wrong rows, one
-ended a process, and one let a revoked role read on.** Six are mended, each with a test. **The seventh loses archived totals, and is not mended.** None needed a failing node: each came from a definition that met another operation.
+ended a process, and one let a revoked role read on.** All are mended, each with a test. None needed a failing node: each came from a definition that met another operation.
 
 The fault suite strikes nodes under a schema that hardly changes. So this checker altered the schema every few seconds, while three threads killed, paused, wiped and rolled back nodes without waiting for each other.
 A fourth stopped all nodes, all workers or both sequencers for up to 35 s, and a fifth changed the cluster's shape. Only one disk of the log was emptied at a time.
@@ -21,7 +21,7 @@ A fourth stopped all nodes, all workers or both sequencers for up to 35 s, and a
 | Roles keep their limits. | Ten requests at a time raced `VIEW LIMIT` and `LIVE QUERY LIMIT` over both gateways, in 44 rounds amid 82 faults. Neither was passed. |
 
 Fourteen runs of 200 to 300 s, on 14 to 19 nodes with budgets of 8 to 192 MiB, dealt 615 faults. They began with two or three shards, and ran `reshard` 36 times, `upgrade` 15 times,
-`replace-store` 27 times and `move-etcd` 7 times. A sample of 71,000 answers was recomputed, which favoured those just after a gap or an alteration. The last three runs had the six mends.
+`replace-store` 27 times and `move-etcd` 7 times. A sample of 71,000 answers was recomputed, which favoured those just after a gap or an alteration. The last three runs had every mend but the archive's, and one of them found that bug.
 The machine was overloaded throughout, so nothing was timed. An upgrade went to a copy of the same program.
 
 | bug | cause |
@@ -35,7 +35,7 @@ The machine was overloaded throughout, so nothing was timed. An upgrade went to 
 | While two pools ran, `TRUNCATE` or a replacement ended subscriptions as "dropped". | Each pool retired the view, and the second discarded its history. |
 
 **The archive's loss** takes four steps. Pause the sink until windows expire, alter the table's `retention` twice, add a column to the table, and resume the sink. The view still reads the narrower version of the table.
-`Planner::alone_over` adapts only the current version, so the narrower one keeps its former limits, and drops the rows that had expired under them. The short totals are then stored for good.
+`Planner::alone_over` adapted only the current version, so the narrower one kept its former limits, and dropped the rows that had expired under them. The short totals were then stored for good.
 
 These were seen and left.
 

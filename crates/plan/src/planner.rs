@@ -127,9 +127,16 @@ impl Planner {
     pub fn alone_over(catalog: &Catalog, view: ViewId, adapt: impl Fn(&Table) -> Table) -> Migration {
         // The tables come first, since the view's own copies of them may lack their former limits.
         let mut planner = Self::default();
-        let names = catalog.tables_under(&catalog.view(view).expect("the view exists").relation);
+        let relation = &catalog.view(view).expect("the view exists").relation;
+        let names = catalog.tables_under(relation);
         let tables = catalog.stored_tables().filter(|table| names.contains(&table.name));
         let tables = tables.map(|table| planner.graph.add(Node::Table(adapt(table)))).collect();
+        // The view may read a version of a table from before it gained columns, which is a node of its own.
+        for part in catalog.without_views(relation).parts() {
+            if let Operator::Table(read) = part.operator() {
+                planner.graph.add(Node::Table(adapt(read)));
+            }
+        }
         planner.add_views(catalog, [view].into_iter());
         planner.installation(tables, vec![view])
     }

@@ -1,5 +1,6 @@
 //! What clients see of `deltaflow serve`: real requests, from real clients, to the real engine.
 
+mod archives;
 mod client;
 mod commands;
 mod documents;
