@@ -8,19 +8,22 @@ from statistics import median
 
 from matplotlib import pyplot
 
-results, picture = sys.argv[1:]
-panels = defaultdict(lambda: defaultdict(lambda: defaultdict(list)))
-for engine, queries, step, rate, _ in csv.reader(open(results)):
-    title = "Libraries, on the core queries" if step else "Whole systems"
-    case = f"steps of {int(step):,}" if step else f"{queries} queries"
-    panels[title][engine][case].append(int(rate) / 1e6)
+OURS = "#2f6fb0"
+COLOURS = {"DeltaFlow": OURS, "DeltaFlow's dataflow": OURS, "differential": "#8a8a8a", "dbsp": "#c8c8c8", "Flink": "#d9b98a"}
 
-figure, plots = pyplot.subplots(1, len(panels), figsize=(10, 3.6), sharey=True, layout="constrained")
+results, picture = sys.argv[1:]
+panels = {title: defaultdict(lambda: defaultdict(list)) for title in ("Libraries", "Whole systems")}
+for engine, queries, step, rate, _ in csv.reader(open(results)):
+    case = f"{queries} queries" + (step and f",\nsteps of {int(step):,}")
+    panels["Libraries" if step else "Whole systems"][engine][case].append(int(rate) / 1e6)
+
+figure, plots = pyplot.subplots(1, len(panels), figsize=(10, 3.8), sharey=True, layout="constrained", width_ratios=[5, 2])
 for plot, (title, engines) in zip(plots, panels.items()):
-    for engine, cases in engines.items():
-        shift, colour = (-0.2, "#2f6fb0") if "DeltaFlow" in engine else (0.2, "#b8b8b8")
-        places = [number + shift for number in range(len(cases))]
-        plot.bar(places, list(map(median, cases.values())), 0.38, color=colour, label=engine)
+    width = 0.8 / len(engines)
+    for position, engine in enumerate(sorted(engines, key=list(COLOURS).index)):
+        cases = engines[engine]
+        places = [number - 0.4 + (position + 0.5) * width for number in range(len(cases))]
+        plot.bar(places, list(map(median, cases.values())), 0.95 * width, color=COLOURS[engine], label=engine)
         for place, rates in zip(places, cases.values()):
             plot.plot([place] * len(rates), rates, "k.")
         plot.set_xticks(range(len(cases)), cases)
