@@ -50,3 +50,28 @@ VM, single runs. Every version gives the same checksum of all output.
 **Compiler flags, again.** Thin LTO, one unit of code generation and x86-64-v3 together took the dataflow in steady state from 4.69, 4.72 and 4.48 cores to
 4.38, 4.37 and 4.37 (alternating, 8 workers on an 8-core VM, commit `0184162`). We left them off: 5% doesn't pay for much slower
 builds and a program that dies on an older processor. Whoever builds for known machines can have it with `RUSTFLAGS`.
+
+## Against stock differential dataflow
+
+The figures at the top came from a program that we had not kept. `bench/peers/differential` is now that path, written as well as we know how, and
+[run in turn with our dataflow](../docs/internals/comparison.md) at `4bcb840a`. These are medians of three checked runs of 8 million scans on 8 cores, in thousands of scans a second.
+
+| queries | scans in a step | ours, from SQL | stock, by hand | ratio |
+| --- | --- | --- | --- | --- |
+| five | 20,000 | 1,222 | 820 | 1.49 |
+| 600 | 20,000 | 861 | 771 | 1.12 |
+| five | 200,000 | 1,534 | 1,781 | **0.86** |
+| 600 | 200,000 | 1,684 | 1,726 | **0.98** |
+
+**Speed alone does not justify our own batches and operators.** They are ahead at the size of a real tick, and behind in large steps. The stock program has native tuples, bytes for strings,
+no nulls and queries merged by hand, which an engine for SQL would not get for nothing. What the comparison shows is that rows
+of any type cost us about what compiled types cost there. The rest of the case is the size of state, checkpoints and spilling, which this comparison does not measure.
+
+We tried three plans for the latest scan of each parcel, and kept the cheapest. The figures are user CPU seconds for 4 million scans under the five queries, with the reading of the files.
+They are single runs on a busy machine, so the differences are small beside the noise. Without consolidation before each exchange, the chosen plan took 27.9 and 15.4 s.
+
+| plan | steps of 20,000 | steps of 200,000 |
+| --- | --- | --- |
+| a maximum in the difference, with `count_total` (chosen) | 26.4 | 15.6 |
+| the same with `reduce`, whose output is already arranged for the join | 29.8 | 18.4 |
+| `reduce` over one arrangement of all scans, which the other join shares | 29.6 | 16.9 |

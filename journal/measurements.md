@@ -335,8 +335,6 @@ can, on a virtual machine with 8 AMD EPYC cores and 32 GB. They ran one at a tim
 throughput by route and hour, activity by hub and minute, and each customer's parcels by status. The **600** ask the same things of one
 region, hub or customer each. They are fewer kinds of query than [the main job](../docs/operations/performance.md) has, and no row expires.
 
-![Scans a second](../docs/pictures/peers.png)
-
 Thousands of scans a second, run by run, with DeltaFlow at 6acf102. We aimed for twice dbsp, and for ten times Flink on the 600.
 
 | scans a step | DeltaFlow's dataflow | dbsp 0.349 | ratio of medians | p99 of a step, ms: DeltaFlow | dbsp |
@@ -353,6 +351,11 @@ Thousands of scans a second, run by run, with DeltaFlow at 6acf102. We aimed for
 DeltaFlow and dbsp took turns until a time limit cut their third round short, and Flink's rounds ran before them. One earlier round, with
 DeltaFlow at f80029c, had 1,597, 2,235 and 3,091 against dbsp's 382, 551 and 681. The server then did 1,494 on the core queries and 815 on the 600,
 which is only 9.2 times Flink: that aim is met narrowly.
+
+**At 4bcb840a** the comparison was repeated with stock differential dataflow too, and with every timed run checked. [Performance](../docs/operations/performance.md#against-other-engines) lists those runs.
+They had 8 million scans, on 8 cores of a machine with 32. dbsp's rates hardly moved, but our dataflow's median on the core queries fell from 1,516 to 1,222 in steps of 20,000, and
+from 2,800 to 1,534 in steps of 200,000. The server's fell from 1,353 to 970, and a shorter run gives more weight to loading the manifests. The dataflow's benchmark now keeps its output, and no
+longer pauses between steps to decode, which gave the merge threads free time. We have not separated those changes from a slowdown of the engine itself.
 
 ## SQL
 
