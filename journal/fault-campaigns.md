@@ -37,6 +37,8 @@ The machine was overloaded throughout, so nothing was timed. An upgrade went to 
 **The archive's loss** takes four steps. Pause the sink until windows expire, alter the table's `retention` twice, add a column to the table, and resume the sink. The view still reads the narrower version of the table.
 `Planner::alone_over` adapted only the current version, so the narrower one kept its former limits, and dropped the rows that had expired under them. The short totals were then stored for good.
 
+After the last mend, three more runs of 200 s on `051a66c` found no violation. Between them they had outages, crashes of PostgreSQL and every change of shape.
+
 These were seen and left.
 
 - Small budgets are not kept. With 128 MiB, workers reached 153 MiB of anonymous memory, where promise 7 allows 141.
