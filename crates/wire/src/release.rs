@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use serde::Serialize;
 
 /// The latest cluster version that this release can read and write. A release raises it if a format has grown.
-pub const CLUSTER_VERSION: u32 = 1;
+pub const CLUSTER_VERSION: u32 = 2;
 
 /// The record that `cargo xtask fixtures` writes.
 static RECORDED: LazyLock<FormatHistory<'static>> =
