@@ -55,8 +55,8 @@ pub(crate) enum PassedOver {
     SequenceConflict,
     /// The sequence was applied so long ago that its receipt is no longer kept.
     AlreadyApplied,
-    /// Another copy of the request, judged later, was told that nothing was applied. This copy must be judged again, or
-    /// that answer would be false.
+    /// The batch must be judged again. Either a table of its segment has been redefined meanwhile, or another copy of the
+    /// request, judged later, was told that nothing was applied, which this copy would make false.
     JudgeAgain,
     /// The batch's connector record is not the next revision, or its connector has been dropped.
     Overtaken,

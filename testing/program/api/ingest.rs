@@ -139,3 +139,23 @@ async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
     while engine.csv("hubs", &large).await.status == 429 {}
     assert_eq!(engine.rows("SELECT * FROM names").await, json!([["Leeds"]]));
 }
+
+#[tokio::test]
+async fn no_batch_is_refused_for_good_while_its_table_is_made_again_and_again() {
+    let engine = Engine::with(SCHEMA).await;
+    let produce = async || loop {
+        let reply = engine.csv("hubs", "id,name\n1,Leeds").await;
+        if reply.status != 503 {
+            reply.expect(200);
+        }
+    };
+    let truncate = async {
+        for _ in 0..30 {
+            engine.sql("TRUNCATE hubs").await.expect(200);
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all([produce(), produce(), produce(), produce()]) => {}
+        () = truncate => {}
+    }
+}

@@ -127,8 +127,11 @@ impl TestWorld {
         // The batch has an identity, so that it is applied only once however often it is sent.
         let rows = Chunk::from_rows(&[Layout::Word; 2], rows);
         let origin = Some(Origin { producer: "churn".into(), sequence: round, digest: 0 });
-        let stamp =
-            self.writer.submit(Batch { table, op: Op::Upsert, rows, malformed: Vec::new(), origin }).await?.time;
+        let stamp = self
+            .writer
+            .submit(Batch { table, decoded_by: None, op: Op::Upsert, rows, malformed: Vec::new(), origin })
+            .await?
+            .time;
         let mut hubs = self.truth.values().next_back().unwrap().clone();
         hubs.extend(moves);
         self.truth.insert(stamp, hubs);

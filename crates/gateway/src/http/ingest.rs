@@ -1,8 +1,8 @@
 //! `POST /v1/tables/NAME/rows`: handles one batch, from its body to its receipt.
 //!
-//! A batch is decoded against the latest catalog that this gateway knows, which needs no round trip to the log. Only if
-//! the batch is refused do we fetch the head of the log, in case the cause is a table that was created or changed
-//! through another gateway.
+//! A batch is decoded against the latest catalog that this gateway knows, which needs no round trip to the log. The log
+//! refuses it if the table's definition has changed meanwhile. Only if the batch is refused do we fetch the head of the
+//! log, and decode it again if the table has been created or changed.
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -31,6 +31,8 @@ const PRODUCER: &str = "Deltaflow-Producer";
 const SEQUENCE: &str = "Deltaflow-Sequence";
 /// The longest producer name. It is limited because the log remembers each name for a week.
 const MAX_PRODUCER_BYTES: usize = 256;
+/// How often a batch is decoded while its table keeps changing, before its producer is told to resend it.
+const MAX_DECODINGS: usize = 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -84,6 +86,8 @@ struct Upload {
     batch_headers: BatchHeaders,
     body: Bytes,
     allowance: Allowance,
+    /// Whether the rows have been counted towards the caller's rate and the table's input, which is done only once.
+    is_counted: bool,
 }
 
 /// Receives a batch, appends it to the log, and answers with its receipt.
@@ -180,23 +184,27 @@ impl Upload {
         };
         let mut allowance = gateway.allowance(caller);
         let body = body::read(request, MAX_BYTES, &mut allowance).await?;
-        Ok(Self { batch_headers, body, allowance })
+        Ok(Self { batch_headers, body, allowance, is_counted: false })
     }
 
-    /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it once more.
+    /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it again.
     async fn deliver(mut self, gateway: &Gateway, caller: &Principal, name: &str) -> Result<Receipt, HttpFailure> {
-        let known = gateway.writer.latest().catalog;
-        let failure = match self.submit(gateway, caller, &known, name).await {
-            Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
-            outcome => return outcome,
-        };
-        let current = gateway.writer.head().await?.catalog;
-        self.batch_headers.authorize(gateway, caller, name)?;
-        if table(&current, name).ok() == table(&known, name).ok() {
-            Err(failure)
-        } else {
-            self.submit(gateway, caller, &current, name).await
+        let mut known = gateway.writer.latest().catalog;
+        for _ in 0..MAX_DECODINGS {
+            let failure = match self.submit(gateway, caller, &known, name).await {
+                Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
+                outcome => return outcome,
+            };
+            let current = gateway.writer.head().await?.catalog;
+            self.batch_headers.authorize(gateway, caller, name)?;
+            // After a conflict the table may look unchanged because it has been changed back.
+            if failure.error.code != Code::Conflict && table(&current, name).ok() == table(&known, name).ok() {
+                return Err(failure);
+            }
+            known = current;
         }
+        let message = format!("table \"{name}\" kept changing while the batch was decoded, so it was not applied");
+        Err(Error::new(Code::Unavailable, message).with_hint("Send it again.").into())
     }
 
     /// Decodes the batch for the table as `catalog` defines it, and waits for the log's receipt.
@@ -222,9 +230,13 @@ impl Upload {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
             return Err(HttpFailure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
-        gateway.check_rate(caller, RateUnit::Rows, batch.rows.len())?;
-        self.allowance.grow(batch.rows.heap_bytes())?;
-        if self.batch_headers.op == Op::Upsert {
+        let is_new = !std::mem::replace(&mut self.is_counted, true);
+        if is_new {
+            gateway.check_rate(caller, RateUnit::Rows, batch.rows.len())?;
+        }
+        // The rows of an earlier decoding have been dropped, so the allowance may have room already.
+        self.allowance.grow((self.body.len() + batch.rows.heap_bytes()).saturating_sub(self.allowance.bytes()))?;
+        if is_new && self.batch_headers.op == Op::Upsert {
             gateway.intake.arrived(table.id, &batch.rows);
         }
         let receipt = gateway.writer.submit(batch).await?;
@@ -252,7 +264,8 @@ impl Upload {
                     digest: xxhash_rust::xxh3::xxh3_64(&body),
                 });
                 let refusal = |(row, message)| Refusal { row: row as usize, error: Error::new(Code::BadRow, message) };
-                Ok(Batch { table: table.id, op, rows, malformed: malformed.into_iter().map(refusal).collect(), origin })
+                let malformed = malformed.into_iter().map(refusal).collect();
+                Ok(Batch { table: table.id, decoded_by: Some(table.clone()), op, rows, malformed, origin })
             })
             .await
     }

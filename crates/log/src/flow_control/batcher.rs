@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use super::linger::Linger;
 use crate::Position;
 use crate::entry::{PassedOver, Stamp, TickEntry};
+use crate::lateness::ADMISSION_WINDOW;
 use crate::request::errors::{already_applied, in_doubt, no_room_for_receipt, overloaded, sequence_conflict};
 use crate::request::{Request, SegmentDraft};
 use crate::segment::Notice;
@@ -55,7 +56,8 @@ const REPEAT_NOTICE_AFTER: Duration = Duration::from_millis(70);
 const MAX_HELD_BYTES: usize = 384 << 20;
 /// New rows are refused at once while the log is throttled and an earlier segment has waited this long.
 const SHED_AFTER: Duration = Duration::from_secs(1);
-/// A request is refused when this many of its segments have gone unadmitted.
+/// A request is refused when this many of its segments have gone unadmitted, unless it has waited for less than
+/// [`ADMISSION_WINDOW`]. A run of quick changes to the catalog can rule out many segments in that time.
 const MAX_ATTEMPTS: u32 = 3;
 const LANES: [Lane; 3] = [Lane::Live, Lane::Backlog, Lane::Solo];
 
@@ -127,7 +129,7 @@ pub(crate) enum Effect {
 pub(crate) enum Outcome {
     /// The request was applied, now or as an earlier duplicate. `position` follows the tick that gave the answer.
     Applied { stamp: Stamp, duplicate: bool, position: Position },
-    /// The request was not applied, because the catalog's version, a connector record or a guarded table has changed.
+    /// The request was not applied, because the catalog, a connector record or a guarded table has changed.
     Outdated,
 }
 
@@ -278,7 +280,7 @@ impl Batcher {
             self.queues[lane as usize].pop_front_if(|next| tickets.is_empty() || weight + next.weight < max_weight)
         {
             let catalog = &self.position.catalog;
-            if ticket.request.change().is_some_and(|change| change.version != catalog.version()) {
+            if ticket.request.is_outdated(catalog) {
                 self.answer(ticket, Ok(Outcome::Outdated));
             } else if let Err(error) = ticket.request.check(catalog) {
                 self.answer(ticket, Err(error));
@@ -314,10 +316,10 @@ impl Batcher {
                     // This tick made the segment's catalog change. The answer waits for the next tick, which admits its
                     // rows.
                 } else if entry.segments().any(|segment| *segment == notice.segment) {
-                    self.answer_admitted(pending, entry);
+                    self.answer_admitted(pending, entry, now);
                     continue;
                 } else if !notice.header.is_admissible(entry.time.next(), &self.position.catalog) {
-                    pending.tickets.into_iter().rev().for_each(|ticket| self.retry(pending.lane, ticket));
+                    pending.tickets.into_iter().rev().for_each(|ticket| self.retry(pending.lane, ticket, now));
                     continue;
                 } else if now - *announced_at >= REPEAT_NOTICE_AFTER {
                     *announced_at = now;
@@ -342,10 +344,12 @@ impl Batcher {
         &mut self,
         InFlightSegment { lane, judged_at, tickets, announced, .. }: InFlightSegment,
         entry: &TickEntry,
+        now: Instant,
     ) {
         let segment = announced.map(|(notice, _)| notice.segment);
         let admission = entry.admitted.iter().find(|admission| Some(&admission.segment) == segment.as_ref());
-        for (place, ticket) in (0..).zip(tickets) {
+        // Go last first, so that requests that return to the front of a queue keep their order.
+        for (place, ticket) in (0..tickets.len() as u32).zip(tickets).rev() {
             let applied = |stamp, duplicate| Ok(Outcome::Applied { stamp, duplicate, position: self.position.clone() });
             let order = admission.map_or(0, |admission| admission.first_order + place);
             match admission.and_then(|admission| admission.passed_over(place)) {
@@ -355,14 +359,14 @@ impl Batcher {
                 Some(PassedOver::AlreadyApplied) => self.answer(ticket, Err(already_applied())),
                 Some(PassedOver::NoRoom) => self.answer(ticket, Err(no_room_for_receipt())),
                 Some(PassedOver::Overtaken | PassedOver::Outdated) => self.answer(ticket, Ok(Outcome::Outdated)),
-                Some(PassedOver::JudgeAgain) => self.retry(lane, ticket),
+                Some(PassedOver::JudgeAgain) => self.retry(lane, ticket, now),
             }
         }
     }
 
-    fn retry(&mut self, lane: Lane, mut ticket: Ticket) {
+    fn retry(&mut self, lane: Lane, mut ticket: Ticket, now: Instant) {
         ticket.attempts += 1;
-        if ticket.attempts < MAX_ATTEMPTS {
+        if ticket.attempts < MAX_ATTEMPTS || now - ticket.arrived < ADMISSION_WINDOW {
             self.queues[lane as usize].push_front(ticket);
         } else {
             self.answer(ticket, Err(overloaded()));

@@ -21,6 +21,8 @@ pub(crate) struct ConflictTracker {
     /// Writes up to this time are unknown, so any table may have been written to until then.
     forgotten_through: CommitTime,
     written: BTreeMap<TableId, CommitTime>,
+    /// When the name, the columns or the rules of each table last changed.
+    redefined: BTreeMap<TableId, CommitTime>,
     /// The claims that have been granted, each with the time at which it expires.
     claims: Vec<(Claim, CommitTime)>,
 }
@@ -51,6 +53,18 @@ impl ConflictTracker {
         guard.tables.iter().any(|table| catalog.table(*table).is_none() || last_write(table) > guard.since)
     }
 
+    /// Whether one of the segment's tables may have been redefined since its writer checked the rows against it.
+    pub(crate) fn is_redefined(&self, header: &Header) -> bool {
+        let last_change = |table| self.redefined.get(table).copied().unwrap_or(self.forgotten_through);
+        header.tables().iter().any(|table| last_change(table) > header.judged_at)
+    }
+
+    /// Records the tables whose definitions a tick at `time` has changed.
+    pub(crate) fn record_redefinitions(&mut self, before: &Catalog, after: &Catalog, time: CommitTime) {
+        let changed = after.tables().filter(|&table| before.table(table.id).is_some_and(|old| old != table));
+        self.redefined.extend(changed.map(|table| (table.id, time)));
+    }
+
     /// Records a segment that a tick at `time` admits.
     pub(crate) fn record(&mut self, header: &Header, is_applied: bool, time: CommitTime) {
         self.claims.retain(|(claim, lapses)| time < *lapses && Some(claim.id) != ended_by(header));
@@ -74,6 +88,7 @@ impl ConflictTracker {
 
     pub(crate) fn tidy(&mut self, catalog: &Catalog) {
         self.written.retain(|&table, _| catalog.table(table).is_some());
+        self.redefined.retain(|&table, _| catalog.table(table).is_some());
     }
 
     fn claims_at(&self, time: CommitTime) -> impl Iterator<Item = &Claim> {

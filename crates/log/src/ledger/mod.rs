@@ -63,7 +63,11 @@ impl Ledger {
             first.remove();
         }
 
+        let before = entry.change.is_some().then(|| self.position.catalog.clone());
         self.position.advance(entry, entry.change_in(headers));
+        if let Some(before) = before {
+            self.conflicts.record_redefinitions(&before, &self.position.catalog, entry.time);
+        }
         let mixed = entry.change.as_ref().zip(headers.last()).filter(|(_, header)| header.is_mixed());
         self.unfinished = mixed.map(|(segment, header)| Notice { segment: segment.clone(), header: header.clone() });
         self.compaction.clone_from(&entry.compaction);

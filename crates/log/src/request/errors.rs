@@ -14,6 +14,11 @@ pub(crate) fn in_doubt() -> Error {
         .with_hint("Send it again, to any node, with the same producer and sequence.")
 }
 
+/// The batch was not applied, and may be decoded again.
+pub(crate) fn redefined() -> Error {
+    Error::new(Code::Conflict, "the table was altered after the batch had been decoded")
+}
+
 pub(crate) fn sequence_conflict() -> Error {
     Error::new(Code::SequenceConflict, "this producer has already used this sequence for other content")
         .with_hint("Give each batch a sequence of its own.")

@@ -30,6 +30,8 @@ pub(crate) enum Request {
         /// Whether one refused row prevents all the others from being applied.
         all_or_nothing: bool,
         guard: Option<Guard>,
+        /// The definitions that the rows were made by. Rows with no guard are applied only while these are in force.
+        bound_to: Vec<Arc<Table>>,
     },
     /// Rows that are applied if and only if the connector record is.
     WithRecord {
@@ -69,6 +71,14 @@ impl Request {
 
     pub(crate) fn change(&self) -> Option<&Arc<CatalogChange>> {
         if let Self::Change(change) | Self::Mixed { change, .. } = self { Some(change) } else { None }
+    }
+
+    /// Whether the request was made for definitions that this catalog no longer has.
+    pub(crate) fn is_outdated(&self, catalog: &Catalog) -> bool {
+        match self {
+            Self::Rows { bound_to, .. } => bound_to.iter().any(|table| catalog.table(table.id) != Some(table)),
+            _ => self.change().is_some_and(|change| change.version != catalog.version()),
+        }
     }
 
     /// Whether most of the request's rows are older than `late_after`. `None` if their tables have no event time.

@@ -287,9 +287,15 @@ impl Proposer {
             }
             let first_order = next_order;
             let judged_at = header.judged_at;
+            // The header does not say which batch is for which table, so the writer must check them all again.
+            let is_redefined = header.guard().is_none() && conflicts.is_redefined(header);
             let mut passed_over = Vec::new();
             for (place, batch) in (0..).zip(header.batches()) {
                 next_order += 1;
+                if is_redefined {
+                    passed_over.push((place, PassedOver::JudgeAgain));
+                    continue;
+                }
                 match &batch.record {
                     Some(record) if self.is_next(record, placed) => placed.push(record.clone()),
                     Some(_) => passed_over.push((place, PassedOver::Overtaken)),

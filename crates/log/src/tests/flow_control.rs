@@ -128,7 +128,7 @@ impl FlowSimulation {
         let ledger = Ledger { position: head.clone(), ..Ledger::default() };
         let request = |count: usize, event_time| {
             let writes = vec![(SCANS, Op::Upsert, rows((0..count as i64).map(|id| (id, event_time))))];
-            Arc::new(Request::Rows { writes, origin: None, all_or_nothing: false, guard: None })
+            Arc::new(Request::Rows { writes, origin: None, all_or_nothing: false, guard: None, bound_to: Vec::new() })
         };
         Self {
             started,

@@ -12,6 +12,7 @@ mod memory;
 mod mixed;
 mod purges;
 mod receipts;
+mod redefinitions;
 mod shares;
 mod table_leases;
 mod wide_rows;
@@ -110,7 +111,7 @@ fn rows(rows: impl IntoIterator<Item = (i64, CommitTime)>) -> Chunk {
 }
 
 fn batch(rows: Chunk) -> Batch {
-    Batch { table: SCANS, op: Op::Upsert, rows, malformed: Vec::new(), origin: None }
+    Batch { table: SCANS, decoded_by: None, op: Op::Upsert, rows, malformed: Vec::new(), origin: None }
 }
 
 /// A batch that can be resent.

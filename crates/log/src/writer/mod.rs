@@ -27,7 +27,7 @@ use crate::lateness::Cutoffs;
 use crate::link::Message;
 use crate::progress::Report;
 pub use crate::request::Divert;
-use crate::request::errors::{in_doubt, overloaded};
+use crate::request::errors::{in_doubt, overloaded, redefined};
 use crate::request::{Request, table};
 use crate::segment::Guard;
 use crate::segment::{Origin, Write};
@@ -56,6 +56,8 @@ struct Shared {
 pub struct Batch {
     /// The table that the rows are written to.
     pub table: TableId,
+    /// The definition of that table by which the rows were decoded, if they were.
+    pub decoded_by: Option<Arc<Table>>,
     /// Whether the rows are upserted or deleted.
     pub op: Op,
     /// The well-formed rows, in the order sent, with all of the table's columns.
@@ -110,17 +112,20 @@ impl Writer {
     }
 
     /// Applies those rows of the batch that are neither late nor early. After `Unavailable` the batch may or may not
-    /// have been applied. After any other error it has not.
-    pub async fn submit(&self, Batch { table: id, op, rows, malformed, origin }: Batch) -> Result<Receipt> {
-        let table = self.table(id, &rows).await?;
+    /// have been applied. After any other error it has not. `Conflict` means that the definition by which the batch was
+    /// decoded is no longer in force.
+    pub async fn submit(&self, Batch { table: id, decoded_by, op, rows, malformed, origin }: Batch) -> Result<Receipt> {
+        let table = match &decoded_by {
+            Some(table) => table.clone(),
+            None => self.table(id, &rows).await?,
+        };
         let target = [id.0, op as u64].map(u64::to_le_bytes);
         let origin =
             origin.map(|origin| Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin });
-        let request =
-            Request::Rows { writes: vec![(id, op, rows.clone())], origin, all_or_nothing: false, guard: None };
-        let Outcome::Applied { stamp, duplicate, position } = self.ask(request).await? else {
-            unreachable!("rows with no guard are never outdated")
-        };
+        let writes = vec![(id, op, rows.clone())];
+        let bound_to = Vec::from_iter(decoded_by);
+        let request = Request::Rows { writes, origin, all_or_nothing: false, guard: None, bound_to };
+        let Outcome::Applied { stamp, duplicate, position } = self.ask(request).await? else { return Err(redefined()) };
 
         let cutoffs = Cutoffs::new(as_judged(&table, &position), stamp.judged_at);
         let untimely: Vec<(usize, Error)> = cutoffs.refusals(&rows).collect();
@@ -209,7 +214,8 @@ impl Writer {
         for (id, _, rows) in &writes {
             tables.push(self.table(*id, rows).await?);
         }
-        let request = Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard };
+        let request =
+            Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard, bound_to: Vec::new() };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
         check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(stamp.time))
     }

@@ -1,0 +1,43 @@
+//! A batch is applied only under the definition by which it was decoded.
+
+use deltaflow_catalog::NameEdit;
+use deltaflow_model::Code;
+use tokio::time::sleep;
+
+use super::*;
+
+fn decoded(id: i64) -> Batch {
+    Batch { decoded_by: Some(Arc::new(scans())), ..batch(rows([(id, START)])) }
+}
+
+fn rename() -> Edit {
+    Edit::Names(NameEdit::Rename { from: "scans".into(), to: "old_scans".into() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_was_decoded_by_a_former_definition_is_refused() {
+    let server = Server::with(scans()).await;
+    server.writer.submit(decoded(1)).await.unwrap();
+    server.edit(rename()).await;
+    assert_eq!(server.writer.submit(decoded(2)).await.unwrap_err().code, Code::Conflict);
+    assert_eq!(server.ids().await.unwrap(), [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_has_not_heard_of_a_new_definition_applies_only_the_batches_that_it_does_not_affect() {
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    let other = Arc::new(Table { id: TableId(1), name: "other".into(), ..scans() });
+    server.create(Table::clone(&other)).await;
+    let lagging = Writer::start(stores.distant(Duration::from_secs(1)), server.sequencer.link());
+    sleep(Duration::from_secs(8)).await;
+
+    server.edit(rename()).await;
+    assert!(lagging.latest().catalog.get("scans").is_some(), "the writer has yet to read the change");
+    let unaffected = |id| lagging.submit(Batch { table: other.id, decoded_by: Some(other.clone()), ..decoded(id) });
+    let (first, stale, second) = tokio::join!(unaffected(1), lagging.submit(decoded(2)), unaffected(3));
+    assert_eq!(stale.unwrap_err().code, Code::Conflict);
+    assert!(first.is_ok() && second.is_ok());
+    assert_eq!(server.ids().await.unwrap(), [1, 3]);
+}
