@@ -633,6 +633,7 @@ components:
             properties:
               id: { type: integer }
               name: { type: string }
+              origin: { type: integer, description: The id that a table had when it was created or last truncated. }
               kind: { enum: [table, view, materialized view] }
               columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
               sql: { type: string }

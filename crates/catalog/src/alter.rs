@@ -16,6 +16,11 @@ impl Catalog {
         self.origins.get(&view).copied().unwrap_or(view)
     }
 
+    /// The id that `table` had when it was created or last truncated. It identifies a table across new constraints.
+    pub fn table_origin(&self, table: TableId) -> TableId {
+        self.table_origins.get(&table).copied().unwrap_or(table)
+    }
+
     /// The view that has this [origin](Self::origin), unless it has been dropped. It is found at once if it still has
     /// this `name`.
     pub fn successor(&self, name: &str, origin: ViewId) -> Option<&Arc<View>> {

@@ -45,6 +45,8 @@ pub struct Catalog {
     pub(crate) indexes: Arc<BTreeMap<String, Arc<DeclaredIndex>>>,
     /// For each view that replaced another, the id of the first view in that chain of replacements.
     pub(crate) origins: Arc<BTreeMap<ViewId, ViewId>>,
+    /// For each table that took over the rows of another, the id of the first table in that chain.
+    pub(crate) table_origins: Arc<BTreeMap<TableId, TableId>>,
     /// The new id of each view that is being planned again. See `replan.rs`.
     pub(crate) replanning: Arc<BTreeMap<ViewId, ViewId>>,
     pub(crate) namespace: Arc<Namespace>,
@@ -170,6 +172,7 @@ impl Catalog {
             suspensions: Arc::new(ids.values().filter_map(suspension).collect()),
             ids: Arc::new(ids),
             namespace: self.namespace.clone(),
+            table_origins: self.table_origins.clone(),
             ..Self::default()
         }
     }
@@ -268,6 +271,7 @@ impl Catalog {
         Arc::make_mut(&mut self.items).remove(&id);
         Arc::make_mut(&mut self.choices).retain(|choice| choice.views().any(|view| self.items.contains_key(&view.0)));
         Arc::make_mut(&mut self.origins).remove(&ViewId(id));
+        Arc::make_mut(&mut self.table_origins).remove(&TableId(id));
         Arc::make_mut(&mut self.purges).retain(|_, purge| purge.table.id.0 != id);
         Arc::make_mut(&mut self.suspensions).remove(&ViewId(id));
         Arc::make_mut(&mut self.backfilling).remove(&ViewId(id));

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use deltaflow_ir::{Choice, Slice};
-use deltaflow_model::{Code, CommitTime, Error, Result, Table, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -112,6 +112,13 @@ pub enum Edit {
     /// Gives the table that has this table's id its next revision, with another retention or event time column. The views
     /// that depend on it get new ids, as if each had been replaced by itself.
     Revise(Arc<Table>),
+    /// Records that a table which has been recreated takes over the rows of the one that it replaced.
+    KeepOrigin {
+        /// The table's new id.
+        table: TableId,
+        /// The [origin](Catalog::table_origin) of the table that it replaced.
+        origin: TableId,
+    },
 }
 
 impl CatalogChange {
@@ -211,6 +218,7 @@ impl Catalog {
             Edit::SetRules(table) => self.set_rules(table),
             Edit::Revise(table) => self.revise(table),
             Edit::Recreate(table) => self.recreate(table)?,
+            &Edit::KeepOrigin { table, origin } => _ = Arc::make_mut(&mut self.table_origins).insert(table, origin),
             Edit::CreateIndex(index) => _ = Arc::make_mut(&mut self.indexes).insert(index.name.clone(), index.clone()),
             Edit::DropIndex(name) => drop(Arc::make_mut(&mut self.indexes).remove(name)),
             Edit::Widen(table) => self.widen(table),

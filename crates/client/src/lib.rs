@@ -65,6 +65,8 @@ pub struct AnswerColumn {
 #[derive(Deserialize)]
 struct CatalogEntry {
     id: u64,
+    /// The id that a table had before its constraints gave it new ones. Release 0.1.0 does not state it.
+    origin: Option<u64>,
     name: String,
     columns: Vec<AnswerColumn>,
 }

@@ -82,6 +82,11 @@ impl BatchProducer {
 
     pub(crate) async fn offer(&mut self, upload: &BatchUpload) -> Result<UploadOutcome> {
         self.sequence += 1;
+        self.offer_again(upload).await
+    }
+
+    /// Sends a batch under the same sequence as the last.
+    pub(crate) async fn offer_again(&self, upload: &BatchUpload) -> Result<UploadOutcome> {
         let request = |address: &str| {
             (self.client.request(Method::POST, address, &upload.path))
                 .header(CONTENT_TYPE, upload.content_type)

@@ -10,9 +10,22 @@ use deltaflow_model::CommitTime;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 
+use crate::answer::BatchAnswer;
 use crate::compaction_lease::CompactionLease;
 use crate::segment::Header;
 use crate::{BlobName, ConnectorRecord, TickIndex};
+
+/// The most that a tick's admissions and connector records may take. etcd refuses a request of more than 1.5 MiB.
+pub(crate) const MAX_TICK_BYTES: usize = 1 << 20;
+/// The most that a tick takes to name a segment.
+pub(crate) const ADMISSION_BYTES: usize = 192;
+/// The most that a tick takes to say why a batch is passed over, apart from a list of refused rows.
+pub(crate) const PASSED_OVER_BYTES: usize = 160;
+
+/// The most that one batch, with this connector `record`, adds to a tick, apart from a list of refused rows.
+pub(crate) fn max_batch_bytes(record: Option<&ConnectorRecord>) -> usize {
+    PASSED_OVER_BYTES + record.map_or(0, |record| record.note.len())
+}
 
 /// The stored form of one tick.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +60,7 @@ pub(crate) struct Admission {
 }
 
 /// Why a batch in an admitted segment is not applied.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum PassedOver {
     /// The same batch was applied before, at this stamp.
     Duplicate(Stamp),
@@ -64,9 +77,11 @@ pub(crate) enum PassedOver {
     Outdated,
     /// The log has no room to remember another producer, or another gap in this producer's sequences.
     NoRoom,
+    /// The same batch was applied before, at this stamp and with this answer. Cluster version 1 lacks this.
+    Answered(Stamp, BatchAnswer),
 }
 
-/// When a batch was applied. With the request itself this gives its whole answer, refused rows included.
+/// When a batch was applied.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     pub time: CommitTime,
@@ -118,6 +133,6 @@ impl TickEntry {
 impl Admission {
     pub(crate) fn passed_over(&self, batch: u32) -> Option<PassedOver> {
         let found = self.passed_over.binary_search_by_key(&batch, |&(place, _)| place);
-        found.ok().map(|at| self.passed_over[at].1)
+        found.ok().map(|at| self.passed_over[at].1.clone())
     }
 }

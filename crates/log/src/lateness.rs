@@ -35,6 +35,11 @@ impl<'a> Cutoffs<'a> {
         self.refused(rows).map(|(row, time)| (row, self.explain(time)))
     }
 
+    /// Like [`Self::refusals`], without the messages.
+    pub(crate) fn reasons(&self, rows: &Chunk) -> impl Iterator<Item = (usize, Code)> {
+        self.refused(rows).map(|(row, time)| (row, if time < self.oldest { Code::TooLate } else { Code::TooEarly }))
+    }
+
     /// How many of the rows are accepted, but are already beyond the table's retention at their `stamp`.
     pub(crate) fn count_expired(&self, rows: &Chunk, stamp: CommitTime) -> usize {
         let Some((column, through)) = self.table.event_time.zip(self.table.expired_through(stamp)) else { return 0 };

@@ -14,6 +14,7 @@
 //! A batch is acknowledged only once a tick names its segment. Old segments are compacted into snapshots in Parquet,
 //! which are read as a [`Base`]. [`flow_control`] explains how input is slowed to the speed of the replicas.
 
+mod answer;
 mod blob_store;
 mod clock;
 mod compaction;
@@ -42,6 +43,7 @@ mod tick_store;
 mod watermark;
 mod writer;
 
+pub use answer::BatchFingerprint;
 pub use blob_store::{BlobName, BlobStore};
 pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock};
 pub use compaction::{Base, Inventory, NeededBlobs};

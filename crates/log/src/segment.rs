@@ -14,7 +14,8 @@ use deltaflow_wire::{Format, FormatError};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use crate::entry::Admission;
+use crate::answer::ReceiptDetail;
+use crate::entry::{ADMISSION_BYTES, Admission, max_batch_bytes};
 use crate::lateness::ADMISSION_WINDOW;
 use crate::log::unreadable;
 use crate::share::{Accepted, Share};
@@ -61,13 +62,15 @@ pub(crate) enum SegmentPayload {
     Mixed { change: Arc<CatalogChange>, tables: Vec<TableId>, batch: BatchHeader, guard: Guard },
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct BatchHeader {
     /// The [weight](deltaflow_model::weight) of the rows that were accepted. A batch with none is here only to learn
     /// whether it is a duplicate.
     pub weight: usize,
     pub origin: Option<Origin>,
     pub record: Option<Arc<ConnectorRecord>>,
+    /// What to remember of a batch that has an origin. Cluster version 1 lacks this.
+    pub detail: Option<ReceiptDetail>,
 }
 
 /// A condition on a transaction's rows: they apply only if none of these tables has a write with a stamp later than
@@ -96,7 +99,8 @@ pub struct Origin {
     pub producer: String,
     /// A number that the producer uses for this batch only.
     pub sequence: i64,
-    /// A hash of the request's body. The table and the operation are mixed in by the writer.
+    /// A quick hash of the request's body. The writer mixes in the operation and the table's origin. It alone identifies
+    /// a batch only where there is no [fingerprint](crate::BatchFingerprint).
     pub digest: u64,
 }
 
@@ -216,6 +220,11 @@ impl Header {
 
     pub(crate) fn is_backlog(&self) -> bool {
         matches!(self.payload, SegmentPayload::Batches { backlog: true, .. })
+    }
+
+    /// The most that admitting the segment adds to a tick, apart from lists of refused rows.
+    pub(crate) fn max_tick_bytes(&self) -> usize {
+        ADMISSION_BYTES + self.batches().iter().map(|batch| max_batch_bytes(batch.record.as_deref())).sum::<usize>()
     }
 
     /// The weight of the batches that were not passed over.

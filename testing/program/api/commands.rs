@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::Stdio;
 use std::sync::Arc;
 
-use arrow_array::{Int64Array, RecordBatch, StructArray};
+use arrow_array::{Int64Array, RecordBatch, StringArray, StructArray};
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
@@ -85,6 +85,43 @@ async fn a_table_that_is_made_again_is_loaded_again() {
             "{report}"
         );
         engine.sql("DROP TABLE t; CREATE TABLE t (n int)").await.expect(200);
+    }
+}
+
+#[tokio::test]
+async fn a_load_carries_on_after_a_constraint_or_a_column_is_added_and_starts_again_after_truncate() {
+    let engine = Engine::with("CREATE TABLE t (n int)").await;
+    let file = |last: &str| {
+        let numbers = StringArray::from_iter_values((1..30_000).map(|n| n.to_string()).chain([last.into()]));
+        let columns = [("extra", Arc::new(Int64Array::from(vec![1; 30_000])) as _), ("n", Arc::new(numbers) as _)];
+        parquet(&RecordBatch::try_from_iter(columns).unwrap())
+    };
+    for change in ["ALTER n SET NOT NULL; ALTER TABLE t ADD CHECK (n >= 0)", "ADD COLUMN extra int"] {
+        let stopped = load(&engine, "t.parquet", file("many"), &["--ignore-extra-columns"]).await;
+        assert!(stopped.contains("the first 20,000 rows are loaded"), "{stopped}");
+        engine.sql(&format!("ALTER TABLE t {change}")).await.expect(200);
+        let report = load(&engine, "t.parquet", file("0"), &["--ignore-extra-columns"]).await;
+        assert_eq!(report, "10,000 rows loaded, 20,000 loaded before, 0 refused\n", "after {change}");
+        engine.sql("TRUNCATE t").await.expect(200);
+    }
+}
+
+#[tokio::test]
+async fn a_load_that_stops_at_a_null_carries_on_once_it_is_told_how_nulls_are_written() {
+    let engine = Engine::with(SCHEMA).await;
+    let file = format!("n\n{}NA\n", "1\n".repeat(20_000));
+    assert!(load(&engine, "t.csv", &file, &[]).await.contains("the first 20,000 rows are loaded"));
+    assert_eq!(load(&engine, "t.csv", &file, &["--null=NA"]).await, "1 rows loaded, 20,000 loaded before, 0 refused\n");
+}
+
+#[tokio::test]
+async fn equal_files_in_one_folder_are_each_loaded_once() {
+    let engine = Engine::with(SCHEMA).await;
+    let folder = TempDir::new().unwrap();
+    for (count, name) in (1..).zip(["b.csv", "c.csv", "a.csv"]) {
+        fs::write(folder.path().join(name), "n\n7\n").unwrap();
+        assert!(deltaflow(&engine, &["load", "t", "."]).current_dir(&folder).output().await.unwrap().status.success());
+        assert_eq!(engine.rows("SELECT count(*) FROM t").await, json!([[count]]));
     }
 }
 

@@ -159,3 +159,44 @@ async fn no_batch_is_refused_for_good_while_its_table_is_made_again_and_again() 
         () = truncate => {}
     }
 }
+
+#[tokio::test]
+async fn a_resend_gets_the_first_answer_whatever_has_become_of_its_table() {
+    let engine = Engine::with("CREATE TYPE state AS ENUM ('new')").await;
+    let cases = [
+        ("ALTER TABLE t DROP CONSTRAINT positive", "t"),
+        ("ALTER TYPE state ADD VALUE 'held'", "t"),
+        ("ALTER TABLE t ADD CHECK (n < 9)", "t"),
+        ("ALTER TABLE t ADD PRIMARY KEY (n)", "t"),
+        ("ALTER TABLE t ALTER required DROP DEFAULT", "t"),
+        ("ALTER TABLE t RENAME n TO m", "t"),
+        ("TRUNCATE t", "t"),
+        ("DROP TABLE t", "t"),
+        ("ALTER TABLE t RENAME TO u; CREATE TABLE t (n int, s text)", "t"),
+        ("ALTER TABLE t ALTER n SET NOT NULL; ALTER TABLE t RENAME TO u", "u"),
+    ];
+    for (sequence, (change, name)) in (0..).zip(cases) {
+        let create = "DROP TABLE IF EXISTS t, u;
+            CREATE TABLE t (n int CONSTRAINT positive CHECK (n > 0), s state, required int NOT NULL DEFAULT 1)";
+        engine.sql(create).await.expect(200);
+        let answer = async |name| {
+            let batch = engine.numbered_csv(&format!("{name}?on_error=skip"), "n,s\n1,new\n-2,new\n3,held", sequence);
+            let receipt = send(batch).await.expect(207);
+            let duplicate = receipt["duplicate"] == true;
+            (json!([receipt["time"], receipt["order"], receipt["accepted"], refusals(&receipt["refused"])]), duplicate)
+        };
+        let (first, _) = answer("t").await;
+        engine.sql(change).await.expect(200);
+        assert_eq!(answer(name).await, (first, true), "after {change}");
+    }
+}
+
+#[tokio::test]
+async fn the_same_bytes_with_other_options_or_for_another_table_are_other_content() {
+    let engine = Engine::with("CREATE TABLE t (n int, note text); CREATE TABLE u (n int, note text)").await;
+    let body = "n,note\n1,NA";
+    send(engine.numbered_csv("t", body, 1)).await.expect(200);
+    for target in ["t?null=NA", "t?extra_columns=ignore", "t?op=delete", "u"] {
+        send(engine.numbered_csv(target, body, 1)).await.fails(409, "sequence_conflict");
+    }
+}

@@ -32,7 +32,7 @@ const TAGGED: [&str; 17] = [
     "HealthResponse",
 ];
 /// The types that are encoded by position, and that cannot be computed again. `Packed` is made of the last two.
-const POSITIONAL: [&str; 4] = ["Share", "DedupState", "PackedColumn", "BitRows"];
+const POSITIONAL: [&str; 5] = ["Share", "DedupState", "DetailedDedupState", "PackedColumn", "BitRows"];
 /// Begins the tag under which a positional type is recorded as a whole.
 const WHOLE: &str = "positional/";
 

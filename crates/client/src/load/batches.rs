@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::BufRead;
 
 use anyhow::{Context, Result};
+use arrow_array::RecordBatch;
 use bytes::Bytes;
 use clap::ValueEnum;
 use csv_core::ReadRecordResult;
@@ -36,6 +37,10 @@ pub(super) enum FileFormat {
 
 pub(super) struct FileBatch {
     pub body: Bytes,
+    /// The same rows, if they are from a Parquet file.
+    pub columns: Option<RecordBatch>,
+    /// In the first batch of a Parquet file of which some columns are not read, the body that all the columns make.
+    pub whole_body: Option<Bytes>,
     pub content_type: &'static str,
     pub rows: usize,
     /// The fraction of the file that has been read once this batch is sent, from 0 to 1.
@@ -84,9 +89,14 @@ pub(super) fn read(input: &LoadInput, format: Option<FileFormat>, wanted: &[Stri
 }
 
 fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
-    let reader = ParquetRecordBatchReaderBuilder::try_new(file)?.with_batch_size(MAX_BATCH_ROWS);
+    let open =
+        || anyhow::Ok(ParquetRecordBatchReaderBuilder::try_new(file.try_clone()?)?.with_batch_size(MAX_BATCH_ROWS));
+    let reader = open()?;
     // The engine cannot read every type that Parquet has, even to ignore it. If no column is wanted, it says so.
     let kept = Vec::from_iter(reader.schema().fields().iter().positions(|field| wanted.contains(field.name())));
+    // A file is known by all its columns, since the table may gain some. One that cannot be read must not stop the load.
+    let whole = || Some(arrow_stream(&open().ok()?.build().ok()?.next()?.ok()?));
+    let mut whole_body = (1..reader.schema().fields().len()).contains(&kept.len()).then(whole).flatten();
     let mask =
         if kept.is_empty() { ProjectionMask::all() } else { ProjectionMask::roots(reader.parquet_schema(), kept) };
     let reader = reader.with_projection(mask);
@@ -96,8 +106,31 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
         let rows = rows?;
         rows_read += rows.num_rows();
         let progress = rows_read as f64 / length_rows as f64;
-        Ok(FileBatch { body: arrow_stream(&rows), content_type: ARROW, rows: rows.num_rows(), progress })
+        Ok(FileBatch {
+            body: arrow_stream(&rows),
+            whole_body: whole_body.take(),
+            content_type: ARROW,
+            rows: rows.num_rows(),
+            columns: Some(rows),
+            progress,
+        })
     })))
+}
+
+impl FileBatch {
+    /// The bodies that these rows made when the table had only the first few of the `wanted` columns, widest first.
+    pub(super) fn narrower_bodies<'a>(&'a self, wanted: &'a [String]) -> impl Iterator<Item = Bytes> + 'a {
+        self.columns.iter().flat_map(move |rows| {
+            let kept = move |width| {
+                Vec::from_iter(
+                    rows.schema_ref().fields().iter().positions(|field| wanted[..width].contains(field.name())),
+                )
+            };
+            let narrower = (1..wanted.len()).rev().map(kept).dedup();
+            let narrower = narrower.filter(|kept| (1..rows.num_columns()).contains(&kept.len()));
+            narrower.map(|kept| arrow_stream(&rows.project(&kept).expect("the columns are the batch's own")))
+        })
+    }
 }
 
 impl TextFile {
@@ -109,7 +142,14 @@ impl TextFile {
         }
         let content_type = if self.csv.is_some() { CSV } else { NDJSON };
         let progress = self.progress.fraction();
-        Ok((rows > 0).then(|| FileBatch { body: body.into(), content_type, rows, progress }))
+        Ok((rows > 0).then(|| FileBatch {
+            body: body.into(),
+            columns: None,
+            whole_body: None,
+            content_type,
+            rows,
+            progress,
+        }))
     }
 
     /// Appends the next row to `body`, with any blank lines before it. Returns `false` at the end of the file.

@@ -1,14 +1,16 @@
 //! `deltaflow load`: sends files to a table, so that running it again carries on where it stopped.
 //!
-//! The command keeps no state. The producer's name is derived from the table and the file's first batch, and each
+//! The command keeps no state. The producer's name is derived from the table's origin and the file's first batch, and each
 //! batch's sequence number from its position in the file, so the engine recognises a batch that is sent again. A file
 //! with a different first batch counts as another file. `--again` adds a label to the producer's name, so that the same
-//! file counts as a new one.
+//! file counts as a new one. So does a number, for each file of one command that begins as an earlier one did. The engine
+//! recognises these names whichever token sends them.
 
 mod batches;
 mod inputs;
 mod suggest;
 
+use std::collections::HashMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -16,6 +18,7 @@ use std::time::SystemTime;
 use anstream::println;
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use itertools::Itertools;
 use tokio::task::{block_in_place, spawn_blocking};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -63,9 +66,15 @@ pub struct LoadOptions {
 /// Sends the files of one command.
 struct Loader {
     client: ApiClient,
-    table_id: u64,
+    table_origin: u64,
     /// The path and the query that batches are posted to.
     path: String,
+    /// The same with the other options that an earlier run may have had.
+    former_paths: Vec<String>,
+    /// The table's columns in order, if the file's other columns are ignored.
+    wanted: Vec<String>,
+    /// How many of the files so far have had each hash.
+    files_by_hash: HashMap<u64, usize>,
     /// What comes before and after the hash in the name of a file's producer.
     producer_affixes: [String; 2],
     skip_bad_rows: bool,
@@ -97,22 +106,37 @@ pub async fn run(options: LoadOptions) -> Result<()> {
     let wanted = Vec::from_iter(definition.columns.into_iter().map(|it| it.name).filter(|_| ignore_extra_columns));
     let mut url = reqwest::Url::parse("http://gateway/v1/tables")?;
     url.path_segments_mut().expect("an HTTP URL has a path").extend([&*table, "rows"]);
-    let query = [
-        skip_bad_rows.then_some(("on_error", "skip")),
-        ignore_extra_columns.then_some(("extra_columns", "ignore")),
-        null.as_deref().map(|null| ("null", null)),
-    ];
-    url.query_pairs_mut().extend_pairs(query.into_iter().flatten());
-    let path = format!("{}?{}", url.path(), url.query().unwrap_or_default());
+    let path_with = |(null, ignore_extra_columns): (Option<&str>, bool)| {
+        let query = [
+            skip_bad_rows.then_some(("on_error", "skip")),
+            ignore_extra_columns.then_some(("extra_columns", "ignore")),
+            null.map(|null| ("null", null)),
+        ];
+        let mut url = url.clone();
+        url.query_pairs_mut().extend_pairs(query.into_iter().flatten());
+        format!("{}?{}", url.path(), url.query().unwrap_or_default())
+    };
+    let path = path_with((null.as_deref(), ignore_extra_columns));
+    let options = [null.as_deref(), None].into_iter().dedup().cartesian_product([false, true]);
+    let former_paths = options.map(path_with).filter(|former| *former != path).collect();
     // A role's token may use only producers that begin with its own name.
     let owner = client.token().and_then(|token| token.split_once('~')).filter(|(_, it)| it.len() == SECRET_DIGITS);
     let owner = owner.map(|(name, _)| format!("{name}/")).unwrap_or_default();
     let label = again.map_or(String::new(), |label| format!("-{}", label.unwrap_or_else(new_label)));
-    let loader = Loader { client, table_id: definition.id, path, producer_affixes: [owner, label], skip_bad_rows };
+    let mut loader = Loader {
+        client,
+        table_origin: definition.origin.unwrap_or(definition.id),
+        path,
+        former_paths,
+        wanted,
+        files_by_hash: HashMap::new(),
+        producer_affixes: [owner, label],
+        skip_bad_rows,
+    };
 
     let mut total = LoadTally::default();
     for input in &inputs {
-        let batches = block_in_place(|| batches::read(input, format, &wanted));
+        let batches = block_in_place(|| batches::read(input, format, &loader.wanted));
         let tally = loader.send(input, batches.with_context(|| format!("cannot read {input}"))?).await;
         if inputs.len() == 1 {
             total = tally?;
@@ -130,7 +154,7 @@ pub async fn run(options: LoadOptions) -> Result<()> {
 
 impl Loader {
     /// Sends the batches of one file.
-    async fn send(&self, input: &LoadInput, batches: Batches) -> Result<LoadTally> {
+    async fn send(&mut self, input: &LoadInput, batches: Batches) -> Result<LoadTally> {
         let read_next = |mut batches: Batches| spawn_blocking(move || (batches.next(), batches));
         let style = ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left")?;
         let bar = ProgressBar::new(1000).with_style(style);
@@ -138,16 +162,12 @@ impl Loader {
         let mut producer = None;
         let mut reading = read_next(batches);
         while let (Some(batch), rest) = reading.await? {
-            let FileBatch { body, content_type, rows, progress } =
-                batch.with_context(|| format!("{}, but the rest of {input} cannot be read", tally.so_far()))?;
+            let batch = batch.with_context(|| format!("{}, but the rest of {input} cannot be read", tally.so_far()))?;
+            let FileBatch { rows, progress, .. } = batch;
             // The next batch is read while this one is sent.
             reading = read_next(rest);
-            let producer = producer.get_or_insert_with(|| {
-                let [owner, label] = &self.producer_affixes;
-                let hash = xxh3_64_with_seed(&body, self.table_id);
-                BatchProducer::new(self.client.clone(), format!("{owner}load-{hash:016x}{label}"))
-            });
-            let outcome = producer.offer(&BatchUpload { path: self.path.clone(), content_type, body }).await;
+            let producer = producer.get_or_insert_with(|| self.producer_for(&batch));
+            let outcome = self.offer(producer, &batch).await;
             let refused = match outcome.with_context(|| format!("sending the batch from row {}", tally.passed + 1))? {
                 UploadOutcome::Applied(receipt) => {
                     tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
@@ -161,6 +181,10 @@ impl Loader {
                     bar.suspend(|| tally.note(&problem.rows));
                     bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
                 }
+                UploadOutcome::Conflict if tally.passed == 0 => bail!(
+                    "this file has been loaded before, wholly or in part, with another token, other options or other \
+                     columns. Use the same ones to carry on, or add --again to load all of it once more"
+                ),
                 UploadOutcome::Conflict => bail!(
                     "{}, but what follows is not as it was when it was loaded. Put new rows in a file of their own",
                     tally.so_far()
@@ -174,6 +198,33 @@ impl Loader {
         }
         bar.finish_and_clear();
         Ok(tally)
+    }
+
+    /// The producer for the file that begins with this batch.
+    fn producer_for(&mut self, first: &FileBatch) -> BatchProducer {
+        let [owner, label] = &self.producer_affixes;
+        let hash = xxh3_64_with_seed(first.whole_body.as_ref().unwrap_or(&first.body), self.table_origin);
+        let files = *self.files_by_hash.entry(hash).and_modify(|files| *files += 1).or_insert(1);
+        let copy = if files > 1 { format!("-copy{files}") } else { String::new() };
+        BatchProducer::new(self.client.clone(), format!("{owner}load-{hash:016x}{label}{copy}"))
+    }
+
+    /// Sends a batch. If its sequence has been used for other content, finds out whether that was the same part of the
+    /// file, sent with other options or before the table gained a column.
+    async fn offer(&self, producer: &mut BatchProducer, batch: &FileBatch) -> Result<UploadOutcome> {
+        let upload = |path: &String, body| BatchUpload { path: path.clone(), content_type: batch.content_type, body };
+        let outcome = producer.offer(&upload(&self.path, batch.body.clone())).await?;
+        if let UploadOutcome::Conflict = outcome {
+            // The sequence is used up, so none of these can be applied.
+            let other_options = self.former_paths.iter().map(|path| upload(path, batch.body.clone()));
+            let fewer_columns = batch.narrower_bodies(&self.wanted).map(|body| upload(&self.path, body));
+            for former in other_options.chain(fewer_columns) {
+                if let Ok(repeated @ UploadOutcome::Applied(_)) = producer.offer_again(&former).await {
+                    return Ok(repeated);
+                }
+            }
+        }
+        Ok(outcome)
     }
 }
 

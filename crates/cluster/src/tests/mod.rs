@@ -129,7 +129,15 @@ impl TestWorld {
         let origin = Some(Origin { producer: "churn".into(), sequence: round, digest: 0 });
         let stamp = self
             .writer
-            .submit(Batch { table, decoded_by: None, op: Op::Upsert, rows, malformed: Vec::new(), origin })
+            .submit(Batch {
+                table,
+                decoded_by: None,
+                op: Op::Upsert,
+                rows,
+                malformed: Vec::new(),
+                origin,
+                fingerprint: None,
+            })
             .await?
             .time;
         let mut hubs = self.truth.values().next_back().unwrap().clone();

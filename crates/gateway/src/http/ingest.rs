@@ -4,10 +4,11 @@
 //! refuses it if the table's definition has changed meanwhile. Only if the batch is refused do we fetch the head of the
 //! log, and decode it again if the table has been created or changed.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use aws_lc_rs::digest::{Context, SHA256};
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -15,7 +16,7 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, Item, Privilege};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
-use deltaflow_log::{Batch, Origin, Receipt, Refusal};
+use deltaflow_log::{Batch, BatchFingerprint, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,8 @@ const SEQUENCE: &str = "Deltaflow-Sequence";
 const MAX_PRODUCER_BYTES: usize = 256;
 /// How often a batch is decoded while its table keeps changing, before its producer is told to resend it.
 const MAX_DECODINGS: usize = 10;
+/// A body of up to this size is hashed in well under a millisecond.
+const QUICK_HASH_BYTES: usize = 128 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -85,6 +88,8 @@ struct BatchHeaders {
 struct Upload {
     batch_headers: BatchHeaders,
     body: Bytes,
+    /// How the log recognises a resend, if the batch has a producer.
+    recognition: Option<(Origin, BatchFingerprint)>,
     allowance: Allowance,
     /// Whether the rows have been counted towards the caller's rate and the table's input, which is done only once.
     is_counted: bool,
@@ -158,6 +163,27 @@ impl BatchHeaders {
         Ok(batch_headers)
     }
 
+    /// Hashes a batch that has a producer, and that was sent to the table with this `name`.
+    async fn recognition(&self, name: &str, body: Bytes) -> Option<(Origin, BatchFingerprint)> {
+        let (producer, sequence) = self.identity.clone()?;
+        let table_name = NonZeroU64::new(u64::from_le_bytes(sha256(&[name.as_bytes()]))).unwrap_or(NonZeroU64::MIN);
+        // Receipts keep these hashes for a week, so a later release must compute the same.
+        let format = match self.format {
+            BatchFormat::Ndjson => b'j',
+            BatchFormat::Csv => b'c',
+            BatchFormat::Arrow => b'a',
+        };
+        let options = [format, (self.op == Op::Delete).into(), self.dialect.ignores_extra_columns.into()];
+        let null = self.dialect.null.clone().filter(|_| self.format == BatchFormat::Csv).unwrap_or_default();
+        let is_large = body.len() > QUICK_HASH_BYTES;
+        let hash = move || {
+            let content = sha256(&[&options, &(null.len() as u64).to_le_bytes(), null.as_bytes(), &body]);
+            let digest = xxhash_rust::xxh3::xxh3_64(&body);
+            (Origin { producer, sequence, digest }, BatchFingerprint { content, table_name })
+        };
+        Some(offload_if(is_large, hash).await)
+    }
+
     fn authorize(&self, gateway: &Gateway, caller: &Principal, table: &str) -> Result<()> {
         let rights = gateway.rights(caller)?;
         rights.check(if self.op == Op::Upsert { Privilege::Insert } else { Privilege::Delete }, table)?;
@@ -184,7 +210,8 @@ impl Upload {
         };
         let mut allowance = gateway.allowance(caller);
         let body = body::read(request, MAX_BYTES, &mut allowance).await?;
-        Ok(Self { batch_headers, body, allowance, is_counted: false })
+        let recognition = batch_headers.recognition(table, body.clone()).await;
+        Ok(Self { batch_headers, body, recognition, allowance, is_counted: false })
     }
 
     /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it again.
@@ -199,12 +226,30 @@ impl Upload {
             self.batch_headers.authorize(gateway, caller, name)?;
             // After a conflict the table may look unchanged because it has been changed back.
             if failure.error.code != Code::Conflict && table(&current, name).ok() == table(&known, name).ok() {
-                return Err(failure);
+                return self.recall(gateway, &current, name, failure).await;
             }
             known = current;
         }
         let message = format!("table \"{name}\" kept changing while the batch was decoded, so it was not applied");
         Err(Error::new(Code::Unavailable, message).with_hint("Send it again.").into())
+    }
+
+    /// Answers a batch that has met a `failure`. The batch may be a resend of one that was applied while its table was
+    /// different, and must then get the first answer.
+    async fn recall(
+        self,
+        gateway: &Gateway,
+        catalog: &Catalog,
+        name: &str,
+        failure: HttpFailure,
+    ) -> Result<Receipt, HttpFailure> {
+        let is_from_log = matches!(
+            failure.error.code,
+            Code::SequenceConflict | Code::AlreadyApplied | Code::TooLate | Code::TooEarly
+        );
+        let Some((origin, fingerprint)) = self.recognition.filter(|_| !is_from_log) else { return Err(failure) };
+        let table = table(catalog, name).ok().map(|table| table.id);
+        gateway.writer.recall(table, self.batch_headers.op, origin, fingerprint).await?.ok_or(failure)
     }
 
     /// Decodes the batch for the table as `catalog` defines it, and waits for the log's receipt.
@@ -252,23 +297,26 @@ impl Upload {
 
     async fn decode(&self, gateway: &Gateway, caller: &Principal, table: Arc<Table>) -> Result<Batch> {
         let BatchHeaders { format, op, .. } = self.batch_headers;
-        let identity = self.batch_headers.identity.clone();
+        let (origin, fingerprint) = self.recognition.clone().unzip();
         let dialect = self.batch_headers.dialect.clone();
         let body = self.body.clone();
         gateway
             .decode(caller, body.len(), format.quick_bytes(), move |quota| {
                 let Decoded { rows, malformed } = format.decode_within(quota, body.clone(), &table, op, &dialect)?;
-                let origin = identity.clone().map(|(producer, sequence)| Origin {
-                    producer,
-                    sequence,
-                    digest: xxhash_rust::xxh3::xxh3_64(&body),
-                });
+                let origin = origin.clone();
                 let refusal = |(row, message)| Refusal { row: row as usize, error: Error::new(Code::BadRow, message) };
                 let malformed = malformed.into_iter().map(refusal).collect();
-                Ok(Batch { table: table.id, decoded_by: Some(table.clone()), op, rows, malformed, origin })
+                Ok(Batch { table: table.id, decoded_by: Some(table.clone()), op, rows, malformed, origin, fingerprint })
             })
             .await
     }
+}
+
+/// The first bytes of the SHA-256 hash of `parts`, one after another.
+fn sha256<const BYTES: usize>(parts: &[&[u8]]) -> [u8; BYTES] {
+    let mut context = Context::new(&SHA256);
+    parts.iter().for_each(|part| context.update(part));
+    *context.finish().as_ref().first_chunk().expect("no more than the whole hash is asked for")
 }
 
 fn acknowledge(&Receipt { time, order, accepted, expired, ref refused, duplicate }: &Receipt) -> Response {

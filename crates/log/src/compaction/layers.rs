@@ -9,10 +9,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use deltaflow_model::{CommitTime, Result};
-use deltaflow_wire::Format;
+use deltaflow_wire::{Format, FormatError};
 use serde::{Deserialize, Serialize};
 
 use super::Manifest;
+use crate::answer::ReceiptDetail;
 use crate::ledger::ConflictTracker;
 use crate::ledger::DedupState;
 use crate::ledger::Ledger;
@@ -22,6 +23,9 @@ use crate::{BlobName, Log};
 
 /// A receipt takes about 20 bytes by position, and took 117 with tags.
 const FORMAT: Format = Format::new("receipts", 2);
+/// The same, and then the detail of each receipt, which takes about 30 bytes more. A layer has this format only if some
+/// receipt has a detail, which none has at cluster version 1.
+const DETAILED_FORMAT: Format = Format::new("receipts", 3);
 /// Layers that still hold only this many receipts are always merged, since rewriting them costs little.
 const FEW_RECEIPTS: usize = 100;
 /// At this many layers, all are merged. Producers that send seldom keep their receipts for hours, in layers that would
@@ -34,6 +38,13 @@ pub(super) struct Layer {
     /// The end of the layer's span of time, exclusive. The span begins where the previous layer ends.
     end: CommitTime,
     receipts: usize,
+}
+
+/// A layer in [`DETAILED_FORMAT`].
+#[derive(Serialize, Deserialize)]
+struct DetailedDedupState {
+    state: DedupState,
+    details: Vec<Option<ReceiptDetail>>,
 }
 
 /// A layer that has yet to be written.
@@ -73,7 +84,7 @@ impl Log {
         for Layer { blob, .. } in &manifest.dedup {
             let bytes = self.fetch(blob, manifest.position.next).await?;
             let extend = move || {
-                let later: DedupState = FORMAT.decode(&bytes)?;
+                let later = decode(&bytes)?;
                 ledger.dedup.receipts.extend(later.receipts);
                 ledger.dedup.admitted = later.admitted;
                 Ok(ledger)
@@ -93,7 +104,7 @@ fn revise(layers: &mut Vec<Layer>, ledger: &Ledger) -> Vec<LayerDraft> {
     let DedupState { receipts, admitted } = &ledger.dedup;
     let draft = |span: Range<CommitTime>| {
         let slice = DedupState { receipts: receipts.slice(&span), admitted: admitted.clone() };
-        LayerDraft { bytes: FORMAT.encode(&slice), end: span.end, receipts: slice.receipts.count_before(span.end) }
+        LayerDraft { receipts: slice.receipts.count_before(span.end), end: span.end, bytes: encode(slice) }
     };
     let newest = draft(layers.last().map_or(CommitTime(0), |last| last.end)..ledger.position.time.next());
 
@@ -105,4 +116,22 @@ fn revise(layers: &mut Vec<Layer>, ledger: &Ledger) -> Vec<LayerDraft> {
     let merged = if layers.len() < MAX_LAYERS { merged.unwrap_or(0) } else { layers.len() };
     let oldest = layers.drain(..merged).next_back().map(|last| draft(CommitTime(0)..last.end));
     oldest.into_iter().chain([newest]).collect()
+}
+
+fn encode(mut state: DedupState) -> Bytes {
+    let details = Vec::from_iter(state.receipts.details().map(Option::take));
+    if details.iter().any(Option::is_some) {
+        DETAILED_FORMAT.encode(&DetailedDedupState { state, details })
+    } else {
+        FORMAT.encode(&state)
+    }
+}
+
+fn decode(bytes: &[u8]) -> Result<DedupState, FormatError> {
+    let DetailedDedupState { mut state, details } = match DETAILED_FORMAT.decode(bytes) {
+        Err(FormatError::UnknownVersion { .. }) => return FORMAT.decode(bytes),
+        detailed => detailed?,
+    };
+    state.receipts.details().zip(details).for_each(|(place, detail)| *place = detail);
+    Ok(state)
 }

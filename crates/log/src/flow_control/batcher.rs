@@ -21,7 +21,8 @@ use tokio::time::Instant;
 
 use super::linger::Linger;
 use crate::Position;
-use crate::entry::{PassedOver, Stamp, TickEntry};
+use crate::answer::BatchAnswer;
+use crate::entry::{MAX_TICK_BYTES, PassedOver, Stamp, TickEntry};
 use crate::lateness::ADMISSION_WINDOW;
 use crate::request::errors::{already_applied, in_doubt, no_room_for_receipt, overloaded, sequence_conflict};
 use crate::request::{Request, SegmentDraft};
@@ -38,6 +39,9 @@ const LATE_WEIGHT_IN_LIVE: usize = 20_000;
 const BULK_WEIGHT: usize = 10_000;
 /// Requests are gathered into one segment while their rows weigh less than this, which is 51 MB of wide rows.
 const MAX_SEGMENT_WEIGHT: usize = 200_000;
+/// Requests are gathered into one segment while they could add at most this to a tick, which is 3,276 batches. The
+/// sequencer admits a segment whole or not at all.
+const MAX_SEGMENT_TICK_BYTES: usize = MAX_TICK_BYTES / 2;
 /// A segment of backlog is lighter, since it is the least that the sequencer can admit. It may have this weight, or
 /// [`BACKLOG_SEGMENT_WEIGHT_PER_LEAF`] if that comes to more.
 const MIN_BACKLOG_SEGMENT_WEIGHT: usize = 50_000;
@@ -128,7 +132,8 @@ pub(crate) enum Effect {
 /// The answer to a request that did not fail.
 pub(crate) enum Outcome {
     /// The request was applied, now or as an earlier duplicate. `position` follows the tick that gave the answer.
-    Applied { stamp: Stamp, duplicate: bool, position: Position },
+    /// `first` is what became of a duplicate's rows, if the log has recorded that.
+    Applied { stamp: Stamp, duplicate: bool, first: Option<BatchAnswer>, position: Position },
     /// The request was not applied, because the catalog, a connector record or a guarded table has changed.
     Outdated,
 }
@@ -276,9 +281,11 @@ impl Batcher {
         let max_weight = self.segment_weight(lane);
         let mut tickets = Vec::new();
         let mut weight = 0;
-        while let Some(ticket) =
-            self.queues[lane as usize].pop_front_if(|next| tickets.is_empty() || weight + next.weight < max_weight)
-        {
+        let mut tick_bytes = 0;
+        while let Some(ticket) = self.queues[lane as usize].pop_front_if(|next| {
+            let fits_tick = tick_bytes + next.request.max_tick_bytes() <= MAX_SEGMENT_TICK_BYTES;
+            tickets.is_empty() || weight + next.weight < max_weight && fits_tick
+        }) {
             let catalog = &self.position.catalog;
             if ticket.request.is_outdated(catalog) {
                 self.answer(ticket, Ok(Outcome::Outdated));
@@ -286,6 +293,7 @@ impl Batcher {
                 self.answer(ticket, Err(error));
             } else {
                 weight += ticket.weight;
+                tick_bytes += ticket.request.max_tick_bytes();
                 tickets.push(ticket);
             }
         }
@@ -350,11 +358,14 @@ impl Batcher {
         let admission = entry.admitted.iter().find(|admission| Some(&admission.segment) == segment.as_ref());
         // Go last first, so that requests that return to the front of a queue keep their order.
         for (place, ticket) in (0..tickets.len() as u32).zip(tickets).rev() {
-            let applied = |stamp, duplicate| Ok(Outcome::Applied { stamp, duplicate, position: self.position.clone() });
+            let applied = |stamp, duplicate, first| {
+                Ok(Outcome::Applied { stamp, duplicate, first, position: self.position.clone() })
+            };
             let order = admission.map_or(0, |admission| admission.first_order + place);
             match admission.and_then(|admission| admission.passed_over(place)) {
-                None => self.answer(ticket, applied(Stamp { time: entry.time, order, judged_at }, false)),
-                Some(PassedOver::Duplicate(stamp)) => self.answer(ticket, applied(stamp, true)),
+                None => self.answer(ticket, applied(Stamp { time: entry.time, order, judged_at }, false, None)),
+                Some(PassedOver::Duplicate(stamp)) => self.answer(ticket, applied(stamp, true, None)),
+                Some(PassedOver::Answered(stamp, first)) => self.answer(ticket, applied(stamp, true, Some(first))),
                 Some(PassedOver::SequenceConflict) => self.answer(ticket, Err(sequence_conflict())),
                 Some(PassedOver::AlreadyApplied) => self.answer(ticket, Err(already_applied())),
                 Some(PassedOver::NoRoom) => self.answer(ticket, Err(no_room_for_receipt())),

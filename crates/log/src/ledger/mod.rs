@@ -63,6 +63,8 @@ impl Ledger {
             first.remove();
         }
 
+        // The sequencer decided which producers are remembered by the running time before the tick.
+        let running = self.position.running;
         let before = entry.change.is_some().then(|| self.position.catalog.clone());
         self.position.advance(entry, entry.change_in(headers));
         if let Some(before) = before {
@@ -83,7 +85,7 @@ impl Ledger {
             {
                 let stamp =
                     Stamp { time: entry.time, order: admission.first_order + place, judged_at: header.judged_at };
-                receipts.record(batch, stamp, self.position.running);
+                receipts.record(batch, stamp, running);
             }
         }
         for purge in entry.change_in(headers).into_iter().flat_map(|change| change.purges()) {

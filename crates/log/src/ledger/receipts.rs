@@ -1,6 +1,7 @@
 //! Remembers which sequences each producer has used, and the stamps of its recent batches.
 //!
-//! Invariant: a sequence that was applied is never reported free, until its producer has been idle for a week.
+//! Invariant: a sequence that was applied is never reported free, until its producer has been idle for a week
+//! of running time.
 //! Sequences are kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a
 //! hundred. Memory is bounded by refusing batches that would need more, and never by forgetting early.
 
@@ -9,9 +10,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use deltaflow_model::CommitTime;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::answer::ReceiptDetail;
 use crate::entry::{PassedOver, Stamp};
 use crate::lateness::ADMISSION_WINDOW;
 use crate::segment::{BatchHeader, Origin};
@@ -20,10 +23,13 @@ use crate::segment::{BatchHeader, Origin};
 const LATEST_KEPT: usize = 64;
 /// Every receipt is kept for at least this much running time, which is a minute and a little slack.
 const RECENT_SECONDS: u64 = 65;
-/// A producer that has sent nothing for this long is forgotten.
+/// Beyond that age, a producer's latest receipts list their refused rows in at most this much room, newest first.
+const OLD_RUN_BYTES: usize = 1 << 10;
+/// A producer that has sent nothing for this much running time is forgotten. An outage, or the age of a backup, does not
+/// count, since the producer may be waiting to resend.
 const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 
-/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes 3.5 kB,
+/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes 6 kB,
 /// and a sequencer holds two ledgers while it compacts.
 const BUDGET_BYTES_PER_PRODUCER: usize = 8 << 10;
 /// There is room for this many producers under any budget.
@@ -40,6 +46,9 @@ pub(crate) struct Receipts {
     /// The room that the producers take. It follows from `producers`, so it is not saved.
     #[serde(skip)]
     taken: RoomTaken,
+    /// The producers that have loaded each file, by its [name](load_of). It follows from `producers` too.
+    #[serde(skip)]
+    loads: HashMap<String, Vec<String>>,
     producers: HashMap<String, Producer>,
     /// Recent batches of which every row was refused, by producer and sequence, with the time by which they were
     /// judged.
@@ -69,24 +78,38 @@ struct Kept {
     digest: u64,
     stamp: Stamp,
     running_seconds: u64,
+    /// This is saved apart, as [`Receipts::details`], so that the rest keeps the format of cluster version 1.
+    #[serde(skip)]
+    detail: Option<ReceiptDetail>,
 }
 
 impl Receipts {
     /// The reason not to apply a batch at this stamp, or `None` if it may be applied.
-    pub(crate) fn objection(&self, origin: &Origin, stamp: Stamp) -> Option<PassedOver> {
-        let producer = self.producers.get(&origin.producer).filter(|producer| producer.is_remembered(stamp.time));
-        match producer.filter(|producer| producer.has_applied(origin.sequence)) {
-            Some(producer) => Some(match producer.receipt(origin.sequence) {
-                Some(kept) if kept.digest == origin.digest => PassedOver::Duplicate(kept.stamp),
-                Some(_) => PassedOver::SequenceConflict,
-                None => PassedOver::AlreadyApplied,
-            }),
-            None if self.refused.is_empty() => None,
-            None => {
-                let refused_at = self.refused.get(&(origin.producer.clone(), origin.sequence))?;
-                (stamp.judged_at < *refused_at).then_some(PassedOver::JudgeAgain)
-            }
+    pub(crate) fn objection(
+        &self,
+        origin: &Origin,
+        detail: Option<&ReceiptDetail>,
+        stamp: Stamp,
+        running: Duration,
+    ) -> Option<PassedOver> {
+        let applied_by = |name: &String| {
+            let producer = self.producers.get(name).filter(|producer| producer.is_remembered(stamp.time, running));
+            producer.filter(|producer| producer.has_applied(origin.sequence))
+        };
+        let compare = |producer: &Producer| Some(producer.receipt(origin.sequence)?.compare(origin, detail));
+        if let Some(producer) = applied_by(&origin.producer) {
+            return Some(compare(producer).unwrap_or(PassedOver::AlreadyApplied));
         }
+        // Another token may have loaded this batch of a file. That is believed only if its receipt shows the same content.
+        let loaders = load_of(&origin.producer).and_then(|load| self.loads.get(load));
+        if let Some(producer) = loaders.into_iter().flatten().find_map(applied_by) {
+            return Some(compare(producer).unwrap_or(PassedOver::SequenceConflict));
+        }
+        if self.refused.is_empty() {
+            return None;
+        }
+        let refused_at = self.refused.get(&(origin.producer.clone(), origin.sequence))?;
+        (stamp.judged_at < *refused_at).then_some(PassedOver::JudgeAgain)
     }
 
     /// Whether a batch that has no [`objection`](Self::objection) can be remembered within a process's `budget_bytes`,
@@ -115,16 +138,26 @@ impl Receipts {
         }
         let producer = match self.producers.get_mut(name) {
             Some(known) => known,
-            None => self.producers.entry(name.clone()).or_default(),
+            None => {
+                note_load(&mut self.loads, name);
+                self.producers.entry(name.clone()).or_default()
+            }
         };
         let room_before = producer.room();
-        if !producer.is_remembered(stamp.time) {
+        if !producer.is_remembered(stamp.time, running) {
             *producer = Producer { since: stamp.time, applied: BTreeMap::new(), recent: VecDeque::with_capacity(1) };
         }
-        producer.mark_applied(sequence);
+        if producer.has_applied(sequence) {
+            // Release 0.1.0 counted outages as idle time, so the tick's author may have forgotten the producer.
+            assert!(stamp.time.since(producer.since) > IDLE_LIMIT, "sequence {sequence} was applied twice");
+            producer.recent.retain(|kept| kept.sequence != sequence);
+        } else {
+            producer.mark_applied(sequence);
+        }
         self.taken.change(name, room_before, producer.room());
         producer.forget_old(running, LATEST_KEPT - 1);
-        producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs() });
+        let detail = batch.detail.clone();
+        producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail });
     }
 
     /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
@@ -133,7 +166,8 @@ impl Receipts {
         self.producers.retain(|_, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
             producer.recent.shrink_to(2 * producer.recent.len());
-            producer.is_remembered(now.time)
+            producer.forget_old_runs(now.running);
+            producer.is_remembered(now.time, now.running)
         });
         self.count_room();
     }
@@ -154,7 +188,13 @@ impl Receipts {
             })
         };
         let producers = self.producers.iter().filter_map(slice).collect();
-        Self { producers, refused: self.refused.clone(), taken: RoomTaken::default() }
+        Self { producers, refused: self.refused.clone(), ..Self::default() }
+    }
+
+    /// The detail of every receipt, in the order of the producers' names and then of the stamps.
+    pub(crate) fn details(&mut self) -> impl Iterator<Item = &mut Option<ReceiptDetail>> {
+        let producers = self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name);
+        producers.flat_map(|(_, producer)| &mut producer.recent).map(|kept| &mut kept.detail)
     }
 
     /// Adds the [`slice`](Self::slice) of the next span of time.
@@ -175,6 +215,27 @@ impl Receipts {
     fn count_room(&mut self) {
         self.taken = RoomTaken::default();
         self.producers.iter().for_each(|(name, producer)| self.taken.change(name, 0, producer.room()));
+        self.loads.clear();
+        self.producers.keys().for_each(|name| note_load(&mut self.loads, name));
+    }
+}
+
+impl Kept {
+    /// The answer to another batch with this receipt's producer and sequence.
+    fn compare(&self, origin: &Origin, detail: Option<&ReceiptDetail>) -> PassedOver {
+        match (&self.detail, detail) {
+            (Some(ReceiptDetail { fingerprint: first, answer }), Some(ReceiptDetail { fingerprint, .. })) => {
+                // The name may have passed to another table since, or the table may have been given another name.
+                let is_same_table = first.table_name == fingerprint.table_name || self.digest == origin.digest;
+                if first.content == fingerprint.content && is_same_table {
+                    PassedOver::Answered(self.stamp, answer.clone())
+                } else {
+                    PassedOver::SequenceConflict
+                }
+            }
+            _ if self.digest == origin.digest => PassedOver::Duplicate(self.stamp),
+            _ => PassedOver::SequenceConflict,
+        }
     }
 }
 
@@ -195,11 +256,28 @@ fn owner_of(name: &str) -> Option<&str> {
     name.split_once('/').map(|(owner, _)| owner)
 }
 
+/// The name of a producer without its owner, if `deltaflow load` derived it from a table and a file. It is `load-` and
+/// 16 hexadecimal digits, which more may follow.
+fn load_of(name: &str) -> Option<&str> {
+    let load = name.split_once('/').map_or(name, |(_, load)| load);
+    let hash = load.strip_prefix("load-")?.get(..16)?;
+    hash.bytes().all(|digit| digit.is_ascii_hexdigit()).then_some(load)
+}
+
+fn note_load(loads: &mut HashMap<String, Vec<String>>, producer: &str) {
+    if let Some(load) = load_of(producer) {
+        loads.entry(load.to_owned()).or_default().push(producer.to_owned());
+    }
+}
+
 impl Producer {
     /// Whether the producer has been active within [`IDLE_LIMIT`]. The answer does not depend on when the receipts were
     /// last tidied, so all sequencers agree.
-    fn is_remembered(&self, now: CommitTime) -> bool {
-        self.recent.back().is_some_and(|last| now.since(last.stamp.time) <= IDLE_LIMIT)
+    fn is_remembered(&self, now: CommitTime, running: Duration) -> bool {
+        self.recent.back().is_some_and(|last| {
+            // Running time is kept in whole seconds, so it alone could forget a producer a moment early.
+            now.since(last.stamp.time) <= IDLE_LIMIT || running.as_secs() <= last.running_seconds + IDLE_LIMIT.as_secs()
+        })
     }
 
     fn count_before(&self, time: CommitTime) -> usize {
@@ -222,7 +300,6 @@ impl Producer {
 
     /// Adds a sequence, joining it to the ranges on either side. For example, adding 4 to 1..=3 and 5..=9 leaves 1..=9.
     fn mark_applied(&mut self, sequence: i64) {
-        assert!(!self.has_applied(sequence), "sequence {sequence} was applied twice");
         let last = sequence.checked_add(1).and_then(|next| self.applied.remove(&next)).unwrap_or(sequence);
         match self.applied.range_mut(..sequence).next_back() {
             Some((_, end)) if *end + 1 == sequence => *end = last,
@@ -236,6 +313,18 @@ impl Producer {
         match self.recent.binary_search_by_key(&sequence, |kept| kept.sequence) {
             Ok(at) => Some(&self.recent[at]),
             Err(_) => self.recent.iter().rfind(|kept| kept.sequence == sequence),
+        }
+    }
+
+    fn forget_old_runs(&mut self, running: Duration) {
+        let old = self.recent.iter_mut().take_while(|kept| kept.running_seconds + RECENT_SECONDS < running.as_secs());
+        let mut answers = Vec::from_iter(old.filter_map(|kept| Some(&mut kept.detail.as_mut()?.answer)));
+        let mut room_bytes = OLD_RUN_BYTES;
+        while let Some(answer) = answers.pop() {
+            match room_bytes.checked_sub(answer.run_bytes()) {
+                Some(left_bytes) => room_bytes = left_bytes,
+                None => answer.forget_runs(),
+            }
         }
     }
 

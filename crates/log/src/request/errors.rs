@@ -1,6 +1,6 @@
 //! What a writer tells a caller whose request it could not apply.
 
-use deltaflow_model::{Code, Error};
+use deltaflow_model::{Code, CommitTime, Error};
 
 /// The request was not applied, and may be sent again.
 pub(crate) fn overloaded() -> Error {
@@ -29,6 +29,15 @@ pub(crate) fn already_applied() -> Error {
         Code::AlreadyApplied,
         "this producer's batch with this sequence was applied, too long ago to recall when",
     )
+}
+
+/// The batch was applied at `time`, but the rest of its answer is not known.
+pub(crate) fn answer_forgotten(time: CommitTime) -> Error {
+    let message = format!(
+        "this producer's batch with this sequence was applied at {}, but which of its rows were refused cannot be recalled",
+        time.0
+    );
+    Error::new(Code::AlreadyApplied, message)
 }
 
 pub(crate) fn no_room_for_receipt() -> Error {

@@ -8,14 +8,16 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange};
 use deltaflow_ir::Sharding;
-use deltaflow_model::{Code, Error, Result, Table, TableId};
+use deltaflow_model::{Code, Error, Op, Result, Table, TableId};
 use itertools::Itertools;
 
+use crate::answer::{BatchAnswer, ReceiptDetail};
+use crate::entry::{ADMISSION_BYTES, MAX_TICK_BYTES, max_batch_bytes};
 use crate::lateness::Cutoffs;
 use crate::segment::{BatchHeader, Header, Origin, Segment, SegmentPayload, Write};
 use crate::segment::{Claim, Guard};
 use crate::share::Accepted;
-use crate::{ConnectorRecord, Position};
+use crate::{BatchFingerprint, ConnectorRecord, Position};
 
 /// Roughly how much memory a request takes besides its rows.
 const OVERHEAD_BYTES: usize = 512;
@@ -27,6 +29,8 @@ pub(crate) enum Request {
     Rows {
         writes: Vec<Write>,
         origin: Option<Origin>,
+        /// What else the receipt of a batch that has an origin is made from. Such a request has at most one write.
+        sent: Option<SentBatch>,
         /// Whether one refused row prevents all the others from being applied.
         all_or_nothing: bool,
         guard: Option<Guard>,
@@ -47,6 +51,13 @@ pub(crate) enum Request {
         writes: Vec<Write>,
         guard: Guard,
     },
+}
+
+/// What is known of a batch besides its well-formed rows.
+pub(crate) struct SentBatch {
+    pub fingerprint: BatchFingerprint,
+    /// The index in the request of each malformed row, in rising order.
+    pub malformed: Vec<usize>,
 }
 
 /// Builds the write that replaces rows that are late or early, such as rows for a dead-letter table. Each refused row
@@ -112,6 +123,11 @@ impl Request {
         OVERHEAD_BYTES + self.writes().iter().map(|(.., rows)| rows.heap_bytes()).sum::<usize>()
     }
 
+    /// The most that the request adds to a tick, apart from a list of refused rows.
+    pub(crate) fn max_tick_bytes(&self) -> usize {
+        max_batch_bytes(if let Self::WithRecord { record, .. } = self { Some(record) } else { None })
+    }
+
     /// Fails unless the request could be applied to this catalog. Only requests that pass enter the log.
     pub(crate) fn check(&self, catalog: &Catalog) -> Result<()> {
         let bytes: usize = self.writes().iter().map(|(.., rows)| rows.value_bytes()).sum();
@@ -119,6 +135,10 @@ impl Request {
             let message = format!("the rows come to {} MiB, which is too much to commit at once", bytes >> 20);
             let hint = format!("Write them in several transactions of at most {} MiB.", MAX_REQUEST_BYTES >> 20);
             return Err(Error::new(Code::TooLarge, message).with_hint(hint));
+        }
+        if ADMISSION_BYTES + self.max_tick_bytes() > MAX_TICK_BYTES {
+            return Err(Error::new(Code::TooLarge, "the connector's offsets are too large to commit")
+                .with_hint("Divide its partitions or tables among several connectors."));
         }
         let mut catalog = Cow::Borrowed(catalog);
         if let Some(change) = self.change() {
@@ -164,11 +184,12 @@ impl SegmentDraft {
                     );
                 }
                 Request::Mixed { change, writes, guard } => return self.pack_mixed(change, writes, guard, sharding),
-                Request::Rows { writes, origin, all_or_nothing, .. } => {
+                Request::Rows { writes, origin, sent, all_or_nothing, .. } => {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
                     let rows: usize = judged.iter().map(|(.., rows)| rows.len()).sum();
                     let weight = if *all_or_nothing && rows < request.rows() { 0 } else { weight_of(&judged) };
-                    batches.push(BatchHeader { weight, origin: origin.clone(), record: None });
+                    let detail = sent.as_ref().map(|sent| self.receipt_detail(sent, writes.first(), rows));
+                    batches.push(BatchHeader { weight, origin: origin.clone(), record: None, detail });
                     accepted.extend(judged.into_iter().filter(|_| weight > 0).map(accept));
                 }
                 Request::WithRecord { writes, record, divert } => {
@@ -179,8 +200,8 @@ impl SegmentDraft {
                     let judged: Vec<Write> = judged.filter(|(.., rows)| !rows.is_empty()).collect();
                     batches.push(BatchHeader {
                         weight: weight_of(&judged),
-                        origin: None,
                         record: Some(record.clone()),
+                        ..BatchHeader::default()
                     });
                     accepted.extend(judged.into_iter().map(accept));
                 }
@@ -207,7 +228,7 @@ impl SegmentDraft {
             .expect("requests are checked before they are drafted");
         let judged_at = self.judged_at.time;
         let guard = guard.clone();
-        let mut batch = BatchHeader { weight: 0, origin: None, record: None };
+        let mut batch = BatchHeader::default();
         if writes.iter().any(|(id, _, rows)| changed.cutoffs(*id).refusals(rows).next().is_some()) {
             return Segment::new(
                 Header { judged_at, payload: SegmentPayload::Guarded { tables: Vec::new(), batch, guard } },
@@ -221,6 +242,17 @@ impl SegmentDraft {
         let tables = accepted.iter().map(|write| write.table.id).dedup().collect();
         let payload = SegmentPayload::Mixed { change: change.clone(), tables, batch, guard };
         Segment::new(Header { judged_at, payload }, &accepted, sharding)
+    }
+
+    /// What the log must remember of a batch of which so many rows are `accepted`.
+    fn receipt_detail(&self, sent: &SentBatch, write: Option<&Write>, accepted: usize) -> ReceiptDetail {
+        let answer = write.map_or_else(BatchAnswer::default, |(id, op, rows)| {
+            let cutoffs = self.cutoffs(*id);
+            let expired = if *op == Op::Delete { 0 } else { cutoffs.count_expired(rows, self.judged_at.time) };
+            let malformed = sent.malformed.iter().map(|&row| (row, Code::BadRow));
+            BatchAnswer::new(accepted, expired, interleave(malformed, cutoffs.reasons(rows)))
+        });
+        ReceiptDetail { fingerprint: sent.fingerprint, answer }
     }
 
     /// The rows of a write that are in time, widened to the table's current columns.
@@ -243,6 +275,27 @@ impl SegmentDraft {
     fn table(&self, id: TableId) -> &Table {
         self.judged_at.catalog.table(id).expect("requests are checked before they are drafted")
     }
+}
+
+/// Merges two lists of refusals into one, by index in the request. `untimely` is indexed among the well-formed rows
+/// only.
+///
+/// For example, if rows 0 and 2 are malformed, the well-formed rows are 1, 3, 4 and so on. So untimely row 1 is row 3.
+pub(crate) fn interleave<T>(
+    malformed: impl Iterator<Item = (usize, T)>,
+    untimely: impl Iterator<Item = (usize, T)>,
+) -> impl Iterator<Item = (usize, T)> {
+    let mut refused = Vec::new();
+    let mut malformed = malformed.peekable();
+    let mut skipped = 0;
+    for (row, reason) in untimely {
+        while let Some(earlier) = malformed.next_if(|(earlier, _)| *earlier <= row + skipped) {
+            refused.push(earlier);
+            skipped += 1;
+        }
+        refused.push((row + skipped, reason));
+    }
+    refused.into_iter().chain(malformed)
 }
 
 fn weight_of(writes: &[Write]) -> usize {

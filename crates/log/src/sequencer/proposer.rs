@@ -13,11 +13,11 @@ use tokio::time::Instant;
 
 use crate::compaction::{LeaseGrant, SequencerStatus, SnapshotOffer};
 use crate::compaction_lease::CompactionCandidate;
-use crate::entry::{Admission, PassedOver, Stamp, TickEntry};
+use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
 use crate::flow_control::admission::{AdmissionBudget, AdmissionControl};
 use crate::ledger::{ConflictTracker, Ledger, Receipts};
 use crate::link::Message;
-use crate::segment::{Header, Notice, SegmentPayload};
+use crate::segment::{BatchHeader, Header, Notice, SegmentPayload};
 use crate::{BlobName, ConnectorRecord};
 
 /// The usual time between ticks. Each costs a replica something however few rows it has: see `journal/tick-length.md`.
@@ -266,7 +266,8 @@ impl Proposer {
 
     /// Admits segments until the budget is spent, and numbers their batches. It passes over any batch that repeats an
     /// earlier one, even from the same tick. Duplicates use no budget, so a client that resends a backlog delays no
-    /// other client. The connector records that are applied are added to `placed`.
+    /// other client. They do take room in the tick, so a segment waits unless the tick has room to pass over all its
+    /// batches. The connector records that are applied are added to `placed`.
     ///
     /// For example, with a live budget of 100 and three segments that weigh 60 each, the first two are admitted, since
     /// some budget is left before each. The third waits for the next tick.
@@ -280,11 +281,14 @@ impl Proposer {
     ) -> Vec<Admission> {
         let mut this_tick = Receipts::default();
         let mut next_order = 0;
+        let mut room_bytes = MAX_TICK_BYTES;
+        let running = self.ledger.position.running;
         let admit = |&Notice { segment, header }: &&Notice| {
             let left = budget.left_for(header);
             if conflicts.holds_back(header, time) || *left == 0 && !conflicts.is_awaited(header, time) {
                 return None;
             }
+            room_bytes = room_bytes.checked_sub(header.max_tick_bytes())?;
             let first_order = next_order;
             let judged_at = header.judged_at;
             // The header does not say which batch is for which table, so the writer must check them all again.
@@ -303,19 +307,30 @@ impl Proposer {
                 }
                 let Some(origin) = &batch.origin else { continue };
                 let stamp = Stamp { time, order: first_order + place, judged_at };
-                let objection = |receipts: &Receipts| receipts.objection(origin, stamp);
+                let objection = |receipts: &Receipts| receipts.objection(origin, batch.detail.as_ref(), stamp, running);
                 let receipts = &self.ledger.dedup.receipts;
                 match objection(&this_tick).or_else(|| objection(receipts)) {
-                    Some(reason) => passed_over.push((place, reason)),
+                    Some(PassedOver::Answered(_, first)) if first.run_bytes() > room_bytes => {
+                        passed_over.push((place, PassedOver::JudgeAgain))
+                    }
+                    Some(reason) => {
+                        if let PassedOver::Answered(_, first) = &reason {
+                            room_bytes -= first.run_bytes();
+                        }
+                        passed_over.push((place, reason))
+                    }
                     None if batch.weight > 0 && !receipts.has_room_for(origin, &this_tick, self.budget_bytes) => {
                         passed_over.push((place, PassedOver::NoRoom))
                     }
-                    None => this_tick.record(batch, stamp, Duration::ZERO),
+                    None => this_tick.record(batch, stamp, running),
                 }
             }
             let is_outdated = conflicts.is_outdated(header, &self.ledger.position.catalog);
             passed_over.extend(is_outdated.then_some((0, PassedOver::Outdated)));
             conflicts.record(header, !is_outdated, time);
+            let has_no_record = |batch: &&BatchHeader| batch.record.is_none();
+            let unlisted = header.batches().iter().filter(has_no_record).count().saturating_sub(passed_over.len());
+            room_bytes += unlisted * PASSED_OVER_BYTES;
             let admission = Admission { segment: segment.clone(), first_order, passed_over };
             *left = left.saturating_sub(header.applied_weight(&admission));
             Some(admission)

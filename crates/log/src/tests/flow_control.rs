@@ -128,7 +128,14 @@ impl FlowSimulation {
         let ledger = Ledger { position: head.clone(), ..Ledger::default() };
         let request = |count: usize, event_time| {
             let writes = vec![(SCANS, Op::Upsert, rows((0..count as i64).map(|id| (id, event_time))))];
-            Arc::new(Request::Rows { writes, origin: None, all_or_nothing: false, guard: None, bound_to: Vec::new() })
+            Arc::new(Request::Rows {
+                writes,
+                origin: None,
+                sent: None,
+                all_or_nothing: false,
+                guard: None,
+                bound_to: Vec::new(),
+            })
         };
         Self {
             started,
@@ -270,7 +277,7 @@ impl FlowSimulation {
 
 /// The notice of a draft's segment. The rows are not packed, since flow control reads only the header.
 fn notice_of(draft: &SegmentDraft) -> Notice {
-    let batch = |request: &Arc<Request>| BatchHeader { weight: request.weight(), origin: None, record: None };
+    let batch = |request: &Arc<Request>| BatchHeader { weight: request.weight(), ..BatchHeader::default() };
     let batches = draft.requests.iter().map(batch).collect();
     let payload = SegmentPayload::Batches { tables: vec![SCANS], batches, backlog: draft.is_backlog };
     let header = Header { judged_at: draft.judged_at.time, payload };

@@ -13,6 +13,7 @@ mod mixed;
 mod purges;
 mod receipts;
 mod redefinitions;
+mod resends;
 mod shares;
 mod table_leases;
 mod wide_rows;
@@ -111,7 +112,15 @@ fn rows(rows: impl IntoIterator<Item = (i64, CommitTime)>) -> Chunk {
 }
 
 fn batch(rows: Chunk) -> Batch {
-    Batch { table: SCANS, decoded_by: None, op: Op::Upsert, rows, malformed: Vec::new(), origin: None }
+    Batch {
+        table: SCANS,
+        decoded_by: None,
+        op: Op::Upsert,
+        rows,
+        malformed: Vec::new(),
+        origin: None,
+        fingerprint: None,
+    }
 }
 
 /// A batch that can be resent.

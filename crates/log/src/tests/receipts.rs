@@ -7,6 +7,9 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::*;
+use crate::entry::{PassedOver, Stamp};
+use crate::ledger::Receipts;
+use crate::segment::BatchHeader;
 use crate::{Receipt, Refusal, ScriptedClock};
 
 fn refused(receipt: &Receipt) -> Vec<(usize, Code)> {
@@ -114,13 +117,32 @@ async fn a_snapshot_saves_the_new_receipts_and_a_restart_finds_them_all() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_producer_that_was_idle_for_over_a_week_begins_afresh() {
+async fn an_outage_of_over_a_week_forgets_no_producer() {
     let mut server = Server::with(Table { lateness: None, ..scans() }).await;
-    for (hours, id, duplicate) in [(1, 1, false), (8 * 24, 2, false), (8 * 24 + 1, 2, true)] {
+    for (hours, duplicate) in [(1, false), (8 * 24, true), (16 * 24, true)] {
         server = Server::start(server.log, RuntimeClock::from(START.saturating_add(Duration::from_hours(hours))));
-        assert_eq!(server.writer.submit(numbered(1, rows([(id, START)]))).await.unwrap().duplicate, duplicate);
-        sleep(Duration::from_secs(11)).await;
+        assert_eq!(server.writer.submit(numbered(1, rows([(1, START)]))).await.unwrap().duplicate, duplicate);
+        sleep(Duration::from_secs(40)).await;
     }
+}
+
+#[test]
+fn a_producer_that_was_idle_for_over_a_week_begins_afresh() {
+    let mut receipts = Receipts::default();
+    let mut send = |hours, digest| {
+        let running = Duration::from_hours(hours);
+        let stamp = Stamp { time: START.saturating_add(running), order: 0, judged_at: START };
+        let origin = Origin { producer: "scanner".into(), sequence: 1, digest };
+        let objection = receipts.objection(&origin, None, stamp, running);
+        if objection.is_none() {
+            receipts.record(&BatchHeader { weight: 1, origin: Some(origin), ..BatchHeader::default() }, stamp, running);
+        }
+        objection
+    };
+    assert_eq!(send(1, 1), None);
+    assert_eq!(send(7 * 24 + 1, 2), Some(PassedOver::SequenceConflict));
+    assert_eq!(send(8 * 24, 2), None);
+    assert!(matches!(send(8 * 24 + 1, 2), Some(PassedOver::Duplicate(_))));
 }
 
 #[tokio::test(start_paused = true)]

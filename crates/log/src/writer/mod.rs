@@ -1,8 +1,7 @@
 //! The gateway's interface to the log, which takes batches and returns receipts.
 //!
-//! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. The receipt is
-//! computed from the request and its stamp alone, so a resend, to any gateway, gets the same answer as the first
-//! attempt.
+//! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. The log
+//! remembers what became of the batch's rows, so a resend, to any gateway, gets the same answer as the first attempt.
 
 mod head;
 mod shell;
@@ -11,9 +10,9 @@ mod table_lease;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::CatalogChange;
+use deltaflow_catalog::{CatalogChange, Edit};
 use deltaflow_ir::Sharding;
-use deltaflow_model::{Chunk, CommitTime, Error, Op, Result, Table, TableId};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::Expr;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -22,17 +21,19 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use self::head::Head;
 use self::shell::{SILENCE_LIMIT, WriterShell};
 pub use self::table_lease::{Reading, TableLease};
+use crate::answer::BatchAnswer;
+use crate::entry::Stamp;
 use crate::flow_control::batcher::{Caller, Outcome};
 use crate::lateness::Cutoffs;
 use crate::link::Message;
 use crate::progress::Report;
 pub use crate::request::Divert;
-use crate::request::errors::{in_doubt, overloaded, redefined};
-use crate::request::{Request, table};
+use crate::request::errors::{answer_forgotten, in_doubt, overloaded, redefined};
+use crate::request::{Request, SentBatch, interleave, table};
 use crate::segment::Guard;
 use crate::segment::{Origin, Write};
 use crate::tasks::{Task, spawn};
-use crate::{ConnectorRecord, Log, Position, Replay, SequencerLink, TickIndex};
+use crate::{BatchFingerprint, ConnectorRecord, Log, Position, Replay, SequencerLink, TickIndex};
 
 const MAX_ARRIVING: usize = 16_384;
 /// How long a caller waits for its answer. It is longer than the batcher keeps any request while ticks arrive.
@@ -66,6 +67,9 @@ pub struct Batch {
     pub malformed: Vec<Refusal>,
     /// The producer and sequence by which a resend is recognised. Without them, a resend is applied again.
     pub origin: Option<Origin>,
+    /// What a batch that has an origin was sent as. With it, a resend gets the first answer even if it decodes to other
+    /// rows, or its table has been replaced.
+    pub fingerprint: Option<BatchFingerprint>,
 }
 
 /// The answer to a [`Batch`]. If `accepted` is 0, nothing was applied and the batch's sequence may be used again.
@@ -114,31 +118,64 @@ impl Writer {
     /// Applies those rows of the batch that are neither late nor early. After `Unavailable` the batch may or may not
     /// have been applied. After any other error it has not. `Conflict` means that the definition by which the batch was
     /// decoded is no longer in force.
-    pub async fn submit(&self, Batch { table: id, decoded_by, op, rows, malformed, origin }: Batch) -> Result<Receipt> {
+    pub async fn submit(&self, batch: Batch) -> Result<Receipt> {
+        let Batch { table: id, decoded_by, op, rows, malformed, origin, fingerprint } = batch;
         let table = match &decoded_by {
             Some(table) => table.clone(),
             None => self.table(id, &rows).await?,
         };
-        let target = [id.0, op as u64].map(u64::to_le_bytes);
-        let origin =
-            origin.map(|origin| Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin });
-        let writes = vec![(id, op, rows.clone())];
-        let bound_to = Vec::from_iter(decoded_by);
-        let request = Request::Rows { writes, origin, all_or_nothing: false, guard: None, bound_to };
-        let Outcome::Applied { stamp, duplicate, position } = self.ask(request).await? else { return Err(redefined()) };
+        let request = Request::Rows {
+            writes: vec![(id, op, rows.clone())],
+            origin: origin.map(|origin| self.with_target(origin, Some(id), op)),
+            sent: fingerprint.and_then(|fingerprint| self.sent(fingerprint, &malformed)),
+            all_or_nothing: false,
+            guard: None,
+            bound_to: Vec::from_iter(decoded_by),
+        };
+        let Outcome::Applied { stamp, duplicate, first, position } = self.ask(request).await? else {
+            return Err(redefined());
+        };
 
         let cutoffs = Cutoffs::new(as_judged(&table, &position), stamp.judged_at);
         let untimely: Vec<(usize, Error)> = cutoffs.refusals(&rows).collect();
-        let expired = if op == Op::Delete { 0 } else { cutoffs.count_expired(&rows, stamp.time) };
+        let expired_at = |time| if op == Op::Delete { 0 } else { cutoffs.count_expired(&rows, time) };
         let accepted = rows.len() - untimely.len();
-        Ok(Receipt {
-            time: stamp.time,
-            order: stamp.order,
-            accepted,
-            expired,
-            refused: interleave(malformed, untimely),
-            duplicate,
-        })
+        let malformed = malformed.into_iter().map(|Refusal { row, error }| (row, error));
+        let refused = interleave(malformed, untimely.into_iter()).map(|(row, error)| Refusal { row, error }).collect();
+        let Some(first) = first else {
+            let expired = expired_at(stamp.time);
+            return Ok(Receipt { time: stamp.time, order: stamp.order, accepted, expired, refused, duplicate });
+        };
+        // The log counted the expired rows before it knew their stamp. Rows that give the same count then are taken to
+        // have the same event times, and so tell which expired in between.
+        let is_same = expired_at(stamp.judged_at) == first.expired as usize && accepted == first.accepted as usize;
+        let receipt = repeat(stamp, &first, refused)?;
+        Ok(if is_same { Receipt { expired: expired_at(stamp.time), ..receipt } } else { receipt })
+    }
+
+    /// The receipt of a batch that cannot be submitted now, if it has been applied before. `table` is the one that has
+    /// the name that the batch was sent to. This applies nothing.
+    pub async fn recall(
+        &self,
+        table: Option<TableId>,
+        op: Op,
+        origin: Origin,
+        fingerprint: BatchFingerprint,
+    ) -> Result<Option<Receipt>> {
+        let request = Request::Rows {
+            writes: Vec::new(),
+            origin: Some(self.with_target(origin, table, op)),
+            sent: self.sent(fingerprint, &[]),
+            all_or_nothing: false,
+            guard: None,
+            bound_to: Vec::new(),
+        };
+        match self.ask(request).await {
+            Ok(Outcome::Applied { stamp, first: Some(first), .. }) => repeat(stamp, &first, Vec::new()).map(Some),
+            Ok(Outcome::Applied { stamp, duplicate: true, .. }) => Err(answer_forgotten(stamp.time)),
+            Err(error) if error.code != Code::SequenceConflict => Err(error),
+            _ => Ok(None),
+        }
     }
 
     /// Applies every row at one stamp, or none, as SQL must: a late or early row is an error.
@@ -149,7 +186,7 @@ impl Writer {
     /// Applies `change` if the catalog is still at its version, and returns the position after it. `None` means that
     /// the catalog has changed, so the statement must be bound again.
     pub async fn change_catalog(&self, change: CatalogChange) -> Result<Option<Position>> {
-        self.attempt(Request::Change(Arc::new(change))).await
+        self.attempt(Request::Change(self.storable(change))).await
     }
 
     /// Stores `record` and applies `writes` at one stamp, and returns the position after it. `None` means that the
@@ -198,6 +235,28 @@ impl Writer {
         Replay::open(self.0.log.clone(), self.0.link.clone(), tables).await
     }
 
+    /// Mixes a batch's table and operation into its digest. The table counts by its origin, which a new constraint
+    /// leaves alone.
+    fn with_target(&self, origin: Origin, table: Option<TableId>, op: Op) -> Origin {
+        let table = table.map_or(u64::MAX, |table| self.0.latest.borrow().catalog.table_origin(table).0);
+        let target = [table, op as u64].map(u64::to_le_bytes);
+        Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin }
+    }
+
+    /// What a receipt's detail is made from, unless the cluster may go back to a release that cannot read that.
+    fn sent(&self, fingerprint: BatchFingerprint, malformed: &[Refusal]) -> Option<SentBatch> {
+        let malformed = malformed.iter().map(|refusal| refusal.row).collect();
+        (self.0.log.ticks.cluster_version() >= 2).then_some(SentBatch { fingerprint, malformed })
+    }
+
+    /// Leaves out of `change` what no statement asked for, and what the cluster's version cannot store.
+    fn storable(&self, mut change: CatalogChange) -> Arc<CatalogChange> {
+        if self.0.log.ticks.cluster_version() < 2 {
+            change.edits.retain(|edit| !matches!(edit, Edit::KeepOrigin { .. }));
+        }
+        Arc::new(change)
+    }
+
     /// The definition of a table. It reads the head of the log if the rows are for a table or column that this process
     /// doesn't know yet.
     async fn table(&self, id: TableId, rows: &Chunk) -> Result<Arc<Table>> {
@@ -214,8 +273,14 @@ impl Writer {
         for (id, _, rows) in &writes {
             tables.push(self.table(*id, rows).await?);
         }
-        let request =
-            Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard, bound_to: Vec::new() };
+        let request = Request::Rows {
+            writes: writes.clone(),
+            origin: None,
+            sent: None,
+            all_or_nothing: true,
+            guard,
+            bound_to: Vec::new(),
+        };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
         check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(stamp.time))
     }
@@ -239,6 +304,18 @@ impl Writer {
     }
 }
 
+/// The receipt that a batch got at `stamp`, given the rows that it `would_refuse` as it has been decoded now.
+fn repeat(stamp: Stamp, first: &BatchAnswer, would_refuse: Vec<Refusal>) -> Result<Receipt> {
+    Ok(Receipt {
+        time: stamp.time,
+        order: stamp.order,
+        accepted: first.accepted as usize,
+        expired: first.expired as usize,
+        refused: first.refusals(would_refuse).ok_or_else(|| answer_forgotten(stamp.time))?,
+        duplicate: true,
+    })
+}
+
 /// Fails if any row was late or early as of `judged_at`. `tables` has one for each write.
 fn check_in_time(tables: &[Arc<Table>], writes: &[Write], judged_at: CommitTime, after: &Position) -> Result<()> {
     let mut writes = tables.iter().zip(writes);
@@ -252,23 +329,4 @@ fn check_in_time(tables: &[Arc<Table>], writes: &[Write], judged_at: CommitTime,
 fn as_judged<'a>(table: &'a Table, after: &'a Position) -> &'a Table {
     let later = after.catalog.table(table.id).filter(|later| later.former_limits.len() > table.former_limits.len());
     later.map_or(table, |later| later)
-}
-
-/// Merges two lists of refusals into one, by index in the request. `untimely` is indexed among the well-formed rows
-/// only.
-///
-/// For example, if rows 0 and 2 are malformed, the well-formed rows are 1, 3, 4 and so on. So untimely row 1 is row 3.
-fn interleave(malformed: Vec<Refusal>, untimely: Vec<(usize, Error)>) -> Vec<Refusal> {
-    let mut refused = Vec::new();
-    let mut malformed = malformed.into_iter().peekable();
-    let mut skipped = 0;
-    for (row, error) in untimely {
-        while let Some(earlier) = malformed.next_if(|earlier| earlier.row <= row + skipped) {
-            refused.push(earlier);
-            skipped += 1;
-        }
-        refused.push(Refusal { row: row + skipped, error });
-    }
-    refused.extend(malformed);
-    refused
 }

@@ -1,7 +1,6 @@
 //! Optimistic transactions, whose rows apply only if the tables that they read are unchanged, and table leases, which
 //! keep tables unchanged.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange};
@@ -66,7 +65,7 @@ impl Writer {
             guard.tables = reading.tables;
             guard.since = reading.time;
         }
-        let request = Request::Mixed { change: Arc::new(change), writes: writes.clone(), guard };
+        let request = Request::Mixed { change: self.storable(change), writes: writes.clone(), guard };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
         lease.iter_mut().for_each(|lease| lease.claim = None);
         check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(position))

@@ -33,7 +33,9 @@ pub(crate) fn alter_table(catalog: &Catalog, syntax: &ast::AlterTable) -> Result
     let is_wider = table.fields.len() > old.fields.len();
     statement(if syntax.operations.iter().any(checks_rows) {
         refuse_any(&[(is_wider, "adding a column and a constraint in one statement")])?;
-        vec![Edit::Recreate(Arc::new(Table { id: TableId(catalog.next_id()), ..table }))]
+        let id = TableId(catalog.next_id());
+        let keep_origin = Edit::KeepOrigin { table: id, origin: catalog.table_origin(old.id) };
+        vec![Edit::Recreate(Arc::new(Table { id, ..table })), keep_origin]
     } else if is_wider {
         // Rows in flight or in a checkpoint were partitioned by the table's old columns, so the partitioning must not
         // change.

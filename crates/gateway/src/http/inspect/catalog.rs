@@ -36,7 +36,10 @@ fn definition(item: &Item, catalog: &Catalog) -> Value {
     let name = item.name();
     let columns = Vec::from_iter(item.fields().iter().map(column));
     let view = match item {
-        Item::Table(table) => return json!({ "id": table.id, "name": name, "kind": "table", "columns": columns }),
+        Item::Table(table) => {
+            let origin = catalog.table_origin(table.id);
+            return json!({ "id": table.id, "origin": origin, "name": name, "kind": "table", "columns": columns });
+        }
         Item::View(view) => view,
     };
     let order = Vec::from_iter(view.order.iter().take_while(|key| key.column < columns.len()));
