@@ -1,12 +1,13 @@
 """Sends requests to one of an engine's gateways, and moves on to the next when that one fails."""
 
 import datetime
+import enum
 import json
 import random
 import ssl
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any
@@ -61,8 +62,8 @@ class Client:
         body = to_json({"query": query, "parameters": list(parameters), "expires_in_seconds": expires_in_seconds})
         return str(self.retry("/v1/signed-tokens", body.encode(), {}, give_up_after_s=30)["token"])
 
-    def retry(self, path: str, body: bytes, headers: Mapping[str, str], give_up_after_s: float) -> Any:
-        """Posts a request that is safe to repeat, until a gateway gives a definite answer or the time is up."""
+    def retry(self, path: str, body: bytes | None, headers: Mapping[str, str], give_up_after_s: float) -> Any:
+        """Sends a request that is safe to repeat, until a gateway gives a definite answer or the time is up."""
         began = time.monotonic()
         failures = 0
         while True:
@@ -98,6 +99,8 @@ class Client:
         if response.status < 300:
             return response
         text = response.read()
+        if not text and response.getheader("Content-Length") is None:
+            raise HTTPException(f"the answer ended within its headers, after the status {response.status}")
         # The response of a proxy may not be JSON.
         is_ours = response.getheader("Content-Type") == "application/json"
         raise Failure(json.loads(text)["error"] if is_ours else {"code": "http_error", "message": response.reason}, response.status)
@@ -108,11 +111,18 @@ class Client:
             self.url = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
 
     def _exchange(
-        self, connection: HTTPConnection, url: str, path: str, body: bytes, headers: Mapping[str, str], timeout_s: float | None
+        self,
+        connection: HTTPConnection,
+        url: str,
+        path: str,
+        body: bytes | None,
+        headers: Mapping[str, str],
+        timeout_s: float | None,
     ) -> Any:
         try:
             return json.load(self.request(connection, path, body, headers, timeout_s))
-        except (OSError, HTTPException, Failure) as error:
+        # An answer that is cut off within its headers looks like a whole one with an empty body.
+        except (OSError, HTTPException, json.JSONDecodeError, Failure) as error:
             connection.close()
             failure = as_failure(error)
             if failure.is_retryable:
@@ -136,6 +146,11 @@ def to_json(value: Any) -> str:
     def as_text(other: Any) -> str:
         if isinstance(other, datetime.timedelta):
             return f"{other.days} days {other.seconds}.{other.microseconds:06} seconds"
-        return "\\x" + other.hex() if isinstance(other, bytes) else str(other)
+        if isinstance(other, (bytes, bytearray, memoryview)):
+            return "\\x" + other.hex()
+        # The text of a collection, an enum or a plain object only describes its value.
+        if isinstance(other, (Iterable, enum.Enum)) or type(other).__str__ is object.__str__:
+            raise TypeError(f"a value of type {type(other).__name__} cannot be sent; convert it to a string, a list or a dict")
+        return str(other)
 
     return json.dumps(value, default=as_text, allow_nan=False)

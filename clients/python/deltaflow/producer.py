@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import quote
 
-from .client import Client, to_json
+from .client import Client, Failure, to_json
 
 # A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long.
 GIVE_UP_AFTER_S = 600
@@ -27,6 +27,8 @@ class Receipt:
     refused: list[dict[str, Any]]
     #: Whether an earlier attempt had already been applied.
     duplicate: bool
+    #: Whether the engine recalls only that it applied the batch. Then `time` is later than its stamp, and no row is counted.
+    is_forgotten: bool = False
 
 
 class Producer:
@@ -71,7 +73,13 @@ class Producer:
             sequence = self.next_sequence
             self.next_sequence += 1
         headers = {"Content-Type": content_type, "Deltaflow-Producer": self.name, "Deltaflow-Sequence": str(sequence)}
-        answer = self._client.retry(f"/v1/tables/{quote(table, safe='')}/rows{options}", body, headers, GIVE_UP_AFTER_S)
+        try:
+            answer = self._client.retry(f"/v1/tables/{quote(table, safe='')}/rows{options}", body, headers, GIVE_UP_AFTER_S)
+        except Failure as failure:
+            if failure.code != "already_applied":
+                raise
+            head = self._client.retry("/v1/head", None, {}, GIVE_UP_AFTER_S)
+            return Receipt(head["time"], accepted=0, refused=[], duplicate=True, is_forgotten=True)
         return Receipt(answer["time"], answer["accepted"], answer["refused"], answer["duplicate"])
 
 

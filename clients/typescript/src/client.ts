@@ -140,7 +140,19 @@ export function pause(failures: number) {
   return new Promise((resume) => setTimeout(resume, ms));
 }
 
-/** Writes JSON in which a `bigint` is a string, which the engine reads as any type. */
+/** Writes JSON in which a `bigint`, bytes, `NaN` and the infinities are strings, which the engine reads as any type. */
 export function toJson(value: unknown) {
-  return JSON.stringify(value, (_, part) => (typeof part === "bigint" ? part.toString() : part));
+  return JSON.stringify(value, function (this: Record<string, unknown>, key, part) {
+    // `part` has been through `toJSON`, which makes an object of a `Buffer` and null of an invalid `Date`.
+    const given = this[key];
+    if (typeof part === "bigint" || (typeof part === "number" && !Number.isFinite(part))) return String(part);
+    if (given instanceof Uint8Array || given instanceof ArrayBuffer) {
+      const bytes = given instanceof Uint8Array ? given : new Uint8Array(given);
+      return `\\x${Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
+    }
+    if (part instanceof Map || part instanceof Set || (given instanceof Date && part === null)) {
+      throw new TypeError(`${given} cannot be sent, since JSON would leave out its value.`);
+    }
+    return part;
+  });
 }

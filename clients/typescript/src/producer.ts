@@ -1,6 +1,6 @@
 // Sends batches that are applied exactly once, however often they have to be resent.
 
-import { type Client, toJson } from "./client.js";
+import { type Client, Failure, toJson } from "./client.js";
 
 /** A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long. */
 const GIVE_UP_AFTER_MS = 600_000;
@@ -14,6 +14,8 @@ export type Receipt = {
   refused: { row: number; code: string; message: string }[];
   /** Whether an earlier attempt had already been applied. */
   duplicate: boolean;
+  /** Whether the engine recalls only that it applied the batch. Then `time` is later than its stamp, and no row is counted. */
+  isForgotten?: true;
 };
 
 /** Numbers its batches, so that the engine can recognise a resend. Batches that overlap in time have no promised order. */
@@ -38,15 +40,21 @@ export class Producer {
     return this.send(table, rows, "?op=delete");
   }
 
-  private send(table: string, rows: Iterable<object>, options: string): Promise<Receipt> {
+  private async send(table: string, rows: Iterable<object>, options: string): Promise<Receipt> {
+    const body = Array.from(rows, (row) => toJson(row)).join("\n");
     const headers = {
       "Content-Type": "application/x-ndjson",
       "Deltaflow-Producer": this.name,
       "Deltaflow-Sequence": String(this.nextSequence++),
     };
-    const body = Array.from(rows, (row) => toJson(row)).join("\n");
     const path = `/v1/tables/${encodeURIComponent(table)}/rows${options}`;
-    return this.client.retry(path, { method: "POST", headers, body }, GIVE_UP_AFTER_MS);
+    try {
+      return await this.client.retry<Receipt>(path, { method: "POST", headers, body }, GIVE_UP_AFTER_MS);
+    } catch (error) {
+      if (!(error instanceof Failure) || error.problem.code !== "already_applied") throw error;
+      const { time } = await this.client.retry<{ time: number }>("/v1/head", {}, GIVE_UP_AFTER_MS);
+      return { time, order: 0, accepted: 0, refused: [], duplicate: true, isForgotten: true };
+    }
   }
 }
 

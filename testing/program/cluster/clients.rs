@@ -10,6 +10,7 @@ use deltaflow_tests::tools;
 use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdout, Command};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::rig::{Cluster, TIMEOUT};
@@ -44,14 +45,37 @@ impl ClientProgram {
     }
 }
 
+/// Builds the TypeScript client, once for all the tests.
+async fn build_typescript_client() {
+    static BUILT: OnceCell<()> = OnceCell::const_new();
+    let build = async || {
+        for arguments in ["ci --prefer-offline", "run build"] {
+            let mut npm = Command::new("npm");
+            let output =
+                npm.args(arguments.split(' ')).current_dir(format!("{ROOT}/clients/typescript")).output().await;
+            let output = output.expect("./test installs npm");
+            assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+        }
+    };
+    BUILT.get_or_init(build).await;
+}
+
+#[tokio::test]
+async fn the_producers_send_the_values_that_they_are_given_and_go_on_after_odd_answers() {
+    build_typescript_client().await;
+    for (interpreter, program) in
+        [(tools::folder().join("frames/bin/python"), "producer.py"), ("node".into(), "producer.mjs")]
+    {
+        let mut command = Command::new(interpreter);
+        command.arg(format!("{ROOT}/testing/program/drivers/{program}"));
+        let output = command.env("PYTHONPATH", format!("{ROOT}/clients/python")).output().await.unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_typescript_and_python_clients_count_every_row_once_while_gateways_die() {
-    for arguments in ["ci --prefer-offline", "run build"] {
-        let mut npm = Command::new("npm");
-        let output = npm.args(arguments.split(' ')).current_dir(format!("{ROOT}/clients/typescript")).output().await;
-        let output = output.expect("./test installs npm");
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
-    }
+    build_typescript_client().await;
     let cluster = Cluster::up("--nodes 12", &[("DELTAFLOW_TOKEN", "sesame".into())]).await;
     let gateways = cluster.listing().http;
     let owner = ApiClient::new(gateways.clone(), Some("sesame".into())).unwrap();
