@@ -1,18 +1,43 @@
 //! Chooses where input is decoded, so that no client's input holds up another's.
 
+use std::sync::Arc;
+
 use deltaflow_codec::decode::Quota;
 use deltaflow_model::{Code, Result};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Gateway;
 use crate::access::Principal;
+use crate::budget::{Allowance, ByteBudget};
 use crate::offload::offload_decoding;
+
+/// The inputs that are being decoded may take one part in this many of the memory budget.
+const ROOM_FRACTION: usize = 4;
+/// One input's cells may take one part in this many of the memory budget. The gateway, the replica and compaction each
+/// hold them, and at their peak they were measured at five times their size.
+const CELL_FRACTION: usize = 8;
+/// A smaller budget serves only to force state onto the disk, and a larger one has room for any inputs.
+const MIN_BUDGET_BYTES: usize = 256 << 20;
+const MAX_BUDGET_BYTES: usize = 64 << 30;
+/// An input is first decoded with room for this many times its size, or for [`MIN_USUAL_BYTES`] if that is more.
+const USUAL_EXPANSION: usize = 4;
+const MIN_USUAL_BYTES: usize = 4 << 20;
+
+/// The memory that inputs may take while they are being decoded.
+pub(crate) struct DecodingRoom {
+    max_cell_bytes: usize,
+    total_mib: usize,
+    free_mib: Arc<Semaphore>,
+    /// The budget for what decoded rows take beyond the usual for their input's size, while they await their stamp.
+    expansion: ByteBudget,
+}
 
 impl Gateway {
     /// Runs `decode`, which must stay within the quota that it is given, on an input of `sent_bytes`.
     ///
     /// An input of at most `quick_bytes` is first tried on this async thread, with a quota of about a millisecond. If
-    /// that is too little, or the input is larger, it waits for one of its token's permits and is decoded on another
-    /// thread.
+    /// that is too little, or the input is larger, it waits for one of its token's permits and for room, and is
+    /// decoded on another thread.
     pub(crate) async fn decode<T, F>(
         &self,
         caller: &Principal,
@@ -31,11 +56,80 @@ impl Gateway {
             }
         }
         let permit = self.decoding_permit(caller).await;
-        offload_decoding(move || {
-            // The permit is held until the work ends, even if the client has disconnected.
-            let _permit = permit;
-            decode(Quota::for_input(sent_bytes))
-        })
-        .await
+        let attempt = async |quota: Quota, decode: F, permit| {
+            let room = self.decoding_room.reserve(sent_bytes + quota.peak_bytes()).await;
+            // The permit and the room are held until the work ends, even if the client has disconnected.
+            offload_decoding(move || {
+                let _room = room;
+                (decode(quota), decode, permit)
+            })
+            .await
+        };
+        // Few inputs need all that they may have, and reserving that would keep others from being decoded meanwhile.
+        let whole = Quota::for_input(sent_bytes).with_cells_at_most(self.decoding_room.max_cell_bytes);
+        let usual = whole.at_most(usual_bytes(sent_bytes));
+        match attempt(usual, decode, permit).await {
+            (Err(error), decode, permit) if error.code == Code::TooLarge && usual.peak_bytes() < whole.peak_bytes() => {
+                attempt(whole, decode, permit).await.0
+            }
+            (outcome, ..) => outcome,
+        }
+    }
+}
+
+impl DecodingRoom {
+    /// The room in a process whose memory budget is `budget_bytes`.
+    pub(crate) fn within(budget_bytes: usize) -> Self {
+        let budget_bytes = budget_bytes.clamp(MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
+        let total_mib = (budget_bytes / ROOM_FRACTION) >> 20;
+        Self {
+            max_cell_bytes: budget_bytes / CELL_FRACTION,
+            total_mib,
+            free_mib: Arc::new(Semaphore::new(total_mib)),
+            expansion: ByteBudget::new(budget_bytes / ROOM_FRACTION),
+        }
+    }
+
+    /// Makes room to keep the `row_bytes` that an input of `sent_bytes` has been decoded to, or fails with
+    /// [`Code::Overloaded`]. Ordinary inputs need none, and any one input fits alone.
+    pub(crate) fn keep(&self, sent_bytes: usize, row_bytes: usize) -> Result<Allowance> {
+        let mut allowance = self.expansion.empty_allowance(None);
+        allowance.grow(row_bytes.saturating_sub(usual_bytes(sent_bytes)).min(self.max_cell_bytes)).map(|()| allowance)
+    }
+
+    /// Waits until `bytes` are free, or all the room if that is less.
+    async fn reserve(&self, bytes: usize) -> OwnedSemaphorePermit {
+        let mib = bytes.div_ceil(1 << 20).min(self.total_mib);
+        self.free_mib.clone().acquire_many_owned(mib as u32).await.expect("the semaphore is never closed")
+    }
+}
+
+/// The most that an ordinary input of this size expands to.
+fn usual_bytes(sent_bytes: usize) -> usize {
+    (USUAL_EXPANSION * sent_bytes).max(MIN_USUAL_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn inputs_wait_for_room_and_one_that_needs_more_than_there_is_goes_alone() {
+        let room = DecodingRoom::within(1 << 30);
+        let small = [room.reserve(100 << 20).await, room.reserve(100 << 20).await];
+        assert!(room.reserve(100 << 20).now_or_never().is_none());
+        drop(small);
+        let _huge = room.reserve(1 << 30).await;
+        assert!(room.reserve(1).now_or_never().is_none());
+    }
+
+    #[test]
+    fn rows_that_are_far_larger_than_their_input_are_deferred_while_others_are_kept() {
+        let room = DecodingRoom::within(1 << 30);
+        let _sparse = room.keep(1 << 20, 200 << 20).unwrap();
+        assert_eq!(room.keep(1 << 20, 200 << 20).err().map(|error| error.code), Some(Code::Overloaded));
+        assert!(room.keep(60 << 20, 200 << 20).is_ok());
     }
 }

@@ -13,6 +13,7 @@ use deltaflow_model::{Code, Error, NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
+use crate::decoding::DecodingRoom;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
 use crate::monitoring::ClusterMonitor;
@@ -38,6 +39,7 @@ pub struct Parts {
     pub(crate) replicas: Replicas,
     pub(crate) authenticator: Authenticator,
     pub(crate) budget: ByteBudget,
+    pub(crate) decoding_room: DecodingRoom,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
     pub(crate) counters: Counters,
@@ -125,6 +127,7 @@ impl Gateway {
     ) -> Self {
         Self(Arc::new(Parts {
             writer,
+            decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),
             budget: ByteBudget::new(IN_FLIGHT_BYTES),

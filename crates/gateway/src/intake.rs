@@ -51,9 +51,13 @@ struct Refusals {
 }
 
 impl IntakeStats {
-    /// Counts the rows of a batch, and samples a few of them if the table's last sample is old enough.
-    pub(crate) fn arrived(&self, table: TableId, rows: &Chunk) {
+    /// Counts the rows of a batch, and samples a few of them if the table's last sample is old enough. A table's first
+    /// batch also frees the samples of the tables that have been dropped.
+    pub(crate) fn arrived(&self, catalog: &Catalog, table: TableId, rows: &Chunk) {
         let mut tables = self.tables.lock();
+        if !tables.contains_key(&table) {
+            tables.retain(|&known, _| catalog.table(known).is_some());
+        }
         let stats = tables.entry(table).or_default();
         stats.rows += rows.len() as u64;
         if stats.sampled_at.is_none_or(|at| at.elapsed() >= SAMPLE_EVERY) {
@@ -131,4 +135,16 @@ fn unless_long(value: ValueRef<'_>) -> Value {
 
 fn shortened(text: &str) -> String {
     text.chars().take(MAX_VALUE_BYTES).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_samples_of_dropped_tables_do_not_pile_up() {
+        let intake = IntakeStats::default();
+        (0..100).for_each(|id| intake.arrived(&Catalog::default(), TableId(id), &Chunk::empty(&[])));
+        assert_eq!(intake.tables.lock().len(), 1);
+    }
 }

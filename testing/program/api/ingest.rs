@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow_ipc::writer::StreamWriter;
+use deltaflow::serve::{ServeOptions, Server};
+use deltaflow_log::ScriptedClock;
 use serde_json::{Value, json};
 
-use crate::client::{Engine, NOON, send};
+use crate::client::{Client, Engine, NOON, send};
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 const SCHEMA: &str = "CREATE TABLE hubs (id int PRIMARY KEY, name text NOT NULL);
@@ -199,4 +201,49 @@ async fn the_same_bytes_with_other_options_or_for_another_table_are_other_conten
     for target in ["t?null=NA", "t?extra_columns=ignore", "t?op=delete", "u"] {
         send(engine.numbered_csv(target, body, 1)).await.fails(409, "sequence_conflict");
     }
+}
+
+#[tokio::test]
+async fn a_default_time_is_the_time_of_the_log_even_just_after_it_has_leapt() {
+    let schema = "CREATE TABLE t (n int, at timestamptz DEFAULT now()) WITH (event_time = 'at', lateness = '1 hour')";
+    let engine = Engine::with(schema).await;
+    for day in 0..3 {
+        engine.clock.set(NOON.saturating_add(Duration::from_hours(24 * day)));
+        engine.csv("t", "n\n1").await.expect(200);
+    }
+    assert_eq!(engine.rows("SELECT count(DISTINCT at::date) FROM t").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn a_delete_removes_one_equal_row_however_its_values_are_written() {
+    let engine = Engine::with("CREATE TABLE t (id int, kg numeric, wait interval, note jsonb)").await;
+    let stored = "id,kg,wait,note\n1,1.50,1 day,2.0\n1,1.500,1 day,2.0\n2,1.50,,\n2,1.5,,\n3,7,,\n,7.0,,\n,7.0,,";
+    engine.csv("t", stored).await.expect(200);
+    let deleted = "id,kg,wait,note\n1,1.5,24 hours,2\n1,1.5,24 hours,2\n1,1.5,24 hours,2\n2,1.5,,\n3,8,,\n,7,,";
+    assert_eq!(engine.csv("t?op=delete", deleted).await.expect(200)["accepted"], 6);
+    assert_eq!(engine.rows("SELECT id, kg FROM t ORDER BY id").await, json!([[2, "1.50"], [3, "7"], [null, "7.0"]]));
+}
+
+#[tokio::test]
+async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
+    let data = tempfile::TempDir::new().unwrap();
+    let options =
+        ServeOptions { memory: Some("256MiB".parse().unwrap()), ..ServeOptions::local(data.path().into(), 1) };
+    let server = Server::start(&options, Arc::new(ScriptedClock::new(NOON))).unwrap();
+    server.ready().await.unwrap();
+    let client = Client::new(server.http);
+    let columns = String::from_iter((0..150).map(|column| format!(", c{column} text")));
+    client.sql(&format!("CREATE TABLE t (id bigint{columns})")).await.expect(200);
+    let body = |rows| format!("id,c0\n{}", "1,a text that makes the body long enough\n".repeat(rows));
+    client.csv("t", &body(20_000)).await.fails(413, "too_large");
+    client.csv("t", &body(5_000)).await.expect(200);
+}
+
+#[tokio::test]
+async fn a_read_that_must_include_a_batch_is_not_answered_as_of_an_earlier_time() {
+    let engine = Engine::with("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT n FROM t").await;
+    let early = engine.get("/v1/views/v").await.time();
+    let stamp = engine.csv("t", "n\n1").await.time();
+    engine.get(&format!("/v1/views/v?not_before={stamp}&as_of={early}")).await.fails(400, "bad_request");
+    engine.get(&format!("/v1/views/v?not_before={stamp}&as_of={stamp}")).await.expect(200);
 }

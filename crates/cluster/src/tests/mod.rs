@@ -132,6 +132,7 @@ impl TestWorld {
             .submit(Batch {
                 table,
                 decoded_by: None,
+                defaults_as_of: None,
                 op: Op::Upsert,
                 rows,
                 malformed: Vec::new(),

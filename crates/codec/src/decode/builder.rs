@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use deltaflow_model::{
-    Chunk, Code, Column, ColumnBuilder, Error, Field, Layout, Op, Result, Table, Type, Value, ValueRef,
+    Chunk, Code, Column, ColumnBuilder, CommitTime, Error, Field, Layout, Op, Result, Table, Type, Value, ValueRef,
 };
 use deltaflow_scalar::rules;
 
@@ -15,6 +15,8 @@ use super::quota::{Cell, Quota};
 
 /// The longest message that is kept for a malformed row. A message may quote a value, and a value may be huge.
 const MAX_FAULT_BYTES: usize = 300;
+/// JSON's escapes make a value at most this many times as long.
+const MAX_JSON_EXPANSION: usize = 6;
 /// A string of up to this length is not charged for parsing, since scanning it costs about as much as its cell did.
 const SHORT_STRING_BYTES: usize = 32;
 /// The estimated time to record one fault, which takes a few allocations and some formatting.
@@ -67,8 +69,13 @@ impl<'a> BatchBuilder<'a> {
             row_bytes: Vec::new(),
             scratch: Vec::new(),
             faults: BTreeMap::new(),
-            defaults: (op == Op::Upsert && !table.defaults.is_empty()).then(Defaults::new),
+            defaults: (op == Op::Upsert && !table.defaults.is_empty()).then(|| Defaults::new(None)),
         }
+    }
+
+    /// Computes the defaults as of this time, and not by the machine's clock.
+    pub(super) fn set_now(&mut self, now: CommitTime) {
+        self.defaults.iter_mut().for_each(|defaults| *defaults = Defaults::new(Some(now)));
     }
 
     /// Charges the quota for looking up `count` names among the columns.
@@ -158,6 +165,13 @@ impl<'a> BatchBuilder<'a> {
         self.push(column, cell)?;
         self.scratch = scratch;
         Ok(())
+    }
+
+    /// Fails if a JSON value is an array that is too long for any row. It must not be split into its elements then,
+    /// which would take many times its size.
+    pub(super) fn check_json_length(&self, json: &str) -> Result<()> {
+        let is_too_long = json.starts_with('[') && json.len() > MAX_JSON_EXPANSION * self.table.max_row_bytes;
+        if is_too_long { Err(self.table.row_too_large()) } else { Ok(()) }
     }
 
     /// Fills a `text` column's next cell. A short string, which is what most batches hold, needs no parsing.
@@ -282,17 +296,20 @@ impl<'a> BatchBuilder<'a> {
     }
 
     fn reject(&mut self, row: usize, fault: impl Display) {
-        self.faults.entry(row as u32).or_insert_with(|| {
-            let fault = fault.to_string();
-            fault[..fault.floor_char_boundary(MAX_FAULT_BYTES)].to_owned()
-        });
+        self.faults.entry(row as u32).or_insert_with(|| excerpt(&fault.to_string()).to_owned());
     }
 
     fn unknown(&self, name: &str) -> Error {
+        let name = excerpt(name);
         let names: Vec<&str> = self.table.fields.iter().map(|field| field.name.as_str()).collect();
         Error::new(Code::UndefinedColumn, format!("table \"{}\" has no column \"{name}\"", self.table.name))
             .with_hint(format!("Its columns are {}.", names.join(", ")))
     }
+}
+
+/// As much of `text` as a message may quote.
+pub(super) fn excerpt(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_FAULT_BYTES)]
 }
 
 fn empty_columns(table: &Table, capacity: usize) -> Vec<ColumnBuilder> {

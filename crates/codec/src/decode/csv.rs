@@ -5,12 +5,17 @@ use deltaflow_model::{Code, Error, Result};
 
 use super::builder::BatchBuilder;
 
+/// Only this much of a name in the header is read.
+const MAX_NAME_BYTES: usize = 1 << 20;
+
 /// Reads a CSV body into `builder`. The first record names the columns, and `null` is another way to write a null.
 pub(super) fn read(body: &[u8], null: Option<&str>, builder: &mut BatchBuilder<'_>) -> Result<()> {
+    // The reader would pass over a byte order mark by itself, but the first field would then not begin with its quote.
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     let mut fields = CsvFields { reader: csv_core::Reader::new(), input: body, output: vec![0; body.len() + 1] };
     let columns = read_header(&mut fields, builder)?;
     let mut position = 0;
-    while let Some(field) = fields.next() {
+    while let Some(field) = fields.next()? {
         if position == 0 {
             builder.open_rows(1)?;
         }
@@ -31,11 +36,14 @@ pub(super) fn read(body: &[u8], null: Option<&str>, builder: &mut BatchBuilder<'
 
 fn read_header(fields: &mut CsvFields<'_>, builder: &BatchBuilder<'_>) -> Result<Vec<Option<usize>>> {
     let mut ended = false;
-    builder.match_names(std::iter::from_fn(|| {
-        let field = if ended { None } else { fields.next() }?;
+    let mut fault = None;
+    let columns = builder.match_names(std::iter::from_fn(|| {
+        let field = if ended { None } else { fields.next().map_err(|error| fault = Some(error)).ok()? }?;
         ended = field.ends_record;
-        Some(String::from_utf8_lossy(field.content).into_owned())
-    }))
+        // No column has so long a name, and a byte that is not UTF-8 would become three.
+        Some(String::from_utf8_lossy(&field.content[..field.content.len().min(MAX_NAME_BYTES)]).into_owned())
+    }));
+    fault.map_or(columns, Err)
 }
 
 /// Splits a CSV body into fields.
@@ -54,9 +62,12 @@ struct CsvField<'a> {
 }
 
 impl CsvFields<'_> {
-    fn next(&mut self) -> Option<CsvField<'_>> {
+    /// Fails if a quoted field is not closed. That field would hold the rows after it, so the fault is not
+    /// one row's.
+    fn next(&mut self) -> Result<Option<CsvField<'_>>> {
         let start = self.input;
         let mut len = 0;
+        let line = self.reader.line();
         loop {
             let (result, read, written) = self.reader.read_field(self.input, &mut self.output[len..]);
             self.input = &self.input[read..];
@@ -65,10 +76,16 @@ impl CsvFields<'_> {
                 // The next call passes an empty input, which tells the reader that the body has ended.
                 ReadFieldResult::InputEmpty => {}
                 ReadFieldResult::OutputFull => unreachable!("a field is no longer than the body"),
-                ReadFieldResult::End => return None,
+                ReadFieldResult::End => return Ok(None),
                 ReadFieldResult::Field { record_end } => {
                     let raw = &start[..start.len() - self.input.len()];
-                    return Some(CsvField { raw, content: &self.output[..len], ends_record: record_end });
+                    let field = CsvField { raw, content: &self.output[..len], ends_record: record_end };
+                    if field.swallows_lines() {
+                        let message = format!("the quote that opens a field on line {line} is never closed");
+                        return Err(Error::new(Code::InvalidText, message)
+                            .with_hint("End the field with a quote, and write each quote within it twice."));
+                    }
+                    return Ok(Some(field));
                 }
             }
         }
@@ -76,11 +93,28 @@ impl CsvFields<'_> {
 }
 
 impl<'a> CsvField<'a> {
+    fn is_quoted(&self) -> bool {
+        self.raw.iter().find(|byte| !matches!(byte, b'\r' | b'\n')) == Some(&b'"')
+    }
+
+    fn has_odd_quotes(&self) -> bool {
+        self.raw.iter().filter(|&&byte| byte == b'"').count() % 2 == 1
+    }
+
+    /// Whether the field opens a quote, runs on over further lines, and does not end with a closing quote. If a second
+    /// quote has other text after it, that quote was meant to open a later field.
+    fn swallows_lines(&self) -> bool {
+        let raw = self.raw.strip_suffix(b",").unwrap_or(self.raw).trim_ascii();
+        self.is_quoted()
+            && raw.iter().any(|byte| matches!(byte, b'\r' | b'\n'))
+            && (self.has_odd_quotes() || !raw.ends_with(b"\""))
+    }
+
     /// Returns the field's text, or `None` for a null.
     fn text(&self, null: Option<&str>) -> Result<Option<&'a str>> {
         let invalid = |message| Error::new(Code::InvalidText, message);
-        let quoted = self.raw.iter().find(|byte| !matches!(byte, b'\r' | b'\n')) == Some(&b'"');
-        if quoted && self.raw.iter().filter(|&&byte| byte == b'"').count() % 2 == 1 {
+        let quoted = self.is_quoted();
+        if quoted && self.has_odd_quotes() {
             return Err(invalid("a quote is never closed"));
         }
         if !quoted && (self.content.is_empty() || null.map(str::as_bytes) == Some(self.content)) {

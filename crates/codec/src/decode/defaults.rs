@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use deltaflow_model::{Chunk, Result, Table, Type, ValueRef};
+use deltaflow_model::{Chunk, CommitTime, Result, Table, Type, ValueRef};
 use deltaflow_scalar::{Expr, Map, Mapped, PreparedMap, rules};
 
 /// How many rows get a default at once. The caller's quota is charged for each value afterwards, and a function may
@@ -23,8 +23,10 @@ pub(super) struct Defaults {
 }
 
 impl Defaults {
-    pub(super) fn new() -> Self {
-        let micros = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
+    /// `now()` gives `now`, or without one the time on this machine's clock.
+    pub(super) fn new(now: Option<CommitTime>) -> Self {
+        let clock = || SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64);
+        let micros = now.map_or_else(clock, |now| now.as_event_time().0);
         Self { now: Expr::Literal(micros.into(), Type::TimestampTz), seed: rand::random(), prepared: BTreeMap::new() }
     }
 

@@ -15,7 +15,7 @@ mod quota;
 mod text_rows;
 
 use bytes::Bytes;
-use deltaflow_model::{Chunk, ColumnBuilder, Op, Result, Table, ValueRef};
+use deltaflow_model::{Chunk, ColumnBuilder, CommitTime, Op, Result, Table, ValueRef};
 
 use self::builder::BatchBuilder;
 pub use self::builder::Decoded;
@@ -47,6 +47,8 @@ pub struct BatchDialect {
     pub null: Option<String>,
     /// Whether columns that the table lacks are ignored. Otherwise they are an error.
     pub ignores_extra_columns: bool,
+    /// What `now()` gives in a column's default. Without this it reads the machine's clock.
+    pub now: Option<CommitTime>,
 }
 
 impl BatchFormat {
@@ -66,6 +68,7 @@ impl BatchFormat {
     ) -> Result<Decoded> {
         let mut builder = BatchBuilder::new(table, op, quota);
         builder.ignores_extra_columns = dialect.ignores_extra_columns;
+        dialect.now.into_iter().for_each(|now| builder.set_now(now));
         match self {
             Self::Ndjson => ndjson::read(&body, &mut builder)?,
             Self::Csv => csv::read(&body, dialect.null.as_deref(), &mut builder)?,
@@ -88,7 +91,7 @@ impl BatchFormat {
 
 /// Gives their defaults to all the `rows`, in each column that has one and is not among those that were `given`.
 pub fn with_defaults(table: &Table, given: &[usize], rows: Chunk, quota: &mut Quota) -> Result<Chunk> {
-    let mut defaults = Defaults::new();
+    let mut defaults = Defaults::new(None);
     let mut columns = rows.columns().to_vec();
     for &column in table.defaults.keys().filter(|column| !given.contains(column)) {
         let mut values = ColumnBuilder::new(columns[column].layout(), rows.len());

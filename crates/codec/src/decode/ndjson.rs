@@ -8,7 +8,7 @@ use serde::de::{Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::builder::BatchBuilder;
+use super::builder::{BatchBuilder, excerpt};
 
 /// An object is not read beyond this many members, each of which takes 40 bytes. It is several times the number of
 /// columns that a table may have, since a Kafka record may have members that fill no column.
@@ -37,7 +37,10 @@ pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
         }
         for (&column, json) in order.columns.iter().zip(&object.values) {
             if let Some(column) = column {
-                builder.push_text(column, text(json.get(), builder.ty(column), &mut unescaped))?;
+                let json = json.get();
+                let text =
+                    builder.check_json_length(json).and_then(|()| text(json, builder.ty(column), &mut unescaped));
+                builder.push_text(column, text)?;
             }
         }
     }
@@ -70,7 +73,7 @@ pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Re
                 serde_json::from_str(json).map_err(|fault| Error::new(Code::InvalidText, fault.to_string()))?;
             unescaped
         }
-        _ => return Err(Error::new(Code::TypeMismatch, format!("expected {ty}, but found {json}"))),
+        _ => return Err(Error::new(Code::TypeMismatch, format!("expected {ty}, but found {}", excerpt(json)))),
     };
     Ok(Some(text))
 }

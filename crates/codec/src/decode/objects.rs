@@ -77,6 +77,7 @@ impl<'a> Objects<'a> {
             let ty = self.builder.ty(column);
             match notations.of(name, json, ty) {
                 _ if json == UNAVAILABLE => self.builder.push(column, Err(unavailable()))?,
+                _ if let Err(fault) = self.builder.check_json_length(json) => self.builder.push(column, Err(fault))?,
                 Some(notation) => notation.push(json, column, &mut self.builder)?,
                 None => self.builder.push_text(column, text(json, ty, &mut self.unescaped))?,
             }

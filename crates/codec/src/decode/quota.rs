@@ -57,6 +57,22 @@ impl Quota {
         }
     }
 
+    /// This quota with at most `limit_bytes` for each of its buffers, its cells and its values.
+    pub fn at_most(self, limit_bytes: usize) -> Self {
+        let buffer_bytes = self.buffer_bytes.min(limit_bytes);
+        Self { buffer_bytes, value_bytes: self.value_bytes.min(limit_bytes), ..self.with_cells_at_most(limit_bytes) }
+    }
+
+    /// This quota with at most `limit_bytes` for its cells.
+    pub fn with_cells_at_most(self, limit_bytes: usize) -> Self {
+        Self { cell_bytes: self.cell_bytes.min(limit_bytes), ..self }
+    }
+
+    /// The most memory that decoding within this quota takes. A column that grows may have twice the room that it uses.
+    pub fn peak_bytes(self) -> usize {
+        self.buffer_bytes + 2 * (self.cell_bytes + self.value_bytes)
+    }
+
     /// Resets the remaining time to the allowance for one source record, so that each record is judged alone.
     pub(super) fn begin_record(&mut self, sent_bytes: usize) {
         self.nanos = Some((RECORD_NANOS + sent_bytes * NANOS_PER_BYTE).min(MAX_NANOS));
@@ -83,7 +99,7 @@ impl Quota {
     /// Charges the fixed-size part of some cells.
     #[inline]
     pub fn spend_on_cells(&mut self, bytes: usize) -> Result<()> {
-        spend(&mut self.cell_bytes, bytes)?;
+        self.cell_bytes = self.cell_bytes.checked_sub(bytes).ok_or_else(too_many_cells)?;
         self.spend_nanos(bytes / 2)
     }
 
@@ -104,7 +120,9 @@ impl Quota {
     /// any row and so is not parsed. The outer error means that the quota is spent.
     #[inline]
     pub fn parse<'a>(&mut self, text: &'a str, ty: Type, table: &Table, scratch: &'a mut Vec<u8>) -> Result<Cell<'a>> {
-        if text.len() > table.max_row_bytes {
+        // A byte of a `bytea` is written as two hexadecimal digits, or as an escape of four characters.
+        let is_bytea = ty.element().unwrap_or(ty) == Type::Bytea;
+        if text.len() > if is_bytea { 4 * table.max_row_bytes } else { table.max_row_bytes } {
             return Ok(Err(table.row_too_large()));
         }
         self.spend_on_parsing(Cost::of_text(text.as_bytes(), ty))?;
@@ -125,6 +143,13 @@ fn expands_too_far() -> Error {
     Error::new(Code::TooLarge, "the input expands to more than its size allows")
         .with_detail(format!("It may expand to {least} MiB or {EXPANSION} times its size, and at most {most} MiB."))
         .with_hint("Send fewer rows at a time, or send them without compression and dictionaries.")
+}
+
+#[cold]
+fn too_many_cells() -> Error {
+    expands_too_far()
+        .with_detail("Each row takes 9 or 17 bytes for every column of its table, even for one that is null.")
+        .with_hint("Send fewer rows at a time. Together they may take an eighth of --memory, from 32 MiB to 256 MiB.")
 }
 
 #[cold]

@@ -126,6 +126,58 @@ fn csv_tells_null_from_the_empty_string() {
 }
 
 #[test]
+fn a_quote_that_is_not_closed_fails_the_whole_body_wherever_it_is() {
+    let table = table(&[("note", Type::Text)]);
+    let dialect = BatchDialect { ignores_extra_columns: true, ..BatchDialect::default() };
+    let decode =
+        |body: &'static str, op| BatchFormat::Csv.decode_within(Quota::QUICK, body.into(), &table, op, &dialect);
+    let bodies = [
+        "id,note\n1,\"open\n2,x\n",
+        "id,extra\n1,\"open\n2,x\n",
+        "id\n1,\"open\n2\n",
+        "id,\"extra\n1,x\n",
+        "\u{feff}\"id\n1\n",
+        "id,extra\n1,\"open\n2,x\n3,\"closed\"\n",
+        "id,extra\n1,\"open\n2,x\n3,\"open\n4,x\n",
+    ];
+    for (body, op) in bodies.into_iter().flat_map(|body| [(body, Op::Upsert), (body, Op::Delete)]) {
+        assert!(decode(body, op).unwrap_err().message.ends_with("is never closed"), "{body}");
+    }
+    let closed = decode("id,extra,note\r\n1,\"a\r\n\"\"b,\",5\" nails\r\n2,\"\",\"c\nd\"", Op::Upsert).unwrap();
+    assert_eq!((closed.rows.len(), closed.malformed.len()), (2, 0));
+}
+
+#[test]
+fn a_float_or_a_decimal_that_is_an_integer_becomes_that_integer() {
+    assert_eq!(converted(Float32Array::from(vec![1_073_741_824.0]), Type::Int4).unwrap(), ["[0,1073741824]"]);
+    let floats = || Float64Array::from(vec![4_611_686_018_427_387_904.0, -0.0, 0.5]);
+    let lines = converted(floats(), Type::Int8).unwrap();
+    assert!(lines[..2] == ["[0,4611686018427387904]", "[1,0]"] && lines[2].starts_with("2: "), "{lines:?}");
+    assert_eq!(converted(floats(), Type::Numeric(None)).unwrap()[0], r#"[0,"4611686018427387904"]"#);
+    let decimals = Decimal128Array::from(vec![500, 0, -1000, 501]).with_precision_and_scale(9, 2).unwrap();
+    let lines = converted(decimals, Type::Int4).unwrap();
+    assert!(lines[..3] == ["[0,5]", "[1,0]", "[2,-10]"] && lines[3].starts_with("3: "), "{lines:?}");
+}
+
+#[test]
+fn a_huge_name_is_not_quoted_whole_and_a_huge_array_is_not_split() {
+    let table = Table { max_row_bytes: 1_000, ..table(&[("stops", Type::Int4.array().unwrap())]) };
+    let error = read(BatchFormat::Csv, "x".repeat(100_000), &table, Op::Upsert).unwrap_err();
+    assert!(error.code == Code::UndefinedColumn && error.message.len() < 1_000);
+    // Splitting the array would find that its first element is of the wrong type.
+    let body = format!(r#"{{"id": 1, "stops": [true{}]}}"#, ",1".repeat(100_000));
+    assert!(read(BatchFormat::Ndjson, body, &table, Op::Upsert).unwrap()[0].contains("larger than 1000 bytes"));
+}
+
+#[test]
+fn a_bytea_is_measured_as_it_is_stored() {
+    let table = Table { max_row_bytes: 1_000, ..table(&[("bytes", Type::Bytea)]) };
+    let body = format!("id,bytes\n1,\\x{}\n2,\\x{}", "ab".repeat(1_000), "ab".repeat(1_001));
+    let lines = read(BatchFormat::Csv, body, &table, Op::Upsert).unwrap();
+    assert!(lines[0].starts_with("[1,") && lines[1].contains("larger than 1000 bytes"), "{lines:?}");
+}
+
+#[test]
 fn a_delete_needs_only_the_key_and_ignores_the_rest() {
     let mut table = table(&[("n", Type::Int4)]);
     table.fields[1].nullable = false;

@@ -19,14 +19,15 @@ use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
 use deltaflow_log::{Batch, BatchFingerprint, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-use super::body;
 use super::extract::{Name, Options};
 use super::failure::{ErrorJson, HttpFailure, RefusalJson};
+use super::{body, equal_rows};
 use crate::Gateway;
 use crate::access::{Principal, RateUnit};
 use crate::budget::Allowance;
-use crate::offload::{QUICK_ROWS, offload_if};
+use crate::offload::{QUICK_ROWS, offload_decoding, offload_if};
 
 const PRODUCER: &str = "Deltaflow-Producer";
 const SEQUENCE: &str = "Deltaflow-Sequence";
@@ -147,7 +148,7 @@ impl BatchHeaders {
         headers: &HeaderMap,
     ) -> Result<Self, HttpFailure> {
         let Query(IngestOptions { op, on_error, extra_columns, null }) = options?;
-        let dialect = BatchDialect { null, ignores_extra_columns: extra_columns == ExtraColumns::Ignore };
+        let dialect = BatchDialect { null, ignores_extra_columns: extra_columns == ExtraColumns::Ignore, now: None };
         let op = match op {
             Operation::Upsert => Op::Upsert,
             Operation::Delete => Op::Delete,
@@ -181,7 +182,7 @@ impl BatchHeaders {
             let digest = xxhash_rust::xxh3::xxh3_64(&body);
             (Origin { producer, sequence, digest }, BatchFingerprint { content, table_name })
         };
-        Some(offload_if(is_large, hash).await)
+        Some(if is_large { offload_decoding(hash).await } else { hash() })
     }
 
     fn authorize(&self, gateway: &Gateway, caller: &Principal, table: &str) -> Result<()> {
@@ -265,7 +266,7 @@ impl Upload {
             let message = format!("table \"{name}\" is append-only, so rows can't be deleted from it");
             return Err(Error::new(Code::WrongObjectType, message).into());
         }
-        let batch = self.decode(gateway, caller, table.clone()).await?;
+        let mut batch = self.decode(gateway, caller, table.clone()).await?;
         // The right may have been revoked while the body arrived, or while it waited to be decoded.
         self.batch_headers.authorize(gateway, caller, name)?;
         // A row may look malformed only because it has a column that was added a moment ago. Such a row must not be
@@ -281,8 +282,13 @@ impl Upload {
         }
         // The rows of an earlier decoding have been dropped, so the allowance may have room already.
         self.allowance.grow((self.body.len() + batch.rows.heap_bytes()).saturating_sub(self.allowance.bytes()))?;
+        let _room = gateway.decoding_room.keep(self.body.len(), batch.rows.heap_bytes())?;
         if is_new && self.batch_headers.op == Op::Upsert {
-            gateway.intake.arrived(table.id, &batch.rows);
+            gateway.intake.arrived(catalog, table.id, &batch.rows);
+        }
+        if self.batch_headers.op == Op::Delete {
+            batch.rows = equal_rows::as_stored(gateway, caller, table, batch.rows).await?;
+            self.batch_headers.authorize(gateway, caller, name)?;
         }
         let receipt = gateway.writer.submit(batch).await?;
         if !receipt.duplicate {
@@ -300,13 +306,27 @@ impl Upload {
         let (origin, fingerprint) = self.recognition.clone().unzip();
         let dialect = self.batch_headers.dialect.clone();
         let body = self.body.clone();
+        let positions = gateway.writer.positions();
         gateway
             .decode(caller, body.len(), format.quick_bytes(), move |quota| {
+                // The log's time is right even if this machine's clock is not.
+                let now = (!table.defaults.is_empty()).then(|| positions.borrow().time);
+                let defaults_as_of = now.map(|now| (now, Instant::now()));
+                let dialect = BatchDialect { now, ..dialect.clone() };
                 let Decoded { rows, malformed } = format.decode_within(quota, body.clone(), &table, op, &dialect)?;
                 let origin = origin.clone();
                 let refusal = |(row, message)| Refusal { row: row as usize, error: Error::new(Code::BadRow, message) };
                 let malformed = malformed.into_iter().map(refusal).collect();
-                Ok(Batch { table: table.id, decoded_by: Some(table.clone()), op, rows, malformed, origin, fingerprint })
+                Ok(Batch {
+                    table: table.id,
+                    decoded_by: Some(table.clone()),
+                    defaults_as_of,
+                    op,
+                    rows,
+                    malformed,
+                    origin,
+                    fingerprint,
+                })
             })
             .await
     }

@@ -4,6 +4,7 @@ mod answer;
 mod backup;
 mod body;
 mod console;
+mod equal_rows;
 mod extract;
 mod failure;
 mod guard;

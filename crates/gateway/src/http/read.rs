@@ -125,6 +125,12 @@ impl ReadOptions {
                 }
             }
         }
+        if let Some(as_of) = options.as_of.filter(|&as_of| as_of < options.not_before) {
+            let message = format!("as_of is {as_of}, but the read must not be earlier than {}", options.not_before);
+            return Err(
+                Error::new(Code::BadRequest, message).with_hint("Give a later as_of, or leave one of them out.")
+            );
+        }
         Ok(options)
     }
 

@@ -253,7 +253,7 @@ impl Batcher {
 
     fn draft(&mut self, lane: Lane, now: Instant) {
         while self.gather_until[lane as usize] <= now && self.can_draft(lane) {
-            let tickets = self.gather(lane);
+            let tickets = self.gather(lane, now);
             if lane != Lane::Solo {
                 self.gather_until[lane as usize] = now + self.linger.duration();
             }
@@ -277,7 +277,7 @@ impl Batcher {
 
     /// Takes one segment's worth of requests from a queue, sorted by table so that each table's rows pack into one run.
     /// Requests that no longer fit the catalog are answered instead.
-    fn gather(&mut self, lane: Lane) -> Vec<Ticket> {
+    fn gather(&mut self, lane: Lane, now: Instant) -> Vec<Ticket> {
         let max_weight = self.segment_weight(lane);
         let mut tickets = Vec::new();
         let mut weight = 0;
@@ -287,7 +287,7 @@ impl Batcher {
             tickets.is_empty() || weight + next.weight < max_weight && fits_tick
         }) {
             let catalog = &self.position.catalog;
-            if ticket.request.is_outdated(catalog) {
+            if ticket.request.is_outdated(catalog) || ticket.request.has_stale_defaults(self.position.time, now) {
                 self.answer(ticket, Ok(Outcome::Outdated));
             } else if let Err(error) = ticket.request.check(catalog) {
                 self.answer(ticket, Err(error));

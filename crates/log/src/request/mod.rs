@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange};
 use deltaflow_ir::Sharding;
-use deltaflow_model::{Code, Error, Op, Result, Table, TableId};
+use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table, TableId};
 use itertools::Itertools;
+use tokio::time::Instant;
 
 use crate::answer::{BatchAnswer, ReceiptDetail};
 use crate::entry::{ADMISSION_BYTES, MAX_TICK_BYTES, max_batch_bytes};
-use crate::lateness::Cutoffs;
+use crate::lateness::{ADMISSION_WINDOW, Cutoffs};
 use crate::segment::{BatchHeader, Header, Origin, Segment, SegmentPayload, Write};
 use crate::segment::{Claim, Guard};
 use crate::share::Accepted;
@@ -36,6 +37,8 @@ pub(crate) enum Request {
         guard: Option<Guard>,
         /// The definitions that the rows were made by. Rows with no guard are applied only while these are in force.
         bound_to: Vec<Arc<Table>>,
+        /// The commit time as of which the rows' defaults were computed, and when that time was read.
+        defaults_as_of: Option<(CommitTime, Instant)>,
     },
     /// Rows that are applied if and only if the connector record is.
     WithRecord {
@@ -90,6 +93,13 @@ impl Request {
             Self::Rows { bound_to, .. } => bound_to.iter().any(|table| catalog.table(table.id) != Some(table)),
             _ => self.change().is_some_and(|change| change.version != catalog.version()),
         }
+    }
+
+    /// Whether the commit `time` has leapt since the request's defaults were computed, as it does when an outage ends or
+    /// a gateway catches up. A row whose event time is `DEFAULT now()` would then seem late.
+    pub(crate) fn has_stale_defaults(&self, time: CommitTime, now: Instant) -> bool {
+        let Self::Rows { defaults_as_of: Some((then, read_at)), .. } = *self else { return false };
+        time.since(then) > now - read_at + ADMISSION_WINDOW
     }
 
     /// Whether most of the request's rows are older than `late_after`. `None` if their tables have no event time.

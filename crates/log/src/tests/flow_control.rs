@@ -135,6 +135,7 @@ impl FlowSimulation {
                 all_or_nothing: false,
                 guard: None,
                 bound_to: Vec::new(),
+                defaults_as_of: None,
             })
         };
         Self {

@@ -115,6 +115,7 @@ fn batch(rows: Chunk) -> Batch {
     Batch {
         table: SCANS,
         decoded_by: None,
+        defaults_as_of: None,
         op: Op::Upsert,
         rows,
         malformed: Vec::new(),

@@ -15,7 +15,7 @@ use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::Expr;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::head::Head;
@@ -59,6 +59,8 @@ pub struct Batch {
     pub table: TableId,
     /// The definition of that table by which the rows were decoded, if they were.
     pub decoded_by: Option<Arc<Table>>,
+    /// The commit time as of which the rows' defaults were computed, if they were, and when that time was read.
+    pub defaults_as_of: Option<(CommitTime, Instant)>,
     /// Whether the rows are upserted or deleted.
     pub op: Op,
     /// The well-formed rows, in the order sent, with all of the table's columns.
@@ -116,10 +118,10 @@ impl Writer {
     }
 
     /// Applies those rows of the batch that are neither late nor early. After `Unavailable` the batch may or may not
-    /// have been applied. After any other error it has not. `Conflict` means that the definition by which the batch was
-    /// decoded is no longer in force.
+    /// have been applied. After any other error it has not. `Conflict` means that the definition or the time by which
+    /// the batch was decoded is out of date.
     pub async fn submit(&self, batch: Batch) -> Result<Receipt> {
-        let Batch { table: id, decoded_by, op, rows, malformed, origin, fingerprint } = batch;
+        let Batch { table: id, decoded_by, defaults_as_of, op, rows, malformed, origin, fingerprint } = batch;
         let table = match &decoded_by {
             Some(table) => table.clone(),
             None => self.table(id, &rows).await?,
@@ -131,6 +133,7 @@ impl Writer {
             all_or_nothing: false,
             guard: None,
             bound_to: Vec::from_iter(decoded_by),
+            defaults_as_of,
         };
         let Outcome::Applied { stamp, duplicate, first, position } = self.ask(request).await? else {
             return Err(redefined());
@@ -169,6 +172,7 @@ impl Writer {
             all_or_nothing: false,
             guard: None,
             bound_to: Vec::new(),
+            defaults_as_of: None,
         };
         match self.ask(request).await {
             Ok(Outcome::Applied { stamp, first: Some(first), .. }) => repeat(stamp, &first, Vec::new()).map(Some),
@@ -280,6 +284,7 @@ impl Writer {
             all_or_nothing: true,
             guard,
             bound_to: Vec::new(),
+            defaults_as_of: None,
         };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
         check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(stamp.time))

@@ -2,7 +2,7 @@
 //! is wrapped or truncated, except that time finer than a microsecond is dropped.
 
 use std::collections::hash_map::Entry;
-use std::fmt::{Display, Write};
+use std::fmt::{self, Display, Write};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{
@@ -219,14 +219,29 @@ impl Cells<'_, '_> {
             let floats = self.values.as_primitive::<T>();
             self.fill(|at, _| Ok(ValueRef::Word(float_to_word(floats.value(at).into()))))
         } else {
-            self.by_digits::<T, _>(|float| float)
+            // The fewest digits that identify a large float, padded with zeros, are those of another integer. No column
+            // of integers holds more than 19 digits, and beyond that the fewest are what was meant, as in 1e30.
+            let is_integer = |float: f64| float.fract() == 0.0 && float.abs() < 1e19;
+            self.by_digits::<T, _>(|float| {
+                fmt::from_fn(move |f| match float.into() {
+                    exact if is_integer(exact) => write!(f, "{exact:.0}"),
+                    _ => float.fmt(f),
+                })
+            })
         }
     }
 
     fn decimals<T: DecimalType<Native: Display>>(self, scale: i8) -> Result<()> {
-        self.by_digits::<T, _>(|digits| match scale {
-            0 => digits.to_string(),
-            _ => format!("{digits}e{}", -i32::from(scale)),
+        let wants_integer = matches!(self.ty, Type::Int2 | Type::Int4 | Type::Int8);
+        let zeros = "0".repeat(scale.unsigned_abs().into());
+        self.by_digits::<T, _>(|digits| {
+            let digits = digits.to_string();
+            match digits.strip_suffix(&zeros) {
+                _ if scale == 0 || wants_integer && digits == "0" => digits,
+                _ if wants_integer && scale < 0 => digits + &zeros,
+                Some(whole) if wants_integer => whole.to_owned(),
+                _ => format!("{digits}e{}", -i32::from(scale)),
+            }
         })
     }
 
