@@ -53,6 +53,9 @@ pub struct Catalog {
     pub(crate) resolution: Arc<NameResolution>,
     /// The views that are being backfilled in slices, and have yet to declare their first time.
     pub(crate) backfilling: Arc<BTreeSet<ViewId>>,
+    /// The tables that are yet to be purged. This is set only by [`Self::surviving_in`].
+    #[serde(skip)]
+    pub(crate) awaiting_purge: Arc<BTreeSet<TableId>>,
 }
 
 /// One start of all the shards of a pool of workers from the log's table files. The first build starts from the
@@ -175,8 +178,8 @@ impl Catalog {
     }
 
     /// A copy without the tables, views and ad-hoc queries that the `later` catalog lacks, and with the views suspended
-    /// that are suspended there. Returns `None` if the copy would equal this catalog. Use it to plan, and never edit
-    /// it.
+    /// that are suspended there. It also knows which tables [await a purge](Self::awaits_purge). Returns `None` if the
+    /// copy would equal this catalog. Use it to plan, and never edit it.
     pub fn surviving_in(&self, later: &Self) -> Option<Self> {
         let mut surviving = self.clone();
         Arc::make_mut(&mut surviving.items).retain(|id, _| later.items.contains_key(id));
@@ -185,7 +188,14 @@ impl Catalog {
         let suspended = later.suspensions.iter().filter(|&(&id, _)| self.view(id).is_some());
         Arc::make_mut(&mut surviving.suspensions).extend(suspended.map(|(&id, reason)| (id, reason.clone())));
         let counts = |catalog: &Self| [catalog.items.len(), catalog.ad_hoc_queries.len(), catalog.suspensions.len()];
-        (counts(&surviving) != counts(self)).then_some(surviving)
+        surviving.awaiting_purge = Arc::new(later.purges_since(self).map(|purge| purge.table.id).collect());
+        (counts(&surviving) != counts(self) || !surviving.awaiting_purge.is_empty()).then_some(surviving)
+    }
+
+    /// Whether a replica that replays the log leaves out rows that the table still has at this version. Nobody may then
+    /// read the table there.
+    pub fn awaits_purge(&self, table: TableId) -> bool {
+        self.awaiting_purge.contains(&table)
     }
 
     /// The planner's recorded decisions, oldest first. At least one view of each still exists.

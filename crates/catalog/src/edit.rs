@@ -112,6 +112,14 @@ pub enum Edit {
     /// Gives the table that has this table's id its next revision, with another retention or event time column. The views
     /// that depend on it get new ids, as if each had been replaced by itself.
     Revise(Arc<Table>),
+    /// States the times at which the old and the new plans were found equal. It goes with [`Self::FinishReplan`], and
+    /// the catalog keeps no record of it.
+    PlansAgreed {
+        /// The first time that was compared.
+        from: CommitTime,
+        /// The last time that was compared.
+        through: CommitTime,
+    },
 }
 
 impl CatalogChange {
@@ -185,7 +193,7 @@ impl Catalog {
             Edit::FinishReplan => self.finish_replan(),
             Edit::CancelReplan => self.cancel_replan(),
             Edit::BeginBackfills(views) => Arc::make_mut(&mut self.backfilling).extend(views),
-            Edit::Backfill { .. } => {}
+            Edit::Backfill { .. } | Edit::PlansAgreed { .. } => {}
             Edit::FinishBackfills(views) => Arc::make_mut(&mut self.backfilling).retain(|view| !views.contains(view)),
             Edit::AddLiveQuery(query) => self.add_live_query(query)?,
             Edit::DropLiveQuery(id) => self.drop_live_query(*id),

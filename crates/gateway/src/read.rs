@@ -82,6 +82,9 @@ impl Gateway {
         freshness: Freshness,
         as_of: Option<CommitTime>,
     ) -> Result<Content> {
+        if let Some(time) = as_of {
+            head.check_view_had_name(&view.name, time)?;
+        }
         let content = self.replicas.while_live(async {
             let feed = freshness.bound(self.replicas.view(view.id, freshness.at_least)).await?;
             let time = match as_of {
@@ -136,15 +139,19 @@ impl Gateway {
         unbroken(self.replicas.while_live(self.replicas.query(relation, freshness.at_least, max_bytes)).await?)
     }
 
-    /// Whether a read may have failed only because a view was replaced after `head`, and so is worth making again.
+    /// Whether a read may have failed only because a view was replaced or a table was revised after `head`, and so is
+    /// worth making again.
     pub(crate) async fn was_overtaken(&self, head: &Position, error: &Error) -> bool {
         let is_replaced = |later: &Catalog| {
             head.catalog.materialized_views().any(|view| {
                 later.successor(&view.name, head.catalog.origin(view.id)).is_some_and(|next| next.id != view.id)
             })
         };
+        let is_revised = |later: &Catalog| {
+            head.catalog.tables().any(|table| later.table(table.id).is_some_and(|next| next.revision > table.revision))
+        };
         matches!(error.code, Code::UndefinedTable | Code::ViewSuspended)
-            && self.writer.head().await.is_ok_and(|later| is_replaced(&later.catalog))
+            && self.writer.head().await.is_ok_and(|later| is_replaced(&later.catalog) || is_revised(&later.catalog))
     }
 }
 

@@ -61,7 +61,7 @@ impl Replanner {
         self.note_outcome(&head);
         let edits = match head.catalog.replanning().is_empty() {
             true => self.proposal(gateway, &head).await,
-            false => Vec::from_iter(conclusion(gateway, &head)),
+            false => conclusion(gateway, &head).unwrap_or_default(),
         };
         let Some(first) = edits.first() else { return Ok(()) };
         let step = match first {
@@ -126,17 +126,27 @@ impl Replanner {
     }
 }
 
-/// The edit that ends the replanning that is under way, or `None` if its new views are not ready.
-fn conclusion(gateway: &Gateway, head: &Position) -> Option<Edit> {
-    let mut agree = true;
+/// The edits that end the replanning that is under way, or `None` if its new views are not ready.
+///
+/// The plans may still come to differ before the switch commits, so the edits say how far they were compared.
+fn conclusion(gateway: &Gateway, head: &Position) -> Option<Vec<Edit>> {
+    let mut from = CommitTime::default();
+    let mut through = CommitTime::END;
     for (&old, &new) in head.catalog.replanning().iter().filter(|&(_, &new)| head.catalog.view(new).is_some()) {
         let new = gateway.replicas.view_if_heard(new)?;
         if !new.has_full_history() || head.time.since(new.complete()?) > CAUGHT_UP_WITHIN {
             return None;
         }
-        agree &= gateway.replicas.view_if_heard(old).is_none_or(|old| new.agrees_with(&old));
+        let (compared, are_equal) = new.compare_with(&*gateway.replicas.view_if_heard(old)?)?;
+        if !are_equal {
+            return Some(vec![Edit::CancelReplan]);
+        }
+        from = from.max(*compared.start());
+        through = through.min(*compared.end());
     }
-    Some(if agree { Edit::FinishReplan } else { Edit::CancelReplan })
+    // The previous release cannot read this edit, and does without it.
+    let agreed = (gateway.writer.log().ticks.cluster_version() >= 2).then_some(Edit::PlansAgreed { from, through });
+    Some([Edit::FinishReplan].into_iter().chain(agreed).collect())
 }
 
 /// Whether each figure is within a factor of two of the other measurement's.

@@ -39,6 +39,7 @@ mod sequencer;
 mod share;
 mod tasks;
 mod tick_store;
+mod view_names;
 mod watermark;
 mod writer;
 
@@ -57,6 +58,7 @@ pub use segment::{Origin, Shares, Write};
 pub use sequencer::{Sequencer, TICK};
 pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
+pub use view_names::ViewNames;
 pub use watermark::Watermark;
 pub use writer::{Batch, Divert, Reading, Receipt, Refusal, TableLease, Writer};
 

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
 use crate::segment::Write;
-use crate::{ConnectorRecordId, ConnectorRecords, TickIndex};
+use crate::{ConnectorRecordId, ConnectorRecords, TickIndex, ViewNames};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
 const MAX_GAP: Duration = Duration::from_millis(250);
@@ -27,6 +27,8 @@ pub struct Position {
     pub catalog: Arc<Catalog>,
     /// The connector records after the last tick.
     pub connector_records: ConnectorRecords,
+    /// When views took their names and when they were lost, if any has done either.
+    pub view_names: Option<Arc<ViewNames>>,
 }
 
 impl Position {
@@ -66,10 +68,14 @@ impl Position {
         self.time = entry.time;
         entry.connector_records.iter().for_each(|record| self.connector_records.put_record(record, self.running));
         if let Some(change) = change {
+            let before = self.catalog.clone();
             let catalog = Arc::make_mut(&mut self.catalog);
             catalog.apply(change).expect("a change is tried before it is admitted");
             catalog.record_commit_time(entry.time);
             self.connector_records.forget_orphans(&self.catalog);
+            if self.catalog.version() != before.version() {
+                self.note_view_names(&before, change);
+            }
         }
     }
 }

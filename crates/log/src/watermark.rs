@@ -19,7 +19,7 @@ const LOG_TIMEOUT: Duration = Duration::from_secs(5);
 /// The sealed time of some views.
 pub struct Watermark {
     log: watch::Receiver<Position>,
-    /// Every table that the views read or have read, as of the catalog's `version` or a later one.
+    /// Every table that the views read, as of the catalog's `version` or a later one.
     tables: BTreeMap<TableId, Arc<Table>>,
     version: u64,
     declared: Option<EventTime>,
@@ -31,15 +31,15 @@ impl Watermark {
         Self { log: writer.positions(), tables: BTreeMap::new(), version: 0, declared: None }
     }
 
-    /// Takes account of the tables that `views` read in `catalog`.
-    pub fn add(&mut self, catalog: &Catalog, views: &[Arc<View>]) {
+    /// Goes by the tables that `views` read in `catalog`, in place of any earlier ones.
+    pub fn set_views(&mut self, catalog: &Catalog, views: &[Arc<View>]) {
         let tables = views.iter().flat_map(|view| catalog.tables_read_by(view));
-        self.tables.extend(tables.map(|table| (table.id, table.clone())));
+        self.tables = tables.map(|table| (table.id, table.clone())).collect();
         self.version = 0;
     }
 
     /// The sealed time at `complete` in Unix milliseconds, or `None` if no table limits lateness. The times that are
-    /// asked for must not fall. Fails if a table that takes later rows has joined the others.
+    /// asked for must not fall. Fails if the views have come to read a table that takes later rows.
     pub async fn at(&mut self, complete: CommitTime) -> Result<Option<i64>> {
         let is_recent = |known: &Position| known.time.saturating_add(LATENESS_GRACE) >= complete;
         if !self.follow_log(is_recent) && self.sealed(complete).is_some() {

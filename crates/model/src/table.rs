@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Code, Column, Error, Field, Layout, TimeLimits, Type, ValueRef, round_time};
+use crate::{Chunk, Code, Column, Error, Field, Layout, Result, TimeLimits, Type, ValueRef, round_time};
 
 /// The permanent id of a table. A table that is dropped and created again gets a new id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -192,6 +192,15 @@ impl Table {
     /// Orders the definitions that one table has had, as far as they are stored differently.
     pub fn version(&self) -> (u32, usize) {
         (self.revision, self.fields.len())
+    }
+
+    /// Fails if this table is a later revision of `read`. A query of that one would go by the former retention.
+    pub fn check_not_revised_since(&self, read: &Self) -> Result<()> {
+        if self.revision <= read.revision {
+            return Ok(());
+        }
+        let message = format!("table \"{}\" was altered while the query was being prepared", self.name);
+        Err(Error::new(Code::UndefinedTable, message).with_hint("Send it again."))
     }
 
     /// Whether rows only ever leave by expiring.

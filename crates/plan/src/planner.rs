@@ -263,10 +263,11 @@ impl Planner {
         (graph, plans)
     }
 
-    /// Adds a node for each index of the tables in `catalog`, which have their nodes already.
+    /// Adds a node for each index of the tables in `catalog`, which have their nodes already. A table that awaits a
+    /// purge has none, so that no lookup sees it.
     fn add_indexes(&mut self, catalog: &Catalog) -> BTreeMap<TableIndex, NodeId> {
         let mut indexes = BTreeMap::new();
-        for table in catalog.tables() {
+        for table in catalog.tables().filter(|table| !catalog.awaits_purge(table.id)) {
             for shape in table_indexes(catalog, table) {
                 let index = TableIndex { table: table.id, shape };
                 let node = add_index(&mut self.graph, self.tables[&table.id], &index);
@@ -290,7 +291,7 @@ impl Planner {
         Migration { graph, tables, views, ..Migration::default() }
     }
 
-    /// Fails if `relation` reads a table or a view that this planner does not have.
+    /// Fails if `relation` reads a table or a view that this planner does not have, or an earlier revision of a table.
     fn check_sources(&self, relation: &Relation) -> Result<()> {
         for part in relation.parts() {
             match part.operator() {
@@ -299,6 +300,9 @@ impl Planner {
                         Code::UndefinedTable,
                         format!("relation \"{}\" does not exist", table.name),
                     ));
+                }
+                Operator::Table(table) if let Node::Table(known) = self.graph.node(self.tables[&table.id]) => {
+                    known.check_not_revised_since(table)?;
                 }
                 Operator::View { id, .. } if !self.plans.contains_key(id) => {
                     return Err(Error::new(

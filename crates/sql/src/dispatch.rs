@@ -197,7 +197,7 @@ impl Syntax {
             Syntax::ReplanView(name) => define::replan_view(catalog, name),
             Syntax::FinalView(view) => define::create_view(catalog, view, true),
             Syntax::Subscribe { views, after, copy } => Ok(Statement::Subscribe {
-                to: Subscribed::Views(subscribed(catalog, views)?),
+                to: Subscribed::Views { ids: subscribed(catalog, views)?, is_all: views.is_empty() },
                 after: *after,
                 copy: *copy,
             }),

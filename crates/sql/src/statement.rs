@@ -84,7 +84,12 @@ pub enum Statement {
 #[derive(Debug)]
 pub enum Subscribed {
     /// Materialized views, each listed once.
-    Views(Vec<ViewId>),
+    Views {
+        /// The views.
+        ids: Vec<ViewId>,
+        /// Whether they were asked for as `*`.
+        is_all: bool,
+    },
     /// A query. The gateway passes it to [`bind_live_query`](crate::bind_live_query), now and whenever what it reads
     /// is replaced.
     Query {

@@ -69,7 +69,7 @@ fn a_dataflow_is_the_last_resort() {
 
 #[test]
 fn subscriptions_are_read_in_both_forms() {
-    let Ok(Statement::Subscribe { to: Subscribed::Views(views), after, copy }) =
+    let Ok(Statement::Subscribe { to: Subscribed::Views { ids: views, .. }, after, copy }) =
         bind("COPY (SUBSCRIBE TO v, v AFTER 5) TO STDOUT", &[])
     else {
         panic!()

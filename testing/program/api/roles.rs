@@ -317,8 +317,8 @@ async fn a_subscription_and_its_grant_follow_a_renamed_view_that_is_built_again(
         CREATE ROLE watcher; GRANT SELECT ON m TO watcher";
     owner.sql(schema).await.expect(200);
     let mut lines = depot.client("screen", "watcher").await.subscribe("views=m").await;
-    let swap = "ALTER MATERIALIZED VIEW m RENAME TO old;
-        CREATE MATERIALIZED VIEW m AS SELECT 0; GRANT SELECT ON m TO watcher";
+    // A view under the former name would end the subscription, but a table cannot be mistaken for the view.
+    let swap = "ALTER MATERIALIZED VIEW m RENAME TO old; CREATE TABLE m (n int); GRANT SELECT ON m TO watcher";
     owner.sql(swap).await.expect(200);
 
     for n in 1..=2 {
@@ -335,9 +335,25 @@ async fn a_subscription_and_its_grant_follow_a_renamed_view_that_is_built_again(
     let revoked = owner.sql("REVOKE SELECT ON old FROM watcher").await.time();
     loop {
         let line = lines.next().await;
-        assert!(line["complete"].as_u64() < Some(revoked + 5_000), "the grant on the new view is not for this one");
+        assert!(line["complete"].as_u64() < Some(revoked + 5_000), "the grant on the new table is not for this view");
         if line["error"]["code"] == "forbidden" {
             break;
         }
     }
+}
+
+#[tokio::test]
+async fn a_role_resumes_all_views_unless_it_has_lost_one_of_its_own() {
+    let depot = Depot::open().await;
+    let owner = &depot.owner;
+    let schema = "CREATE MATERIALIZED VIEW a AS SELECT 1; CREATE MATERIALIZED VIEW b AS SELECT 2;
+        CREATE MATERIALIZED VIEW unseen AS SELECT 3; CREATE ROLE watcher; GRANT SELECT ON a, b TO watcher";
+    owner.sql(schema).await.expect(200);
+    let screen = depot.client("screen", "watcher").await;
+    let resume = format!("views=*&after={}", screen.get("/v1/views/b").await.time());
+
+    owner.sql("DROP MATERIALIZED VIEW unseen").await.expect(200);
+    screen.subscribe(&resume).await;
+    owner.sql("REVOKE SELECT ON b FROM watcher").await.expect(200);
+    screen.get(&format!("/v1/subscribe?{resume}")).await.fails(410, "history_gone");
 }

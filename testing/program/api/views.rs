@@ -1,7 +1,7 @@
 //! Reading views, and subscribing to them.
 
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::client::{Engine, Lines, NOON};
 
@@ -177,4 +177,86 @@ async fn a_view_on_a_large_table_begins_when_its_backfill_ends_and_is_replaced_w
 
     let replaced = engine.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT max(id) AS id FROM t").await.time();
     assert_eq!(engine.get(&format!("/v1/views/v?as_of={replaced}")).await.expect(200)["rows"], json!([[120_000]]));
+}
+
+/// The line that ends a subscription. No time may be declared complete before it that is `before` or later.
+async fn ending(lines: &mut Lines, before: u64) -> Value {
+    loop {
+        let line = lines.next().await;
+        assert!(line["complete"].as_u64() < Some(before), "the subscription went on: {line}");
+        if !line["error"].is_null() {
+            return line["error"]["code"].clone();
+        }
+    }
+}
+
+#[tokio::test]
+async fn nobody_resumes_or_reads_the_past_of_a_view_under_a_name_that_it_did_not_have() {
+    let engine = Engine::with(SCHEMA).await;
+    engine.sql("CREATE MATERIALIZED VIEW next AS SELECT count(*) FROM t").await.expect(200);
+    let before = engine.get("/v1/views/next").await.time();
+    let mut lines = engine.subscribe("views=total").await;
+    let swap = "ALTER MATERIALIZED VIEW total RENAME TO old; ALTER MATERIALIZED VIEW next RENAME TO total";
+    let swapped = engine.sql(swap).await.time();
+
+    assert_eq!(ending(&mut lines, swapped).await, "history_gone");
+    for name in ["total", "old"] {
+        engine.get(&format!("/v1/subscribe?views={name}&after={before}")).await.fails(410, "history_gone");
+        engine.get(&format!("/v1/views/{name}?as_of={before}")).await.fails(410, "history_gone");
+        engine.subscribe(&format!("views={name}&after={swapped}")).await;
+    }
+    engine.subscribe(&format!("views=shares&after={before}")).await;
+}
+
+#[tokio::test]
+async fn a_subscriber_to_all_views_does_not_resume_without_one_of_them() {
+    let engine = Engine::with(SCHEMA).await;
+    for loss in
+        ["ALTER MATERIALIZED VIEW v SUSPEND", "DROP MATERIALIZED VIEW v", "ALTER MATERIALIZED VIEW v RENAME TO w"]
+    {
+        engine.sql("DROP MATERIALIZED VIEW IF EXISTS v; CREATE MATERIALIZED VIEW v AS TABLE t").await.expect(200);
+        let before = engine.get("/v1/views/v").await.time();
+        let mut lines = engine.subscribe(&format!("views=*&after={before}")).await;
+        let lost = engine.sql(loss).await.time();
+        ending(&mut lines, lost + 1).await;
+        engine.get(&format!("/v1/subscribe?views=*&after={before}")).await.fails(410, "history_gone");
+        engine.subscribe(&format!("views=*&after={lost}")).await;
+    }
+}
+
+#[tokio::test]
+async fn sealed_comes_only_from_the_tables_that_a_replaced_view_still_reads() {
+    let engine = Engine::with(
+        "CREATE TABLE slow (at timestamptz NOT NULL) WITH (event_time = 'at', lateness = '6 hours');
+        CREATE TABLE prompt (at timestamptz NOT NULL) WITH (event_time = 'at', lateness = '2 seconds');
+        CREATE TABLE open (at timestamptz NOT NULL);
+        CREATE MATERIALIZED VIEW v AS TABLE slow",
+    )
+    .await;
+    let mut lines = engine.subscribe("views=v").await;
+    let replaced = engine.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE prompt").await.time();
+    lines.changes_through(replaced + 1).await;
+    let line = lines.next().await;
+    assert!(line["complete"].as_u64().unwrap() - line["sealed"].as_u64().unwrap() <= 7000, "{line}");
+
+    let replaced = engine.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS TABLE open").await.time();
+    assert_eq!(ending(&mut lines, replaced + 1).await, "history_gone");
+}
+
+#[tokio::test]
+async fn a_subscription_carries_on_across_a_new_plan_after_its_enum_has_gained_a_label() {
+    let engine = Engine::with(
+        "CREATE TYPE kind AS ENUM ('in'); CREATE TABLE scans (kind kind, kinds kind[]);
+        CREATE MATERIALIZED VIEW v AS TABLE scans",
+    )
+    .await;
+    let subscriptions = [engine.subscribe("views=v").await, engine.subscribe("query=TABLE%20v").await];
+    engine.sql("ALTER TYPE kind ADD VALUE 'lost'").await.expect(200);
+    engine.sql("ALTER MATERIALIZED VIEW v REPLAN").await.expect(200);
+    let stamp = engine.sql("INSERT INTO scans VALUES ('lost', '{lost}')").await.time();
+    for mut lines in subscriptions {
+        lines.next().await;
+        let changes = lines.changes_through(stamp).await;
+        assert_eq!(changes.as_array().unwrap().last().unwrap()["changes"], json!([[1, ["lost", ["lost"]]]]));
+    }
 }

@@ -5,6 +5,7 @@
 //!
 //! Invariant: a failed check of one view's rows stops that view in this feed, and nothing else.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -173,13 +174,17 @@ impl ViewFeed {
         self.with_history(CommitTime(u64::MAX), History::is_full).unwrap_or(false)
     }
 
-    /// Whether this view and `other` have the same content at every time at which both can be read.
-    pub fn agrees_with(&self, other: &Self) -> bool {
-        let Some((this, that)) = self.history().zip(other.history()) else { return true };
+    /// The times at which both this view and `other` can be read, and whether the two have the same content at all of
+    /// them. Returns `None` if there is no such time.
+    pub fn compare_with(&self, other: &Self) -> Option<(RangeInclusive<CommitTime>, bool)> {
+        let (this, that) = self.history().zip(other.history())?;
         let from = this.outline.since.max(that.outline.since);
         let through = this.outline.complete.min(that.outline.complete);
+        if from > through {
+            return None;
+        }
         let changes = this.between(from, through).chain(that.between(from, through)).map(|update| update.time());
-        from > through || changes.chain([from]).all(|time| this.checksum_at(time) == that.checksum_at(time))
+        Some((from..=through, changes.chain([from]).all(|time| this.checksum_at(time) == that.checksum_at(time))))
     }
 
     /// Calls `look` on the view's history, or fails if the view is not live or its history does not reach back to

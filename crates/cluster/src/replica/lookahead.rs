@@ -59,8 +59,7 @@ impl Lookahead {
         let is_replaying = position.next < self.head.next;
         let surviving = is_replaying.then(|| position.catalog.surviving_in(&self.head.catalog)).flatten();
         let migration = self.plan(planner, surviving.as_ref().unwrap_or(&position.catalog));
-        self.is_leaving_out =
-            surviving.is_some() || !self.unplannable.is_empty() || self.awaits_purge(&position.catalog);
+        self.is_leaving_out = surviving.is_some() || !self.unplannable.is_empty();
         let held = HeldNodes::for_backfills(planner.backfilling(), self.sharding);
         if surviving.is_none() || self.sharding == Sharding::WHOLE {
             self.all_plans = Planner::default();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{AdHocQuery, Catalog, CatalogChange, Edit};
-use deltaflow_ir::{Place, Relation};
+use deltaflow_ir::{Node, Place, Relation};
 use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error, Result, ViewId};
 use tokio::sync::oneshot;
@@ -134,15 +134,24 @@ impl Queries {
     }
 }
 
-/// Writes an ad-hoc query to the log, retrying if the catalog changes meanwhile.
+/// Writes an ad-hoc query to the log, retrying if the catalog changes meanwhile. It fails if a table has been revised,
+/// since the query would then run at a later time than the definition that it was planned for.
 async fn propose(writer: &Writer, id: ViewId, query: Arc<AdHocQuery>) -> Result<()> {
-    let mut version = writer.latest().catalog.version();
+    let mut catalog = writer.latest().catalog;
     loop {
+        for (_, node) in query.graph.iter() {
+            if let Node::Table(read) = node
+                && let Some(table) = catalog.table(read.id)
+            {
+                table.check_not_revised_since(read)?;
+            }
+        }
+        let version = catalog.version();
         match writer.change_catalog(CatalogChange { version, edits: vec![Edit::StartQuery(id, query.clone())] }).await?
         {
             Some(position) if position.catalog.ad_hoc_queries().contains_key(&id) => return Ok(()),
             Some(_) => return Err(Error::new(Code::UndefinedTable, "the query reads a table that has been dropped")),
-            None => version = writer.head().await?.catalog.version(),
+            None => catalog = writer.head().await?.catalog,
         }
     }
 }

@@ -316,3 +316,45 @@ async fn checkpoints_go_on_during_a_backfill_and_a_restart_halfway_resumes_it() 
     let content = with_timeout(slow.read(stamp)).await.unwrap();
     assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(stamp));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_has_no_past_at_the_times_at_which_its_two_plans_were_not_compared() {
+    let mut world = TestWorld::new().await;
+    let change = async |writer: &Writer, edits| {
+        let version = writer.head().await.unwrap().catalog.version();
+        writer.change_catalog(CatalogChange { version, edits }).await.unwrap().unwrap()
+    };
+    let loads = world.writer.latest().catalog.require_materialized_view("loads").unwrap().id;
+    let from = change(&world.writer, vec![Edit::BeginReplan(vec![loads])]).await.time;
+    let through = world.churn().await;
+    let uncompared = world.churn().await;
+    let head = change(&world.writer, vec![Edit::FinishReplan, Edit::PlansAgreed { from, through }]).await;
+
+    let is_allowed = |time| head.check_view_had_name("loads", time).is_ok();
+    assert_eq!([from, through, uncompared, head.time].map(is_allowed), [true, true, false, true]);
+    head.check_no_view_lost(None, from).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_has_no_index_for_lookups_while_a_replay_leaves_out_its_purged_rows() {
+    let world = TestWorld::new().await;
+    let before = world.writer.latest().catalog;
+    world.define("PURGE FROM parcels WHERE id = 1").await;
+    let head = world.writer.latest().catalog;
+
+    let mut planner = deltaflow_plan::Planner::default();
+    planner.follow(&before.surviving_in(&head).unwrap());
+    assert!(planner.everything().indexes.unwrap().is_empty());
+    assert_eq!(planner.follow(&head).indexes.unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_is_not_run_by_a_retention_that_has_been_altered_since_it_was_bound() {
+    let world = TestWorld::new().await;
+    world.define("CREATE TABLE scans (at timestamptz NOT NULL) WITH (event_time = 'at', retention = '1 hour')").await;
+    let replicas = start(&world, "a", 1);
+    let relation = world.bind("SELECT count(*) FROM scans");
+    let altered = world.define("ALTER TABLE scans SET (retention = '2 hours')").await;
+    let refusal = with_timeout(replicas.query(relation, altered, None)).await.unwrap_err();
+    assert_eq!(refusal.code, Code::UndefinedTable);
+}

@@ -197,3 +197,21 @@ async fn a_replica_that_leaves_out_a_dropped_view_still_takes_the_slices_of_the_
     let content = with_timeout(second.read(stamp)).await.unwrap();
     assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(content.time));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_races_a_change_of_retention_starts_before_it_or_not_at_all() {
+    let world = TestWorld::new().await;
+    world.define("CREATE TABLE scans (at timestamptz NOT NULL) WITH (event_time = 'at', retention = '1 hour')").await;
+    let layers = Layers::start(&world).await;
+    for hours in 2..10 {
+        let relation = world.bind("SELECT count(*) FROM scans");
+        let bound_at = world.writer.latest().time;
+        with_timeout(layers.owner().query(relation.clone(), bound_at, None)).await.unwrap();
+        let alteration = format!("ALTER TABLE scans SET (retention = '{hours} hours')");
+        let query = with_timeout(layers.owner().query(relation, bound_at, None));
+        match tokio::join!(world.define(&alteration), query) {
+            (altered, Ok(answer)) => assert!(answer.time < altered, "the former retention was used at {}", answer.time),
+            (_, Err(refusal)) => assert_eq!(refusal.code, Code::UndefinedTable),
+        }
+    }
+}

@@ -21,7 +21,7 @@ impl Rights {
         match statement {
             Statement::Session(_) => Ok(()),
             Statement::Select { source, .. } | Statement::CopyOut { source, .. } => self.check_source(source, catalog),
-            Statement::Subscribe { to: Subscribed::Views(views), .. } => {
+            Statement::Subscribe { to: Subscribed::Views { ids: views, .. }, .. } => {
                 views.iter().try_for_each(|&view| self.check_view(view, catalog))
             }
             // What the query reads is checked when the subscription opens, and whenever rights change after that.

@@ -27,8 +27,8 @@ use tokio::sync::watch;
 pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
-pub(crate) use self::succession::start_again;
-use self::succession::{feeds_of, successors};
+use self::succession::{check_name, feeds_of, successors};
+pub(crate) use self::succession::{have_same_columns, start_again};
 use crate::Gateway;
 use crate::access::Principal;
 use crate::live::{LiveCursor, LiveRequest, LiveStep};
@@ -56,6 +56,10 @@ pub(crate) struct ViewFollower {
     views: Vec<Arc<View>>,
     /// The id under which each view was first created, by which its replacement is recognised.
     origins: Vec<ViewId>,
+    /// Whether the subscriber asked for all views, and not for these by name.
+    is_all: bool,
+    /// The version of the catalog in which the views' names were last checked.
+    names_checked_in: u64,
     feeds: Vec<Arc<ViewFeed>>,
     /// The subscription to the feeds, or `None` if there are no views.
     subscription: Option<FeedSubscription>,
@@ -94,17 +98,26 @@ impl ViewFollower {
         caller: &Principal,
         head: &Position,
         views: Vec<Arc<View>>,
+        is_all: bool,
         after: Option<CommitTime>,
         encoding: Arc<dyn LineEncoding>,
     ) -> Result<Self> {
         let after = after.map(|time| declared(time, head)).transpose()?;
         let access_changes = gateway.access_changes();
-        gateway.rights(caller)?.check_views(&views)?;
+        let rights = gateway.rights(caller)?;
+        rights.check_views(&views)?;
+        if let Some(after) = after.filter(|_| is_all) {
+            head.check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
+        }
         let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
+        let names_checked_in = head.catalog.version();
         let mut head = head.clone();
         let mut views = views;
         // A view may be replaced while we subscribe. In that case, try again with its replacement.
         let (feeds, subscription) = loop {
+            if let Some(after) = after {
+                views.iter().try_for_each(|view| head.check_view_had_name(&view.name, after))?;
+            }
             let subscription = gateway.replicas.while_live(async {
                 let feeds = feeds_of(gateway, &views, &head).await?;
                 let subscription = match after {
@@ -135,6 +148,8 @@ impl ViewFollower {
             position,
             views,
             origins,
+            is_all,
+            names_checked_in,
             feeds,
             subscription,
             live: None,
@@ -170,6 +185,8 @@ impl ViewFollower {
             position: cursor.position(),
             views,
             origins: Vec::new(),
+            is_all: false,
+            names_checked_in: 0,
             feeds: Vec::new(),
             subscription: None,
             live: Some(Box::new(cursor)),
@@ -209,9 +226,9 @@ impl ViewFollower {
         if self.due.is_empty() && self.unfinished.is_none() {
             self.step().await?;
         }
-        // Check the caller's rights again before each piece, if they may have changed.
-        if let Principal::Holder(_) = self.caller {
-            self.wait_for_revocations().await?;
+        // Check the caller's rights and the views' names again before each piece, if they may have changed.
+        if matches!(self.caller, Principal::Holder(_)) || self.subscription.is_some() {
+            self.wait_for_log().await?;
         }
         if self.access_changes.has_changed().unwrap_or(true) {
             self.access_changes.mark_unchanged();
@@ -221,6 +238,7 @@ impl ViewFollower {
                 None => rights.check_views(&self.views_as_now_named())?,
             }
         }
+        self.check_names()?;
         let piece = match self.unfinished.take() {
             // The rest of a line gets a piece to itself, so that an error in a later line cannot discard it.
             Some(rest) => self.write_some(rest).await?,
@@ -228,6 +246,16 @@ impl ViewFollower {
         };
         self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
         Ok(piece)
+    }
+
+    /// Fails if the subscriber would get another view if it resumed from a time that is yet to be sent.
+    fn check_names(&mut self) -> Result<()> {
+        let catalog = self.gateway.writer.positions().borrow().catalog.clone();
+        if std::mem::replace(&mut self.names_checked_in, catalog.version()) == catalog.version() {
+            return Ok(());
+        }
+        let mut views = self.views.iter().zip(&self.origins);
+        views.try_for_each(|(view, &origin)| check_name(&catalog, &view.name, origin, self.is_all))
     }
 
     /// The views as the latest catalog has them. Grants go by name, and follow a view that is renamed.
@@ -261,8 +289,8 @@ impl ViewFollower {
     }
 
     /// Waits until this gateway has read the log up to the subscription's position. Changes come from workers but
-    /// revocations come from the log, so a gateway that has lost only the log must stop sending.
-    async fn wait_for_revocations(&mut self) -> Result<()> {
+    /// revocations and new names come from the log, so a gateway that has lost only the log must stop sending.
+    async fn wait_for_log(&mut self) -> Result<()> {
         let mut log = self.gateway.writer.positions();
         let position = self.position;
         if log.borrow().time < position {
@@ -270,7 +298,7 @@ impl ViewFollower {
             if !known.await.is_ok_and(|known| known.is_ok()) {
                 return Err(Error::new(
                     Code::Unavailable,
-                    "this node cannot reach the log, to check the token's rights",
+                    "this node cannot reach the log, to check the subscription's rights and views",
                 )
                 .with_hint("Resume at another node, after the last time that was complete."));
             }
@@ -286,7 +314,7 @@ impl ViewFollower {
             let before = cursor.view().clone();
             let step = cursor.next().await?;
             if !Arc::ptr_eq(&before, cursor.view()) {
-                self.watermark.add(&self.gateway.writer.latest().catalog, &[cursor.view().clone()]);
+                self.watermark.set_views(&self.gateway.writer.latest().catalog, &[cursor.view().clone()]);
             }
             self.queue_live(step, false);
             return Ok(());
@@ -327,7 +355,7 @@ impl ViewFollower {
         loop {
             let head;
             (head, self.views) = successors(&self.gateway, &self.views, &self.origins, ending).await?;
-            self.watermark.add(&head.catalog, &self.views);
+            self.watermark.set_views(&head.catalog, &self.views);
             let step = async {
                 self.feeds = feeds_of(&self.gateway, &self.views, &head).await?;
                 let widths = self.views.iter().map(|view| view.fields.len());
@@ -418,7 +446,7 @@ async fn watermark_after(
     after: Option<CommitTime>,
 ) -> Result<Watermark> {
     let mut watermark = Watermark::new(&gateway.writer);
-    watermark.add(&head.catalog, views);
+    watermark.set_views(&head.catalog, views);
     if let Some(after) = after {
         watermark.at(after).await?;
     }

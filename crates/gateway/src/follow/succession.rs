@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::View;
+use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_cluster::ViewFeed;
 use deltaflow_log::Position;
-use deltaflow_model::{Code, Error, Field, Result, ViewId};
+use deltaflow_model::{Code, Error, Field, Result, Type, ViewId};
 
 use crate::Gateway;
 
@@ -33,8 +33,7 @@ pub(super) async fn successors(
     let mut successors = Vec::new();
     for (view, &origin) in views.iter().zip(origins) {
         let successor = head.catalog.successor(&view.name, origin).ok_or_else(|| ending.clone())?;
-        let outward = |field: &Field| (field.name.clone(), field.ty);
-        if !successor.fields.iter().map(outward).eq(view.fields.iter().map(outward)) {
+        if !have_same_columns(&view.fields, &successor.fields) {
             return Err(start_again(format!("view \"{}\" has been replaced by one with other columns", view.name)));
         }
         // The subscriber goes on knowing a renamed view by the name that it asked for.
@@ -42,6 +41,35 @@ pub(super) async fn successors(
         successors.push(if successor.name == view.name { successor.clone() } else { under_old_name() });
     }
     if successors.iter().zip(views).all(|(new, old)| new.id == old.id) { Err(ending) } else { Ok((head, successors)) }
+}
+
+/// Whether rows of the `new` columns can be sent to a subscriber that was told of the `old` ones.
+pub(crate) fn have_same_columns(old: &[Field], new: &[Field]) -> bool {
+    let is_same = |(old, new): (&Field, &Field)| old.name == new.name && is_same_type(old.ty, new.ty);
+    old.len() == new.len() && old.iter().zip(new).all(is_same)
+}
+
+/// An enum is the same type after it has gained labels.
+fn is_same_type(old: Type, new: Type) -> bool {
+    match (old, new, old.element().zip(new.element())) {
+        (Type::Enum(old), Type::Enum(new), _) => old.id() == new.id(),
+        (_, _, Some((old, new))) => is_same_type(old, new),
+        _ => old == new,
+    }
+}
+
+/// Fails if `name` no longer leads a subscriber that resumes to the view with this `origin`, nor to an error. One that
+/// follows a renamed view by name gets an error until another view takes that name, but one that follows `all` gets none.
+pub(super) fn check_name(catalog: &Catalog, name: &str, origin: ViewId, all: bool) -> Result<()> {
+    let holder = catalog.get(name).and_then(Item::as_view).filter(|view| view.materialized);
+    let is_taken = holder.is_some_and(|view| catalog.origin(view.id) != origin);
+    match catalog.successor(name, origin) {
+        Some(view) if view.name != name && (is_taken || all) => {
+            Err(start_again(format!("view \"{name}\" has been renamed")))
+        }
+        None if is_taken => Err(Error::new(Code::UndefinedTable, format!("view \"{name}\" has been dropped"))),
+        _ => Ok(()),
+    }
 }
 
 /// The error for a subscription that cannot go on without a gap.

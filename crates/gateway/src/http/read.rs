@@ -80,14 +80,18 @@ pub(super) async fn table(
     let _timer = gateway.monitor.latencies.reads.start_timer();
     let Path(name) = name?;
     let options = ReadOptions::parse(options?, false)?;
-    let (head, freshness, rights) = options.position(&gateway, &caller).await?;
-    rights.check(Privilege::Select, &name)?;
-    let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
-    let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
-    let query = PageQuery::of_table(table, &options.request)?;
-    let read = gateway.read_page_of_table(&caller, &head, query, freshness);
-    let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await?;
-    options.respond(&gateway, &caller, page).await
+    loop {
+        let (head, freshness, rights) = options.position(&gateway, &caller).await?;
+        rights.check(Privilege::Select, &name)?;
+        let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
+        let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
+        let query = PageQuery::of_table(table, &options.request)?;
+        let read = gateway.read_page_of_table(&caller, &head, query, freshness);
+        match gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await {
+            Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            page => return options.respond(&gateway, &caller, page?).await,
+        }
+    }
 }
 
 impl ReadOptions {

@@ -75,8 +75,9 @@ pub(super) async fn open(
         }
         (None, Some(caller), Some(views), None, None) => {
             let (head, rights) = gateway.head_for(&caller).await?;
+            let is_all = views == "*";
             let views = select(&rights.visible(&head.catalog), &views, &rights)?;
-            (ViewFollower::open(&gateway, &caller, &head, views, after, Arc::new(lines)).await?, Bytes::new())
+            (ViewFollower::open(&gateway, &caller, &head, views, is_all, after, Arc::new(lines)).await?, Bytes::new())
         }
         _ => {
             let error = Error::new(Code::BadRequest, "a subscription needs exactly one of views, query and token");

@@ -9,7 +9,7 @@ use std::time::Duration;
 use deltaflow_catalog::{LiveQuery, View};
 use deltaflow_cluster::ChangeSet;
 use deltaflow_log::Position;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Layout, Result, Value};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Layout, Result, Value};
 use itertools::Itertools;
 use tokio::time::Instant;
 
@@ -19,7 +19,7 @@ use super::{QueryText, value_bytes};
 use crate::Gateway;
 use crate::access::{Principal, signed_token_expired};
 use crate::budget::Allowance;
-use crate::follow::{PIECE_BYTES, start_again};
+use crate::follow::{PIECE_BYTES, have_same_columns, start_again};
 use crate::offload::{QUICK_ROWS, offload_if};
 
 /// How often an answer that does not change is declared complete. Each line is a write to a socket, so 20,000
@@ -169,8 +169,7 @@ impl LiveCursor {
         check_parameters(&query, &self.source.router.query)?;
         let (source, time) =
             LiveSource::open(&self.gateway, &self.caller, head, &self.text, query, &self.values).await?;
-        let outward = |field: &Field| (field.name.clone(), field.ty);
-        let has_same_columns = source.view.fields.iter().map(outward).eq(self.source.view.fields.iter().map(outward));
+        let has_same_columns = have_same_columns(&self.source.view.fields, &source.view.fields);
         if !has_same_columns || source.view.dependencies != self.source.view.dependencies {
             return Err(start_again("what the query reads has been replaced by something different".into()));
         }

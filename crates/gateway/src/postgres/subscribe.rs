@@ -41,8 +41,8 @@ fn fields(target: &SubscribeTarget) -> Vec<Field> {
     let field = |(name, ty): (&str, Type)| Field { name: name.into(), ty, nullable: true };
     let own = match target {
         SubscribeTarget::Query { fields, .. } => fields.clone(),
-        SubscribeTarget::Views(views) if let [view] = &views[..] => view.fields.clone(),
-        SubscribeTarget::Views(_) => MIXED.map(field).into(),
+        SubscribeTarget::Views { views, .. } if let [view] = &views[..] => view.fields.clone(),
+        SubscribeTarget::Views { .. } => MIXED.map(field).into(),
     };
     LEADING.map(field).into_iter().chain(own).collect()
 }
@@ -54,7 +54,7 @@ impl Connection {
         let copy_header = copy_out_response(types.len(), false);
         let rows = SubscriptionRows {
             types,
-            is_mixed: matches!(&target, SubscribeTarget::Views(views) if views.len() != 1),
+            is_mixed: matches!(&target, SubscribeTarget::Views { views, .. } if views.len() != 1),
             formats: (!copy).then_some(formats),
             spelling: Spelling::default(),
         };
@@ -62,8 +62,8 @@ impl Connection {
         let caller = &self.session.caller;
         let opening = async {
             match target {
-                SubscribeTarget::Views(views) => {
-                    ViewFollower::open(gateway, caller, &head, views, after, Arc::new(rows)).await
+                SubscribeTarget::Views { views, is_all } => {
+                    ViewFollower::open(gateway, caller, &head, views, is_all, after, Arc::new(rows)).await
                 }
                 SubscribeTarget::Query { text, values, fields } => {
                     let query = gateway.bind_live(caller, &head, &text).await?;

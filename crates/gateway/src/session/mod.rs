@@ -273,7 +273,9 @@ impl SqlSession {
     ) -> Result<Subscribe> {
         let head = self.committed_head("subscribe")?;
         let target = match to {
-            Subscribed::Views(views) => SubscribeTarget::Views(views.iter().map(|&id| self.view(id)).collect()),
+            Subscribed::Views { ids, is_all } => {
+                SubscribeTarget::Views { views: ids.iter().map(|&id| self.view(id)).collect(), is_all }
+            }
             Subscribed::Query { text, search_path, fields } => {
                 let (values, declared) = call.parameters.iter().map(|(value, ty)| (value.clone(), Some(*ty))).unzip();
                 SubscribeTarget::Query { text: QueryText { sql: text, declared, search_path }, values, fields }

@@ -74,7 +74,7 @@ pub(crate) struct Subscribe {
 
 /// The views or the query of a `SUBSCRIBE`.
 pub(crate) enum SubscribeTarget {
-    Views(Vec<Arc<View>>),
+    Views { views: Vec<Arc<View>>, is_all: bool },
     Query { text: QueryText, values: Vec<Value>, fields: Vec<Field> },
 }
 

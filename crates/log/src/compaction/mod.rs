@@ -190,6 +190,8 @@ impl CompactionTask {
 
         let pinned_from = self.status.borrow().pinned_from;
         let mut manifest = parent.succeed(ledger.position.clone(), files, dedup, script, pinned_from);
+        // The previous release cannot read this record, and does without it.
+        manifest.position.view_names.take_if(|_| self.log.ticks.cluster_version() < 2);
         self.log.check_storable(&manifest)?;
         manifest.name = Some(save(MANIFEST_EXTENSION, manifest.encode()).await?);
         Ok((manifest, ledger))

@@ -68,7 +68,7 @@ pub(crate) async fn run(
     let feed = context.replicas.while_live(context.replicas.view(view.id, head.time)).await?;
     let encoder = Arc::new(Encoder::new(view.clone(), &outflow.key)?);
     let mut watermark = Watermark::new(&context.writer);
-    watermark.add(&head.catalog, std::slice::from_ref(view));
+    watermark.set_views(&head.catalog, std::slice::from_ref(view));
     let mut sink = KafkaSink { context, connector: sink, feed, encoder, watermark, topic_producer };
 
     // Resume from the topic's marks if the view's history allows it, and otherwise send the difference.

@@ -1,0 +1,127 @@
+//! Says from which times a client may resume a view that it knows only by name.
+//!
+//! A view's history belongs to its id, but a client resumes by name. The two part when a view is renamed, and when a
+//! name passes to a new plan that has a history of its own.
+//!
+//! Invariant: a time is allowed for a name only if the view that has the name now had, at that time, the content that
+//! clients were given under the name.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, View};
+use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// When the names of materialized views changed hands, and when views were last lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewNames {
+    /// The names whose views have a history from before they took the name.
+    takeovers: BTreeMap<String, NameTakeover>,
+    /// The last time at which a view was dropped, suspended or renamed.
+    last_loss: CommitTime,
+    /// For each role, the last time at which that happened to a view that it could see, or it lost its grant on one.
+    last_loss_by_role: BTreeMap<String, CommitTime>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct NameTakeover {
+    at: CommitTime,
+    /// The first and the last of the earlier times at which the view is known to equal the name's former holder.
+    agreed: Option<(CommitTime, CommitTime)>,
+}
+
+impl Position {
+    /// Fails unless the view that is called `name` stood for that name at `time`, if its history reaches back that far.
+    pub fn check_view_had_name(&self, name: &str, time: CommitTime) -> Result<()> {
+        match self.view_names.as_ref().and_then(|names| names.takeovers.get(name)) {
+            Some(&NameTakeover { at, agreed })
+                if time < at && !agreed.is_some_and(|(from, through)| (from..=through).contains(&time)) =>
+            {
+                Err(history_gone(format!("\"{name}\" has been another view, or has had another plan, since time {at}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a view that could be followed at `time` no longer can be. A `role` limits this to the views that it saw.
+    pub fn check_no_view_lost(&self, role: Option<&str>, time: CommitTime) -> Result<()> {
+        let lost_at = self.view_names.as_ref().and_then(|names| match role {
+            Some(role) => names.last_loss_by_role.get(role).copied(),
+            None => Some(names.last_loss),
+        });
+        match lost_at.filter(|&lost_at| time < lost_at) {
+            Some(at) => Err(history_gone(format!("a view was dropped, suspended, renamed or revoked at time {at}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Takes note of the `change` that the last tick has made to the catalog `before`.
+    pub(crate) fn note_view_names(&mut self, before: &Catalog, change: &CatalogChange) {
+        let mut names = self.view_names.as_deref().cloned().unwrap_or_default();
+        names.note_takeovers(before, &self.catalog, change, self.time);
+        names.note_losses(before, &self.catalog, self.time);
+        self.view_names = (names != ViewNames::default()).then(|| Arc::new(names));
+    }
+}
+
+impl ViewNames {
+    fn note_takeovers(&mut self, before: &Catalog, after: &Catalog, change: &CatalogChange, at: CommitTime) {
+        self.takeovers.retain(|name, _| origin_of(before, name) == origin_of(after, name));
+        let compared = change.edits.iter().find_map(|edit| match *edit {
+            Edit::PlansAgreed { from, through } => Some((from, through)),
+            _ => None,
+        });
+        // A view that has a new id has no earlier history, so only those that were there before matter.
+        for view in after.materialized_views() {
+            let Some(former) = before.view(view.id).filter(|former| former.name != view.name) else { continue };
+            if !former.is_shadow() {
+                self.takeovers.insert(view.name.clone(), NameTakeover { at, agreed: None });
+            } else if let Some((from, through)) = compared {
+                let held_since = self.takeovers.get(&view.name).map(|earlier| earlier.at).unwrap_or_default();
+                let agreed = Some((from.max(held_since), through));
+                self.takeovers.insert(view.name.clone(), NameTakeover { at, agreed });
+            }
+        }
+    }
+
+    fn note_losses(&mut self, before: &Catalog, after: &Catalog, at: CommitTime) {
+        let is_lost = |view: &&Arc<View>| {
+            let origin = followed_origin(before, &view.name);
+            origin.is_some() && origin != followed_origin(after, &view.name)
+        };
+        let lost = BTreeSet::from_iter(before.materialized_views().filter(is_lost).map(|view| &view.name));
+        if !lost.is_empty() {
+            self.last_loss = at;
+        }
+        for (name, role) in before.access().roles() {
+            let Some(later) = after.access().roles().get(name) else {
+                self.last_loss_by_role.remove(name);
+                continue;
+            };
+            let is_revoked =
+                |view: &String| !later.grants.contains_key(view) && followed_origin(before, view).is_some();
+            if lost.iter().any(|&view| role.grants.contains_key(view))
+                || (!Arc::ptr_eq(role, later) && role.grants.keys().any(is_revoked))
+            {
+                self.last_loss_by_role.insert(name.clone(), at);
+            }
+        }
+    }
+}
+
+fn origin_of(catalog: &Catalog, name: &str) -> Option<ViewId> {
+    catalog.get(name).and_then(Item::as_view).map(|view| catalog.origin(view.id))
+}
+
+/// The origin of the view called `name`, if a subscription to all views would include it.
+fn followed_origin(catalog: &Catalog, name: &str) -> Option<ViewId> {
+    let view = catalog.get(name)?.as_view()?;
+    (view.materialized && !view.is_shadow() && catalog.suspension(view.id).is_none()).then(|| catalog.origin(view.id))
+}
+
+fn history_gone(message: String) -> Error {
+    Error::new(Code::HistoryGone, message).with_hint("Start again from the view's present content.")
+}
