@@ -90,6 +90,18 @@ need_test_servers() {
     need_packaging_tools
     need_packages curl dnsmasq-base systemd
     need_tool manifests install_from_pypi kubernetes-validate==1.37.0 check-jsonschema==0.40.0 podman-compose==1.6.0
+    need_known_issue_tools
+}
+
+# What the scripts in testing/known_issues use.
+need_known_issue_tools() {
+    need_tool known-issues install_from_pypi 'psycopg[binary]==3.3.11' duckdb==2.0.1 pyarrow==27.0.0 numpy==2.4.6 pytz==2026.6 \
+        'confluent-kafka[avro]==2.16.2'
+    need_dbt
+}
+
+need_dbt() {
+    need_tool dbt install_from_pypi dbt-core==1.11.17 dbt-postgres==1.11.0
 }
 
 # Go 1.21 or later fetches whichever newer Go a module asks for. That of Debian 12 is older.
@@ -153,7 +165,7 @@ need_drivers() {
 
 # The tools of docs/reference/tools.md. Three sets of Python packages need versions that conflict.
 need_slow_tools() {
-    need_tool dbt install_from_pypi dbt-core==1.11.17 dbt-postgres==1.11.0
+    need_dbt
     need_tool superset install_from_pypi apache-superset==6.1.0 psycopg2-binary==2.9.13 rich cachetools flask-caching==2.3.1
     need_tool analysts install_from_pypi asyncpg==0.32.0 django==5.2.20 'psycopg[binary]==3.3.11' pgcli==4.7.1 duckdb==1.5.5 \
         duckdb-extensions==1.5.5 duckdb-extension-postgres-scanner==1.5.5 adbc-driver-postgresql==1.13.0 connectorx==0.4.6 \

@@ -276,7 +276,7 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
     let mut auditor = Auditor::open(&world, &gateway).await;
     for (shard, has_aged) in [([0, 2], false), ([1, 3], true)] {
         let stamp = auditor.audit(&mut world).await;
-        let base = world.writer.head().await.unwrap().catalog.build(0).base;
+        let base = world.head().await.catalog.build(0).base;
         until(async || {
             auditor.audit(&mut world).await;
             !has_aged || world.log.base_at(base).await.unwrap().is_none()
@@ -286,7 +286,10 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
             world.checkpointed(&format!("worker-{worker}"), stamp).await;
         }
         shard.into_iter().for_each(|worker| cluster.kill(worker));
-        world.churn().await;
+        // If the machine stalls now, the log refuses input until the shard is back. The next audit then resends the batch.
+        if let Err(refusal) = with_timeout(world.try_churn()).await {
+            assert!(matches!(refusal.code, Code::Overloaded | Code::Unavailable), "{refusal}");
+        }
         for worker in shard {
             let folder = world.checkpoints(&format!("worker-{worker}"));
             std::fs::rename(&folder, folder.with_extension("lost")).unwrap();
@@ -295,7 +298,7 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
         auditor.audit(&mut world).await;
         cluster.whole().await;
     }
-    assert!(world.writer.head().await.unwrap().catalog.build(0).base > 0);
+    assert!(world.head().await.catalog.build(0).base > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -340,7 +343,7 @@ async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_o
     .await;
     cluster.whole().await;
     auditor.audit(&mut world).await;
-    assert_eq!(world.writer.head().await.unwrap().catalog.suspension(loads.id()), None);
+    assert_eq!(world.head().await.catalog.suspension(loads.id()), None);
 
     fail_on(0);
     fail_on(1);
@@ -421,7 +424,7 @@ async fn shards_catch_up_after_a_crash_and_the_loss_of_a_disk_although_one_view_
     (0..4).for_each(|worker| cluster.revive(&world, worker));
     cluster.whole().await;
     let slow = world.view(&gateway, "slow").await.unwrap();
-    assert_eq!(world.writer.head().await.unwrap().catalog.suspension(slow.id()), None);
+    assert_eq!(world.head().await.catalog.suspension(slow.id()), None);
     assert!(slow.complete() < Some(stamp));
     auditor.audit(&mut world).await;
 }

@@ -162,7 +162,7 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
     let pairs = world.view(&replicas, "pairs").await.unwrap();
     let edits = vec![Edit::Suspend { view: pairs.id(), reason: "it is too slow".into() }];
     let change = CatalogChange { version: world.writer.latest().catalog.version(), edits };
-    let suspended = world.writer.change_catalog(change).await.unwrap().unwrap().time;
+    let suspended = world.change(change).await.time;
     assert_eq!(with_timeout(pairs.reach(suspended.next())).await.unwrap_err().code, Code::ViewSuspended);
     world.checkpointed("replica", suspended).await;
     drop(replicas);
@@ -180,7 +180,7 @@ async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables
     let stamp = Auditor::open(&world, &replicas).await.audit(&mut world).await;
     world.checkpointed("replica", stamp).await;
     drop(replicas);
-    let left_at = world.writer.head().await.unwrap();
+    let left_at = world.head().await;
     until(async || {
         world.churn().await;
         tokio::time::sleep(Duration::from_millis(500)).await;
@@ -250,7 +250,7 @@ async fn a_view_that_makes_the_planner_panic_is_suspended_and_the_replica_carrie
     let mut auditor = Auditor::open(&world, &replicas).await;
 
     // The binder never makes a view that reads a column which its table lacks.
-    let catalog = world.writer.head().await.unwrap().catalog;
+    let catalog = world.head().await.catalog;
     let script = deltaflow_sql::parse("CREATE MATERIALIZED VIEW broken AS SELECT hub FROM parcels").unwrap();
     let Statement::Define { mut edits, .. } = script[0].bind(&catalog, &[], CommitTime(0)).unwrap() else { panic!() };
     let Some(Edit::Create(deltaflow_catalog::Item::View(view))) = edits.first_mut() else { panic!() };
@@ -258,7 +258,7 @@ async fn a_view_that_makes_the_planner_panic_is_suspended_and_the_replica_carrie
     let id = view.id;
     let missing = deltaflow_scalar::Expr::Column(99, deltaflow_model::Type::Int8);
     view.relation = view.relation.clone().project(vec![missing]);
-    world.writer.change_catalog(CatalogChange { version: catalog.version(), edits }).await.unwrap().unwrap();
+    world.change(CatalogChange { version: catalog.version(), edits }).await;
 
     until(async || world.writer.latest().catalog.suspension(id).is_some()).await;
     assert!(world.writer.latest().catalog.suspension(id).unwrap().contains("a bug to report"));
@@ -286,7 +286,7 @@ async fn checkpoints_go_on_during_a_backfill_and_a_restart_halfway_resumes_it() 
         let is_backfilling = || world.writer.latest().catalog.is_backfilling(id);
         until(async || rows_read().await > 0 || !is_backfilling()).await;
         let rows_read = rows_read().await;
-        world.checkpointed("replica", world.writer.head().await.unwrap().time).await;
+        world.checkpointed("replica", world.head().await.time).await;
         if rows_read > 0 && is_backfilling() {
             break (name, rows_read);
         }
@@ -320,15 +320,14 @@ async fn checkpoints_go_on_during_a_backfill_and_a_restart_halfway_resumes_it() 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_name_has_no_past_at_the_times_at_which_its_two_plans_were_not_compared() {
     let mut world = TestWorld::new().await;
-    let change = async |writer: &Writer, edits| {
-        let version = writer.head().await.unwrap().catalog.version();
-        writer.change_catalog(CatalogChange { version, edits }).await.unwrap().unwrap()
+    let change = async |world: &TestWorld, edits| {
+        world.change(CatalogChange { version: world.writer.latest().catalog.version(), edits }).await
     };
     let loads = world.writer.latest().catalog.require_materialized_view("loads").unwrap().id;
-    let from = change(&world.writer, vec![Edit::BeginReplan(vec![loads])]).await.time;
+    let from = change(&world, vec![Edit::BeginReplan(vec![loads])]).await.time;
     let through = world.churn().await;
     let uncompared = world.churn().await;
-    let head = change(&world.writer, vec![Edit::FinishReplan, Edit::PlansAgreed { from, through }]).await;
+    let head = change(&world, vec![Edit::FinishReplan, Edit::PlansAgreed { from, through }]).await;
 
     let is_allowed = |time| head.check_view_had_name("loads", time).is_ok();
     assert_eq!([from, through, uncompared, head.time].map(is_allowed), [true, true, false, true]);

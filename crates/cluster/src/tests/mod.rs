@@ -83,25 +83,42 @@ impl TestWorld {
         self.directory.path().join(name).join("checkpoints")
     }
 
+    async fn head(&self) -> Position {
+        insist(async || self.writer.head().await).await
+    }
+
     async fn define(&self, script: &str) -> CommitTime {
         let mut time = CommitTime::default();
         for parsed in deltaflow_sql::parse(script).unwrap() {
-            let catalog = insist(async || self.writer.head().await).await.catalog;
+            let catalog = self.head().await.catalog;
             let Statement::Define { edits, .. } = parsed.bind(&catalog, &[], time).unwrap() else { panic!() };
-            let change = CatalogChange { version: catalog.version(), edits };
-            time = self.writer.change_catalog(change).await.unwrap().unwrap().time;
+            time = self.change(CatalogChange { version: catalog.version(), edits }).await.time;
         }
         time
     }
 
+    /// Commits `change`, and returns its position. If an attempt was left in doubt, that may be a later position.
+    async fn change(&self, change: CatalogChange) -> Position {
+        let mut attempts = 0;
+        let attempt = async || {
+            attempts += 1;
+            self.writer.change_catalog(change.clone()).await
+        };
+        match insist(attempt).await {
+            Some(position) => position,
+            None if attempts > 1 => self.head().await,
+            None => panic!("something else has changed the catalog"),
+        }
+    }
+
     /// Creates a view that is backfilled in slices, however small its tables are.
     async fn define_in_slices(&self, statement: &str) -> ViewId {
-        let Position { catalog, time, .. } = self.writer.head().await.unwrap();
+        let Position { catalog, time, .. } = self.head().await;
         let bound = deltaflow_sql::parse(statement).unwrap()[0].bind(&catalog, &[], time).unwrap();
         let Statement::Define { mut edits, .. } = bound else { panic!("{statement} defines nothing") };
         let id = ViewId(catalog.next_id());
         edits.push(Edit::BeginBackfills(vec![id]));
-        self.writer.change_catalog(CatalogChange { version: catalog.version(), edits }).await.unwrap().unwrap();
+        self.change(CatalogChange { version: catalog.version(), edits }).await;
         id
     }
 
@@ -142,7 +159,7 @@ impl TestWorld {
     }
 
     async fn view(&self, replicas: &Replicas, name: &str) -> Result<Arc<ViewFeed>> {
-        let head = insist(async || self.writer.head().await).await;
+        let head = self.head().await;
         with_timeout(replicas.view(head.catalog.get(name).unwrap().as_view().unwrap().id, head.time)).await
     }
 

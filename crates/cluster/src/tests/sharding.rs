@@ -110,7 +110,7 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     for answer in with_timeout(answers).await {
         assert_eq!(add(RowCounts::new(), &answer.unwrap().rows), world.loads_at(stamp));
     }
-    until(async || world.writer.head().await.unwrap().catalog.ad_hoc_queries().is_empty()).await;
+    until(async || world.head().await.catalog.ad_hoc_queries().is_empty()).await;
     assert_eq!(world.writer.latest().catalog.version(), version, "a query never makes a definition start again");
 }
 
@@ -167,7 +167,7 @@ async fn a_sliced_backfill_goes_on_through_restarts_at_any_size_and_a_query_wait
     let stamp = auditor.audit(&mut world).await;
     let answer = with_timeout(layers.owner().query(world.bind("SELECT * FROM slow WHERE hub >= 0"), stamp, None)).await;
     assert_eq!(add(RowCounts::new(), &answer.unwrap().rows), world.loads_at(stamp));
-    assert!(!world.writer.head().await.unwrap().catalog.is_backfilling(id));
+    assert!(!world.head().await.catalog.is_backfilling(id));
 }
 
 /// As with an operator that is filled at once, but here the first view is dropped between two of the operator's slices.
