@@ -40,6 +40,7 @@ mod sequencer;
 mod share;
 mod tasks;
 mod tick_store;
+mod view_names;
 mod watermark;
 mod writer;
 
@@ -59,6 +60,7 @@ pub use segment::{Origin, Shares, Write};
 pub use sequencer::{Sequencer, TICK};
 pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
+pub use view_names::ViewNames;
 pub use watermark::Watermark;
 pub use writer::{Batch, Divert, Reading, Receipt, Refusal, TableLease, Writer};
 
