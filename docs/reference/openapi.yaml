@@ -634,6 +634,7 @@ components:
               id: { type: integer }
               name: { type: string }
               origin: { type: integer, description: The id that a table had when it was created or last truncated. }
+              has_hidden_order: { type: boolean, description: Whether a view is also ordered by something that it does not select. }
               kind: { enum: [table, view, materialized view] }
               columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
               sql: { type: string }

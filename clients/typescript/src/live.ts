@@ -37,6 +37,8 @@ export class LiveQuery<T = Record<string, unknown>> {
   complete?: number;
   /** Resolves after `close()`, and rejects with an error that resuming cannot mend, such as a revoked token. */
   readonly ended: Promise<void>;
+  /** When `complete` last advanced, by a clock that no server can set. */
+  private advancedAt = 0;
   private columns: Column[] = [];
   private copy = new Copy();
   private readonly stop = new AbortController();
@@ -51,6 +53,7 @@ export class LiveQuery<T = Record<string, unknown>> {
       if (isOpening) this.copy = new Copy();
       changes.forEach((change) => this.copy.apply(change));
       this.columns = columns;
+      if (complete > (this.complete ?? 0)) this.advancedAt = performance.now();
       this.complete = complete;
       if (changes.length) onChange?.(this);
     });
@@ -69,7 +72,8 @@ export class LiveQuery<T = Record<string, unknown>> {
 
   /** How old the answer may be. While all is well it stays under about 1,500 ms, and it grows while nothing is heard. */
   get stalenessMs() {
-    return this.complete === undefined ? Infinity : Math.max(0, this.client.now() - this.complete);
+    if (this.complete === undefined) return Infinity;
+    return Math.max(this.client.now() - this.complete, performance.now() - this.advancedAt);
   }
 
   close() {

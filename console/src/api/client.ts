@@ -12,6 +12,8 @@ const TIMEOUT_MS = 15_000;
 class ConsoleClient extends Client {
   /** The address of each gateway. The list is empty for a single server. */
   addresses: string[] = [];
+  /** The time of the last head, and when it was asked for by the page's own monotonic clock. */
+  private lastHead?: { time: number; askedAt: number };
 
   override get token() {
     return sessionStorage.getItem("token");
@@ -30,9 +32,13 @@ class ConsoleClient extends Client {
   }
 
   async head() {
-    const asked = Date.now();
+    const askedAt = performance.now();
     const head = await this.get<Head>("/v1/head", AbortSignal.timeout(3000));
-    if (Date.now() - asked < CLOCK_NOISE_MS) {
+    // A log that stands still has a head too, so only one that has kept pace since the last tells the time.
+    const last = this.lastHead;
+    const hasKeptPace = last && head.time - last.time > Math.max(askedAt - last.askedAt - CLOCK_NOISE_MS, 0);
+    this.lastHead = { time: head.time, askedAt };
+    if (hasKeptPace && performance.now() - askedAt < CLOCK_NOISE_MS) {
       const error = Date.now() - head.time;
       this.clockErrorMs = Math.abs(error) > 2 * CLOCK_NOISE_MS ? error : 0;
     }
@@ -49,6 +55,11 @@ class ConsoleClient extends Client {
 
   async get<T>(path: string, signal = AbortSignal.timeout(TIMEOUT_MS), origin = this.origin): Promise<T> {
     return (await this.request(path, { signal }, origin)).json();
+  }
+
+  /** The age of an answer at the commit time `time`, which first arrived at `arrivedAt` by `performance.now()`. */
+  ageOf(time: number, arrivedAt: number) {
+    return Math.max(this.now() - time, performance.now() - arrivedAt);
   }
 
   /** The clock is set by `head`, which is far more precise than a `Date` header. */

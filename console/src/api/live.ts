@@ -12,26 +12,42 @@ export type Live = {
   views?: Record<string, Copy>;
   complete: number;
   sealed: number | null;
+  /** When `complete` last advanced, by `performance.now()`. */
+  advancedAt: number;
+  /** How often the subscription has begun from the views' whole content. The names may mean other views each time. */
+  openings: number;
   failure?: Failure;
 };
 
+/** Redraws the component often, so that what it says of an age stays true while no answer comes. */
+export function useRedraws() {
+  const [, redraw] = useState(0);
+  useEffect(() => {
+    const timer = setInterval(() => redraw((frame) => frame + 1), REDRAW_MS);
+    return () => clearInterval(timer);
+  }, []);
+}
+
 /** Keeps views up to date. `notice` is called with each change after the opening content, and its complete time. */
 export function useLive(names: string[], notice?: (changes: Changes, complete: number) => void): Live {
-  const [, redraw] = useState(0);
-  const [live] = useState<Live>({ complete: 0, sealed: null });
+  useRedraws();
+  const [live] = useState<Live>({ complete: 0, sealed: null, advancedAt: 0, openings: 0 });
   useEffect(() => {
     const stop = new AbortController();
     Object.assign(live, { views: undefined, failure: undefined });
     follow(client, { views: names }, stop.signal, ({ complete, sealed, isOpening, changes }) => {
-      if (isOpening) live.views = Object.fromEntries(names.map((name) => [name, new Copy()]));
+      if (isOpening) {
+        live.views = Object.fromEntries(names.map((name) => [name, new Copy()]));
+        live.openings += 1;
+      }
+      if (complete > live.complete) live.advancedAt = performance.now();
       for (const change of changes) {
         live.views![change.view].apply(change);
         if (!isOpening) notice?.(change, complete);
       }
       Object.assign(live, { complete, sealed });
     }).catch((error) => (live.failure = asFailure(error)));
-    const timer = setInterval(() => redraw((frame) => frame + 1), REDRAW_MS);
-    return () => (stop.abort(), clearInterval(timer));
+    return () => stop.abort();
   }, [names.join()]);
   return live;
 }

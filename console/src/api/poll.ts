@@ -11,11 +11,16 @@ const MAX_REST_MS = 20_000;
 /** Rates need two responses, so the second request follows the first after this short delay. */
 const FIRST_REST_MS = 1000;
 const RETRY_MS = 500;
+/** A response is overdue once it has taken this much longer than the one before. */
+const GRACE_MS = 1000;
 
 export type Polled<T> = {
   latest?: T;
   /** A response from a few seconds before the latest, and its age in seconds, for computing rates. */
   earlier?: { value: T; seconds: number };
+  /** When the latest response arrived, and when the next is overdue, by `performance.now()`. */
+  arrivedAt?: number;
+  overdueAt?: number;
   /** The error of the latest request, if it failed. */
   failure?: Failure;
 };
@@ -40,9 +45,9 @@ export function usePoll<T>(ask: () => Promise<T>, everyMs: number, key?: unknown
         if (isStopped) return;
         const earlier = recent[0] && { value: recent[0].value, seconds: (at - recent[0].at) / 1000 };
         if (recent.push({ value: latest, at }) > 5) recent.shift();
-        setPolled({ latest, earlier });
         const backoffMs = nodesIn(latest) > LARGE_CLUSTER_NODES ? Math.min((at - asked) / MAX_BUSY, MAX_REST_MS) : 0;
         const restMs = earlier ? Math.max(everyMs, backoffMs) : FIRST_REST_MS;
+        setPolled({ latest, earlier, arrivedAt: at, overdueAt: at + restMs + (at - asked) + GRACE_MS });
         if (everyMs < Infinity) timer = setTimeout(poll, restMs);
       } catch (error) {
         if (isStopped) return;

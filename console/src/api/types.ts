@@ -14,6 +14,7 @@ export type Item = {
   sql?: string;
   reads?: string[];
   order?: SortKey[];
+  has_hidden_order?: boolean;
 };
 export type Catalog = { version: number; items: Item[] };
 

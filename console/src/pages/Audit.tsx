@@ -5,7 +5,7 @@ import { useListing } from "../api/poll";
 import type { AuditRecord } from "../api/types";
 import { count } from "../format";
 import { Find, Notices, Panel, Switch } from "../parts/figures";
-import { Empty, Waiting } from "../parts/states";
+import { Empty, PolledPage, Waiting } from "../parts/states";
 
 const LIMIT = 500;
 const KINDS = ["All", "Logins", "Refusals", "Definitions", "Actions"];
@@ -15,7 +15,8 @@ export function Audit() {
   const [kind, setKind] = useState("All");
   const [sought, setSought] = useState("");
   const only = kind === "All" ? "" : ` OF ${kind.toUpperCase()}`;
-  const { latest, failure } = useListing<AuditRecord>(`SHOW AUDIT LOG${only} LIMIT ${LIMIT}`, 5000);
+  const listing = useListing<AuditRecord>(`SHOW AUDIT LOG${only} LIMIT ${LIMIT}`, 5000);
+  const { latest, failure } = listing;
   if (!latest || failure) return <Waiting what="Asking the gateways" failure={failure} />;
 
   const found = latest.rows.filter((record) => Object.values(record).join(" ").toLowerCase().includes(sought));
@@ -26,7 +27,7 @@ export function Audit() {
     </>
   );
   return (
-    <main class="stack">
+    <PolledPage class="stack" polled={[listing]}>
       <Notices notices={latest.notices} />
       <Panel title="Audit log" aside={aside}>
         {!found.length ? (
@@ -68,6 +69,6 @@ export function Audit() {
           </table>
         )}
       </Panel>
-    </main>
+    </PolledPage>
   );
 }

@@ -6,7 +6,7 @@ import { useState } from "preact/hooks";
 import { client } from "../api/client";
 import { useLive } from "../api/live";
 import { clock, count, span, sum } from "../format";
-import { Bar, Freshness, isStale, Panel } from "../parts/figures";
+import { Bar, Freshness, Panel, STALE_MS } from "../parts/figures";
 import { Empty, Waiting } from "../parts/states";
 
 export const BOARD_VIEWS = ["board_routes", "board_hubs", "board_hours", "board_news"];
@@ -24,7 +24,7 @@ type Corrections = Map<string, { scans: number; time: number }>;
 
 export function Board() {
   const [corrections] = useState<Corrections>(new Map());
-  const { views, complete, sealed, failure } = useLive(BOARD_VIEWS, (changes, time) =>
+  const { views, complete, advancedAt, sealed, failure } = useLive(BOARD_VIEWS, (changes, time) =>
     note(corrections, changes, time),
   );
   if (!views || failure) return <Waiting what="Opening the board" failure={failure} />;
@@ -34,15 +34,16 @@ export function Board() {
     Tally[],
     News[],
   ];
+  const ageMs = client.ageOf(complete, advancedAt);
   return (
-    <main class={`board ${isStale(complete) ? "stale" : ""}`}>
+    <main class={`board ${ageMs > STALE_MS ? "stale" : ""}`}>
       <header>
         <h1>Marrow dispatch</h1>
-        <Freshness complete={complete} />
+        <Freshness complete={complete} ageMs={ageMs} />
       </header>
-      {isStale(complete) && (
+      {ageMs > STALE_MS && (
         <p class="alarm" role="alert">
-          Do not act on this board. It shows how things stood {span(client.now() - complete)} ago.
+          Do not act on this board. It shows how things stood {span(ageMs)} ago.
         </p>
       )}
       <div class="news">

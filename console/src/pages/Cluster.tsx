@@ -7,7 +7,7 @@ import { Bar, Panel, STALE_MS } from "../parts/figures";
 import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
 import { Refused } from "../parts/Refused";
-import { Waiting } from "../parts/states";
+import { PolledPage, Waiting } from "../parts/states";
 import { isDiskLow, isFaulty, isLogFaulty, type Problem, problemsOf } from "./problems";
 
 /** With more shards than this, each shard is shown as a line instead of a card, and only faulty workers are listed. */
@@ -34,7 +34,7 @@ export function Cluster() {
     `busiest thread ${percent(Math.min(Math.max(0, ...loads), 1))}`,
   ];
   return (
-    <main class="cluster">
+    <PolledPage class="cluster" polled={[status]}>
       <div class={`verdict ${problems[0]?.tone ?? "good"}`} role="status">
         <span class="dot" />
         <strong>{problems.length ? "Needs attention" : "All is well"}</strong>
@@ -55,7 +55,7 @@ export function Cluster() {
           <Refused refusals={inputs.latest?.flatMap((input) => input.refusals)} />
         </div>
       </div>
-    </main>
+    </PolledPage>
   );
 }
 

@@ -5,7 +5,7 @@ import type { Catalog, Connector } from "../api/types";
 import { bytes, identifier, link, plural, some, span } from "../format";
 import { Panel } from "../parts/figures";
 import { Act, Problems } from "../parts/Problems";
-import { Empty, Waiting } from "../parts/states";
+import { Empty, PolledPage, Waiting } from "../parts/states";
 import { LineageGraph } from "./Lineage";
 import { connectorProblem } from "./problems";
 import { connectorStanding } from "./standing";
@@ -50,7 +50,7 @@ function Connectors({ kind, catalog, chosen }: Props & { kind: Connector["kind"]
     );
   };
   return (
-    <main class="stack">
+    <PolledPage class="stack" polled={[status]}>
       <Problems problems={connectors.flatMap((connector) => connectorProblem(connector) ?? [])} />
       <Panel title={kind === "source" ? "Sources" : "Sinks"}>
         {!shown ? (
@@ -77,7 +77,7 @@ function Connectors({ kind, catalog, chosen }: Props & { kind: Connector["kind"]
         )}
       </Panel>
       {shown && <LineageGraph catalog={catalog} status={status.latest} focus={`${kind} ${shown.name}`} />}
-    </main>
+    </PolledPage>
   );
 }
 

@@ -7,7 +7,7 @@ import { useStatus } from "../api/poll";
 import type { Catalog, Status } from "../api/types";
 import { count, link } from "../format";
 import { Panel } from "../parts/figures";
-import { Empty, Waiting } from "../parts/states";
+import { Empty, PolledPage, Waiting } from "../parts/states";
 import { connectorStanding, presentOf, type Standing, viewStanding } from "./standing";
 
 const WIDTH = 200;
@@ -33,7 +33,7 @@ export function Lineage({ catalog, chosen }: { catalog: Catalog; chosen?: string
   const status = useStatus();
   if (!status.latest) return <Waiting what="Asking the workers" failure={status.failure} />;
   return (
-    <main class="single">
+    <PolledPage class="single" polled={[status]}>
       <LineageGraph catalog={catalog} status={status.latest} focus={chosen}>
         <select
           aria-label="Show the lineage of"
@@ -49,7 +49,7 @@ export function Lineage({ catalog, chosen }: { catalog: Catalog; chosen?: string
             ))}
         </select>
       </LineageGraph>
-    </main>
+    </PolledPage>
   );
 }
 

@@ -6,7 +6,7 @@ import type { Session } from "../api/types";
 import { count, span } from "../format";
 import { Find, Notices, Panel, Tile } from "../parts/figures";
 import { Act } from "../parts/Problems";
-import { Empty, Waiting } from "../parts/states";
+import { Empty, PolledPage, Waiting } from "../parts/states";
 
 const MAX_LISTED = 200;
 const LISTING = "SHOW SESSIONS";
@@ -14,7 +14,8 @@ const LISTING = "SHOW SESSIONS";
 const STATES: Record<string, string> = { active: "fix", "idle in transaction": "warn", subscribed: "good", idle: "" };
 
 export function Sessions() {
-  const { latest, failure } = useListing<Session>(LISTING, 1500);
+  const listing = useListing<Session>(LISTING, 1500);
+  const { latest, failure } = listing;
   const [sought, setSought] = useState("");
   if (!latest || failure) return <Waiting what="Asking the gateways" failure={failure} />;
 
@@ -25,7 +26,7 @@ export function Sessions() {
     .sort((a, b) => rank(a) - rank(b) || Number(b.state_ms) - Number(a.state_ms));
   const tally = (state: string) => count(sessions.filter((session) => session.state === state).length);
   return (
-    <main class="stack">
+    <PolledPage class="stack" polled={[listing]}>
       <div class="tiles">
         <Tile label="Sessions">{count(sessions.length)}</Tile>
         <Tile label="Running a statement or request">{tally("active")}</Tile>
@@ -81,6 +82,6 @@ export function Sessions() {
         )}
         {found.length > MAX_LISTED && <Empty>and {count(found.length - MAX_LISTED)} more</Empty>}
       </Panel>
-    </main>
+    </PolledPage>
   );
 }

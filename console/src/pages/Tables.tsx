@@ -7,7 +7,7 @@ import { count, link, roughly, span, sum } from "../format";
 import { Bar, Panel, Tile } from "../parts/figures";
 import { History } from "../parts/History";
 import { Refused } from "../parts/Refused";
-import { Empty, Waiting } from "../parts/states";
+import { Empty, PolledPage, Waiting } from "../parts/states";
 import { LineageGraph } from "./Lineage";
 import { connectorStanding } from "./standing";
 
@@ -23,7 +23,7 @@ export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string 
   if (table) {
     const columns = catalog.items.find(({ name }) => name === chosen)?.columns ?? [];
     return (
-      <main class="detail">
+      <PolledPage class="detail" polled={[polled, status]}>
         <h1>
           <a href="#tables">Tables</a> <span class="quiet">/</span> {table.name}
         </h1>
@@ -51,11 +51,11 @@ export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string 
           </table>
         </Panel>
         <Refused refusals={refusals?.filter((refusal) => refusal.table === table.name)} />
-      </main>
+      </PolledPage>
     );
   }
   return (
-    <main class="views">
+    <PolledPage class="views" polled={[polled, status]}>
       <div class="tiles">
         <Tile label="Tables">{count(tables.length)}</Tile>
         <Tile label="Rows">{roughly(sum(tables.map((table) => table.rows ?? 0)))}</Tile>
@@ -66,7 +66,7 @@ export function Tables({ catalog, chosen }: { catalog: Catalog; chosen?: string 
         <History only={["input"]} />
         <Refused refusals={refusals} />
       </div>
-    </main>
+    </PolledPage>
   );
 }
 

@@ -6,7 +6,7 @@ import { useLiveQuery } from "../api/live";
 import { span } from "../format";
 import { Panel } from "../parts/figures";
 import { RowTable } from "../parts/Rows";
-import { Empty, Waiting } from "../parts/states";
+import { Empty, Trouble, Waiting } from "../parts/states";
 
 const SCANS = `SELECT scanned_at, kind, hubs.name AS hub, region
   FROM scans JOIN hubs USING (hub_id) WHERE parcel_id = $1`;
@@ -44,6 +44,10 @@ export function Track({ chosen }: { chosen: string }) {
           <Empty>Enter a parcel's number, and its scans appear here as they happen.</Empty>
         ) : failure || !live?.complete ? (
           <Waiting what="Looking for the parcel" failure={failure} />
+        ) : live.errors.length ? (
+          <Trouble
+            problem={{ message: live.errors[0], hint: "The scans appear when the row that causes this goes." }}
+          />
         ) : scans.length ? (
           <RowTable columns={COLUMNS} rows={scans.map((scan) => [scan.scanned_at, scan.kind, scan.hub, scan.region])} />
         ) : (

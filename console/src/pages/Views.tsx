@@ -9,7 +9,7 @@ import { Bar, Find, Panel, STALE_MS, Tile } from "../parts/figures";
 import { History } from "../parts/History";
 import { Problems } from "../parts/Problems";
 import { Watch } from "../parts/Result";
-import { Empty, Waiting } from "../parts/states";
+import { Empty, PolledPage, Waiting } from "../parts/states";
 import { type Cost, Sharing } from "./costs";
 import { LineageGraph } from "./Lineage";
 import { PlanGraph } from "./PlanGraph";
@@ -52,7 +52,7 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
 
   const behind = lines.filter(({ lagMs, complete, trouble }) => complete && !trouble && lagMs > STALE_MS).length;
   return (
-    <main class="views">
+    <PolledPage class="views" polled={[status]}>
       <div class="tiles">
         <Tile label="Materialized views">{count(lines.length)}</Tile>
         <Tile label="Over a second behind" tone={behind ? "bad" : "good"}>
@@ -69,7 +69,7 @@ export function Views({ catalog, chosen }: { catalog: Catalog; chosen?: string }
         <HotKeys />
         <History only={["freshness", "memory"]} />
       </div>
-    </main>
+    </PolledPage>
   );
 }
 
@@ -198,7 +198,7 @@ type DetailProps = { line: Line; item: Item; catalog: Catalog; sharing: Sharing;
 
 function Detail({ line, item, catalog, sharing, status }: DetailProps) {
   return (
-    <main class="detail">
+    <PolledPage class="detail" polled={[status]}>
       <h1>
         <a href="#views">Views</a> <span class="quiet">/</span> {line.name}
       </h1>
@@ -222,6 +222,6 @@ function Detail({ line, item, catalog, sharing, status }: DetailProps) {
         )}
       </div>
       {!line.trouble && <PlanGraph view={line.name} sharing={sharing} status={status} />}
-    </main>
+    </PolledPage>
   );
 }

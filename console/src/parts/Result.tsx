@@ -1,14 +1,14 @@
 // Shows a query's result or a view, a page at a time, with a switch between a table and a chart.
 
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import { client } from "../api/client";
-import { useLive } from "../api/live";
+import { useLive, useRedraws } from "../api/live";
 import { usePoll } from "../api/poll";
-import type { Answer, Column, Item, Row } from "../api/types";
+import type { Answer, Catalog, Column, Item, Row } from "../api/types";
 import { clock, count, link, plural } from "../format";
-import { Freshness, isStale, Panel, Switch } from "./figures";
-import { PAGE_ROWS, RowChart, RowTable, sorted } from "./Rows";
+import { Freshness, Panel, STALE_MS, Switch } from "./figures";
+import { isSortable, PAGE_ROWS, RowChart, RowTable, sorted } from "./Rows";
 import { Trouble, Waiting } from "./states";
 
 /** A view with more rows than this is read a page at a time. A copy of it would be too slow to sort for every redraw. */
@@ -60,7 +60,10 @@ function Pager({ page, hasNext, turnTo }: Paging) {
   );
 }
 
-/** Shows a view as it changes: a small one by subscribing to it, and a large one by reading one page again and again. */
+/**
+ * Shows a view as it changes: a small one by subscribing to it, and a large one by reading one page again and again. So
+ * is one whose order only the engine knows.
+ */
 export function Watch({ view }: { view: Item }) {
   const measure = async () => ({ name: view.name, isLarge: !!(await readPage(view.name, MAX_COPIED_ROWS)).next });
   const { latest, failure } = usePoll(measure, Infinity, view.name);
@@ -77,7 +80,7 @@ export function Watch({ view }: { view: Item }) {
       </div>
     );
   }
-  return latest.isLarge ? <PagedView key={view.name} view={view} /> : <CopiedView view={view} />;
+  return latest.isLarge ? <PagedView key={view.name} view={view} /> : <CopiedView key={view.name} name={view.name} />;
 }
 
 function readPage(name: string, limit: number, cursor?: string) {
@@ -90,32 +93,47 @@ function PagedView({ view: { name } }: { view: Item }) {
   const [cursors, setCursors] = useState<string[]>([]);
   const read = async () => ({ cursors, ...(await readPage(name, PAGE_ROWS, cursors.at(-1))) });
   const { latest, failure } = usePoll(read, REREAD_MS, cursors);
+  const advancedAt = useMemo(() => performance.now(), [latest?.time]);
+  useRedraws();
   if (!latest || failure) return <Waiting what={`Opening ${name}`} failure={failure} />;
+  const isStale = client.ageOf(latest.time, advancedAt) > REREAD_MS + STALE_MS;
   const paging = {
     page: latest.cursors.length,
     hasNext: !!latest.next,
     turnTo: (page: number) => setCursors([...latest.cursors, latest.next!].slice(0, page)),
   };
-  const note = <span class="quiet">as of {clock(latest.time)} UTC</span>;
+  const note = (
+    <span class={isStale ? "bad" : "quiet"}>
+      {isStale && "Stale, "}as of {clock(latest.time)} UTC
+    </span>
+  );
   return (
-    <div class="fill">
+    <div class={`fill ${isStale ? "stale" : ""}`}>
       <Result title={name} note={note} columns={latest.columns} rows={latest.rows} paging={paging} />
     </div>
   );
 }
 
-function CopiedView({ view: { name, columns, order = [] } }: { view: Item }) {
-  const { views, complete, failure } = useLive([name]);
+function CopiedView({ name }: { name: string }) {
+  const { views, complete, advancedAt, openings, failure } = useLive([name]);
+  // The name may mean another view each time that the subscription opens, so its definition is read after that.
+  const define = async () => ({ openings, items: openings ? (await client.get<Catalog>("/v1/catalog")).items : [] });
+  const defined = usePoll(define, Infinity, openings);
+  const view = defined.latest?.items.find((item) => item.name === name);
   const copy = views?.[name];
-  if (!copy || failure) return <Waiting what={`Opening ${name}`} failure={failure} />;
+  if (!copy || failure || !view || defined.latest?.openings !== openings)
+    return <Waiting what={`Opening ${name}`} failure={failure ?? defined.failure} />;
+  if (!isSortable(view)) return <PagedView key={openings} view={view} />;
+  const { columns, order = [] } = view;
+  const ageMs = client.ageOf(complete, advancedAt);
   const [message] = copy.errors();
   if (message)
     return <Trouble problem={{ message, hint: "A row breaks this view. It recovers when that row goes." }} />;
   return (
-    <div class={`fill ${isStale(complete) ? "stale" : ""}`}>
+    <div class={`fill ${ageMs > STALE_MS ? "stale" : ""}`}>
       <Result
         title={name}
-        note={<Freshness complete={complete} />}
+        note={<Freshness complete={complete} ageMs={ageMs} />}
         columns={columns}
         rows={sorted(copy.rows(), columns, order)}
       />

@@ -3,11 +3,21 @@
 import { useEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
-import type { Column, Row, SortKey } from "../api/types";
+import type { Column, Item, Row, SortKey } from "../api/types";
 import { count, isNumeric, isTemporal, rem, roughly } from "../format";
 import { Empty } from "./states";
 
 export const PAGE_ROWS = 500;
+/** For some types, a function from a value's text to something that `<` compares as the engine does. */
+const EXACT_READERS: Record<string, (text: string) => bigint | string> = {
+  smallint: BigInt,
+  integer: BigInt,
+  bigint: BigInt,
+  boolean: String,
+  // The engine orders text by code points, but `<` goes by UTF-16 units. The two differ only beyond the surrogates.
+  text: (text) =>
+    text.replace(/[\u{e000}-\u{10ffff}]/gu, (it) => `\uffff${it.codePointAt(0)!.toString(16).padStart(6, "0")}`),
+};
 const MAX_BARS = 60;
 const COLOURS = ["#3b7cf5", "#e8853a", "#1fa37a", "#b565d8"];
 
@@ -81,10 +91,17 @@ export function RowChart({ columns, rows }: Props) {
   return plotted.length ? <div class="chart" ref={holder} /> : <Empty>There is no column of numbers to draw.</Empty>;
 }
 
-/** Sorts rows by `order` and then by each column, as the engine would list them. */
+/** Whether `sorted` puts the rows of a view in its `ORDER BY`. Only the engine knows the order of other types. */
+export function isSortable({ columns, order = [], has_hidden_order }: Item) {
+  return !has_hidden_order && order.every(({ column }) => columns[column].type in EXACT_READERS);
+}
+
+/** Sorts rows by `order` and then by each column, as the engine would list them if they are `isSortable`. */
 export function sorted(rows: Row[], columns: Column[], order: SortKey[]) {
   const keys = [...order, ...columns.map((_, column) => ({ column, descending: false, nulls_first: false }))];
-  const readers = columns.map(({ type }) => (isNumeric(type) ? Number : isTemporal(type) ? Date.parse : String));
+  const readers = columns.map(
+    ({ type }) => EXACT_READERS[type] ?? (isNumeric(type) ? Number : isTemporal(type) ? Date.parse : String),
+  );
   const compare = (a: Row, b: Row) => {
     for (const { column, descending, nulls_first } of keys) {
       if (a[column] === b[column]) continue;

@@ -1,21 +1,18 @@
 // Small components that each show one number.
 
 import type { ComponentChildren } from "preact";
-import { client } from "../api/client";
 import { clock, span } from "../format";
 
 /** The age beyond which an answer is shown as stale. Dispatchers need answers that are under a second old. */
 export const STALE_MS = 1000;
 
-export const isStale = (complete: number) => client.now() - complete > STALE_MS;
-
-export function Freshness({ complete }: { complete: number }) {
-  const stale = isStale(complete);
+export function Freshness({ complete, ageMs }: { complete: number; ageMs: number }) {
+  const stale = ageMs > STALE_MS;
   return (
     <span class={`freshness ${stale ? "bad" : "good"}`} data-complete={complete}>
       <span class="dot" />
       <strong>{stale ? "Stale" : "Live"}</strong>
-      <span class="age">{span(client.now() - complete)} old</span>
+      <span class="age">{span(ageMs)} old</span>
       <span class="quiet">complete to {clock(complete)} UTC</span>
     </span>
   );

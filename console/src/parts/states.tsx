@@ -1,7 +1,28 @@
 // The components that stand in for a result while it is loading, empty or failed.
 
 import type { ComponentChildren } from "preact";
+import { useRedraws } from "../api/live";
+import type { Polled } from "../api/poll";
 import type { Problem } from "../api/types";
+import { span } from "../format";
+
+type PageProps = { class: string; polled: Polled<unknown>[]; children: ComponentChildren };
+
+/** A page of `polled` responses. It is greyed out while any of them is overdue, whatever the last one said. */
+export function PolledPage({ class: name, polled, children }: PageProps) {
+  const oldest = polled.find(({ overdueAt = Infinity }) => performance.now() > overdueAt);
+  useRedraws();
+  return (
+    <main class={`${name} ${oldest ? "stale" : ""}`}>
+      {children}
+      {oldest && (
+        <p class="overdue" role="alert">
+          This page is out of date. The engine last answered {span(performance.now() - oldest.arrivedAt!)} ago.
+        </p>
+      )}
+    </main>
+  );
+}
 
 export function Loading({ what }: { what: string }) {
   return (

@@ -30,7 +30,9 @@ struct VerifyAnswer {
 /// Verifies the view and prints the result. Fails if the view is wrong.
 pub async fn run(VerifyOptions { view, target }: VerifyOptions) -> Result<()> {
     let client = target.connect().await?;
-    let statement = format!("VERIFY \"{}\"", view.replace('"', "\"\""));
+    // The name is as the HTTP API has it: a schema other than `public` comes before the first dot.
+    let parts = Vec::from_iter(view.splitn(2, '.').map(|part| format!("\"{}\"", part.replace('"', "\"\""))));
+    let statement = format!("VERIFY {}", parts.join("."));
     let request = |address: &str| client.request(Method::POST, address, "/v1/sql").body(statement.clone());
     let VerifyAnswer { rows: [(time, rows, differences, examples)] } =
         match client.send_with_retries(VERIFY_TIMEOUT, request).await? {

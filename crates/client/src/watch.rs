@@ -9,7 +9,8 @@ use anyhow::Result;
 use console::{Alignment, Term, measure_text_width, pad_str, style, truncate_str};
 use itertools::Itertools;
 use serde_json::Value;
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::{ApiClient, ConnectOptions, ViewSubscription, now_ms};
 
@@ -25,52 +26,82 @@ pub struct WatchOptions {
     target: ConnectOptions,
 }
 
+/// What is on the screen.
+struct WatchedTable {
+    lines: Vec<String>,
+    /// The latest time at which the view is known to have had these rows.
+    complete: u64,
+    /// When that became known. No wrong clock can make the rows seem younger than this.
+    confirmed_at: Instant,
+}
+
 /// Shows the view until interrupted. A terminal is redrawn in place, and a pipe gets the whole table after each change.
 pub async fn run(WatchOptions { view, target }: WatchOptions) -> Result<()> {
     let client = target.connect().await?;
-    let terminal = Term::buffered_stdout();
-    let mut subscription = ViewSubscription::new(client.clone(), &view);
-    let mut complete = subscription.next().await?.complete;
-    let mut has_changed = true;
-    let mut table = Vec::new();
-    let mut drawn = 0;
-    loop {
-        if has_changed {
-            table = read(&client, &view, complete).await;
-        }
-        if terminal.is_term() {
-            let (height, width) = terminal.size();
-            let lines =
-                [heading(&view, complete)].into_iter().chain(table.clone()).take(usize::from(height).max(2) - 1);
-            let lines = lines.map(|line| truncate_str(&line, width.into(), "…").into_owned()).collect_vec();
-            terminal.clear_last_lines(std::mem::replace(&mut drawn, lines.len()))?;
-            terminal.write_line(&lines.join("\n"))?;
-        } else if has_changed {
-            terminal.write_line(&format!("{}\n", table.join("\n")))?;
-        }
-        terminal.flush()?;
+    let (shown, to_show) = watch::channel(None);
+    // The screen is drawn apart from the reading, so that it turns stale while a read waits.
+    tokio::select! {
+        outcome = follow(&client, &view, shown) => outcome,
+        outcome = draw(&view, to_show) => outcome,
+    }
+}
 
-        has_changed = false;
+/// Keeps `shown` up to date, until the subscription ends.
+async fn follow(client: &ApiClient, view: &str, shown: watch::Sender<Option<WatchedTable>>) -> Result<()> {
+    let mut subscription = ViewSubscription::new(client.clone(), view);
+    let mut complete = subscription.next().await?.complete;
+    let mut confirmed_at = Instant::now();
+    let mut table = None;
+    loop {
+        let lines = match table.take() {
+            Some(lines) => Ok(lines),
+            None => read(client, view, complete).await,
+        };
+        // An error is shown instead of the rows, and the view is read again, since it may recover without a change.
+        table = lines.as_ref().ok().cloned();
+        let lines = lines.unwrap_or_else(|error| vec![format!("{error:#}")]);
+        shown.send_replace(Some(WatchedTable { lines, complete, confirmed_at }));
+
         let next_frame = Instant::now() + FRAME;
         while let Ok(progress) = timeout_at(next_frame, subscription.next()).await {
             let progress = progress?;
-            (complete, has_changed) = (progress.complete, has_changed || !progress.changes.is_empty());
+            complete = progress.complete;
+            confirmed_at = Instant::now();
+            table.take_if(|_| !progress.changes.is_empty());
         }
     }
 }
 
-fn heading(view: &str, complete: u64) -> String {
-    let age_ms = now_ms().saturating_sub(complete);
+async fn draw(view: &str, mut to_show: watch::Receiver<Option<WatchedTable>>) -> Result<()> {
+    let terminal = Term::buffered_stdout();
+    let mut drawn = Vec::new();
+    loop {
+        timeout(FRAME, to_show.changed()).await.ok();
+        let Some(table) = &*to_show.borrow_and_update() else { continue };
+        if terminal.is_term() {
+            let (height, width) = terminal.size();
+            let heading = heading(view, table);
+            let lines = [&heading].into_iter().chain(&table.lines).take(usize::from(height).max(2) - 1);
+            terminal.clear_last_lines(drawn.len())?;
+            drawn = lines.map(|line| truncate_str(line, width.into(), "…").into_owned()).collect();
+            terminal.write_line(&drawn.join("\n"))?;
+        } else if drawn != table.lines {
+            drawn.clone_from(&table.lines);
+            terminal.write_line(&format!("{}\n", drawn.join("\n")))?;
+        }
+        terminal.flush()?;
+    }
+}
+
+fn heading(view: &str, table: &WatchedTable) -> String {
+    let age_ms = now_ms().saturating_sub(table.complete).max(table.confirmed_at.elapsed().as_millis() as u64);
     let state = if age_ms > STALE_MS { style("STALE").red().bold() } else { style("live").green() };
     format!("{}  {state}, {age_ms} ms old", style(view).bold())
 }
 
-/// Formats the view's rows as lines. If the view has an error, the error is shown instead, since the view may recover.
-async fn read(client: &ApiClient, view: &str, time: u64) -> Vec<String> {
-    let answer = match client.read(view, Some(time)).await {
-        Ok(answer) => answer,
-        Err(error) => return vec![format!("{error:#}")],
-    };
+/// Formats the view's rows at `time` as lines.
+async fn read(client: &ApiClient, view: &str, time: u64) -> Result<Vec<String>> {
+    let answer = client.read(view, Some(time)).await?;
     let names = answer.columns.into_iter().map(|column| Value::from(column.name)).collect();
     let rows = [names].into_iter().chain(answer.rows).map(|row| row.into_iter().map(cell).collect_vec()).collect_vec();
     let widest = |column: usize| rows.iter().map(|row| measure_text_width(&row[column].0)).max().unwrap_or(0);
@@ -79,7 +110,7 @@ async fn read(client: &ApiClient, view: &str, time: u64) -> Vec<String> {
         let cells = row.iter().zip(&widths).map(|((text, side), &width)| pad_str(text, width, *side, None));
         cells.format("  ").to_string().trim_end().to_owned()
     };
-    rows.iter().map(line).collect()
+    Ok(rows.iter().map(line).collect())
 }
 
 /// Formats one value. Control characters are removed, so that a row's text cannot send commands to the terminal.

@@ -4,13 +4,15 @@ use std::fs;
 use std::io::Write;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow_array::{Int64Array, RecordBatch, StringArray, StructArray};
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
 use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::client::Engine;
@@ -242,4 +244,46 @@ fn a_command_ends_quietly_if_nobody_reads_its_output() {
         let output = command.args(arguments).stdout(writer).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
+}
+
+#[tokio::test]
+async fn a_view_in_another_schema_is_verified() {
+    let engine = Engine::with("CREATE SCHEMA ops; CREATE MATERIALIZED VIEW ops.busy AS SELECT 1").await;
+    assert!(deltaflow(&engine, &["verify", "ops.busy"]).output().await.unwrap().status.success());
+}
+
+#[tokio::test]
+async fn a_watched_view_turns_stale_while_a_read_of_it_waits() {
+    let engine = Engine::with(SCHEMA).await;
+    // The relay passes on everything but the reads of the view after the first.
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay_address = relay.local_addr().unwrap().to_string();
+    let server = engine.server.http;
+    let reads = Arc::new(AtomicUsize::new(0));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = relay.accept().await {
+            let (mut from_client, mut to_client) = client.into_split();
+            let (mut from_server, mut to_server) = TcpStream::connect(server).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_client).await });
+            let reads = reads.clone();
+            tokio::spawn(async move {
+                let mut request = [0; 4096];
+                while let Ok(length @ 1..) = from_client.read(&mut request).await {
+                    if !request.starts_with(b"GET /v1/views/") || reads.fetch_add(1, Ordering::Relaxed) == 0 {
+                        to_server.write_all(&request[..length]).await.unwrap();
+                    }
+                }
+            });
+        }
+    });
+
+    // The heading is drawn only on a terminal.
+    let mut terminal = Command::new("python3");
+    terminal.args(["-c", "import pty, sys; pty.spawn(sys.argv[1:])", env!("CARGO_BIN_EXE_deltaflow")]);
+    terminal.args(["watch", "totals", "--http", &relay_address]).env_remove("DELTAFLOW_TOKEN").kill_on_drop(true);
+    let mut watch = terminal.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("kinds") {}
+    engine.csv("t", "n\n1").await.expect(200);
+    while !lines.next_line().await.unwrap().expect("it turns stale before it gives up").contains("STALE") {}
 }

@@ -4,7 +4,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tokio_postgres::NoTls;
 
-use crate::engine::until;
+use crate::engine::{Sql, until};
 use crate::rig::Cluster;
 
 #[tokio::test]
@@ -70,4 +70,28 @@ async fn one_gateway_sees_and_stops_what_another_serves_and_names_the_nodes_that
     })
     .await;
     cluster.signal("worker-0", Signal::CONT);
+}
+
+#[tokio::test]
+async fn a_gateway_that_starts_while_no_worker_runs_reports_that_its_views_are_late() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let sql = Sql::at(cluster.listing().http[..1].to_vec());
+    sql.run("CREATE MATERIALIZED VIEW v AS SELECT 1; TABLE v").await;
+    cluster.kill(&["worker-0", "worker-1", "gateway-0"]).await;
+    let lag = async || {
+        let metrics = sql.0.fetch("/metrics").await.ok()??;
+        let mut lines = str::from_utf8(&metrics).ok()?.lines();
+        let seconds: f64 =
+            lines.find_map(|line| line.strip_prefix("deltaflow_slowest_view_lag_seconds "))?.parse().ok()?;
+        (seconds > 1.0).then_some(())
+    };
+    // The gateway cannot catch up, so its start never ends.
+    let start = async {
+        cluster.try_run("start", &["gateway-0"]).await.ok();
+        std::future::pending().await
+    };
+    tokio::select! {
+        () = start => {}
+        () = until("the lag is over a second", lag) => {}
+    }
 }

@@ -41,6 +41,8 @@ pub(crate) struct ClusterMonitor {
     last_usages: Mutex<HashMap<String, NodeUsage>>,
     /// The nodes that clients are waiting for, in words, or `None` if answers are on time.
     awaited: Mutex<Option<String>>,
+    /// Since when a view has had no answer here for want of a replica.
+    unanswered_since: Mutex<Option<Instant>>,
     /// Signalled while answers are late, so that the nodes are probed at once.
     is_late: Notify,
 }
@@ -79,12 +81,19 @@ impl Gateway {
         tokio::join!(self.keep_sampling(), self.keep_probing());
     }
 
-    /// The most that a running view trails the log at `position`.
+    /// The most that a running view trails the log at `position`. A view that no replica serves to this gateway is behind
+    /// by at least as long as that has been so. One that is only backfilling does not count.
     pub(crate) fn slowest_view_lag(&self, Position { time, catalog, .. }: &Position) -> Duration {
         let running = catalog.materialized_views().filter(|view| catalog.suspension(view.id).is_none());
-        let feeds = running.filter_map(|view| self.replicas.view_if_heard(view.id));
-        let slowest = feeds.filter(|feed| feed.ending().is_none()).filter_map(|feed| feed.complete()).min();
-        slowest.map_or(Duration::ZERO, |complete| time.since(complete))
+        let feeds = Vec::from_iter(running.map(|view| self.replicas.view_if_heard(view.id)));
+        let is_ready = self.replicas.is_ready();
+        let is_unanswered =
+            feeds.iter().any(|feed| feed.as_ref().is_none_or(|it| it.complete().is_none() && !is_ready));
+        let mut since = self.monitor.unanswered_since.lock();
+        *since = is_unanswered.then(|| since.unwrap_or_else(Instant::now));
+        let slowest = feeds.iter().flatten().filter_map(|feed| feed.complete()).min();
+        let lag = slowest.map_or(Duration::ZERO, |complete| time.since(complete));
+        lag.max(since.map_or(Duration::ZERO, |since| since.elapsed()))
     }
 
     async fn keep_sampling(&self) {

@@ -45,7 +45,16 @@ fn definition(item: &Item, catalog: &Catalog) -> Value {
     let order = Vec::from_iter(view.order.iter().take_while(|key| key.column < columns.len()));
     let kind = if view.materialized { "materialized view" } else { "view" };
     let reads = Vec::from_iter(view.dependencies.iter().filter(|name| catalog.get(name).is_some()));
-    json!({ "id": view.id, "name": name, "kind": kind, "columns": columns, "sql": view.sql, "order": order, "reads": reads })
+    json!({
+        "id": view.id,
+        "name": name,
+        "kind": kind,
+        "columns": columns,
+        "sql": view.sql,
+        "has_hidden_order": order.len() < view.order.len(),
+        "order": order,
+        "reads": reads,
+    })
 }
 
 fn plan(catalog: &Catalog, sharding: Sharding) -> Value {
