@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltaflow_model::Layout;
 use serde::{Deserialize, Serialize};
 
-use crate::{Band, Node, NodeId, Route, Tier, Top};
+use crate::{Band, Node, NodeId, Route, Tier, Top, ViewPlan};
 
 /// A physical plan, for one query or many. Equal sub-plans have equal ids, and so are stored once.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,28 @@ struct Entry {
     layouts: Vec<Layout>,
     tier: Tier,
     round: usize,
+}
+
+/// Works out the ids that release 0.1.0 gave to nodes, by which the [`Choice`](crate::Choice)s that it recorded name them.
+#[derive(Default)]
+pub struct LegacyIds(BTreeMap<NodeId, NodeId>);
+
+impl LegacyIds {
+    /// The legacy id of the node of `graph` that has this `id`.
+    pub fn of(&mut self, graph: &Graph, id: NodeId) -> NodeId {
+        let mut waiting = vec![id];
+        while let Some(&next) = waiting.last() {
+            let node = graph.node(next);
+            match node.inputs().into_iter().find(|input| !self.0.contains_key(input)) {
+                Some(input) => waiting.push(input),
+                None => {
+                    self.0.insert(next, node.with_inputs(|input| self.0[&input]).legacy_id());
+                    waiting.pop();
+                }
+            }
+        }
+        self.0[&id]
+    }
 }
 
 impl Graph {
@@ -105,6 +127,19 @@ impl Graph {
         for id in other.reachable(roots) {
             self.nodes.entry(id).or_insert_with(|| other.nodes[&id].clone());
         }
+    }
+
+    /// Adds the nodes that `plan` needs from the graph `other`, whose ids may be those of another release. Returns the
+    /// plan with the ids that the nodes have here.
+    pub fn adopt(&mut self, other: &Self, plan: &ViewPlan) -> ViewPlan {
+        let mut ids: BTreeMap<NodeId, NodeId> = BTreeMap::new();
+        for id in other.reachable(plan.nodes()) {
+            let node = other.node(id).with_inputs(|input| ids[&input]);
+            ids.insert(id, self.add(node));
+        }
+        let mut plan = plan.clone();
+        plan.errors.iter_mut().chain([&mut plan.rows]).for_each(|selection| selection.node = ids[&selection.node]);
+        plan
     }
 
     /// Removes the nodes that are not reachable from `roots`.

@@ -11,6 +11,7 @@
 
 mod aggregate;
 mod choice;
+mod digest;
 mod frames;
 mod graph;
 mod index;
@@ -27,8 +28,9 @@ mod top;
 
 pub use aggregate::{Aggregate, AggregateFunction};
 pub use choice::{Choice, Parameters, QueryTemplate, SharedThresholds, SharingCandidates, WindowChoice};
+pub use digest::digest;
 pub use frames::{Edge, Fold, Framed, Framing};
-pub use graph::Graph;
+pub use graph::{Graph, LegacyIds};
 pub use index::{IndexShape, Probe, ProbeBound, ProbeLimit, TableIndex};
 pub use node::{JoinKind, Node, NodeId, Recursion, RoutedInput, Selection, ViewPlan};
 pub use ordered::{Band, BandEdge, Percentile, PercentileRounding};

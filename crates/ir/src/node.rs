@@ -14,6 +14,7 @@ use deltaflow_model::{Layout, SortKey, Table, Value};
 use deltaflow_scalar::{Expr, Map, work};
 use serde::{Deserialize, Serialize};
 
+use crate::digest::{digest, legacy_digest};
 use crate::{AssignedWorker, Band, Expiry, Framing, Percentile, Ranking, Route, Top};
 
 /// One operator of a physical plan. Each variant's comment describes the rows that it outputs.
@@ -257,17 +258,14 @@ pub struct Selection {
     pub instance: Vec<Value>,
 }
 
-/// A hash of a node's operator and of its inputs' ids. It is the same in every process, and in every release.
+/// A cryptographic hash of a node's operator and of its inputs' ids. It is the same in every process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(u128);
 
 impl Node {
     /// Computes the node's id by serializing and hashing the node.
     pub fn id(&self) -> NodeId {
-        let content = match self {
-            Self::Table(table) => deltaflow_tagged::encode(&Self::Table(table.storage())),
-            _ => deltaflow_tagged::encode(self),
-        };
+        let content = self.identity();
 
         // The caller has just built the node, and will derive its properties next. The factor of 4 pays for those
         // steps.
@@ -275,7 +273,20 @@ impl Node {
         if let Self::Constant { layouts, rows } = self {
             work::spend(rows.len() * (1 + layouts.len()) * size_of::<Value>());
         }
-        NodeId(xxhash_rust::xxh3::xxh3_128(&content))
+        NodeId(digest(&content))
+    }
+
+    /// The id that release 0.1.0 gave to the node, whose inputs must have such ids as well.
+    pub(crate) fn legacy_id(&self) -> NodeId {
+        NodeId(legacy_digest(&self.identity()))
+    }
+
+    /// The bytes that say what the node computes.
+    fn identity(&self) -> Vec<u8> {
+        match self {
+            Self::Table(table) => deltaflow_tagged::encode(&Self::Table(table.storage())),
+            _ => deltaflow_tagged::encode(self),
+        }
     }
 
     /// The nodes that this node reads. A join's left side comes first.

@@ -14,6 +14,7 @@ use deltaflow_scalar::{Expr, work};
 use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::digest::{digest, legacy_digest};
 use crate::{Aggregate, Framing, Ranking};
 
 /// The units of [work] charged for visiting one operator of a relation, which takes a few lookups in hash tables.
@@ -267,10 +268,21 @@ impl Relation {
         })
     }
 
-    /// A hash of the whole relation. Equal relations have equal digests, and in practice no others do. The names in
-    /// a table are left out, so a view keeps its plan when they change.
+    /// A cryptographic hash of the whole relation, so only equal relations have equal digests. The names in a table are
+    /// left out, so a view keeps its plan when they change.
     pub fn digest(&self) -> u128 {
         self.0.digest
+    }
+
+    /// The digest that release 0.1.0 gave to the relation, and recorded in its [`Choice`](crate::Choice)s. A client can
+    /// forge it, so it must not be used to tell whether two relations are equal.
+    pub fn legacy_digest(&self) -> u128 {
+        let mut digests: HashMap<&Self, u128> = HashMap::new();
+        for part in self.parts() {
+            let content = part.operator().identity(|input| digests[input]);
+            digests.insert(part, legacy_digest(&content));
+        }
+        digests[self]
     }
 
     /// Rebuilds the relation from the leaves up. `rewriter` gets each original part together with that part's operator
@@ -384,6 +396,14 @@ impl Operator {
         }
     }
 
+    /// The bytes that say what the operator computes, given the digest of each input.
+    fn identity(&self, digest_of: impl FnMut(&Relation) -> u128) -> Vec<u8> {
+        deltaflow_tagged::encode(&match self {
+            Self::Table(table) => Operator::Table(Arc::new(table.anonymous())),
+            _ => self.map_inputs(digest_of),
+        })
+    }
+
     /// Whether [`Self::types`] can be computed without a panic. A deserialized operator may be malformed.
     fn has_types(&self) -> bool {
         match self {
@@ -422,18 +442,14 @@ impl Operator {
 
 impl From<Operator> for Relation {
     fn from(operator: Operator) -> Self {
-        let identity = match &operator {
-            Operator::Table(table) => Operator::Table(Arc::new(table.anonymous())),
-            _ => operator.map_inputs(|input| input.0.digest),
-        };
-        let content = deltaflow_tagged::encode(&identity);
+        let content = operator.identity(Self::digest);
         let types = operator.types();
         work::spend(size_of::<Inner>() + size_of_val(&*types) + content.len());
         if let Operator::Constant { rows, .. } = &operator {
             work::spend(rows.len() * (1 + types.len()) * size_of::<Value>());
         }
         let height = 1 + operator.inputs().into_iter().map(Self::height).max().unwrap_or(0);
-        Self(Arc::new(Inner { types, height, digest: xxhash_rust::xxh3::xxh3_128(&content), operator }))
+        Self(Arc::new(Inner { types, height, digest: digest(&content), operator }))
     }
 }
 

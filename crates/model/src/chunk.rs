@@ -1,7 +1,10 @@
 //! The unit in which rows move through the whole system.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
+use std::sync::LazyLock;
 
+use foldhash::quality::RandomState;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{Column, ColumnBuilder, Layout, Packed, RowOrder, SortKey, Value, ValueRef, diffs};
@@ -177,6 +180,16 @@ impl Chunk {
         hashes
     }
 
+    /// A hash of each row's values in `columns`, for hash tables in memory. It is seeded at random in each process, since a
+    /// client can choose any number of keys that have equal [`hashes`](Self::hashes).
+    pub fn seeded_hashes(&self, columns: impl IntoIterator<Item = usize>) -> Vec<u64> {
+        static SEED: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+        let seed = &*SEED;
+        let mut hashes = vec![seed.hash_one(0_u64); self.len()];
+        columns.into_iter().for_each(|index| self.columns[index].mix_with(&mut hashes, |bytes| seed.hash_one(bytes)));
+        hashes
+    }
+
     /// A checksum of the changes that depends neither on their order nor on whether they are consolidated. The checksum
     /// of several chunks is the wrapping sum of their checksums.
     pub fn checksum(&self) -> u64 {
@@ -209,7 +222,7 @@ impl Chunk {
 
     /// Groups the rows that agree on `columns`. Returns the first row of each group, and the group of each row.
     pub fn group(&self, columns: impl IntoIterator<Item = usize> + Clone) -> (Vec<u32>, Vec<u32>) {
-        let hashes = self.hashes(columns.clone());
+        let hashes = self.seeded_hashes(columns.clone());
         // Hash collisions are rare, so group by hash alone and then verify the result one column at a time.
         let (firsts, groups) = group(&hashes, |_, _| true);
         let leaders: Vec<u32> = groups.iter().map(|&group| firsts[group as usize]).collect();
@@ -239,8 +252,7 @@ fn group(hashes: &[u64], equal: impl Fn(usize, usize) -> bool) -> (Vec<u32>, Vec
     let mut slots = vec![VACANT; mask + 1];
     let mut firsts = Vec::with_capacity(hashes.len());
     let groups = (0..).zip(hashes).map(|(row, &hash)| {
-        // Use the middle bits, since rows were routed here by the low bits and may be sorted by the high bits.
-        let mut slot = (hash >> 16) as usize & mask;
+        let mut slot = hash as usize & mask;
         loop {
             let Some(&first) = firsts.get(slots[slot] as usize) else {
                 slots[slot] = firsts.len() as u32;

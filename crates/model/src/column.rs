@@ -148,13 +148,18 @@ impl Column {
 
     /// Mixes each value into the hash of its row. Files and routing depend on this, so it must never change.
     pub fn mix_into(&self, hashes: &mut [u64]) {
+        self.mix_with(hashes, xxhash_rust::xxh3::xxh3_64);
+    }
+
+    /// Like [`mix_into`](Self::mix_into), but with the given hash function for the strings that are not stored inline.
+    pub(crate) fn mix_with(&self, hashes: &mut [u64], hash_string: impl Fn(&[u8]) -> u64) {
         match self.values() {
             Values::Words(words) => hashes.iter_mut().zip(words).for_each(|(hash, &word)| mix(hash, word as u64)),
             Values::Strings(strings) => {
                 for (row, hash) in hashes.iter_mut().enumerate() {
                     match strings.inline(row) {
                         Some(short) => [short >> 64, short].into_iter().for_each(|half| mix(hash, half as u64)),
-                        None => mix(hash, xxhash_rust::xxh3::xxh3_64(strings.get(row))),
+                        None => mix(hash, hash_string(strings.get(row))),
                     }
                 }
             }

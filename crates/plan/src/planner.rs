@@ -74,7 +74,7 @@ impl Planner {
         self.add_views(catalog, views.iter().copied());
         for (&id, query) in catalog.ad_hoc_queries() {
             if let Entry::Vacant(entry) = self.plans.entry(id) {
-                self.graph.import(&query.graph, entry.insert(query.plan.clone()).nodes());
+                entry.insert(self.graph.adopt(&query.graph, &query.plan));
                 views.push(id);
             }
         }

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
-use crate::client::Client;
+use crate::client::{Client, Engine};
 use crate::roles::{Depot, scan};
 
 pub(crate) async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Client {
@@ -229,4 +229,21 @@ async fn costly_sql_is_refused_and_the_server_carries_on() {
     }
     let user: String = wall.query_one("SELECT current_user", &[]).await.unwrap().get(0);
     assert_eq!(user, "dashboard");
+}
+
+#[tokio::test]
+async fn a_constant_cannot_pass_for_a_table_by_its_hash() {
+    // The operator that holds this constant has the same XXH3 as that of a first table with these two columns.
+    let forged = "40404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040\
+        40404040404040404040404040404040ded46de966d38d1b7240a4a401ac2891cb79e64e7a45358d825ad07d2d064c32b8084674\
+        900b08a4e03590e6fea8d50e3c2852bb878d8d0088d0658b49020f28a55563e3b7b3671f39d21123ccc0e578f330e1e2ccff7221\
+        f8fd8102f743248e5ff3fc71813a264c099be84d91c300cbcce97c001b532ea3b2fd1a03a20df94e404040404040404040404040\
+        40404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040\
+        40404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040\
+        4040404040404040";
+    let engine = Engine::with("CREATE TABLE wages (who text, pay bigint); INSERT INTO wages VALUES ('Ada', 100)").await;
+    let values = format!("VALUES ('\\x{forged}'::bytea, 1::bigint), ('\\x02', 2)");
+    let query = format!("SELECT DISTINCT encode(a, 'escape'), b FROM ({values}) x (a, b)");
+    engine.sql(&format!("CREATE MATERIALIZED VIEW mine AS {query}")).await.expect(200);
+    assert_eq!(engine.rows("SELECT b FROM mine ORDER BY b").await, json!([[1], [2]]));
 }

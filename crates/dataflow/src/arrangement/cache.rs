@@ -114,7 +114,7 @@ impl Cache {
 
     /// Returns the position in the cache of each row's key. A key that is not cached is appended, with a diff of 0.
     fn slots_of(&mut self, format: &RunFormat, asked: &Chunk) -> Vec<u32> {
-        let hashes = asked.hashes(format.key.iter().copied());
+        let hashes = asked.seeded_hashes(format.key.iter().copied());
         self.make_room(self.rows.len() + asked.len());
         // A probe takes two dependent loads, each of which is prefetched in a loop of its own.
         let mask = self.table.len() - 1;
@@ -179,10 +179,9 @@ impl Cache {
     }
 }
 
-/// The slot at which probing starts. It uses the middle bits of the hash, since rows were routed to this worker by the
-/// low bits and may be sorted by the high bits.
+/// The slot at which probing starts.
 fn first_slot(hash: u64, mask: usize) -> usize {
-    (hash >> 16) as usize & mask
+    hash as usize & mask
 }
 
 #[cfg(test)]
@@ -197,10 +196,10 @@ mod tests {
             Chunk::new(vec![firsts.to_vec().into(), seconds.to_vec().into()], vec![1; firsts.len()])
         };
         // The second column is XORed into the hash of the first, so it can cancel a difference between two hashes.
-        let of_first = keys(&[1, 2], &[0, 0]).hashes([0]);
+        let of_first = keys(&[1, 2], &[0, 0]).seeded_hashes([0]);
         let colliding = (of_first[0] ^ of_first[1]) as i64;
         let both = keys(&[1, 2, 3, 2, 1], &[0, colliding, 0, colliding, 0]);
-        assert_eq!(both.hashes([0, 1])[0], both.hashes([0, 1])[1]);
+        assert_eq!(both.seeded_hashes([0, 1])[0], both.seeded_hashes([0, 1])[1]);
 
         // The keys collide within one chunk, or else with a key that was cached before.
         let format = RunFormat::new(&[Layout::Word; 2], &[0, 1], &[]).unique();

@@ -41,7 +41,10 @@ pub(crate) struct Found {
 
 /// Some rows of one page that have the rank of a group.
 struct Hit<'a> {
+    /// The first of the wanted groups that have this rank.
     group: u32,
+    /// How many wanted groups have the rank. A client can give all its keys one rank, so they share their hits.
+    group_count: u32,
     page: &'a Arc<Page>,
     /// This is empty until the page has been read, if it is on disk.
     rows: Range<u32>,
@@ -132,6 +135,9 @@ impl Snapshot {
         let mut updates = vec![0; groups.len()];
         let hits = self.locate(groups, (0..groups.len() as u32).collect(), false);
         hits.into_iter().for_each(|hit| updates[hit.group as usize] += hit.rows.len());
+        for group in (1..groups.len()).filter(|&group| groups.ranks[group] == groups.ranks[group - 1]) {
+            updates[group] = updates[group - 1];
+        }
         updates
     }
 
@@ -183,11 +189,15 @@ impl Snapshot {
     }
 
     /// Finds where the rows with the ranks of the `wanted` groups are, searching from the newest run to the oldest.
-    /// With `only_newest`, each rank is reported only from the newest run that has it.
+    /// With `only_newest`, each rank is reported only from the newest run that has it. `wanted` must ascend, and have
+    /// no gap among the groups of one rank.
     ///
     /// All runs are searched before any page is read from disk, so that the reads can be in flight together.
     fn locate(&self, groups: &Groups, wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
-        let ranks = Vec::from_iter(wanted.iter().map(|&group| groups.ranks[group as usize]));
+        let rank = |group: u32| groups.ranks[group as usize];
+        let wanted = wanted.chunk_by(|&this, &that| rank(this) == rank(that));
+        let wanted = Vec::from_iter(wanted.map(|alike| (alike[0], alike.len() as u32)));
+        let ranks = Vec::from_iter(wanted.iter().map(|&(group, _)| rank(group)));
         self.format.write_lead.note_looked_up(ranks.len());
         let mut search = RunSearch::new(&ranks);
         let mut hits = Vec::with_capacity(wanted.len());
@@ -205,7 +215,8 @@ impl Snapshot {
                         prefetch(&**page);
                     }
                     let rows = rows.unwrap_or_default();
-                    hits.push(Hit { group: wanted[at], page, rows: rows.start as u32..rows.end as u32 });
+                    let (group, group_count) = wanted[at];
+                    hits.push(Hit { group, group_count, page, rows: rows.start as u32..rows.end as u32 });
                 }
             });
             // Once an eighth of the ranks have been found, drop those from the search of the older runs.
@@ -220,7 +231,7 @@ impl Snapshot {
 
         find_rows_on_disk(groups, &mut hits);
         let misses = hits.extract_if(.., |hit| hit.rows.is_empty());
-        let missed = Vec::from_iter(misses.map(|hit| hit.group).sorted().dedup());
+        let missed = groups_of(&misses.collect_vec());
         // Where the directory was wrong, the search of the older runs ended too soon, so it is done again in full.
         if only_newest && !missed.is_empty() {
             hits.retain(|hit| missed.binary_search(&hit.group).is_err());
@@ -288,6 +299,18 @@ impl Snapshot {
         }
         let held = found.rows.project(key);
         let wanted = groups.rows.project(groups.key.clone());
+        if hits.iter().any(|hit| hit.group_count > 1) {
+            let asked = groups_of(hits);
+            let firsts = Vec::from_iter(asked.iter().map(|&group| groups.rows_of(group as usize).start as u32));
+            // The wanted keys are distinct and come first, so they are numbered by their positions in `asked`.
+            let (_, numbers) = Chunk::concat(&[wanted.gather(&firsts), held]).group(0..wanted.width());
+            let owner = |row: usize| asked.get(numbers[asked.len() + row] as usize).copied();
+            let mismatches = (0..found.rows.len()).filter(|&row| owner(row).is_none()).map(|row| found.groups[row]);
+            let sharing = groups_of(hits.iter().filter(|hit| hit.group_count > 1));
+            let collided = mismatches.chain(sharing).sorted().dedup().collect();
+            let groups = (0..found.rows.len()).filter_map(owner).collect();
+            return (Found { rows: found.rows.filter(|row| owner(row).is_some()), groups }, collided);
+        }
         let keys = RowOrder::by_columns(&held, &wanted, 0..held.width());
         let matches = |row: usize| keys.equal(row, groups.rows_of(found.groups[row] as usize).start);
         let mismatches = (0..found.rows.len()).filter(|&row| !matches(row));
@@ -333,6 +356,12 @@ impl Snapshot {
             self.format.sort_by_group(&found.rows, &found.groups.iter().map(|&g| KeyRank::from(g)).collect_vec());
         Found { rows: sorted.rows, groups: sorted.ranks.iter().map(|&group| group as u32).collect() }
     }
+}
+
+/// The groups that have the rank of any of `hits`, in ascending order.
+fn groups_of<'a>(hits: impl IntoIterator<Item = &'a Hit<'a>>) -> Vec<u32> {
+    let ranges = hits.into_iter().map(|hit| (hit.group, hit.group_count)).sorted().dedup();
+    ranges.flat_map(|(first, count)| first..first + count).collect()
 }
 
 /// Estimates the weight of the rows at `hits`.

@@ -440,3 +440,33 @@ fn runs_that_are_loaded_into_little_memory_are_listed_as_they_come() {
     let keys = format.groups(format.sort(&scattered_numbers(0..80 * KEYS_IN_RUN)));
     assert_eq!(Snapshot::new(format, runs, CommitTime(0)).lookup(&keys).rows, keys.rows);
 }
+
+/// Distinct keys of one text each, which all have one hash and so one rank. XXH3 multiplies the first two words of a
+/// text of 17 to 32 bytes, after XORing a constant into the first. If that gives zero, the second word has no effect.
+fn colliding_keys(numbers: impl Iterator<Item = u64>) -> Chunk {
+    let first_word = [0xb8, 0xfe, 0x6c, 0x39, 0x23, 0xa4, 0x4b, 0xbe];
+    let key = |number: u64| [first_word, number.to_be_bytes(), [0; 8], [0; 8]].concat();
+    let keys = Chunk::from_rows(&[Layout::Bytes], numbers.map(|number| ([Value::Bytes(key(number).into())], 1)));
+    assert!(keys.hashes([0]).windows(2).all(|pair| pair[0] == pair[1]));
+    keys
+}
+
+/// To compare each of these keys with every other would take hours, and more memory than there is.
+#[test]
+fn keys_that_were_chosen_to_collide_are_grouped_and_found_without_comparing_all_pairs() {
+    const KEYS: u64 = 120_000;
+    assert_eq!(colliding_keys((0..KEYS).chain(0..KEYS)).consolidate().len() as u64, KEYS);
+    let plain = || RunFormat::new(&[Layout::Bytes], &[0], &[]);
+    for format in [plain(), plain().unique()] {
+        let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+        let format = arrangement.format();
+        arrangement.apply(CommitTime(1), &colliding_keys(0..KEYS));
+        arrangement.apply(CommitTime(2), &colliding_keys((0..KEYS).step_by(3)).negate());
+        for asked in [Vec::from_iter((0..2 * KEYS).step_by(2)), vec![3], vec![4], vec![3, 4, 5]] {
+            let held = colliding_keys(asked.iter().copied().filter(|number| *number < KEYS && number % 3 != 0));
+            let groups = format.groups(format.sort(&colliding_keys(asked.into_iter())));
+            let found = arrangement.latest().lookup(&groups);
+            assert!(found.rows == held && groups.rows.gather(&found.groups) == held);
+        }
+    }
+}

@@ -89,7 +89,10 @@ impl WantedKeys {
             return 0..0;
         }
         let first = self.sorted.partition_point(|hash| hash >> shift < prefix);
-        first..first + self.sorted[first..].iter().take_while(|&hash| hash >> shift == prefix).count()
+        match self.sorted[first..].iter().take(2).filter(|&hash| hash >> shift == prefix).count() {
+            few @ (0 | 1) => first..first + few,
+            _ => first..self.sorted.partition_point(|hash| hash >> shift <= prefix),
+        }
     }
 }
 

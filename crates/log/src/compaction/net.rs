@@ -52,11 +52,15 @@ impl NetChanges {
         let copies = latest.iter().zip(&effects).flat_map(|(&row, &(_, adds))| std::iter::repeat_n(row, adds as usize));
         let added = changes.gather(&copies.collect::<Vec<u32>>());
         let added = added.with_diffs(vec![1; added.len()]);
-        // Sort the removals by hash, so that earlier rows can be looked up among them.
+        // Sort the removals by hash, so that earlier rows can be looked up among them. A client can give all its keys
+        // one hash, so ties are sorted by key.
+        let order = RowOrder::by_columns(changes, changes, identity.iter().copied());
         let hashes = changes.hashes(identity.iter().copied());
         let wanted = latest.iter().zip(&effects).map(|(&row, &(removes, _))| (hashes[row as usize], row, removes));
         let mut wanted: Vec<_> = wanted.filter(|&(.., removes)| removes > 0).collect();
-        wanted.sort_unstable();
+        wanted.sort_unstable_by(|this, that| {
+            this.0.cmp(&that.0).then_with(|| order.compare(this.1 as usize, that.1 as usize))
+        });
         let removals = wanted.iter().map(|&(_, change, copies)| (change, copies.into())).collect();
         let wanted = WantedKeys::new(identity.clone(), wanted.into_iter().map(|(hash, ..)| hash).collect());
         Self { identity, changes: changes.clone(), wanted, removals, added }
@@ -73,8 +77,9 @@ impl NetChanges {
         let hashes = rows.hashes(self.identity.iter().copied());
         let order = RowOrder::by_columns(&self.changes, rows, self.identity.iter().copied());
         rows.filter(|row| {
-            let mut candidates = self.removals[self.wanted.positions_of(hashes[row], 0)].iter();
-            !candidates.any(|(change, copies)| order.equal(*change as usize, row) && copies.fetch_sub(1, Relaxed) > 0)
+            let candidates = &self.removals[self.wanted.positions_of(hashes[row], 0)];
+            let found = candidates.binary_search_by(|(change, _)| order.compare(*change as usize, row));
+            !found.is_ok_and(|at| candidates[at].1.fetch_sub(1, Relaxed) > 0)
         })
     }
 }
@@ -139,4 +144,28 @@ fn prefix<'a>(key: impl Iterator<Item = ValueRef<'a>>) -> Prefix {
         };
     }
     prefix
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::{Field, TableId, Type};
+
+    use super::*;
+
+    /// To compare each of these rows with every change would take many minutes.
+    #[test]
+    fn keys_that_were_chosen_to_collide_are_removed_without_comparing_all_pairs() {
+        // The second column is XORed into the hash of the first, so it can cancel that hash.
+        let colliding = |firsts: Vec<i64>| {
+            let diffs = vec![1; firsts.len()];
+            let firsts = Chunk::new(vec![firsts.into()], diffs);
+            let seconds = Vec::from_iter(firsts.hashes([0]).into_iter().map(|hash| hash as i64));
+            firsts.with_columns(vec![firsts.column(0).clone(), seconds.into()])
+        };
+        let fields = ["a", "b"].map(|name| Field { name: name.into(), ty: Type::Int8, nullable: false });
+        let table = Table { key: vec![0, 1], ..Table::new(TableId(0), "t", fields.into()) };
+        let changes = NetChanges::of(&table, &colliding((0..800_000).step_by(2).collect()));
+        let kept = changes.remove_from(&colliding((0..800_000).collect()));
+        assert!(kept == colliding((1..800_000).step_by(2).collect()));
+    }
 }

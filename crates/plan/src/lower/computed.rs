@@ -36,14 +36,14 @@ impl Lowering<'_> {
         for expr in candidates {
             let others = stream.map.filter.iter().filter(|term| !term.any(&|part| part == expr));
             let fraction = selectivity(&others.cloned().collect::<Vec<_>>()) / EVALUATIONS_TO_SHARE;
-            let whole = self.extension(stream.node, expr).id();
+            let whole = self.graph.add(self.extension(stream.node, expr));
             if self.shares(whole, fraction) && self.is_built(whole) {
                 built.push((expr, whole));
             }
         }
 
         // If an older query computes this very map by itself, reading that keeps the state above it shared as well.
-        let unshared = Node::Map { input: stream.node, map: stream.map.clone() }.id();
+        let unshared = self.graph.add(Node::Map { input: stream.node, map: stream.map.clone() });
         self.shares(unshared, 0.0);
         if self.is_built(unshared) {
             return None;

@@ -1,8 +1,9 @@
 //! The inputs and the working state of one lowering pass.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use deltaflow_ir::{AssignedWorker, Graph, Node, NodeId, Relation, SharingCandidates, Statistics, ViewPlan};
+use deltaflow_ir::{AssignedWorker, Graph, LegacyIds, Node, NodeId, Relation, SharingCandidates, Statistics, ViewPlan};
 use deltaflow_model::{Type, Value, ViewId};
 use deltaflow_scalar::Expr;
 
@@ -45,12 +46,19 @@ pub(super) struct Lowering<'a> {
     pub(super) candidates: SharingCandidates,
     /// For each node that appends a shared expression, the sharing candidate that stands for it. See `computed.rs`.
     pub(super) shared_expressions: HashMap<NodeId, NodeId>,
+    pub(super) legacy_ids: RefCell<LegacyIds>,
 }
 
 impl Lowering<'_> {
     /// A stream of fixed rows.
     pub(super) fn constant(&mut self, types: &[Type], rows: Vec<Vec<Value>>) -> Stream {
         Stream::of(self.add(Node::Constant { layouts: types.iter().map(|ty| ty.layout()).collect(), rows }), types)
+    }
+
+    /// The id that release 0.1.0 gave to a node. Its choices name nodes by these ids, and fit only plans whose ties are
+    /// broken by them too.
+    pub(super) fn legacy_id(&self, id: NodeId) -> NodeId {
+        self.legacy_ids.borrow_mut().of(&self.graph, id)
     }
 
     /// Adds a node to the graph, and derives its facts.

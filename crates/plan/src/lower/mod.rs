@@ -70,6 +70,7 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
         assigned_workers: HashMap::new(),
         candidates: SharingCandidates::new(),
         shared_expressions: HashMap::new(),
+        legacy_ids: Default::default(),
     };
     let stream = lowering.lower(relation, everything(relation));
     let root = lowering.materialize(&stream);

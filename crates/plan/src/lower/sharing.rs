@@ -26,9 +26,13 @@ impl Lowering<'_> {
 
     /// Whether the node `whole` will exist regardless of this query.
     pub(super) fn is_built(&self, whole: NodeId) -> bool {
+        let legacy_id = || self.legacy_id(whole);
         match self.context.sharing {
-            Sharing::By(demand) => demand.0.get(&whole).is_some_and(|&total| total >= WHOLE),
-            Sharing::These(nodes) => nodes.contains(&whole),
+            Sharing::By(demand) => {
+                let total = |id| demand.0.get(&id).copied().unwrap_or(0);
+                total(whole) >= WHOLE || total(legacy_id()) >= WHOLE
+            }
+            Sharing::These(nodes) => nodes.contains(&whole) || !nodes.is_empty() && nodes.contains(&legacy_id()),
             Sharing::Existing(graph) => graph.contains(whole),
         }
     }

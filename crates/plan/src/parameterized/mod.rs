@@ -34,6 +34,12 @@ pub(crate) struct ParameterizedPlan {
 
 /// Splits a prepared query into its shape and the literals that other instances may have different values for.
 pub(crate) fn template_of(relation: &Relation) -> QueryTemplate {
+    let (shape, literals) = shape_of(relation);
+    QueryTemplate { shape: shape.digest(), literals }
+}
+
+/// The query with placeholders for the literals that it compares with `=`, and those literals.
+fn shape_of(relation: &Relation) -> (Relation, Vec<Value>) {
     let mut literals = Vec::new();
     let shape = relation.rewrite(|_, mut operator| {
         if let Operator::Filter { predicate, .. } = &mut operator {
@@ -51,7 +57,7 @@ pub(crate) fn template_of(relation: &Relation) -> QueryTemplate {
         }
         operator.into()
     });
-    QueryTemplate { shape: shape.digest(), literals }
+    (shape, literals)
 }
 
 /// Chooses the parameters for the templates of all views of one shape. Returns `None` if too few of them differ.
@@ -83,7 +89,10 @@ impl ParameterizedPlan {
             Some(thresholds) => with_thresholds(relation, thresholds)?,
             None => relation.clone(),
         };
-        let is_understood = choice.instances.contains(&(id, template_of(relation)));
+        let (shape, literals) = shape_of(relation);
+        let (_, recorded) = choice.instances.iter().find(|&&(instance, _)| instance == id)?;
+        let is_understood = recorded.literals == literals
+            && (recorded.shape == shape.digest() || recorded.shape == shape.legacy_digest());
         let templates = choice.instances.iter().map(|(_, template)| template);
         let plan = is_understood.then(|| Self::new(relation, &choice.parameters, templates))??;
         Some(Self { windows: choice.windows.clone(), ..plan })

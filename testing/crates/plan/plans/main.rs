@@ -2,6 +2,7 @@
 
 mod database;
 mod growth;
+mod releases;
 mod replanning;
 mod standing;
 mod stories;

@@ -4,9 +4,10 @@
 use std::sync::Arc;
 
 use deltaflow_cluster::{RowSet, Update};
+use deltaflow_ir::digest;
 use deltaflow_model::{Code, CommitTime, Diff, Error, Result};
 use foldhash::{HashMap, HashSet};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::format::KeyedEncoder;
 
@@ -111,7 +112,7 @@ impl KeyedView {
             let mut retracted = KeyedRows::new(self.max_bytes);
             for row in self.encoder.rows(&change_set.rows, -1) {
                 let (key, row, _) = row?;
-                self.key_hashes.remove(&xxh3_128(&key));
+                self.key_hashes.remove(&digest(&key));
                 retracted.set(key, Some(row))?;
             }
             self.pair(retracted, &change_set.rows, update.time(), &mut changes, &mut bytes)?;
@@ -153,7 +154,7 @@ impl KeyedView {
     }
 
     fn add_key(&mut self, key: &[u8], copies: Diff) -> Result<()> {
-        if copies > 1 || !self.key_hashes.insert(xxh3_128(key)) {
+        if copies > 1 || !self.key_hashes.insert(digest(key)) {
             let message =
                 format!("nothing is sent while the view has two rows with the key {}", self.encoder.describe_key(key));
             return Err(Error::new(Code::DuplicateKey, message));
