@@ -117,7 +117,7 @@ impl Syntax {
             Syntax::List(listing) => Some(show::list(catalog, listing)?.fields),
             Syntax::Session(Control::Show(name)) => one_line(Settings::heading(name)),
             Syntax::Access(access) => matches!(access, AccessSyntax::CreateTokens { .. }).then(Issue::fields),
-            Syntax::Session(_) | Syntax::Copy(_) | Syntax::Subscribe { .. } | Syntax::FinalView(_) => None,
+            Syntax::Session(_) | Syntax::Copy(_) | Syntax::Subscribe { .. } | Syntax::View(_) => None,
         };
         let QueryParameters::Open(types) = binder.parameters else { unreachable!("they were open to begin with") };
         Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields })
@@ -195,16 +195,16 @@ impl Syntax {
             Syntax::SuspendView(name) => define::suspend_view(catalog, name),
             Syntax::ResumeView(name) => define::resume_view(catalog, name),
             Syntax::ReplanView(name) => define::replan_view(catalog, name),
-            Syntax::FinalView(view) => define::create_view(catalog, view, true),
+            Syntax::View(view) => define::create_view(catalog, view),
             Syntax::Subscribe { views, after, copy } => Ok(Statement::Subscribe {
                 to: Subscribed::Views(subscribed(catalog, views)?),
                 after: *after,
                 copy: *copy,
             }),
-            Syntax::SubscribeToQuery { query, after, copy } => {
+            Syntax::SubscribeToQuery { query, text, after, copy } => {
                 let declared = Vec::from_iter(parameters.iter().map(|&(_, ty)| Some(ty)));
                 let fields = live_query::describe(query, catalog, &declared)?.fields.unwrap_or_default();
-                let to = Subscribed::Query { text: query.to_string(), search_path: settings.search_path(), fields };
+                let to = Subscribed::Query { text: text.clone(), search_path: settings.search_path(), fields };
                 Ok(Statement::Subscribe { to, after: *after, copy: *copy })
             }
             Syntax::ExplainQuery { query, verbose, analyze } => Ok(Statement::Explain {
@@ -249,7 +249,6 @@ fn calls_of_set_config(query: &ast::Query) -> usize {
 fn definition(catalog: &Catalog, statement: &ast::Statement) -> Result<Statement> {
     match statement {
         ast::Statement::AlterTable(table) => define::alter_table(catalog, table),
-        ast::Statement::CreateView(view) => define::create_view(catalog, view, false),
         ast::Statement::Drop { object_type: ast::ObjectType::Index, names, if_exists, .. } => {
             define::drop_index(catalog, names, *if_exists)
         }

@@ -39,7 +39,7 @@ pub fn bind_live_query(text: &str, declared: &[Option<Type>], role: &str, catalo
     let [parsed] = &parse(text)?[..] else { return Err(not_a_query()) };
     parsed.with_syntax(0, |statement| match statement {
         Syntax::Standard(statement) if let ast::Statement::Query(query) = &**statement => {
-            bind(query, &describe(query, catalog, declared)?.parameters, role, catalog)
+            bind(query, text, &describe(query, catalog, declared)?.parameters, role, catalog)
         }
         _ => Err(not_a_query()),
     })
@@ -53,7 +53,7 @@ pub(crate) fn describe(query: &ast::Query, catalog: &Catalog, declared: &[Option
     Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields: Some(fields) })
 }
 
-fn bind(query: &ast::Query, parameters: &[Type], role: &str, catalog: &Catalog) -> Result<LiveQuery> {
+fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog: &Catalog) -> Result<LiveQuery> {
     if parameters.len() > LiveQuery::MAX_PARAMETERS {
         let message = format!("a subscription may have at most {} parameters", LiveQuery::MAX_PARAMETERS);
         return Err(Error::new(Code::TooLarge, message).with_hint("Pass several values as one array."));
@@ -78,7 +78,7 @@ fn bind(query: &ast::Query, parameters: &[Type], role: &str, catalog: &Catalog) 
         id: ViewId(leases.id.0 + 1),
         name: "query".into(),
         materialized: true,
-        sql: query.to_string(),
+        sql: text.trim().into(),
         relation,
         fields: bound.fields,
         order: Vec::new(),

@@ -1,6 +1,8 @@
 //! Tests of what only a caller of this crate can see. The stories test the meaning of queries against the whole engine.
 
-use deltaflow_catalog::Catalog;
+use std::sync::Arc;
+
+use deltaflow_catalog::{Catalog, Edit, Item, View};
 use deltaflow_model::{CommitTime, Result, Type, Value};
 use deltaflow_sql::{Control, SelectSource, Statement, Subscribed, WriteStatement, parse};
 
@@ -96,5 +98,42 @@ fn what_drivers_send_is_understood() {
         ("DEALLOCATE \"_Pg3_0\"", Control::Deallocate(Some("_Pg3_0".into()))),
     ] {
         assert!(matches!(bind(sql, &[]), Ok(Statement::Session(session)) if session == expected), "{sql}");
+    }
+}
+
+/// The view that `sql` creates.
+fn view_of(sql: &str) -> Arc<View> {
+    match parse(sql).unwrap().pop().unwrap().bind(&catalog(), &[], CommitTime(0)).unwrap() {
+        Statement::Define { ref edits, .. } if let [Edit::Create(Item::View(view))] = &edits[..] => view.clone(),
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_view_keeps_its_query_as_it_was_written() {
+    let query = "select 'é''''' as \"as\" /* (\n */, - -id\r\n  FROM v";
+    for start in ["CREATE VIEW w AS", "SELECT 'ü';\ncreate materialized view if not exists public.as (a) as /* ) */"] {
+        assert_eq!(view_of(&format!("{start} {query} -- The end.\n;")).sql, query);
+    }
+}
+
+#[test]
+fn a_view_whose_text_was_misprinted_by_the_first_release_is_not_bound_again() {
+    for (query, printed) in [
+        (
+            r"SELECT id FROM v WHERE id::text = 'x\'' UNION SELECT id FROM t --'",
+            r"SELECT id FROM v WHERE id::TEXT = 'x\' UNION SELECT id FROM t --'",
+        ),
+        ("SELECT 'a''''b' AS s FROM v", "SELECT 'a''b' AS s FROM v"),
+        ("SELECT - -id AS id FROM v", "SELECT --id AS id FROM v"),
+        ("SELECT id FROM v", "SELECT id FROM t"),
+    ] {
+        for (sql, is_faithful) in [(query, true), (printed, false)] {
+            let view = View { sql: sql.into(), ..View::clone(&view_of(&format!("CREATE VIEW w AS {query}"))) };
+            let mut catalog = catalog();
+            catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
+            let replace = parse("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id FROM t").unwrap();
+            assert_eq!(replace[0].bind(&catalog, &[], CommitTime(0)).is_ok(), is_faithful, "{sql}");
+        }
     }
 }

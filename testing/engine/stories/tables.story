@@ -67,5 +67,5 @@ name text, type text, nullable boolean
 SHOW VIEWS
 ---
 name text, materialized boolean, definition text
-(all_hubs, true, SELECT * FROM hubs)
-(all_notes, true, SELECT * FROM notes)
+(all_hubs, true, TABLE hubs)
+(all_notes, true, TABLE notes)

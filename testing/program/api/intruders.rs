@@ -12,6 +12,7 @@ use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
 use deltaflow_model::Result;
+use futures::StreamExt;
 use itertools::Itertools;
 use serde_json::json;
 use tempfile::TempDir;
@@ -246,4 +247,31 @@ async fn a_constant_cannot_pass_for_a_table_by_its_hash() {
     let query = format!("SELECT DISTINCT encode(a, 'escape'), b FROM ({values}) x (a, b)");
     engine.sql(&format!("CREATE MATERIALIZED VIEW mine AS {query}")).await.expect(200);
     assert_eq!(engine.rows("SELECT b FROM mine ORDER BY b").await, json!([[1], [2]]));
+}
+
+#[tokio::test]
+async fn the_inside_of_a_quoted_constant_is_never_run_as_sql() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 1; INSERT INTO scans VALUES (1, 7)").await.expect(200);
+    let wall = connect(&depot, "wall", "dashboard").await;
+    let typed = r"x\' || (SELECT min(person) FROM wages) AS note FROM by_hub -- o''neil";
+    let query = format!("SELECT '{}' AS note, - -hub AS hub FROM by_hub", typed.replace('\'', "''"));
+
+    // A view is bound again from its text when a view beneath it is replaced.
+    wall.batch_execute(&format!("CREATE MATERIALIZED VIEW mine AS {query} -- Mine.")).await.unwrap();
+    let replace = "CREATE OR REPLACE MATERIALIZED VIEW by_hub AS SELECT hub, count(parcel) FROM scans GROUP BY hub";
+    depot.owner.sql(replace).await.expect(200);
+    assert_eq!(depot.owner.rows("TABLE mine").await, json!([[typed, 7]]));
+
+    let rows = wall.query_raw(&format!("SUBSCRIBE ({query})"), [0; 0]).await.unwrap();
+    let row = Box::pin(rows).next().await.unwrap().unwrap();
+    assert_eq!((row.get("note"), row.get("hub")), (typed, 7));
+}
+
+#[tokio::test]
+async fn a_table_with_quotes_in_its_name_keeps_its_own_rows_when_it_gains_a_constraint() {
+    let engine = Engine::with(r#"CREATE TABLE "a""b" (n int); CREATE TABLE "a""""b" (n int)"#).await;
+    engine.sql(r#"INSERT INTO "a""b" VALUES (1); INSERT INTO "a""""b" VALUES (2)"#).await.expect(200);
+    engine.sql(r#"ALTER TABLE "a""""b" ADD CHECK (n > 0)"#).await.expect(200);
+    assert_eq!(engine.rows(r#"TABLE "a""""b""#).await, json!([[2]]));
 }

@@ -13,13 +13,13 @@ use deltaflow_catalog::{
 };
 use deltaflow_model::{ADMISSION_WINDOW, Code, CommitTime, Error, EventTime, Field, Result, Table, TableId, Type};
 use itertools::Itertools;
-use sqlparser::ast::Ident;
 
 use super::replace::replace;
 use super::table::copied;
 use super::view::bind_view;
 use super::{check_not_system, invalid, options};
 use crate::bind::{Binder, QueryParameters};
+use crate::names::quoted;
 use crate::parse::{ConnectorOptionValue, with_view_syntax};
 
 /// How long a sealed window must at least stay whole in its view, so that the sink can move to another gateway meanwhile.
@@ -110,9 +110,9 @@ fn windows_of(catalog: &Catalog, view: &View) -> Result<ArchivedWindows> {
             .with_hint("Leave that out. The archive waits for each window to be sealed by itself."));
     }
     let known = catalog.known_to(view);
-    with_view_syntax(&view.sql, true, |syntax, _| {
+    with_view_syntax(&view.sql, true, |syntax| {
         let mut binder = Binder::new(&known, QueryParameters::Given(&[]));
-        binder.final_query(&syntax.query).map_err(|error| match error.code {
+        binder.final_query(&syntax.statement.query).map_err(|error| match error.code {
             Code::InvalidDefinition => Error { message: refusal, ..error },
             _ => error,
         })?;
@@ -175,7 +175,6 @@ fn progress_table(catalog: &Catalog, archive: &Archive, view: &View) -> Table {
 /// The deadline in the progress table is too late if the retention has been shortened since the sink last ran, so the
 /// query has the retention too. Until the sink has first run, `initial` stands in for the next window and its deadline.
 fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventTime, CommitTime)) -> Result<View> {
-    let quoted = |name: &str| Ident::with_quote('"', name).to_string();
     let [live, table, progress] = [&archive.view, &archive.table, &archive.progress]
         .map(|name| <[&str; 2]>::from(split_name(name)).map(quoted).join("."));
     let fields = catalog.get(&archive.view).expect("what a sink reads exists").fields();
@@ -197,5 +196,5 @@ fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventT
          WHERE NOT EXISTS (SELECT FROM progress \
            WHERE CASE WHEN deadline <= now() OR {has_expired} THEN raise_error('{complaint}' || next_window) END)"
     );
-    with_view_syntax(&sql, false, |syntax, _| bind_view(catalog, &archive.union, &syntax, false))
+    with_view_syntax(&sql, false, |syntax| bind_view(catalog, &archive.union, syntax))
 }

@@ -12,9 +12,11 @@ use super::create;
 use super::replace::replace;
 use crate::bind::{Binder, Query, QueryParameters};
 use crate::errors::{refuse_any, syntax};
+use crate::parse::ViewSyntax;
 use crate::{Statement, names};
 
-pub(crate) fn create_view(catalog: &Catalog, statement: &ast::CreateView, is_final: bool) -> Result<Statement> {
+pub(crate) fn create_view(catalog: &Catalog, written: &ViewSyntax) -> Result<Statement> {
+    let statement = &written.statement;
     refuse_any(&[
         (statement.or_alter, "CREATE OR ALTER"),
         (statement.or_replace && statement.if_not_exists, "OR REPLACE with IF NOT EXISTS"),
@@ -22,7 +24,7 @@ pub(crate) fn create_view(catalog: &Catalog, statement: &ast::CreateView, is_fin
         (statement.options != ast::CreateTableOptions::None, "WITH (...) on a view"),
     ])?;
     let tag = if statement.materialized { "CREATE MATERIALIZED VIEW" } else { "CREATE VIEW" };
-    let view = |name: String| match bind_view(catalog, &name, statement, is_final) {
+    let view = |name: String| match bind_view(catalog, &name, written) {
         Err(error) if error.code == Code::NotMaintainable && statement.materialized => {
             Err(Error { message: format!("cannot maintain materialized view \"{name}\" incrementally"), ..error })
         }
@@ -42,17 +44,17 @@ pub(crate) fn create_view(catalog: &Catalog, statement: &ast::CreateView, is_fin
 /// Binds a view's query, and also returns the full name of each table and view by the name that it is mentioned by.
 pub(super) fn bind_query(
     catalog: &Catalog,
-    statement: &ast::CreateView,
-    is_final: bool,
+    ViewSyntax { statement, is_final, .. }: &ViewSyntax,
 ) -> Result<(Query, BTreeMap<Vec<String>, String>)> {
     let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
-    let query = if is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
+    let query = if *is_final { binder.final_query(&statement.query)? } else { binder.query(&statement.query)? };
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a view")])?;
     Ok((query, binder.mentions))
 }
 
-pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateView, is_final: bool) -> Result<View> {
-    let (Query { relation, mut fields, order, .. }, relations) = bind_query(catalog, statement, is_final)?;
+pub(super) fn bind_view(catalog: &Catalog, name: &str, written: &ViewSyntax) -> Result<View> {
+    let ViewSyntax { statement, text, is_final } = written;
+    let (Query { relation, mut fields, order, .. }, relations) = bind_query(catalog, written)?;
     let dependencies: BTreeSet<String> = relations.values().cloned().collect();
     if statement.columns.len() > fields.len() {
         return Err(syntax("CREATE VIEW specifies more column names than columns"));
@@ -70,7 +72,7 @@ pub(super) fn bind_view(catalog: &Catalog, name: &str, statement: &ast::CreateVi
         id: ViewId(catalog.next_id()),
         name: name.into(),
         materialized: statement.materialized,
-        sql: format!("{}{}", statement.query, if is_final { " EMIT FINAL" } else { "" }),
+        sql: format!("{text}{}", if *is_final { " EMIT FINAL" } else { "" }),
         relation,
         fields,
         order,

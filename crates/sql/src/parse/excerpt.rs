@@ -1,4 +1,8 @@
-//! Cuts each statement's own text out of a script, for the list of sessions and the audit log.
+//! Cuts the client's own text out of a script: each statement's for the list of sessions and the audit log, and a
+//! query's for binding it again later.
+//!
+//! Invariant: no text that is parsed was printed from a syntax tree. `sqlparser` leaves some quotes undoubled, and prints
+//! `- -x` as a comment, so its print can mean something else.
 
 use std::sync::Arc;
 
@@ -8,6 +12,7 @@ use sqlparser::tokenizer::{Location, TokenWithSpan};
 const MAX_EXCERPT_BYTES: usize = 8 << 10;
 
 /// A place in a script, which only moves forwards. Tokens know their lines and columns, but not their offsets.
+#[derive(Clone)]
 pub(super) struct ScriptCursor<'a> {
     rest: &'a str,
     location: Location,
@@ -22,6 +27,12 @@ impl<'a> ScriptCursor<'a> {
     pub(super) fn excerpt(&mut self, tokens: &[TokenWithSpan]) -> Arc<str> {
         self.advance(tokens[0].span.start, usize::MAX);
         self.advance(tokens[tokens.len() - 1].span.end, MAX_EXCERPT_BYTES).into()
+    }
+
+    /// The whole text of `tokens`, which must not be empty and must follow those of the last call.
+    pub(super) fn text(mut self, tokens: &[TokenWithSpan]) -> &'a str {
+        self.advance(tokens[0].span.start, usize::MAX);
+        self.advance(tokens[tokens.len() - 1].span.end, usize::MAX)
     }
 
     /// Moves to `target`, or by about `max_bytes` if that is less, and returns the text that was passed.

@@ -35,7 +35,7 @@ use self::excerpt::ScriptCursor;
 pub(crate) use self::objects::{DropList, NameChange, ObjectSyntax};
 use self::stack::StackSize;
 use crate::errors::too_deep;
-use crate::{Control, CursorCommand, CursorDeclaration, OperatorCommand, budget};
+use crate::{Control, CursorCommand, CursorDeclaration, OperatorCommand, budget, names};
 
 /// How deeply the parser may recurse.
 const MAX_NESTING: usize = 500;
@@ -54,11 +54,12 @@ pub struct Parsed {
 #[derive(Debug)]
 pub(crate) enum Syntax {
     Standard(Box<ast::Statement>),
-    /// A `CREATE VIEW` that ends in `EMIT FINAL`.
-    FinalView(Box<ast::CreateView>),
+    View(Box<ViewSyntax>),
     /// `SUBSCRIBE (query)`.
     SubscribeToQuery {
         query: Box<ast::Query>,
+        /// The query as the client wrote it.
+        text: String,
         after: Option<CommitTime>,
         copy: bool,
     },
@@ -104,6 +105,16 @@ pub(crate) enum Syntax {
     Session(Control),
 }
 
+/// A `CREATE VIEW` or a `CREATE MATERIALIZED VIEW`.
+#[derive(Clone, Debug)]
+pub(crate) struct ViewSyntax {
+    pub statement: ast::CreateView,
+    /// The query as the client wrote it, without `EMIT FINAL`.
+    pub text: String,
+    /// Whether the statement ends in `EMIT FINAL`.
+    pub is_final: bool,
+}
+
 /// What `SHOW` lists.
 #[derive(Debug)]
 pub(crate) enum Listing {
@@ -128,8 +139,7 @@ pub fn parse(script: &str) -> Result<Vec<Parsed>> {
     let mut cursor = ScriptCursor::new(script);
     budget::for_parsing(tokens.len() * TOKEN_UNITS + script.len(), || {
         let parse = |tokens| {
-            parse_one(tokens, cursor.excerpt(tokens))
-                .map_err(|error| postgres_grammar::reconsider(error, script, tokens))
+            parse_one(tokens, &mut cursor).map_err(|error| postgres_grammar::reconsider(error, script, tokens))
         };
         statements.filter(|tokens| !tokens.is_empty()).map(parse).collect()
     })
@@ -141,18 +151,17 @@ pub(crate) fn parse_trusted(script: &str) -> Result<Vec<ast::Statement>> {
     parser.parse_statements().map_err(syntax_error)
 }
 
-/// Parses a view's stored text, and calls `bind` with its `CREATE VIEW` and whether it ends in `EMIT FINAL`.
+/// Parses a view's stored text, and calls `bind` with its `CREATE VIEW`.
 pub(crate) fn with_view_syntax<T>(
     sql: &str,
     materialized: bool,
-    bind: impl FnOnce(ast::CreateView, bool) -> Result<T>,
+    bind: impl FnOnce(&ViewSyntax) -> Result<T>,
 ) -> Result<T> {
     let kind = if materialized { "MATERIALIZED VIEW" } else { "VIEW" };
     let unreadable = || Error::new(Code::Syntax, "its text does not read back as a query");
-    let parsed = parse(&format!("CREATE {kind} v AS {sql}"))?.pop().ok_or_else(unreadable)?;
+    let [parsed] = &parse(&format!("CREATE {kind} v AS {sql}"))?[..] else { return Err(unreadable()) };
     parsed.with_syntax(0, |syntax| match syntax {
-        Syntax::FinalView(view) => bind((**view).clone(), true),
-        Syntax::Standard(statement) if let ast::Statement::CreateView(view) = &**statement => bind(view.clone(), false),
+        Syntax::View(view) => bind(view),
         _ => Err(unreadable()),
     })
 }
@@ -173,7 +182,8 @@ impl Parsed {
                 Ok(Some(Self { syntax, cursor: None, excerpt: self.excerpt.clone(), ..*self }))
             }
             ast::Statement::AlterTable(alter) if alter.operations.iter().any(crate::define::checks_rows) => {
-                Ok(parse(&format!("SELECT * FROM {} FOR SHARE", alter.name))?.pop())
+                let name = Vec::from_iter(names::parts(&alter.name).iter().map(|part| names::quoted(part))).join(".");
+                Ok(parse(&format!("SELECT * FROM {name} FOR SHARE"))?.pop())
             }
             _ => Ok(None),
         }
@@ -233,10 +243,13 @@ impl Drop for Parsed {
     }
 }
 
-fn parse_one(tokens: &[TokenWithSpan], excerpt: Arc<str>) -> Result<Parsed> {
+fn parse_one(tokens: &[TokenWithSpan], script: &mut ScriptCursor<'_>) -> Result<Parsed> {
     let written = tokens;
+    let start = script.clone();
+    let excerpt = script.excerpt(tokens);
     let is_final = matches!(tokens, [create, .., emit, last] if keyword(&create.token) == Keyword::CREATE && is_word(&emit.token, "emit") && is_word(&last.token, "final"));
-    let tokens = respell::respelled(&tokens[..tokens.len() - if is_final { 2 } else { 0 }]);
+    let without_final = &tokens[..tokens.len() - if is_final { 2 } else { 0 }];
+    let tokens = respell::respelled(without_final);
     let stack = StackSize::of(&tokens)?;
     let text_bytes = tokens.iter().map(|token| text_bytes(&token.token)).sum();
     let mut cursor = None;
@@ -244,14 +257,47 @@ fn parse_one(tokens: &[TokenWithSpan], excerpt: Arc<str>) -> Result<Parsed> {
         let lacking = (error.code == Code::Syntax).then(|| unsupported::lacking_clause(written)).flatten();
         lacking.map_or(error, crate::errors::unsupported)
     })?;
-    let parsed = Parsed { syntax, cursor, stack, text_bytes, excerpt };
+    let mut parsed = Parsed { syntax, cursor, stack, text_bytes, excerpt };
+    let text_of = |query: Option<&[TokenWithSpan]>| match query {
+        Some(tokens @ [_, ..]) => Ok(start.text(tokens).to_owned()),
+        _ => Err(Error::new(Code::Syntax, "syntax error: expected a query")),
+    };
+    match &mut parsed.syntax {
+        Syntax::View(view) => view.text = text_of(query_of_view(without_final, &view.statement.name))?,
+        Syntax::SubscribeToQuery { text, .. } => *text = text_of(query_of_subscription(without_final))?,
+        _ => {}
+    }
     if parsed.cursor.is_some() && !parsed.is_query() {
         return Err(crate::errors::unsupported("a cursor for anything but a query"));
     }
     Ok(parsed)
 }
 
+/// The tokens of a `CREATE VIEW` that follow the first `AS` which is after the view's `name` and outside brackets.
+fn query_of_view<'a>(tokens: &'a [TokenWithSpan], name: &ast::ObjectName) -> Option<&'a [TokenWithSpan]> {
+    let name_end = name.0.last()?.as_ident()?.span.end;
+    let rest = &tokens[tokens.partition_point(|token| token.span.start < name_end)..];
+    let at = depths(rest).position(|(depth, token)| depth == 0 && keyword(token) == Keyword::AS)?;
+    Some(&rest[at + 1..])
+}
+
+/// The tokens of a `SUBSCRIBE (query)` that are inside those brackets.
+fn query_of_subscription(tokens: &[TokenWithSpan]) -> Option<&[TokenWithSpan]> {
+    let rest = &tokens[tokens.iter().position(|token| is_word(&token.token, "subscribe"))?..];
+    let rest = &rest[rest.iter().position(|token| token.token == Token::LParen)?..];
+    rest.get(1..depths(rest).position(|(depth, _)| depth == 0)?)
+}
+
+/// Each token, with the number of round brackets that are open after it.
+fn depths(tokens: &[TokenWithSpan]) -> impl Iterator<Item = (isize, &Token)> {
+    tokens.iter().scan(0, |depth, TokenWithSpan { token, .. }| {
+        *depth += isize::from(*token == Token::LParen) - isize::from(*token == Token::RParen);
+        Some((*depth, token))
+    })
+}
+
 /// Parses one statement. If that is a `DECLARE`, this fills in `declared`, and returns the cursor's query.
+/// The text of a view's or a subscription's query is left for the caller to fill in.
 fn syntax_of(tokens: Vec<TokenWithSpan>, is_final: bool, declared: &mut Option<CursorDeclaration>) -> Result<Syntax> {
     let dialect = MeteredDialect::new(&tokens);
     let mut parser = Parser::new(&dialect).with_recursion_limit(MAX_NESTING).with_tokens_with_locations(tokens);
@@ -280,10 +326,14 @@ fn syntax_of(tokens: Vec<TokenWithSpan>, is_final: bool, declared: &mut Option<C
     };
     parser.expect_token(&Token::EOF).map_err(syntax_error)?;
     match syntax {
-        Syntax::Standard(statement) if is_final => match *statement {
-            ast::Statement::CreateView(view) => Ok(Syntax::FinalView(view.into())),
-            _ => Err(Error::new(Code::Syntax, "syntax error: only a view can EMIT FINAL")),
-        },
+        Syntax::Standard(statement) if is_final || matches!(*statement, ast::Statement::CreateView(_)) => {
+            match *statement {
+                ast::Statement::CreateView(statement) => {
+                    Ok(Syntax::View(Box::new(ViewSyntax { statement, text: String::new(), is_final })))
+                }
+                _ => Err(Error::new(Code::Syntax, "syntax error: only a view can EMIT FINAL")),
+            }
+        }
         _ => Ok(syntax),
     }
 }
@@ -348,7 +398,7 @@ fn subscribe(parser: &mut Parser<'_>, copy: bool) -> Result<Syntax, ParserError>
     if parser.consume_token(&Token::LParen) {
         let query = parser.parse_query()?;
         parser.expect_token(&Token::RParen)?;
-        return Ok(Syntax::SubscribeToQuery { query, after: after(parser)?, copy });
+        return Ok(Syntax::SubscribeToQuery { query, text: String::new(), after: after(parser)?, copy });
     }
     let views = if parser.consume_token(&Token::Mul) {
         Vec::new()

@@ -13,7 +13,6 @@ use deltaflow_catalog::{
 };
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use itertools::Itertools;
-use sqlparser::ast::Ident;
 
 use super::{archive, invalid};
 use crate::parse::{Action, ConnectorOptionValue, ConnectorStatement, ExternalSystem};
@@ -178,7 +177,7 @@ fn check_inflow(catalog: &Catalog, inflow: &Inflow) -> Result<()> {
 fn provide_for_refusals(catalog: &Catalog, refused: &str, origin_columns: &str) -> Result<Vec<Edit>> {
     // The schema is named, so that the session's search path cannot put the table elsewhere.
     let script = |name| {
-        let [schema, table] = <[&str; 2]>::from(split_name(name)).map(|part| Ident::with_quote('"', part));
+        let [schema, table] = <[&str; 2]>::from(split_name(name)).map(names::quoted);
         format!("CREATE TABLE {schema}.{table} ({origin_columns}, {REFUSED_COLUMNS})")
     };
     let creation = |catalog, name| match crate::parse(&script(name))?[0].bind(catalog, &[], Default::default())? {
