@@ -3,6 +3,8 @@
 //! Invariant: as the current row advances through its group, neither edge of its frame moves backwards. A change to one
 //! row therefore affects only a contiguous range of its neighbours.
 
+use std::collections::BTreeSet;
+
 use deltaflow_model::{Layout, SortKey, Type};
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +97,19 @@ impl Framing {
             column
         });
         columns
+    }
+
+    /// The columns of the partition and of the order.
+    pub fn keys(&self) -> BTreeSet<usize> {
+        self.group.iter().copied().chain(self.order.iter().map(|key| key.column)).collect()
+    }
+
+    /// Whether the result of some call depends on the order among tied rows.
+    pub fn tells_ties_apart(&self) -> bool {
+        self.calls.iter().any(|call| {
+            matches!(call.fold, Fold::Nth { .. } | Fold::Last { .. })
+                || [call.start, call.end].iter().any(|edge| matches!(edge, Edge::Rows(_)))
+        })
     }
 
     /// The layouts of the appended columns, given those of the input.

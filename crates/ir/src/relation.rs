@@ -5,7 +5,7 @@
 //!
 //! Grouping, `DISTINCT` and the set operations compare values by representation, and to them null equals null.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
@@ -307,6 +307,11 @@ impl Window {
     /// largest if `descending`.
     pub fn extreme(group: Vec<usize>, column: usize, descending: bool) -> Self {
         Self { group, order: vec![SortKey { column, descending, nulls_first: false }], ranking: Ranking::RowNumber }
+    }
+
+    /// The columns of the group and of the order.
+    pub fn keys(&self) -> BTreeSet<usize> {
+        self.group.iter().copied().chain(self.order.iter().map(|key| key.column)).collect()
     }
 }
 

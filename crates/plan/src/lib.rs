@@ -32,6 +32,7 @@ mod rescale;
 mod sharding;
 mod shortcuts;
 mod statistics;
+mod ties;
 mod windows;
 
 pub use backfill::{MIN_SLICED_ROWS, choose_backfills, staging_node, tables_to_backfill_from};

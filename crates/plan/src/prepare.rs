@@ -1,20 +1,21 @@
 //! Rewrites a bound query into the form that the rest of the planner expects.
 //!
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
-//! it, a costly select list is computed after its `LIMIT`, and a [`Operator::Number`] whose ranks are only wanted up to
-//! some bound reads a [`Operator::Top`].
+//! it, a column that can fail is computed after its `LIMIT`, and a [`Operator::Number`] whose ranks are only wanted up
+//! to some bound reads a [`Operator::Top`].
 
-use deltaflow_ir::{JoinType, Operator, Relation, Window};
-use deltaflow_model::{CommitTime, Type, Value};
+use deltaflow_ir::{JoinType, Operator, Relation};
+use deltaflow_model::{CommitTime, Value};
 use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
 use crate::exprs::{as_column, conjuncts};
 use crate::shortcuts::{aggregate_before_clock, limit_early};
+use crate::ties::postpone_columns;
 
 /// Puts `relation` in normal form. If `now` is given, it replaces every `now()`.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
-    relation.rewrite(|_, mut operator| {
+    postpone_columns(relation).rewrite(|_, mut operator| {
         for expr in operator.exprs_mut() {
             *expr = solve_for_now(stop_clock(expr.clone(), now).fold());
         }
@@ -30,9 +31,6 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
             }
             Operator::Top { input, window, offset, limit: Some(limit) } => {
                 let input = limit_early(input, &window, offset.saturating_add(limit));
-                if window.group.is_empty() {
-                    return limit_first(input, window, offset, limit);
-                }
                 Operator::Top { input, window, offset, limit: Some(limit) }.into()
             }
             Operator::Aggregate { input, keys, aggregates } => aggregate_before_clock(input, keys, aggregates),
@@ -44,44 +42,6 @@ pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation 
 fn filter(input: Relation, predicate: Expr) -> Relation {
     let terms = conjuncts([predicate]);
     if terms.is_empty() { input } else { cap_all(input, 0, &terms).filter(Expr::and(terms)) }
-}
-
-/// A `LIMIT` over `input`, moved below the projections at the top of `input` as far as the last that is worth it.
-///
-/// `SELECT id, now() - at ... ORDER BY at LIMIT 10` then ranks `(id, at)`, and subtracts for ten rows.
-fn limit_first(mut input: Relation, mut window: Window, offset: u64, limit: u64) -> Relation {
-    let top = |input: &Relation, window: &Window| -> Relation {
-        Operator::Top { input: input.clone(), window: window.clone(), offset, limit: Some(limit) }.into()
-    };
-    let mut best = top(&input, &window);
-    let mut postponed: Vec<Vec<Expr>> = Vec::new();
-    while let Operator::Project { input: below, exprs } = input.operator().clone() {
-        // The sort keys stay below. So does what is taken out of a `jsonb`, as the whole value would have to be stored.
-        let mut kept = Vec::new();
-        let mut later = exprs;
-        for (column, expr) in later.iter_mut().enumerate().filter(|(_, expr)| as_column(expr).is_none()) {
-            let reads_json =
-                expr.any(&|part| matches!(part, Expr::Column(_, Type::Json | Type::Jsonb))) && !expr.mentions_now();
-            if reads_json || window.order.iter().any(|key| key.column == column) {
-                let stored = Expr::Column(below.width() + kept.len(), expr.ty());
-                kept.push(std::mem::replace(expr, stored));
-            }
-        }
-        for key in &mut window.order {
-            key.column = as_column(&later[key.column]).expect("each sort key is computed below");
-        }
-        let is_worth_it = later.iter().any(|expr| expr.mentions_now() || expr.can_fail() || expr.is_costly());
-        let is_last = !kept.is_empty();
-        input = if is_last { below.extend(kept) } else { below };
-        postponed.push(later);
-        if is_worth_it {
-            best = postponed.iter().rev().cloned().fold(top(&input, &window), Relation::project);
-        }
-        if is_last {
-            break;
-        }
-    }
-    best
 }
 
 fn stop_clock(mut expr: Expr, now: Option<CommitTime>) -> Expr {

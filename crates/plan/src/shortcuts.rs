@@ -4,7 +4,7 @@ use deltaflow_ir::{Aggregate, AggregateFunction, JoinType, Operator, Ranking, Re
 use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Expr, Function};
 
-use crate::exprs::{as_column, columns_of, inline, intern};
+use crate::exprs::{as_column, inline, intern};
 use crate::prepare::cap;
 
 /// Returns `input` with fewer rows, among which are still those in the first `places` of each group of `window`.
@@ -12,25 +12,36 @@ use crate::prepare::cap;
 /// In `SELECT v / sum(v) OVER () FROM s ORDER BY v LIMIT 10`, every row is joined with the total. With a top 10 below
 /// that join, a new total meets ten rows. And `ORDER BY rank LIMIT 10` needs only the ranks up to 10.
 pub(crate) fn limit_early(input: Relation, window: &Window, places: u64) -> Relation {
+    // The columns that break ties are part of the order.
+    let mut window = window.clone();
+    let declared = window.group.len() + window.order.len();
+    if window.ranking == Ranking::RowNumber {
+        let keys = window.keys();
+        window.order.extend((0..input.width()).filter(|column| !keys.contains(column)).map(SortKey::ascending));
+    }
     let columns = window.group.iter().copied().chain(window.order.iter().map(|key| key.column));
     let terms = Vec::from_iter(columns.map(|column| input.column(column)));
-    limited(&input, window, &terms, places).unwrap_or(input)
+    limited(&input, &window, &terms, declared, places).unwrap_or(input)
 }
 
-/// Does the work of [`limit_early`]. The `terms` compute the window's group and then its order from `relation`.
-fn limited(relation: &Relation, window: &Window, terms: &[Expr], places: u64) -> Option<Relation> {
+/// Does the work of [`limit_early`]. The `terms` compute the window's group and then its order from `relation`. Those
+/// after the first `declared` only break ties.
+fn limited(relation: &Relation, window: &Window, terms: &[Expr], declared: usize, places: u64) -> Option<Relation> {
     match relation.operator() {
         Operator::Project { input, exprs } => {
             let terms = Vec::from_iter(terms.iter().map(|term| inline(term, exprs)));
-            Some(limited(input, window, &terms, places)?.project(exprs.clone()))
+            Some(limited(input, window, &terms, declared, places)?.project(exprs.clone()))
         }
         Operator::Join { left, right, kind: JoinType::Inner, on } if *on == Expr::boolean(true) && is_total(right) => {
-            let is_of_left = columns_of(terms).iter().all(|&column| column < left.width());
-            if !is_of_left || terms.iter().any(|term| term.can_fail() || term.mentions_now()) {
+            let is_early = |term: &&Expr| {
+                term.columns().iter().all(|&column| column < left.width()) && !term.can_fail() && !term.mentions_now()
+            };
+            let terms = &terms[..terms.iter().take_while(is_early).count()];
+            if terms.len() < declared {
                 return None;
             }
-            let fewer =
-                limited(left, window, terms, places).unwrap_or_else(|| first_places(left, window, terms, places));
+            let fewer = limited(left, window, terms, declared, places)
+                .unwrap_or_else(|| first_places(left, window, terms, places));
             Some(fewer.join(right.clone(), JoinType::Inner, on.clone()))
         }
         Operator::Number { input, .. } if window.group.is_empty() && window.ranking != Ranking::DenseRank => {
@@ -41,13 +52,15 @@ fn limited(relation: &Relation, window: &Window, terms: &[Expr], places: u64) ->
     }
 }
 
-/// The rows of `relation` in the first `places` of `window`, whose group and order are computed by `terms`.
+/// The rows of `relation` in the first `places` of `window`, whose group and order are computed by `terms`. If the
+/// terms end before the order does, all the rows that tie on them are kept.
 fn first_places(relation: &Relation, window: &Window, terms: &[Expr], places: u64) -> Relation {
     let mut columns = relation.columns();
     let mut group = Vec::from_iter(terms.iter().map(|term| intern(&mut columns, term.clone())));
     let order = group.split_off(window.group.len());
     let order = std::iter::zip(order, &window.order).map(|(column, key)| SortKey { column, ..*key }).collect();
-    let window = Window { group, order, ranking: window.ranking };
+    let ranking = if window.ranking == Ranking::RowNumber { Ranking::Rank } else { window.ranking };
+    let window = Window { group, order, ranking };
     let top = Operator::Top { input: relation.clone().project(columns), window, offset: 0, limit: Some(places) };
     Relation::from(top).select(0..relation.width())
 }

@@ -101,13 +101,26 @@ impl LookupRun {
             parts => Chunk::concat(&Vec::from_iter(parts.iter().map(own_columns))),
         };
         // Each part has its own first rows, and only so many of all of them are sure to be the first of the whole.
-        if let Some(is_backwards) = probed.reads_backwards.filter(|_| rows.len() >= self.first_rows) {
+        let count = self.rows_to_read(probed);
+        if let Some(is_backwards) = probed.reads_backwards.filter(|_| rows.len() >= count) {
             let turned = |term: SortKey| if is_backwards { term.reversed() } else { term };
             let order = Vec::from_iter(probed.shape.terms(rows.width()).into_iter().map(turned));
-            rows = rows.sort(&order).slice(0..self.first_rows);
+            rows = rows.sort(&order).slice(0..count);
+            // A row that ties with the last one may lose to a row that was not read.
+            if let Some(terms) = probed.agreed_terms {
+                let differs = |row: usize, term: &SortKey| {
+                    rows.column(term.column).get(row) != rows.column(term.column).get(count - 1)
+                };
+                rows = rows.filter(|row| order[..terms].iter().any(|term| differs(row, term)));
+            }
             self.is_cut_short = true;
         }
         self.inputs.push(rows);
+    }
+
+    /// How many rows a probe for the first ones reads. One more shows whether the last of those ties with others.
+    fn rows_to_read(&self, probed: &ProbePlan) -> usize {
+        self.first_rows.saturating_add(usize::from(probed.agreed_terms.is_some()))
     }
 
     fn step_within(&mut self, plan: &LookupPlan, max_weight: usize) -> Option<LookupStep> {
@@ -147,7 +160,9 @@ impl LookupRun {
             prefixes: self.prefixes(probed, max_weight)?,
             start: bound(&probed.start)?,
             end: bound(&probed.end)?,
-            limit: probed.reads_backwards.map(|is_backwards| ProbeLimit { rows: self.first_rows, is_backwards }),
+            limit: probed
+                .reads_backwards
+                .map(|is_backwards| ProbeLimit { rows: self.rows_to_read(probed), is_backwards }),
             placed_by: probed.placed_by.clone(),
         })
     }

@@ -26,6 +26,15 @@ struct AccessRequest<'a> {
     first: Option<&'a FirstRows>,
 }
 
+/// How to read an index in the order of a `LIMIT`.
+struct IndexOrder {
+    is_backwards: bool,
+    /// The values of the position that the reading may start from.
+    position: Vec<Expr>,
+    /// See [`ProbePlan::agreed_terms`].
+    agreed_terms: Option<usize>,
+}
+
 /// The best probe of `leaf`, which is a table or a view, and whether each of the leaf's columns may be null.
 pub(super) fn choose_probe(
     catalog: &Catalog,
@@ -83,7 +92,8 @@ impl AccessRequest<'_> {
         let has_one_prefix = prefix.iter().all(|values| matches!(values, KeyValues::Listed(list) if list.len() == 1));
         let first = self.first.filter(|_| has_one_prefix && !rest.is_empty());
         let in_order = first.and_then(|first| self.in_order(first, fixed, rest));
-        let reads_backwards = in_order.map(|(is_backwards, position)| {
+        let agreed_terms = in_order.as_ref().and_then(|order| order.agreed_terms);
+        let reads_backwards = in_order.map(|IndexOrder { is_backwards, position, .. }| {
             if !position.is_empty() {
                 *(if is_backwards { &mut end } else { &mut start }) =
                     Some(BoundPlan { values: position, is_inclusive: true });
@@ -93,7 +103,17 @@ impl AccessRequest<'_> {
         let is_bounded = !prefix.is_empty() || start.is_some() || end.is_some() || reads_backwards.is_some();
         let layouts = self.types.iter().map(|ty| ty.layout()).collect();
         let source = self.source;
-        is_bounded.then_some(ProbePlan { source, shape, layouts, prefix, start, end, reads_backwards, placed_by })
+        is_bounded.then_some(ProbePlan {
+            source,
+            shape,
+            layouts,
+            prefix,
+            start,
+            end,
+            reads_backwards,
+            agreed_terms,
+            placed_by,
+        })
     }
 
     /// Ranks probes by how few rows they are likely to read. No statistics are used, so that a plan stays valid.
@@ -102,7 +122,8 @@ impl AccessRequest<'_> {
         let is_range = probe.start.is_some() || probe.end.is_some();
         let bounds = usize::from(probe.start.is_some()) + usize::from(probe.end.is_some());
         let is_narrow = !probe.prefix.is_empty() || is_range;
-        (is_one_row && is_narrow, probe.prefix.len(), is_range, probe.reads_backwards.is_some(), bounds)
+        let order = probe.reads_backwards.map(|_| probe.agreed_terms.unwrap_or(usize::MAX));
+        (is_one_row && is_narrow, probe.prefix.len(), is_range, order, bounds)
     }
 
     /// The shortest list of values that `column` is constrained to, or else the values of an earlier input.
@@ -125,11 +146,16 @@ impl AccessRequest<'_> {
         ends
     }
 
-    /// If the index's terms `rest`, which follow the `fixed` ones, give the order of `first`, returns whether they do
-    /// so when read backwards, and the position that the reading may start from.
-    fn in_order(&self, first: &FirstRows, fixed: &[SortKey], rest: &[SortKey]) -> Option<(bool, Vec<Expr>)> {
+    /// How to read the index, if its terms `rest`, which follow the `fixed` ones, give the order of `first`.
+    fn in_order(&self, first: &FirstRows, fixed: &[SortKey], rest: &[SortKey]) -> Option<IndexOrder> {
         let mut backwards = None;
         let mut position = Vec::new();
+        // Whether `term` gives the order of `key`. The first such term decides the direction of the reading.
+        let mut gives = |term: &SortKey, key: &SortKey| {
+            let is_reversed = term.descending != key.descending;
+            let nulls_agree = (term.nulls_first != key.nulls_first) == is_reversed || !self.is_nullable(key.column);
+            term.column == key.column && nulls_agree && *backwards.get_or_insert(is_reversed) == is_reversed
+        };
         let mut terms = rest.iter();
         let mut settled = Vec::from_iter(fixed.iter().map(|term| term.column));
         let mut is_position_usable = true;
@@ -141,16 +167,29 @@ impl AccessRequest<'_> {
             }
             // Only a primary key runs out of terms, and then no rows tie.
             let Some(term) = terms.next() else { break };
-            let is_reversed = term.descending != key.descending;
-            let nulls_agree = (term.nulls_first != key.nulls_first) == is_reversed || !self.is_nullable(key.column);
-            if term.column != key.column || !nulls_agree || *backwards.get_or_insert(is_reversed) != is_reversed {
+            if !gives(term, key) {
                 return None;
             }
             settled.push(key.column);
             let value = first.position.get(at).filter(|_| is_position_usable);
             position.extend(value.map(|value| Expr::Literal(value.clone(), self.types[key.column])));
         }
-        Some((backwards.unwrap_or(false), position))
+
+        // Follow the columns that break ties for as long as the index has them in the same order.
+        let mut agreed_terms = None;
+        for column in &first.ties {
+            if column.is_some_and(|column| settled.contains(&column)) {
+                continue;
+            }
+            let Some(term) = terms.next() else { break };
+            if !column.is_some_and(|column| gives(term, &SortKey::ascending(column))) {
+                agreed_terms = Some(settled.len());
+                break;
+            }
+            settled.push(term.column);
+        }
+        let is_backwards = backwards.unwrap_or(false);
+        (agreed_terms != Some(fixed.len())).then_some(IndexOrder { is_backwards, position, agreed_terms })
     }
 
     fn is_fixed_at(&self, column: usize, value: &Value) -> bool {

@@ -23,6 +23,7 @@ use deltaflow_scalar::Expr;
 use self::narrow::{FirstRows, Narrowing};
 use crate::Planner;
 use crate::prepare::prepare;
+use crate::ties::postpone_columns;
 
 /// A query that can be answered by probing indexes. It holds for any values of the query's parameters.
 #[derive(Debug)]
@@ -65,6 +66,8 @@ pub struct ProbePlan {
     pub end: Option<BoundPlan>,
     /// If only the rows at one end of the range are needed, whether those are the last ones.
     pub reads_backwards: Option<bool>,
+    /// If the index then breaks ties in another way than the query, on how many of its terms the two orders agree.
+    pub agreed_terms: Option<usize>,
     /// See [`Probe::placed_by`](deltaflow_ir::Probe::placed_by).
     pub placed_by: Option<Vec<usize>>,
 }
@@ -118,7 +121,7 @@ impl LookupPlan {
     /// That has a value for each of the first few terms of the query's order.
     pub fn resuming(catalog: &Catalog, relation: &Relation, position: &[Value]) -> Option<Self> {
         let mut reads_time = false;
-        let relation = relation.rewrite(|_, mut operator| {
+        let relation = postpone_columns(relation).rewrite(|_, mut operator| {
             for expr in operator.exprs_mut() {
                 reads_time |= expr.mentions_now();
                 expr.replace_now(&Expr::time_parameter());
@@ -127,7 +130,8 @@ impl LookupPlan {
             operator.into()
         });
         let limit = outermost_limit(&relation);
-        let first_rows = limit.map(|(order, ..)| FirstRows { order: order.to_vec(), position: position.to_vec() });
+        let first_rows =
+            limit.map(|(order, ..)| FirstRows { order: order.to_vec(), position: position.to_vec(), ties: Vec::new() });
         let (narrowed, inputs) = Narrowing::run(catalog, &relation, first_rows)?;
         let probes = || inputs.iter().filter_map(LookupInput::as_probe);
         probes().next()?;

@@ -32,6 +32,8 @@ pub(super) struct FirstRows {
     pub(super) order: Vec<SortKey>,
     /// Values for the first few terms of `order`, before which no row matters.
     pub(super) position: Vec<Value>,
+    /// The columns that break ties, in ascending order. `None` stands for one that is not a column of these rows.
+    pub(super) ties: Vec<Option<usize>>,
 }
 
 /// A relation that reads only the inputs of a lookup.
@@ -66,7 +68,10 @@ impl<'a> Narrowing<'a> {
     fn down_to_limit(&mut self, relation: &Relation, first_rows: FirstRows) -> Option<Relation> {
         let input = relation.operator().inputs()[0];
         let narrowed = match relation.operator() {
-            Operator::Top { .. } => self.narrow(input, Vec::new(), Some(first_rows))?.relation,
+            Operator::Top { .. } => {
+                let ties = (0..input.width()).map(Some).collect();
+                self.narrow(input, Vec::new(), Some(FirstRows { ties, ..first_rows }))?.relation
+            }
             _ => self.down_to_limit(input, first_rows)?,
         };
         Some(relation.operator().map_inputs(|_| narrowed.clone()).into())
@@ -210,7 +215,8 @@ impl FirstRows {
     /// The same order with its columns renumbered, unless `to` gives `None` for one of them.
     fn moved(self, to: impl Fn(usize) -> Option<usize>) -> Option<Self> {
         let order = self.order.iter().map(|key| Some(SortKey { column: to(key.column)?, ..*key }));
-        Some(Self { order: order.collect::<Option<_>>()?, position: self.position })
+        let ties = self.ties.iter().map(|&column| to(column?)).collect();
+        Some(Self { order: order.collect::<Option<_>>()?, position: self.position, ties })
     }
 }
 

@@ -44,20 +44,6 @@ pub(super) fn find(root: &Relation) -> HashSet<Relation> {
     barriers
 }
 
-/// The parts that `root` reads along more than one path.
-pub(super) fn repeated(root: &Relation) -> HashSet<Relation> {
-    let mut seen = HashSet::new();
-    let mut repeated = HashSet::new();
-    for part in root.parts().into_iter().rev() {
-        for input in part.operator().inputs() {
-            if !seen.insert(input) || repeated.contains(part) {
-                repeated.insert(input.clone());
-            }
-        }
-    }
-    repeated
-}
-
 /// Whether `part` is a projection that uses `now()` in a solvable way. Inlining it might put `now()` on both sides of a
 /// comparison, which could then not be solved. An unsolvable projection such as `now() - at` is still inlined, since
 /// the comparison that reads it may make it solvable.

@@ -35,8 +35,6 @@ pub(super) struct Lowering<'a> {
     pub(super) facts: HashMap<NodeId, Facts>,
     /// The parts of the query that no request is pushed into. See `barriers.rs`.
     pub(super) barriers: HashSet<Relation>,
-    /// The parts of the query that are read along more than one path.
-    pub(super) repeated: HashSet<Relation>,
     pub(super) lowered_barriers: HashMap<Relation, Stream>,
     /// The inputs of joins that have been lowered on trial, for their facts. See `dimensions/find.rs`.
     pub(super) probes: HashMap<Relation, Stream>,

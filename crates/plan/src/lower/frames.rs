@@ -1,13 +1,14 @@
 //! Lowers window functions and series, the operators that append columns to the rows of their one input.
 
-use deltaflow_ir::{Framing, Node, Relation, RoutedInput};
-use deltaflow_model::Type;
+use deltaflow_ir::{Fold, Framed, Framing, Node, Operator, Relation, RoutedInput};
+use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Expr, Map};
 
 use super::context::Lowering;
 use super::request::{Needed, columns_read, take_filters};
 use super::stream::Stream;
 use crate::exprs::intern;
+use crate::ties::tie_breakers;
 
 impl Lowering<'_> {
     pub(super) fn lower_frames(&mut self, input: &Relation, framing: &Framing, mut request: Map) -> Stream {
@@ -18,13 +19,14 @@ impl Lowering<'_> {
             return self.lower(input, request);
         }
         let calls = wanted.iter().map(|column| framing.calls[column - input.width()]).collect();
-        let framing = Framing { calls, ..framing.clone() };
-        columns.extend(framing.columns());
-
-        // Ties are broken by the columns that are kept, and all readers must see them broken alike.
-        if self.repeated.contains(input) {
-            columns.extend(0..input.width());
+        let mut framing = Framing { calls, ..framing.clone() };
+        if let Some(ties) = as_of_ties(input, &framing) {
+            framing.order.extend(ties);
+        } else if framing.tells_ties_apart() {
+            columns.extend(framing.columns());
+            columns.extend(tie_breakers(input, &framing.keys(), &columns));
         }
+        columns.extend(framing.columns());
 
         // A filter on the partition's columns removes whole partitions, so it can be pushed down.
         let filter = take_filters(&mut request, |column| framing.group.contains(&column));
@@ -57,4 +59,22 @@ impl Lowering<'_> {
         needed.0.push(input.width());
         self.apply(rows, needed.relocate_map(&request))
     }
+}
+
+/// If `framing` is an as-of join, returns the terms that break the ties among its inner rows.
+///
+/// Such a join takes the last marked row of a union, whose last branch has the inner rows. With their columns in
+/// descending order, that is the row which the subquery's `LIMIT 1` would take.
+fn as_of_ties(input: &Relation, framing: &Framing) -> Option<Vec<SortKey>> {
+    let picked = |call: &Framed| match call.fold {
+        Fold::Last { column, marker: Some(marker) } => Some((column, marker)),
+        _ => None,
+    };
+    let keys = framing.keys();
+    let picked: Vec<(usize, usize)> = framing.calls.iter().map(picked).collect::<Option<_>>()?;
+    let Operator::Union { inputs } = input.operator() else { return None };
+    let Operator::Project { exprs, .. } = inputs.last()?.operator() else { return None };
+    let last = picked.iter().map(|&(column, _)| column).filter(|column| !keys.contains(column)).max().unwrap_or(0);
+    let columns = (picked[0].1 + 1..=last).filter(|at| !keys.contains(at) && !exprs[*at].columns().is_empty());
+    Some(columns.map(|column| SortKey::ascending(column).reversed()).collect())
 }

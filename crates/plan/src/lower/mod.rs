@@ -40,6 +40,7 @@ use self::context::Lowering;
 pub(crate) use self::context::LoweringContext;
 pub(crate) use self::demand::{Sharing, SharingDemand};
 use self::dimensions::Reader;
+pub(crate) use self::join::is_unique_on;
 use self::request::everything;
 use self::stream::Stream;
 use crate::exprs::{conjuncts, inline_map, is_never_true, opaque_columns};
@@ -64,7 +65,6 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
         graph: Graph::default(),
         facts: HashMap::new(),
         barriers: barriers::find(relation),
-        repeated: barriers::repeated(relation),
         lowered_barriers: HashMap::new(),
         probes: HashMap::new(),
         assigned_workers: HashMap::new(),

@@ -1,7 +1,6 @@
 //! Lowers top-k and ranking.
 //!
-//! Ties are broken by the remaining columns, so the set of columns that reach a `Top` affects the answer. That set
-//! therefore depends on the query alone, and never on what happens to be shared.
+//! A node breaks ties by the columns that reach it, so those include the [`tie_breakers`], whether or not they are read.
 
 use deltaflow_ir::{
     Expiry, Framed, Framing, Losers, Node, Operator, Ranking, Relation, Route, RoutedInput, Top, Window,
@@ -17,6 +16,7 @@ use super::stream::Stream;
 use crate::exprs::{as_column, intern};
 use crate::facts::Facts;
 use crate::prepare::upper_bound;
+use crate::ties::tie_breakers;
 
 impl Lowering<'_> {
     /// Lowers `OFFSET` and `LIMIT`. The physical `Top` has only a limit, so an offset needs further nodes.
@@ -84,7 +84,7 @@ impl Lowering<'_> {
         mut request: Map,
     ) -> (Stream, Window, Map) {
         let mut columns = columns_read(&request);
-        columns.extend(window.group.iter().copied().chain(window.order.iter().map(|key| key.column)));
+        columns.extend(window.keys());
         let mut filter = Vec::new();
 
         // A grouped top-k of a table, such as each parcel's latest scan, keeps all columns so that queries can share
@@ -95,9 +95,8 @@ impl Lowering<'_> {
             filter = take_filters(&mut request, |column| window.group.contains(&column));
         }
 
-        // All readers of one ranking must see its ties broken alike, whichever columns each of them wants.
-        if window.ranking == Ranking::RowNumber && self.repeated.contains(input) {
-            columns.extend(0..input.width());
+        if window.ranking == Ranking::RowNumber {
+            columns.extend(tie_breakers(input, &window.keys(), &columns));
         }
         columns.remove(&input.width());
         let mut needed = Needed::new(columns);

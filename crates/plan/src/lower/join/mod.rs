@@ -12,4 +12,5 @@ mod window;
 pub(super) use self::block::{JoinBlock, JoinPart, JoinStep};
 pub(super) use self::key::{Key, take_right_terms};
 pub(super) use self::partial::tighten;
+pub(crate) use self::regroup::is_unique_on;
 pub(super) use self::regroup::regroup_joins;

@@ -266,7 +266,7 @@ fn relocate(expr: Expr, columns: &[usize]) -> Expr {
 }
 
 /// Whether it is certain that no two rows of `relation` agree on all of `columns`.
-fn is_unique_on(relation: &Relation, columns: &BTreeSet<usize>) -> bool {
+pub(crate) fn is_unique_on(relation: &Relation, columns: &BTreeSet<usize>) -> bool {
     let covers = |key: &[usize]| key.iter().all(|column| columns.contains(column));
     match relation.operator() {
         Operator::Table(table) => !table.key.is_empty() && covers(&table.key),
