@@ -9,6 +9,7 @@ mod recursion;
 mod scalars;
 mod tables;
 mod thresholds;
+mod ties;
 mod values;
 mod windows;
 
@@ -52,9 +53,11 @@ pub(crate) fn script(seed: u64) -> Vec<Step> {
     (0..views).for_each(|_| author.create_view());
     // Lookups have dice of their own, so that they do not change the rest of a seed's script.
     let lookup_dice = Dice::new(seed ^ (1 << 40));
+    let tie_dice = Dice::new(seed ^ (1 << 41));
     for _ in 0..ticks {
         author.tick();
         author.look_up(&lookup_dice);
+        author.break_ties(&tie_dice);
         match dice.roll(20) {
             0..5 => (0..2).for_each(|_| author.create_view()),
             5..8 => author.create_siblings(),
@@ -195,6 +198,24 @@ impl Author<'_> {
         for query in queries {
             let name = format!("{LOOKUP_PREFIX}{}", self.steps.len());
             self.steps.push(Step::LookUp(query.oracle_query(name, Comparison::Rows)));
+        }
+    }
+
+    /// Perhaps a query whose ranking has ties, as a view, a one-off query, a lookup or a live query.
+    fn break_ties(&mut self, dice: &Dice) {
+        let mut writer = self.writer_with(dice);
+        writer.sources.retain(|source| source.name.starts_with('t') && source.size <= 200);
+        if writer.sources.is_empty() {
+            return;
+        }
+        let query = writer.with_ties();
+        let name = format!("tied{}", self.steps.len());
+        let statement = query.oracle_query(name.clone(), Comparison::Rows);
+        match dice.roll(8) {
+            0 | 1 => self.steps.push(Step::CreateView { statement, materialized: true, is_with_next: false }),
+            2 | 3 => self.steps.push(Step::Ask(statement)),
+            4 => self.steps.extend(query.subscriptions(dice, &name, Comparison::Rows).into_iter().take(1)),
+            _ => self.steps.push(Step::LookUp(query.oracle_query(format!("{LOOKUP_PREFIX}_{name}"), Comparison::Rows))),
         }
     }
 
