@@ -53,9 +53,11 @@ impl Catalog {
 }
 
 impl Archive {
-    /// The start of the first window that had lost no row to the retention when the archive was created.
+    /// The start of the first window that had lost no row to the retention when the archive was created. A retention
+    /// that the same transaction sets comes after the archive.
     pub fn first_window(&self, catalog: &Catalog) -> EventTime {
-        let expired = self.windows.tables_in(catalog).filter_map(|table| table.expired_through(self.since)).max();
+        let expired =
+            self.windows.tables_in(catalog).filter_map(|table| table.expired_before_alteration(self.since)).max();
         expired.map_or(EventTime(i64::MIN), |expired| self.windows.first_after(expired))
     }
 }

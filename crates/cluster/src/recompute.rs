@@ -8,11 +8,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::Catalog;
+use deltaflow_catalog::{Archive, Catalog, Edit, View};
 use deltaflow_dataflow::{ChangeSet, Command, Engine, EngineReport, MemoryBudget, Opening, RowSorter, RowStore, Shape};
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::{Replay, Write};
-use deltaflow_model::{Code, CommitTime, Diff, Error, EventTime, Result, Table, ViewId};
+use deltaflow_model::{Code, CommitTime, Diff, Error, EventTime, Result, Table, Value, ViewId};
 use deltaflow_plan::{Migration, Planner};
+use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use tokio::sync::mpsc;
 
@@ -60,18 +62,22 @@ pub async fn recompute(
     }
 }
 
-/// Computes the windows of an archive's `view` that start in this range, at `time`. Expiry is ignored, so this relies on
+/// Computes the windows of an `archive`'s view that start in this range, at `time`. Expiry is ignored, so this relies on
 /// the log having kept those windows' rows. The rows are not stored, so the memory needed follows the view's own state.
-/// The result may have parts of windows outside the range.
 pub async fn recompute_windows(
     mut replay: Replay,
     catalog: Arc<Catalog>,
-    view: ViewId,
-    (starts, size): (Range<EventTime>, Duration),
+    archive: &Archive,
+    starts: Range<EventTime>,
     time: CommitTime,
     store: RowStore,
 ) -> Result<Content> {
-    let planned = catalog.clone();
+    // Only parts of the neighbouring windows are fed to the view, and a part may fail where the whole would not.
+    let whole = catalog.require_materialized_view(&archive.view)?;
+    let view = ViewId(catalog.next_id());
+    let relation = only_windows(&whole.relation, archive.windows.start_column, &starts);
+    let mut planned = Catalog::clone(&catalog);
+    planned.edit(&Edit::Replace(Arc::new(View { id: view, relation, ..View::clone(whole) })))?;
     let streamed = |table: &Table| {
         // Former limits are no part of a node's id, apart from the first lateness and earliness, which this keeps.
         Table { is_streamed: true, name: table.name.clone(), ..table.anonymous() }
@@ -83,7 +89,8 @@ pub async fn recompute_windows(
     run.send(Command::Install { graph, tables, views });
 
     // Feed it the rows of those windows, at times that are too early for any to expire, and add up the view's changes.
-    let needed = starts.start.0..starts.end.saturating_add(size).0;
+    let needed =
+        starts.start.0..starts.end.saturating_sub(archive.windows.slide).saturating_add(archive.windows.size).0;
     let mut sum: Option<RowSorter> = None;
     let mut errors: Vec<(Diff, Error)> = Vec::new();
     let mut has_more = true;
@@ -111,6 +118,24 @@ pub async fn recompute_windows(
     let errors = errors.into_iter().map(|(diff, error)| (error, diff)).into_grouping_map().sum();
     let errors = errors.into_iter().filter(|&(_, diff)| diff != 0).map(|(error, diff)| (diff, error)).collect();
     Ok(Content { time, rows: blocking(move || sum.finish()).await, errors })
+}
+
+/// Leaves out the windows whose start, which is this `column` of `relation`, is not among the `starts`. That is done
+/// before they are grouped, and before the view's expressions are computed for them.
+fn only_windows(relation: &Relation, column: usize, starts: &Range<EventTime>) -> Relation {
+    let below = match relation.operator() {
+        Operator::Project { exprs, .. } if let Expr::Column(below, _) = exprs[column] => Some(below),
+        Operator::Aggregate { keys, .. } => keys.get(column).copied(),
+        Operator::Filter { .. } | Operator::Distinct { .. } | Operator::Series { .. } => Some(column),
+        _ => None,
+    };
+    if let Some(below) = below {
+        return relation.operator().map_inputs(|input| only_windows(input, below, starts)).into();
+    }
+    let start = relation.column(column);
+    let bound =
+        |comparison, time: EventTime| start.clone().compare(comparison, Expr::Literal(Value::Word(time.0), start.ty()));
+    relation.clone().filter(Expr::and([bound(Comparison::Ge, starts.start), bound(Comparison::Lt, starts.end)]))
 }
 
 /// A single-threaded engine, and how far it has got in loading the tables.

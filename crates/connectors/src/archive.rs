@@ -45,38 +45,51 @@ pub(crate) async fn run(
     let mut published_deadline = None;
     loop {
         let head = context.writer.head().await?;
-        if head.catalog.connector(&connector.name).is_none_or(|current| current.id != connector.id) {
+        let Some(current) = head.catalog.connector(&connector.name).filter(|current| current.id == connector.id) else {
             return Err(Error::new(Code::UndefinedObject, "the sink has been dropped"));
+        };
+        // This instance is about to be stopped, and stores no window that was sealed after the pause.
+        if current.paused {
+            tokio::time::sleep(LOOK_EVERY).await;
+            continue;
         }
         let next = head.next_window(connector.id, archive);
         let deadline = windows.deadline(&head.catalog, next);
-        let committer = SourceCommitter::at(context, connector.id, &head);
+        let view = head.catalog.require_materialized_view(&archive.view)?.id;
+        let committer = SourceCommitter::at(context, connector.id, &head).reading(view);
         let mut step = ArchiveStep { context, archive, head: &head, committer };
-        if next < windows.first_open(&head.catalog, head.time) {
-            let (content, until) = match step.read(next, deadline).await? {
-                Some(read) => read,
-                None => {
-                    tracing::info!(
-                        "sink \"{}\" computes from the log the windows that have left its view",
-                        connector.name
-                    );
-                    reporter.recovering();
-                    step.recompute(next).await?
-                }
-            };
-            step.store(content, next..until).await?;
-            published_deadline = Some(windows.deadline(&head.catalog, until));
-            reporter.delivered(head.time);
-        } else if published_deadline.replace(deadline) != Some(deadline) {
-            step.commit(Vec::new(), next).await?;
+        let outcome = if next < windows.first_open(&head.catalog, head.time) {
+            step.advance(next, connector, reporter).await.inspect(|_| reporter.delivered(head.time))
+        } else if published_deadline != Some(deadline) {
+            step.commit(Vec::new(), next).await.map(|()| next)
         } else {
             reporter.delivered(head.time);
             tokio::time::sleep(LOOK_EVERY).await;
+            continue;
+        };
+        match outcome {
+            Ok(until) => published_deadline = Some(windows.deadline(&head.catalog, until)),
+            // What was read is out of date, as after a purge, so it is read again.
+            Err(_) if context.writer.latest().catalog.view(view).is_none() => published_deadline = None,
+            Err(error) => return Err(error),
         }
     }
 }
 
 impl ArchiveStep<'_> {
+    /// Stores sealed windows from the `next` on, and returns the start of the first that it has not stored.
+    async fn advance(&mut self, next: EventTime, sink: &Connector, reporter: &StatusReporter) -> Result<EventTime> {
+        let (content, until) = match self.read(next, self.archive.windows.deadline(&self.head.catalog, next)).await? {
+            Some(read) => read,
+            None => {
+                tracing::info!("sink \"{}\" computes from the log the windows that have left its view", sink.name);
+                reporter.recovering();
+                self.recompute(next).await?
+            }
+        };
+        self.store(content, next..until).await.map(|()| until)
+    }
+
     /// Reads the view at the latest time at which it had all of the `next` window, and returns that content with the
     /// start of the first window that was not sealed then. Returns `None` if the view does not remember such a time.
     ///
@@ -111,10 +124,9 @@ impl ArchiveStep<'_> {
                 "the tables and views changed while windows were being looked for",
             ));
         }
-        let view = catalog.require_materialized_view(&self.archive.view)?.id;
         let until = windows.first_open(&catalog, time);
         let store = replicas.row_store().clone();
-        Ok((recompute_windows(replay, catalog, view, (next..until, windows.size), time, store).await?, until))
+        Ok((recompute_windows(replay, catalog, self.archive, next..until, time, store).await?, until))
     }
 
     /// Commits the windows of `content` that start in this range, oldest first.

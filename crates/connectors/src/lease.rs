@@ -120,6 +120,7 @@ impl LeaseCandidate {
         let note = serde_json::to_vec(&ConnectorLease { instance, address, report, failures, age: Duration::ZERO });
         let id = lease_id(connector);
         ConnectorRecord {
+            read_from: None,
             id,
             revision: position.connector_records.revision(id) + 1,
             note: note.expect("it is plain data").into(),

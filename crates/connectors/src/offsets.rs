@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::ConnectorId;
 use deltaflow_log::{ConnectorRecord, ConnectorRecordId, Divert, Position, Write};
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Result, ViewId};
 
 use crate::context::ConnectorContext;
 
@@ -22,20 +22,29 @@ pub(crate) struct SourceCommitter<'a> {
     id: ConnectorRecordId,
     /// The revision of the offsets that this instance last read or wrote.
     revision: u64,
+    /// The view that must still have this id at each commit.
+    read_from: Option<ViewId>,
 }
 
 impl<'a> SourceCommitter<'a> {
     /// Prepares to commit what follows the offsets that `source` has at `position`.
     pub(crate) fn at(context: &'a ConnectorContext, source: ConnectorId, position: &Position) -> Self {
         let id = ConnectorRecordId::offsets(source);
-        Self { context, id, revision: position.connector_records.revision(id) }
+        Self { context, id, revision: position.connector_records.revision(id), read_from: None }
+    }
+
+    /// Commits nothing once `view` has been replaced, if the cluster's version lets the log check that.
+    pub(crate) fn reading(self, view: ViewId) -> Self {
+        let is_checked = self.context.writer.log().ticks.cluster_version() >= 2;
+        Self { read_from: is_checked.then_some(view), ..self }
     }
 
     /// Applies `writes` and stores `offsets` at one stamp, and returns once both are durable. After an error the
     /// instance must end, because the commit may have been applied or not.
     pub(crate) async fn commit(&mut self, offsets: String, writes: Vec<Write>, divert: Divert) -> Result<()> {
         self.revision += 1;
-        let record = ConnectorRecord { id: self.id, revision: self.revision, note: offsets.into() };
+        let record =
+            ConnectorRecord { id: self.id, revision: self.revision, note: offsets.into(), read_from: self.read_from };
         loop {
             match self.context.writer.commit_with_record(record.clone(), writes.clone(), divert.clone()).await {
                 Ok(Some(_)) => return Ok(()),

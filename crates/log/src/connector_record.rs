@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, ConnectorId};
+use deltaflow_model::ViewId;
 use serde::{Deserialize, Serialize};
 
 /// One revision of a value that a connector keeps in the log.
@@ -21,6 +22,9 @@ pub struct ConnectorRecord {
     pub revision: u64,
     /// The value, which is opaque to the log. It is stored in a tick, so it should be short.
     pub note: Bytes,
+    /// The view that the rows which come with the record were read from. The revision applies only while a view has
+    /// this id, which it loses when its tables are purged or truncated. It needs cluster version 2.
+    pub read_from: Option<ViewId>,
 }
 
 /// A connector, and a number that it chooses for one of its records. The records are deleted when the connector is
@@ -50,9 +54,11 @@ impl ConnectorRecords {
         self.get(id).map_or(0, |(record, _)| record.revision)
     }
 
-    /// Whether `record` is the next revision, and its connector still exists.
+    /// Whether `record` is the next revision, and its connector and its view still exist.
     pub(crate) fn would_take(&self, record: &ConnectorRecord, catalog: &Catalog) -> bool {
-        record.revision == self.revision(record.id) + 1 && is_owned(record.id, catalog)
+        record.revision == self.revision(record.id) + 1
+            && is_owned(record.id, catalog)
+            && record.read_from.is_none_or(|view| catalog.view(view).is_some())
     }
 
     pub(crate) fn put_record(&mut self, record: &Arc<ConnectorRecord>, running: Duration) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Archive, Catalog, CatalogChange, ConnectorId};
-use deltaflow_model::{CommitTime, EventTime, Table};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
@@ -37,6 +37,24 @@ impl Position {
                 EventTime(String::from_utf8_lossy(&record.note).parse().expect("an archive's offset is a number"))
             }
             None => archive.first_window(&self.catalog),
+        }
+    }
+
+    /// Fails if an archive may still need rows of `table` that have expired at `time`, which is no earlier than this
+    /// position. An archive never goes back, so a copy of the rows that the table has at `time` is otherwise all it needs.
+    pub fn check_archived(&self, table: &Table, time: CommitTime) -> Result<()> {
+        let mut archives = self.catalog.archives().filter(|(_, archive)| archive.windows.tables.contains(&table.name));
+        // The caller's transaction may have altered the retention, so the committed one is looked at too.
+        let deadline =
+            |archive: &Archive, next| archive.windows.deadline(&self.catalog, next).min(table.expires_at(next));
+        match archives.find(|(sink, archive)| deadline(archive, self.next_window(sink.id, archive)) <= time) {
+            Some((sink, _)) => {
+                let message = format!("cannot alter \"{}\" while sink \"{}\" is behind", table.name, sink.name);
+                Err(Error::new(Code::DependentObjects, message)
+                    .with_detail("The sink has yet to archive rows that have expired, and they would be lost.")
+                    .with_hint("Let the sink catch up first."))
+            }
+            None => Ok(()),
         }
     }
 

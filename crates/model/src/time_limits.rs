@@ -30,6 +30,14 @@ pub struct TimeLimits {
     pub retention: Option<Duration>,
 }
 
+impl TimeLimits {
+    /// The latest event time that the lateness of these former limits ever seals.
+    pub fn last_sealed(&self) -> Option<EventTime> {
+        let last_applied = self.until.saturating_add(LATENESS_GRACE).as_event_time();
+        Some(last_applied.saturating_sub(self.lateness?).saturating_sub(ADMISSION_WINDOW))
+    }
+}
+
 impl Table {
     /// The limits that were last set.
     pub fn limits(&self) -> TimeLimits {
@@ -71,9 +79,12 @@ impl Table {
 
     /// At `time`, the rows with this event time or an earlier one have expired.
     pub fn expired_through(&self, time: CommitTime) -> Option<EventTime> {
-        let cutoff =
-            |limits: TimeLimits| Some(time.min(limits.until).as_event_time().saturating_sub(limits.retention?));
-        self.limits_begun_by(time).filter_map(cutoff).max()
+        self.retention_cutoff(time, time)
+    }
+
+    /// Like [`Self::expired_through`], but leaves out a retention that was set at that very `time`.
+    pub fn expired_before_alteration(&self, time: CommitTime) -> Option<EventTime> {
+        self.retention_cutoff(time, time.saturating_sub(Duration::from_millis(1)))
     }
 
     /// The rows with this event time or an earlier one expired under a former retention, and never return.
@@ -89,6 +100,13 @@ impl Table {
             return CommitTime::default();
         }
         self.retention.map_or(CommitTime::END, |retention| row.saturating_add(retention).reached_at())
+    }
+
+    /// The latest cutoff that any retention has reached at `time`, among those that had been set by `begun_by`.
+    fn retention_cutoff(&self, time: CommitTime, begun_by: CommitTime) -> Option<EventTime> {
+        let cutoff =
+            |limits: TimeLimits| Some(time.min(limits.until).as_event_time().saturating_sub(limits.retention?));
+        self.limits_begun_by(begun_by).filter_map(cutoff).max()
     }
 
     /// The latest cutoff that any lateness has reached at `time`, among those that had been set by `begun_by`.

@@ -31,6 +31,9 @@ impl SqlSession {
             Some(Edit::Recreate(table)) => (table.clone(), true),
             _ => return Ok(StatementOutcome::Done(tag.into())),
         };
+        if is_copy {
+            self.transaction.head().check_archived(&table, answer.time)?;
+        }
         let width = table.fields.len();
         let rows = offload(move || contain(|| answer.rows.to_chunk().project(0..width))).await.map_err(unreadable)?;
         let count: i64 = rows.diffs().iter().sum();

@@ -85,8 +85,12 @@ async fn expired_rows_stay_in_the_files_until_their_windows_are_archived() {
     assert_eq!(server.ids_in_files().await, [1, 2]);
 
     let EventTime(next_window) = START.saturating_add(minute).as_event_time();
-    let offset =
-        ConnectorRecord { id: ConnectorRecordId::offsets(id), revision: 1, note: next_window.to_string().into() };
+    let offset = ConnectorRecord {
+        id: ConnectorRecordId::offsets(id),
+        revision: 1,
+        note: next_window.to_string().into(),
+        read_from: None,
+    };
     server.writer.put_record(offset).await.unwrap().unwrap();
     assert_eq!(server.ids_in_files().await, [2]);
     server.edit(Edit::Disconnect("a".into())).await;

@@ -1,7 +1,9 @@
 //! Rows that are committed together with a connector's note of where they came from.
 
-use deltaflow_catalog::{Connector, ConnectorEndpoint, ConnectorId, Flow, Outflow};
-use deltaflow_model::Error;
+use deltaflow_catalog::{Connector, ConnectorEndpoint, ConnectorId, Flow, Outflow, Purge, View};
+use deltaflow_ir::Operator;
+use deltaflow_model::{Error, ViewId};
+use deltaflow_scalar::Expr;
 use futures::future::join_all;
 
 use super::*;
@@ -27,7 +29,7 @@ impl Server {
     pub(super) async fn mark(&self, revision: u64, written: Chunk) -> bool {
         let stand_in = |(_, row, _): (usize, usize, Error)| (100 + row as i64, START);
         let divert = Arc::new(move |untimely: Vec<_>| (SCANS, Op::Upsert, rows(untimely.into_iter().map(stand_in))));
-        let record = ConnectorRecord { id: RECORD, revision, note: "note".into() };
+        let record = ConnectorRecord { id: RECORD, revision, note: "note".into(), read_from: None };
         self.writer.commit_with_record(record, vec![(SCANS, Op::Upsert, written)], divert).await.unwrap().is_some()
     }
 }
@@ -62,4 +64,32 @@ async fn a_connector_record_outlives_its_tick_but_not_its_connector() {
     server.edit(Edit::Disconnect("c".into())).await;
     assert_eq!(server.writer.head().await.unwrap().connector_records.revision(RECORD), 0);
     assert!(!server.mark(1, rows([(1, START)])).await && !server.mark(2, rows([(1, START)])).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_were_read_from_a_view_before_a_purge_are_passed_over() {
+    let server = Server::with_connector().await;
+    let table = Arc::new(scans());
+    let view = View {
+        id: ViewId(2),
+        name: "v".into(),
+        materialized: true,
+        sql: String::new(),
+        relation: Operator::Table(table.clone()).into(),
+        fields: table.fields.clone(),
+        order: Vec::new(),
+        dependencies: [table.name.clone()].into(),
+        table_widths: Default::default(),
+        resolution: Default::default(),
+    };
+    server.edit(Edit::Create(Item::View(Arc::new(view)))).await;
+    let commit = async |revision, view| {
+        let record = ConnectorRecord { id: RECORD, revision, note: "note".into(), read_from: Some(ViewId(view)) };
+        let writes = vec![(SCANS, Op::Upsert, rows([(view as i64, START)]))];
+        server.writer.commit_with_record(record, writes, Arc::new(|_| unreachable!())).await.unwrap().is_some()
+    };
+    assert!(commit(1, 2).await);
+    server.edit(Edit::Purge(Arc::new(Purge { table, condition: Expr::null(Type::Bool) }))).await;
+    assert!(!commit(2, 2).await && commit(2, 3).await);
+    assert_eq!(server.ids().await.unwrap(), [2, 3]);
 }

@@ -185,9 +185,8 @@ impl TimeWindows {
                 could_change("This transaction has altered its table's limits.").with_hint("Commit that first.")
             );
         }
-        let micros = |span: Duration| span.as_micros().min(MAX_WINDOW_MICROS as u128) as i64;
         let wait = micros(longest_lateness + ADMISSION_WINDOW);
-        let mut terms = vec![Expr::Now.compare(Comparison::Ge, later(end, wait)?)];
+        let mut terms = vec![Expr::Now.compare(Comparison::Ge, sealed_at(table, end)?)];
         if let Some(retention) = table.retention.map(micros) {
             if retention - self.gap <= self.size + wait {
                 return Err(outlived());
@@ -200,6 +199,28 @@ impl TimeWindows {
         }
         Ok(terms)
     }
+}
+
+/// The time at which `table` has sealed a window with this `end`. A former, shorter lateness has sealed the windows that
+/// end before its last cutoff, and the others wait for the present one.
+fn sealed_at(table: &Table, end: &Expr) -> Result<Expr> {
+    let after = |lateness: Duration| later(end, micros(lateness + ADMISSION_WINDOW));
+    let present = table.lateness.expect("only a table with a lateness has final windows");
+    let former = table.former_limits.iter().filter_map(|limits| Some((limits.lateness?, limits.last_sealed()?)));
+    let mut cases = Vec::new();
+    let mut covered = None;
+    for (lateness, sealed) in former.filter(|&(lateness, _)| lateness < present).sorted() {
+        if covered < Some(sealed) {
+            covered = Some(sealed);
+            let is_sealed = end.clone().compare(Comparison::Le, Expr::Literal(Value::Word(sealed.0), end.ty()));
+            cases.push((is_sealed, after(lateness)?));
+        }
+    }
+    if cases.is_empty() { after(present) } else { Ok(Expr::Case(cases, Box::new(after(present)?))) }
+}
+
+fn micros(span: Duration) -> i64 {
+    span.as_micros().min(MAX_WINDOW_MICROS as u128) as i64
 }
 
 fn joins_only_windows(from: &ast::TableWithJoins) -> bool {

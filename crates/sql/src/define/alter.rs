@@ -8,6 +8,7 @@ use sqlparser::ast::{self, AlterColumnOperation, AlterTableOperation, ColumnOpti
 
 use super::invalid;
 use super::table::{MAX_COLUMNS, add_column, add_constraint, set_default};
+use super::time_limits::{check_may_refuse_rows, final_view_of};
 use crate::errors::{no_sequences, refuse_any, unsupported};
 use crate::{Statement, names};
 
@@ -33,6 +34,10 @@ pub(crate) fn alter_table(catalog: &Catalog, syntax: &ast::AlterTable) -> Result
     let is_wider = table.fields.len() > old.fields.len();
     statement(if syntax.operations.iter().any(checks_rows) {
         refuse_any(&[(is_wider, "adding a column and a constraint in one statement")])?;
+        check_may_refuse_rows(catalog, old)?;
+        if table.key != old.key {
+            check_may_replace_rows(catalog, old)?;
+        }
         vec![Edit::Recreate(Arc::new(Table { id: TableId(catalog.next_id()), ..table }))]
     } else if is_wider {
         // Rows in flight or in a checkpoint were partitioned by the table's old columns, so the partitioning must not
@@ -41,6 +46,16 @@ pub(crate) fn alter_table(catalog: &Catalog, syntax: &ast::AlterTable) -> Result
     } else {
         Vec::from_iter((table != **old).then(|| Edit::SetRules(Arc::new(table))))
     })
+}
+
+/// Fails if a view with `EMIT FINAL` or an archive relies on the rows of `table` leaving only by expiring.
+fn check_may_replace_rows(catalog: &Catalog, table: &Table) -> Result<()> {
+    let view = final_view_of(catalog, table).map(|view| format!("view \"{}\"", view.name));
+    let archive = catalog.archives().find(|(_, archive)| archive.windows.tables.contains(&table.name));
+    let Some(reader) = view.or(archive.map(|(sink, _)| format!("sink \"{}\"", sink.name))) else { return Ok(()) };
+    let message = format!("cannot add a primary key to \"{}\" because {reader} relies on its having none", table.name);
+    Err(Error::new(Code::DependentObjects, message)
+        .with_detail("A row that replaces another could change a window that is final."))
 }
 
 fn apply(catalog: &Catalog, table: &mut Table, operation: &AlterTableOperation) -> Result<()> {

@@ -47,7 +47,7 @@ pub(super) fn create(
         }
     }
     let archive = Archive { view: view.name.clone(), table, progress, union, windows, since: CommitTime::END };
-    check_slack(catalog, &archive)?;
+    check_slack(catalog, &archive, |table| table.retention)?;
 
     let mut draft = catalog.clone();
     let mut edits = Vec::new();
@@ -71,13 +71,24 @@ pub(super) fn create(
     Ok(edits)
 }
 
-/// Checks the archives of `table`, whose limits the `draft` has altered. If the table `is_revised`, it returns the edits
-/// that write its new retention into their views.
-pub(super) fn follow_limits(mut draft: Catalog, table: &String, is_revised: bool) -> Result<Vec<Edit>> {
+/// Checks the archives of the table `old`, whose limits the `draft` has altered at `now`. Returns the edits that write its
+/// retentions into their views, as is needed if the table `is_revised`.
+pub(super) fn follow_limits(mut draft: Catalog, old: &Table, is_revised: bool, now: CommitTime) -> Result<Vec<Edit>> {
+    let table = draft.table(old.id).expect("it has been altered").clone();
     let mut edits = Vec::new();
-    for (sink, archive) in draft.clone().archives().filter(|(_, archive)| archive.windows.tables.contains(table)) {
-        check_slack(&draft, archive)?;
-        if is_revised {
+    for (sink, archive) in draft.clone().archives().filter(|(_, archive)| archive.windows.tables.contains(&old.name)) {
+        check_slack(&draft, archive, |table| table.retention)?;
+        // The view may judge a window that is still open by a superseded retention, which a longer lateness would
+        // outlast. It is then written again, with the exact cutoff of that retention.
+        let open = archive.windows.first_open(&draft, now);
+        let is_recent = |table: &Arc<Table>| {
+            table.revision > 1 && archive.windows.first_open(&draft, table.retention_since().min(now)) >= open
+        };
+        let waits_longer = table.lateness > old.lateness && archive.windows.tables_in(&draft).any(is_recent);
+        let superseded = |table: &Table| superseded_retention(&draft, archive, table).filter(|it| it.1 >= open);
+        check_slack(&draft, archive, |table| Some(superseded(table)?.0))
+            .map_err(|error| error.with_hint("Commit the longer retention first, and then alter the lateness."))?;
+        if is_revised || waits_longer {
             let replacements =
                 replace(&draft, union_view(&draft, &sink.name, archive, (EventTime(i64::MIN), CommitTime(0)))?)?;
             replacements.iter().try_for_each(|edit| draft.edit(edit))?;
@@ -85,6 +96,16 @@ pub(super) fn follow_limits(mut draft: Catalog, table: &String, is_revised: bool
         }
     }
     Ok(edits)
+}
+
+/// The retention of `table` that this transaction makes longer, if the deadline in the progress table may know nothing
+/// of it. That is so if the sink has not run since that retention was set, so the latest next window that it could then
+/// have is returned too.
+fn superseded_retention(catalog: &Catalog, archive: &Archive, table: &Table) -> Option<(Duration, EventTime)> {
+    let (last, earlier) = table.former_limits.split_last().filter(|(last, _)| last.until == CommitTime::END)?;
+    let retention = last.retention.filter(|&former| table.retention.is_none_or(|present| former < present))?;
+    let set_at = earlier.iter().rfind(|limits| limits.retention != last.retention)?.until;
+    (archive.since < set_at).then(|| (retention, archive.windows.first_open(catalog, set_at)))
 }
 
 /// Fails if `view`, which is about to replace the view of its name in `catalog`, has an archive that could not go on.
@@ -123,15 +144,15 @@ fn windows_of(catalog: &Catalog, view: &View) -> Result<ArchivedWindows> {
     })
 }
 
-/// Fails unless each window stays whole for long enough after it is sealed.
-fn check_slack(catalog: &Catalog, archive: &Archive) -> Result<()> {
+/// Fails unless each window stays whole for long enough after it is sealed, if its tables have this `retention`.
+fn check_slack(catalog: &Catalog, archive: &Archive, retention: impl Fn(&Table) -> Option<Duration>) -> Result<()> {
     let tables = || archive.windows.tables_in(catalog);
     let lateness: Option<Vec<Duration>> = tables().map(|table| table.lateness).collect();
     let Some(lateness) = lateness.into_iter().flatten().max() else {
         return Err(invalid(format!("the archive of \"{}\" needs its tables to have a lateness", archive.view)));
     };
     let needed = lateness + ADMISSION_WINDOW + archive.windows.size + MIN_SLACK;
-    match tables().find(|table| table.retention.is_some_and(|retention| retention < needed)) {
+    match tables().find(|table| retention(table).is_some_and(|retention| retention < needed)) {
         Some(table) => {
             Err(invalid(format!("the retention of \"{}\" is too short to archive \"{}\"", table.name, archive.view))
                 .with_hint(format!(
@@ -173,7 +194,7 @@ fn progress_table(catalog: &Catalog, archive: &Archive, view: &View) -> Table {
 /// The view of all windows. While the next window has lost rows in the live view, reading it is an error and not a gap.
 ///
 /// The deadline in the progress table is too late if the retention has been shortened since the sink last ran, so the
-/// query has the retention too. Until the sink has first run, `initial` stands in for the next window and its deadline.
+/// query has the present and the former retentions too. Until the sink has first run, `initial` stands in for the next window and its deadline.
 fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventTime, CommitTime)) -> Result<View> {
     let quoted = |name: &str| Ident::with_quote('"', name).to_string();
     let [live, table, progress] = [&archive.view, &archive.table, &archive.progress]
@@ -181,12 +202,19 @@ fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventT
     let fields = catalog.get(&archive.view).expect("what a sink reads exists").fields();
     let columns = fields.iter().map(|field| quoted(&field.name)).join(", ");
     let start = quoted(&fields[archive.windows.start_column].name);
-    let retention = archive.windows.tables_in(catalog).filter_map(|table| table.retention).min();
-    let has_expired = retention
-        .map_or("false".into(), |span| format!("next_window + INTERVAL '{} microseconds' <= now()", span.as_micros()));
     let literal = |time: EventTime| {
         format!("TIMESTAMPTZ 'epoch' + INTERVAL '{} microseconds'", time.0.clamp(EARLIEST_MICROS, LATEST_MICROS))
     };
+    let outlives = |span: Duration| format!("next_window + INTERVAL '{} microseconds' <= now()", span.as_micros());
+    let starts_by = |time| format!("next_window <= {}", literal(time));
+    let expiries = |table: &Arc<Table>| {
+        // The cutoff of a retention that this transaction supersedes is not known until it commits.
+        let superseded = superseded_retention(catalog, archive, table)
+            .map(|(span, latest)| format!("{} AND {}", outlives(span), starts_by(latest)));
+        [table.retention.map(outlives), table.formerly_expired_through().map(starts_by), superseded]
+    };
+    let expiries = archive.windows.tables_in(catalog).flat_map(expiries).flatten();
+    let has_expired = ["deadline <= now()".into()].into_iter().chain(expiries).join(" OR ");
     let [first, deadline] = [initial.0, initial.1.as_event_time()].map(literal);
     let complaint = format!("sink \"{sink}\" is behind, and has yet to archive the windows from ").replace('\'', "''");
     let sql = format!(
@@ -195,7 +223,7 @@ fn union_view(catalog: &Catalog, sink: &str, archive: &Archive, initial: (EventT
          SELECT * FROM (SELECT {columns} FROM {table} UNION ALL \
            SELECT {columns} FROM {live} WHERE {start} >= (SELECT max(next_window) FROM progress)) AS windows \
          WHERE NOT EXISTS (SELECT FROM progress \
-           WHERE CASE WHEN deadline <= now() OR {has_expired} THEN raise_error('{complaint}' || next_window) END)"
+           WHERE CASE WHEN {has_expired} THEN raise_error('{complaint}' || next_window) END)"
     );
     with_view_syntax(&sql, false, |syntax, _| bind_view(catalog, &archive.union, &syntax, false))
 }

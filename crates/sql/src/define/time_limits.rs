@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit, Flow, View};
+use deltaflow_catalog::{Catalog, Edit, Flow, Item, View};
 use deltaflow_ir::Operator;
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use itertools::Itertools;
@@ -42,7 +42,7 @@ pub(super) fn alter_limits(
     let edit = if is_revised { Edit::Revise } else { Edit::SetRules }(Arc::new(table));
     let mut draft = catalog.clone();
     draft.edit(&edit)?;
-    Ok([vec![edit], archive::follow_limits(draft, &old.name, is_revised)?].concat())
+    Ok([vec![edit], archive::follow_limits(draft, old, is_revised, now)?].concat())
 }
 
 fn altered(old: &Table, set: &[(String, String)], reset: &[String]) -> Result<Table> {
@@ -73,9 +73,13 @@ fn altered(old: &Table, set: &[(String, String)], reset: &[String]) -> Result<Ta
 /// Fails if a connector that has nowhere to put a refused row would have one.
 fn check_writers(catalog: &Catalog, table: &Table) -> Result<()> {
     catalog.check_not_replicated(&table.name)?;
+    if table.lateness.is_some() || table.earliness.is_some() { check_may_refuse_rows(catalog, table) } else { Ok(()) }
+}
+
+/// Fails if `table` holds an archive's windows or a source's refused records, and so must not have a rule that refuses rows.
+pub(super) fn check_may_refuse_rows(catalog: &Catalog, table: &Table) -> Result<()> {
     let needs_every_row = |flow: &Flow| matches!(flow, Flow::Archive(archive) if archive.table == table.name);
-    let writer = catalog.connectors().find(|it| it.refused() == Some(&table.name) || needs_every_row(&it.flow));
-    match writer.filter(|_| table.lateness.is_some() || table.earliness.is_some()) {
+    match catalog.connectors().find(|it| it.refused() == Some(&table.name) || needs_every_row(&it.flow)) {
         Some(it) => {
             Err(invalid(format!("table \"{}\" must take every row of the {} \"{}\"", table.name, it.kind(), it.name)))
         }
@@ -86,11 +90,7 @@ fn check_writers(catalog: &Catalog, table: &Table) -> Result<()> {
 /// Fails if a view with `EMIT FINAL`, whose plan has the limits that it was created with, could show a window that changes.
 fn check_final_views(catalog: &Catalog, old: &Table, table: &Table) -> Result<()> {
     let takes_later_rows = table.lateness.is_none() || table.lateness > old.lateness;
-    let reads_table = |view: &View| {
-        view.relation.parts().iter().any(|part| matches!(part.operator(), Operator::Table(read) if read.id == old.id))
-    };
-    let mut affected = catalog.materialized_views().filter(|view| view.is_final() && reads_table(view));
-    match affected.next().filter(|_| takes_later_rows || table.retention != old.retention) {
+    match final_view_of(catalog, old).filter(|_| takes_later_rows || table.retention != old.retention) {
         Some(view) => {
             let message = format!("cannot alter \"{}\" because view \"{}\" relies on its limits", old.name, view.name);
             Err(Error::new(Code::DependentObjects, message)
@@ -101,6 +101,14 @@ fn check_final_views(catalog: &Catalog, old: &Table, table: &Table) -> Result<()
         }
         None => Ok(()),
     }
+}
+
+/// A plain or materialized view with `EMIT FINAL` that reads `table`, if there is one.
+pub(super) fn final_view_of<'a>(catalog: &'a Catalog, table: &Table) -> Option<&'a Arc<View>> {
+    let reads_table = |view: &View| {
+        view.relation.parts().iter().any(|part| matches!(part.operator(), Operator::Table(read) if read.id == table.id))
+    };
+    catalog.items().filter_map(Item::as_view).find(|view| view.is_final() && reads_table(view))
 }
 
 /// Fails if a table's first lateness would move back the sealed time that a view has from its other tables.

@@ -188,7 +188,7 @@ fn provide_for_refusals(catalog: &Catalog, refused: &str, origin_columns: &str) 
     let Some(item) = catalog.get(refused) else { return creation(catalog, refused) };
     let table = table(item)?;
     let empty = Catalog::default();
-    let is_plain = table.key.is_empty() && table.event_time.is_none();
+    let is_plain = table.key.is_empty() && table.event_time.is_none() && table.checks.is_empty();
     match &creation(&empty, "refused")?[..] {
         [Edit::Create(wanted)] if is_plain && wanted.fields() == table.fields => Ok(Vec::new()),
         _ => Err(invalid(format!("table \"{refused}\" exists, and is not one for refused records"))
