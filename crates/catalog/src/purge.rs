@@ -4,19 +4,31 @@
 //! from the log's table files. While a shard replays the log up to the purge's tick, it already omits the purged rows.
 //! No client can observe this early removal, because the views that would have shown the rows are never built. See
 //! `journal/leaving-a-poisoned-log.md`.
+//!
+//! Invariant: whether a row is removed depends on the row alone, so every replica and the compactor agree. The limits
+//! here are therefore counted and not timed, and follow no process's budget. A piece of rows has no more room than any one
+//! of them would have.
 
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Column, Op, Table, ValueRef};
-use deltaflow_scalar::{Expr, Map};
+use deltaflow_scalar::{Expr, Map, PreparedMap, forget_patterns, meter, work};
 use serde::{Deserialize, Serialize};
+
+/// The most that the values computed for a piece of several rows may take.
+const PIECE_BYTES: usize = 4 << 20;
+/// The same for a single row, which may also be copied this many times, so that the widest rows can be purged.
+const ROW_BYTES: usize = 4 * PIECE_BYTES;
+const ROW_COPIES: usize = 4;
+/// The most [work] for a row or a piece. It is what a query allows for one row, and takes about 0.1 s.
+const WORK_UNITS: usize = 50_000_000;
 
 /// Removes the rows that a table holds at one tick, and for which a condition is true.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
     /// The table, with the columns that it had at the purge's tick.
     pub table: Arc<Table>,
-    /// A boolean expression that depends on the row alone. A row on which it fails is kept.
+    /// A boolean expression that depends on the row alone. A row on which it fails, or is too costly, is kept.
     pub condition: Expr,
 }
 
@@ -27,14 +39,33 @@ impl Purge {
         rows.filter(|row| !is_purged[row])
     }
 
-    /// For each of the `rows`, whether the condition is true.
+    /// For each of the `rows`, whether the condition is true. A piece of rows that proves too costly is tried again in
+    /// smaller ones, so only a row that is too costly by itself counts as failing.
     fn matches(&self, rows: &Chunk) -> Vec<bool> {
-        // Each row carries its position through the filter as its diff.
-        let numbered = self.table.fit(rows.clone()).with_diffs(rows.positions().map(i64::from).collect());
-        let passed = Map { filter: vec![self.condition.clone()], project: Vec::new() }.prepare().apply(&numbered).rows;
-        let mut matches = vec![false; rows.len()];
-        for &position in passed.diffs() {
-            matches[position as usize] = true;
+        let filter = Map { filter: vec![self.condition.clone()], project: Vec::new() }.prepare();
+        let mut matches = Vec::with_capacity(rows.len());
+        let mut piece_rows = rows.len();
+        for rows in self.table.fit_in_pieces(rows.clone(), PIECE_BYTES / 4) {
+            let mut start = 0;
+            while start < rows.len() {
+                let count = piece_rows.min(rows.len() - start);
+                let outcome = if count > 1 {
+                    try_filter(&filter, &rows.slice(start..start + count), PIECE_BYTES)
+                } else {
+                    // The row is built afresh, since the meter would count any memory that it shares with others.
+                    let values = Vec::from_iter(rows.row(start).map(ValueRef::to_value));
+                    let row = Chunk::from_rows(&rows.layouts(), [(values, 1)]);
+                    try_filter(&filter, &row, ROW_BYTES + ROW_COPIES * row.value_bytes()).or(Some(vec![false]))
+                };
+                match outcome {
+                    Some(outcome) => {
+                        matches.extend(outcome);
+                        start += count;
+                        piece_rows = piece_rows.max(count + count.div_ceil(8));
+                    }
+                    None => piece_rows = count.div_ceil(4),
+                }
+            }
         }
         matches
     }
@@ -72,4 +103,18 @@ impl Purge {
         let deletes = purged.with_columns(purged.layouts().into_iter().enumerate().map(key_or_nulls).collect());
         vec![(Op::Delete, deletes), (Op::Upsert, rows.filter(|row| !is_purged[row]))]
     }
+}
+
+/// For each of the `rows`, whether it passes the `filter`. Returns `None` if that takes too much work, or values of more
+/// than `room_bytes`.
+fn try_filter(filter: &PreparedMap, rows: &Chunk, room_bytes: usize) -> Option<Vec<bool>> {
+    // Each row carries its position through the filter as its diff.
+    let numbered = rows.with_diffs(rows.positions().map(i64::from).collect());
+    forget_patterns();
+    let passed = work::of_functions_within(WORK_UNITS, || meter::within(room_bytes, || filter.apply(&numbered).rows))??;
+    let mut matches = vec![false; rows.len()];
+    for &position in passed.diffs() {
+        matches[position as usize] = true;
+    }
+    Some(matches)
 }

@@ -5,9 +5,10 @@
 //! [`NARROW_ROW_BYTES`] if that is more. So 8,192 rows of 40 bytes and two rows of 1 MiB both weigh 8,192.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use crate::column::Values;
-use crate::{Chunk, Diff, Layout, Strings};
+use crate::{Chunk, Diff, Layout, Strings, Table};
 
 /// Rows of up to this many bytes weigh one each. The limits on weights were tuned as numbers of rows, on rows of some
 /// tens of bytes, and this leaves them as they were for rows of up to about twenty columns.
@@ -92,6 +93,22 @@ impl Chunk {
             Values::Strings(strings) if strings.may_be_long() => Some(strings),
             _ => None,
         })
+    }
+}
+
+impl Table {
+    /// The bytes that each of the table's rows takes in memory, not counting its long strings.
+    pub fn fixed_row_bytes(&self) -> usize {
+        fixed_row_bytes(self.fields.iter().map(|field| field.ty.layout()))
+    }
+
+    /// Like [`fit`](Self::fit), but lazily and in pieces that each take at most `max_bytes`, or are one row. Rows may
+    /// take many times their size once they have the columns that the table has gained.
+    pub fn fit_in_pieces(self: &Arc<Self>, rows: Chunk, max_bytes: usize) -> impl Iterator<Item = Chunk> + use<> {
+        let fixed = self.fixed_row_bytes();
+        let ranges = ranges_within(max_bytes, rows.long_string_bytes_by_row().into_iter().map(|long| fixed + long));
+        let table = self.clone();
+        ranges.into_iter().map(move |range| table.fit(rows.slice(range)))
     }
 }
 

@@ -57,3 +57,28 @@ async fn rows_that_rest_on_a_read_from_before_a_purge_are_passed_over() {
     let stamp = server.writer.transact_if(writes, Reading { tables: vec![SCANS], time }, None).await.unwrap();
     assert_eq!(stamp, None);
 }
+
+#[test]
+fn a_purge_keeps_the_rows_that_are_too_costly_to_judge_however_they_are_batched() {
+    let field = |name: &str, ty| Field { name: name.into(), ty, nullable: false };
+    let table = Arc::new(Table::new(SCANS, "notes", vec![field("length", Type::Int4), field("body", Type::Text)]));
+    let text = |text: &str| Expr::Literal(Value::from(text), Type::Text);
+    let call = |name, arguments| Expr::call(name, arguments).unwrap();
+    let padded = call("repeat", vec![text("a"), Expr::Column(0, Type::Int4)]);
+    let takes_memory = (0..60).fold(padded, |value, _| call("reverse", vec![value])).compare(Comparison::Ne, text(""));
+    let pattern = text(&format!("%{}b%", "a_".repeat(1000)));
+    let takes_time = !call("like", vec![Expr::Column(1, Type::Text), pattern]);
+
+    let long = "a".repeat(500_000);
+    for (condition, costly) in [(takes_memory, (500_000, "")), (takes_time, (1, &*long))] {
+        let row = |at| if at == 100 { costly } else { (1000, "short") };
+        let row = |at| ([Value::Word(row(at).0), Value::from(row(at).1)], 1);
+        let rows = Chunk::from_rows(&table.layouts(), (0..300).map(row));
+        let purge = Purge { table: table.clone(), condition };
+        for piece_rows in [300, 7, 1] {
+            let pieces = (0..300).step_by(piece_rows).map(|start| rows.slice(start..300.min(start + piece_rows)));
+            let kept = Chunk::concat(&Vec::from_iter(pieces.map(|piece| purge.remove_from(&piece))));
+            assert_eq!(kept.column(0).words(), [costly.0]);
+        }
+    }
+}

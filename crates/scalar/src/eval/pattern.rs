@@ -344,11 +344,18 @@ fn overshoot_bytes(hir: &Hir) -> Option<usize> {
     })
 }
 
+thread_local!(static COMPILED: RefCell<[HashMap<String, Compiled>; 2]> = RefCell::default());
+
+/// Makes this thread compile each regular expression again, so that the [work] that it is charged from now on does not
+/// depend on what it has evaluated before.
+pub fn forget_patterns() {
+    COMPILED.take();
+}
+
 /// Gives `apply` a regular expression with which to search `text`. Compiling takes far longer than matching, so each
 /// thread keeps the expressions that it has used lately.
 fn with_regex<T>(pattern: &str, any_case: bool, text: &str, apply: impl FnOnce(&Compiled) -> T) -> Result<T> {
     const KEPT: usize = 256;
-    thread_local!(static COMPILED: RefCell<[HashMap<String, Compiled>; 2]> = RefCell::default());
     let search = |compiled: &Compiled| {
         work::spend(pattern.len() / 8 + text.len().saturating_mul(compiled.units_per_byte));
         apply(compiled)
