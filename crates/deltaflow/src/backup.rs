@@ -1,12 +1,14 @@
 //! `deltaflow backup`, and the restore that `serve` and `cluster up` perform when they are given a backup.
 
+use std::collections::BTreeSet;
+use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use anstream::println;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use deltaflow_client::{ApiClient, ConnectOptions};
-use deltaflow_log::local::Folder;
+use deltaflow_log::local::{Folder, create_folder};
 use deltaflow_log::{BlobName, BlobStore, Clock, Inventory, Log};
 use deltaflow_model::{Code, CommitTime, Error};
 use deltaflow_quorum::Bucket;
@@ -16,6 +18,8 @@ use crate::process::{explain, keep_files_private};
 
 /// How often a backup starts again because the engine deleted a file meanwhile. Each attempt keeps what it copied.
 const ATTEMPTS: usize = 5;
+/// The file that a backup to a folder locks while it runs.
+const LOCK_FILE: &str = ".lock";
 pub(crate) const REVOCATIONS_ARE_LOST: &str = "a backup brings back any tokens and grants that were revoked after it \
     was made. Check SHOW TOKENS and SHOW GRANTS before you let clients in";
 
@@ -32,11 +36,12 @@ pub struct BackupOptions {
 pub async fn run(BackupOptions { place, target }: BackupOptions) -> Result<()> {
     keep_files_private();
     let client = target.connect().await?;
-    let backups = open(&place).await?;
+    let (backups, _lock) = open_for_writing(&place).await?;
+    let mut sound = BTreeSet::new();
     let is_gone = |error: &anyhow::Error| error.downcast_ref().is_some_and(|it: &Error| it.code == Code::HistoryGone);
     let mut attempts = 1..ATTEMPTS;
     let (time, bytes) = loop {
-        match attempt(&client, &*backups).await {
+        match attempt(&client, &place, &*backups, &mut sound).await {
             Err(error) if is_gone(&error) && attempts.next().is_some() => {
                 eprintln!("{error}; going on to a later time")
             }
@@ -52,8 +57,13 @@ pub async fn run(BackupOptions { place, target }: BackupOptions) -> Result<()> {
 pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock) -> Result<bool> {
     let timed = backup.rsplit_once('@').and_then(|(place, time)| Some((place, Some(CommitTime(time.parse().ok()?)))));
     let (place, time) = timed.unwrap_or((backup, None));
-    ensure!(is_bucket(place) || Path::new(place).is_dir(), "there is no folder {place} to restore from");
-    let restored = log.restore(&*open(place).await?, time, clock).await;
+    let backups: Box<dyn BlobStore> = if is_bucket(place)? {
+        Box::new(Bucket::open(place, "").await.map_err(explain)?)
+    } else {
+        ensure!(Path::new(place).is_dir(), "there is no folder {place} to restore from");
+        Box::new(Folder::for_reading(place.as_ref()))
+    };
+    let restored = log.restore(&*backups, time, clock).await;
     let restored = restored.map_err(explain).with_context(|| format!("cannot restore {backup}"))?;
     if let Some(time) = restored {
         tracing::info!("restored the backup {place}@{time}");
@@ -62,12 +72,22 @@ pub(crate) async fn restore(log: &Log, backup: &str, clock: &dyn Clock) -> Resul
     Ok(restored.is_some())
 }
 
-async fn attempt(client: &ApiClient, backups: &dyn BlobStore) -> Result<(CommitTime, u64)> {
+async fn attempt(
+    client: &ApiClient,
+    place: &str,
+    backups: &dyn BlobStore,
+    sound: &mut BTreeSet<BlobName>,
+) -> Result<(CommitTime, u64)> {
     let gone = |what: &str| Error::new(Code::HistoryGone, format!("the engine no longer has {what}"));
     let style = ProgressStyle::with_template("{wide_bar} {pos} of {len} files, {eta} left")?;
     let bar = ProgressBar::no_length().with_style(style).with_finish(ProgressFinish::AndClear);
     let inventory = client.fetch("/v1/backup").await?.ok_or_else(|| gone("the snapshot"))?;
     let inventory: Inventory = serde_json::from_slice(&inventory)?;
+    if is_bucket(place)? {
+        check_not_swept(place).await?;
+    } else {
+        delete_damaged(backups, &inventory.blobs, sound).await?;
+    }
     let report = |copied: usize, total: usize| {
         bar.set_length(total as u64);
         bar.set_position(copied as u64);
@@ -79,19 +99,72 @@ async fn attempt(client: &ApiClient, backups: &dyn BlobStore) -> Result<(CommitT
     Ok((inventory.time, inventory.save(backups, fetch, report).await?))
 }
 
-async fn open(place: &str) -> Result<Box<dyn BlobStore>> {
-    if is_bucket(place) {
-        return Ok(Box::new(Bucket::open(place, "").await.map_err(explain)?));
+/// Deletes those of the `blobs` that the folder holds damaged, so that they are copied again. The blobs that are known to be
+/// `sound` are not read again.
+async fn delete_damaged(folder: &dyn BlobStore, blobs: &[BlobName], sound: &mut BTreeSet<BlobName>) -> Result<()> {
+    for blob in blobs.iter().filter(|&blob| sound.insert(blob.clone())) {
+        match folder.get(blob).await {
+            Err(error) if error.code == Code::Damaged => {
+                eprintln!("{error}; copying it again");
+                folder.delete(std::slice::from_ref(blob)).await?;
+            }
+            outcome => drop(outcome?),
+        }
     }
-    ensure!(!place.contains("://"), "{place} is neither a folder nor of the form s3://BUCKET/PREFIX");
-    // An engine deletes the files in its folder that it does not need, which would include a backup.
-    ensure!(
-        !Path::new(place).join("ticks").try_exists()?,
-        "{place} is an engine's own folder, and no place for backups"
-    );
-    Ok(Box::new(Folder::open(place.as_ref()).map_err(explain)?))
+    Ok(())
 }
 
-fn is_bucket(place: &str) -> bool {
-    place.starts_with("s3://")
+/// Opens a place to write a backup to. For a folder, it waits for any other backup to end, and returns the lock that keeps
+/// out the next.
+async fn open_for_writing(place: &str) -> Result<(Box<dyn BlobStore>, Option<File>)> {
+    if is_bucket(place)? {
+        return Ok((Box::new(Bucket::open(place, "").await.map_err(explain)?), None));
+    }
+    // An engine deletes the files in its folder that it does not need, which would include a backup. `serve` keeps its
+    // ticks there, and each node of a cluster the name of its owner.
+    let folder = std::path::absolute(place)?;
+    let existing = folder.ancestors().find_map(|above| above.canonicalize().ok()).unwrap_or_default();
+    let is_of_engine =
+        |above: &&Path| above.join("ticks").is_dir() && above.join("lock").is_file() || above.join("owner").is_file();
+    if let Some(engine) = existing.ancestors().find(is_of_engine) {
+        bail!("{} is an engine's own folder, and no place for backups", engine.display());
+    }
+    create_folder(&folder).with_context(|| format!("cannot create {place}"))?;
+    let lock = File::create(folder.join(LOCK_FILE)).with_context(|| format!("cannot write to {place}"))?;
+    if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
+        eprintln!("waiting for another backup to {place} to end");
+        lock.lock().with_context(|| format!("cannot lock {place}"))?;
+    }
+    Ok((Box::new(Folder::open(&folder).map_err(explain)?), Some(lock)))
+}
+
+/// Fails if a cluster keeps its log at this `place` in a bucket, or keeps the folder that the place is in. Its compaction would
+/// delete the backup's files. This relies on the cluster having taken a snapshot.
+async fn check_not_swept(place: &str) -> Result<()> {
+    let place = format!("{}/", place.trim_end_matches('/'));
+    let inner = ["/tables/", "/snapshots/", "/segments/"].into_iter().flat_map(|folder| place.match_indices(folder));
+    for log in inner.map(|(at, _)| &place[..at]).chain([&*place]) {
+        // A backup keeps no manifest there. The keys may be good for the place alone, and not for what is above it.
+        let Ok(bucket) = Bucket::open(log, "").await else { continue };
+        let is_log =
+            bucket.list("snapshots").await.unwrap_or_default().iter().any(|blob| blob.as_str().ends_with(".manifest"));
+        ensure!(!is_log, "{log} holds a cluster's own log, and is no place for backups");
+    }
+    Ok(())
+}
+
+/// Fails if `data`, which is to be the folder of a server, holds backups instead.
+pub(crate) fn check_holds_no_backups(data: &Path) -> Result<()> {
+    ensure!(
+        !data.join("backups").is_dir() || !data.join("snapshots").is_dir() || data.join("ticks").is_dir(),
+        "{0} holds backups, and is no folder for a server's data\nhint: start from it with --data NEW_DIR --restore {0}.",
+        data.display()
+    );
+    Ok(())
+}
+
+fn is_bucket(place: &str) -> Result<bool> {
+    let is_bucket = place.starts_with("s3://");
+    ensure!(is_bucket || !place.contains("://"), "{place} is neither a folder nor of the form s3://BUCKET/PREFIX");
+    Ok(is_bucket)
 }

@@ -119,6 +119,13 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
     match command {
         ClusterCommand::Up { dir, shape, token } => {
             let cluster = LocalCluster::open_or_create(&dir, &shape)?;
+            // The command may be run again until it has succeeded. After that, it would seem to restore and do nothing.
+            let restored = dir.join("restored");
+            anyhow::ensure!(
+                shape.restore.is_none() || !restored.try_exists()?,
+                "{} holds a cluster that has been restored already\nhint: leave out --restore to start it, or choose a new folder.",
+                dir.display()
+            );
             cluster.check_layout().await?;
             cluster.start(&cluster.names(), token.as_deref())?;
             cluster.wait_for(&cluster.names()).await?;
@@ -126,6 +133,7 @@ pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
             println!("{} nodes are ready", listing.nodes.len());
             println!("HTTP:     {}\nPostgres: {}", listing.http.join(", "), listing.pg.join(", "));
             if shape.restore.is_some() {
+                std::fs::write(restored, "")?;
                 eprintln!("warning: {}", crate::backup::REVOCATIONS_ARE_LOST);
             }
             Ok(())

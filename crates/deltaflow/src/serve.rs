@@ -72,6 +72,7 @@ pub struct Server {
 pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
     options.token = token::given_or_read(options.token, options.token_file.as_deref())?;
     process::keep_files_private();
+    backup::check_holds_no_backups(&options.data)?;
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;

@@ -1,6 +1,7 @@
 //! What clients see of `deltaflow serve`: real requests, from real clients, to the real engine.
 
 mod archives;
+mod backups;
 mod client;
 mod commands;
 mod documents;

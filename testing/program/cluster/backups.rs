@@ -101,6 +101,12 @@ async fn a_backup_of_serve_restores_into_a_cluster() {
 
     let cluster = Cluster::up(&format!("--nodes 14 --shards 2 --restore {folder}"), &[]).await;
     stamps.resume_from(time, cluster.listing()).await;
+
+    // The same command would now restore nothing, and says so.
+    let mut again = deltaflow();
+    again.args(["cluster", "up"]).arg(cluster.config_file().parent().unwrap()).args(["--restore", &folder]);
+    let (is_done, said) = outcome(again).await;
+    assert!(!is_done && said.contains("restored already"), "{said}");
 }
 
 async fn a_bad_backup_is_refused(folder: &str, scratch: &Path) {

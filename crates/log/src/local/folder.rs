@@ -16,7 +16,7 @@ use deltaflow_model::Result;
 
 use super::{check_room, check_room_for_compaction, create_folder, failed, has_room, sync_folder, write_whole};
 use crate::compaction::{MANIFEST_EXTENSION, TABLES};
-use crate::tasks::offload;
+use crate::tasks::{offload, unique_id};
 use crate::{BlobName, BlobStore};
 
 /// The folder that holds files while they are being written.
@@ -28,6 +28,8 @@ pub struct Folder(Arc<Files>);
 
 struct Files {
     root: PathBuf,
+    /// The name of the next scratch file. It starts at random, so that two processes never share one, even on a file
+    /// system whose locks do not keep them apart.
     scratch_files: AtomicU64,
     /// The size of the segments written since the last snapshot. The next snapshot will need about as much room again.
     uncompacted_bytes: AtomicU64,
@@ -55,12 +57,17 @@ impl Folder {
         create_folder(&scratch).map_err(failed("create", &scratch))?;
         let clear = || fs::read_dir(&scratch)?.try_for_each(|file| fs::remove_file(file?.path()));
         clear().map_err(failed("clear", &scratch))?;
-        Ok(Self(Arc::new(Files {
+        Ok(Self::for_reading(root))
+    }
+
+    /// Changes nothing in the folder, so it may be read-only, or another process may be writing to it.
+    pub fn for_reading(root: &Path) -> Self {
+        Self(Arc::new(Files {
             root: root.into(),
-            scratch_files: 0.into(),
+            scratch_files: unique_id().into(),
             uncompacted_bytes: 0.into(),
             durable_folders: Mutex::default(),
-        })))
+        }))
     }
 }
 

@@ -1,0 +1,72 @@
+//! A backup that reports success can be restored, whatever else has happened to its folder.
+
+use std::fs;
+use std::path::Path;
+use std::process::Output;
+use std::sync::Arc;
+
+use deltaflow::serve::{ServeOptions, Server};
+use deltaflow_log::local::Folder;
+use deltaflow_log::{BlobStore, Log, SystemClock};
+use futures::future::join_all;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::client::{Client, Engine};
+
+fn deltaflow() -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    command.kill_on_drop(true);
+    command
+}
+
+async fn back_up(server: &Server, place: &Path) -> Output {
+    deltaflow().arg("backup").arg(place).arg(format!("--http={}", server.http)).output().await.unwrap()
+}
+
+async fn restore(place: &Path) {
+    let data = TempDir::new().unwrap();
+    Log::open(data.path()).unwrap().restore(&Folder::open(place).unwrap(), None, &SystemClock).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_that_overlap_or_find_a_damaged_file_can_be_restored() {
+    let scratch = TempDir::new().unwrap();
+    let server = Server::start(&ServeOptions::local(scratch.path().join("data"), 1), Arc::new(SystemClock)).unwrap();
+    let tables = (0..40).map(|n| format!("CREATE TABLE t{n} AS SELECT md5(g::text) FROM generate_series(0, {n}00) g;"));
+    Client::new(server.http).sql(&String::from_iter(tables)).await.expect(200);
+
+    // Overlapping commands wait for the same snapshot, and so would copy it at the same instant.
+    let place = scratch.path().join("backups");
+    for outcome in join_all([back_up(&server, &place), back_up(&server, &place)]).await {
+        assert!(outcome.status.success(), "{outcome:?}");
+    }
+    restore(&place).await;
+
+    let file = Folder::open(&place).unwrap().list("tables").await.unwrap().remove(0);
+    fs::write(place.join(file.as_str()), "rot").unwrap();
+    assert!(back_up(&server, &place).await.status.success());
+    restore(&place).await;
+
+    // A server does not take the backup for its own folder, and leaves nothing in it.
+    let mut serve = deltaflow();
+    serve.args(["serve", "--workers=1", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--data"]).arg(&place);
+    let said = String::from_utf8(serve.output().await.unwrap().stderr).unwrap();
+    assert!(said.contains("--restore") && !place.join("ticks").exists(), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_backup_goes_where_an_engine_deletes_files() {
+    let engine = Engine::with("CREATE TABLE t (a int)").await;
+    let scratch = TempDir::new().unwrap();
+    let link = scratch.path().join("link");
+    std::os::unix::fs::symlink(engine.data.path(), &link).unwrap();
+    let store = scratch.path().join("store-0");
+    fs::create_dir(&store).unwrap();
+    fs::write(store.join("owner"), "").unwrap();
+
+    for place in [engine.data.path().join("tables"), link.join("snapshots/new"), store.join("blobs")] {
+        let outcome = back_up(&engine.server, &place).await;
+        assert!(String::from_utf8_lossy(&outcome.stderr).contains("no place for backups"), "{outcome:?}");
+    }
+}
