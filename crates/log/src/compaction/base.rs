@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, Op, Result, Table, TableId};
+use deltaflow_model::{Chunk, NARROW_ROW_BYTES, Op, Result, Table, TableId};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 
@@ -52,7 +52,11 @@ impl Log {
         let file_store = FileStore::new(self.clone(), &manifest, CompactionLease::default().epoch);
         let read = move |(table, blob): (Arc<Table>, BlobName)| {
             let file_store = file_store.clone();
-            async move { Ok(stream::iter(as_writes(&table, &file_store.read(&table, &blob).await?)).map(Ok)) as Result<_> }
+            async move {
+                let pieces =
+                    table.fit_in_pieces(file_store.read(&table, &blob).await?, BATCH_WEIGHT * NARROW_ROW_BYTES);
+                Ok(stream::iter(pieces.flat_map(move |changes| as_writes(&table, &changes))).map(Ok)) as Result<_>
+            }
         };
         let writes = stream::iter(blobs).map(read).buffered(FILES_AT_ONCE).try_flatten().boxed();
         Ok(Base { position: manifest.position, writes })

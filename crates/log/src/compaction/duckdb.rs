@@ -1,36 +1,68 @@
 //! A script that gives DuckDB a view of each table, so that nobody needs DeltaFlow to get at their data.
 //!
 //! A table's folder also holds files that have been replaced but that an earlier snapshot still needs, so a glob over
-//! it would count some rows twice.
+//! it would count some rows twice. Each file has the names that the columns had when it was written, so the script names
+//! them again by position.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_model::{Table, TableId};
 use itertools::Itertools;
 
+use super::file_store::PARQUET;
 use super::table_files::TableFiles;
-use crate::Position;
+use crate::{BlobName, Position};
 
 pub(super) fn script(tables: &BTreeMap<TableId, TableFiles>, position: &Position) -> String {
-    let view = |table: &Table| {
-        let files = tables.get(&table.id)?.parquet().map(|blob| format!("\n  '{blob}'")).join(",");
-        let unexpired = table
-            .event_time
-            .zip(table.expired_through(position.time))
-            .map(|(column, through)| format!(" WHERE epoch_us({}) > {}", quote(&table.fields[column].name), through.0));
-        let name = quote(&table.name);
-        let filter = unexpired.unwrap_or_default();
-        (!files.is_empty()).then(|| {
-            format!("CREATE OR REPLACE VIEW {name} AS FROM read_parquet([{files}\n], union_by_name = true){filter};\n")
-        })
+    let names = distinct(position.catalog.tables().map(|table| &*table.name));
+    let view = |(table, name): (&Table, &String)| {
+        let (files, others): (Vec<_>, Vec<_>) =
+            tables.get(&table.id)?.row_files().partition(|blob| blob.extension() == PARQUET);
+        let columns = distinct(table.fields.iter().map(|field| &*field.name));
+        let unexpired = table.event_time.zip(table.expired_through(position.time));
+        let filter = unexpired.map(|(column, through)| format!(" WHERE epoch_us({}) > {}", columns[column], through.0));
+        let reader = format!("table_{}_file", table.id.0);
+        let mut script = String::from_iter(others.iter().map(|blob| {
+            format!("SELECT 'A view lacks the rows of {blob}, whose values Parquet cannot hold.' AS warning;\n")
+        }));
+        if !files.is_empty() {
+            let columns = columns.join(", ");
+            let union = union(&reader, &files);
+            let filter = filter.unwrap_or_default();
+            script += &format!(
+                "CREATE OR REPLACE MACRO {reader}(path) AS TABLE FROM read_parquet(path) AS file({columns});\n"
+            );
+            script += &format!("CREATE OR REPLACE VIEW {name} AS FROM {union}{filter};\n");
+        }
+        Some(script)
     };
-    let views: String = position.catalog.tables().filter_map(|table| view(table)).collect();
+    let views: String = position.catalog.tables().map(|table| &**table).zip(&names).filter_map(view).collect();
     format!(
         "-- The tables that had rows at time {}. Run this from the folder that holds `tables`.\n{views}",
         position.time
     )
 }
 
-fn quote(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
+/// A subquery for the rows of these files. It is a balanced tree, since DuckDB limits how deep a query may be.
+fn union(reader: &str, files: &[&BlobName]) -> String {
+    if let [file] = files {
+        return format!("(FROM {reader}('{file}'))");
+    }
+    let (first, second) = files.split_at(files.len() / 2);
+    format!("({}\n  UNION ALL BY NAME {})", union(reader, first), union(reader, second))
+}
+
+/// Quotes the `names`. DuckDB ignores case, so one that differs only in case from an earlier one gets a suffix.
+fn distinct<'a>(names: impl Iterator<Item = &'a str>) -> Vec<String> {
+    let names = names.collect_vec();
+    let mut taken: BTreeSet<String> = names.iter().map(|name| name.to_ascii_lowercase()).collect();
+    let mut seen = BTreeSet::new();
+    let mut free = |name: &str| {
+        if seen.insert(name.to_ascii_lowercase()) {
+            return name.to_owned();
+        }
+        let mut suffixed = (2..).map(|number| format!("{name}_{number}"));
+        suffixed.find(|name| taken.insert(name.to_ascii_lowercase())).expect("the numbers do not end")
+    };
+    names.into_iter().map(|name| format!("\"{}\"", free(name).replace('"', "\"\""))).collect()
 }

@@ -12,7 +12,7 @@ use crate::tasks::offload;
 use crate::{BlobName, Log, TickIndex};
 
 const CHANGES_FORMAT: Format = Format::new("table changes", 3);
-const PARQUET: &str = "parquet";
+pub(super) const PARQUET: &str = "parquet";
 
 /// Access to the table files of one snapshot in progress. It is cheap to clone.
 #[derive(Clone)]
@@ -64,29 +64,33 @@ impl FileStore {
         }
     }
 
-    pub(super) async fn write_rows(&self, table: &Arc<Table>, rows: Chunk) -> Result<BlobName> {
+    /// Writes the rows as Parquet. Returns `None` if that cannot hold some of them.
+    pub(super) async fn write_rows(&self, table: &Arc<Table>, rows: Chunk) -> Result<Option<BlobName>> {
         let definition = table.clone();
-        let bytes = offload(move || parquet::encode(&definition.fields, &rows)).await;
-        self.put(table, PARQUET, bytes.map_err(|error| damaged(format!("cannot write \"{}\": {error}", table.name)))?)
-            .await
+        match offload(move || parquet::encode(&definition.fields, &rows)).await {
+            Ok(bytes) => self.put(table, PARQUET, bytes).await.map(Some),
+            Err(error) => {
+                tracing::debug!("some rows of \"{}\" are not stored as Parquet: {error}", table.name);
+                Ok(None)
+            }
+        }
     }
 
     pub(super) async fn write_changes(&self, table: &Table, changes: Chunk) -> Result<BlobName> {
         self.put(table, "changes", offload(move || CHANGES_FORMAT.encode(&Packed::new(&changes))).await).await
     }
 
-    /// Reads a blob of either kind, as changes, with any columns that the table has gained since.
+    /// Reads a blob of either kind, as changes. They lack any columns that the table has gained since.
     pub(super) async fn read(&self, table: &Arc<Table>, blob: &BlobName) -> Result<Chunk> {
         let bytes = self.log.fetch(blob, self.needed_by).await?;
         let table = table.clone();
         let blob = blob.clone();
         let decode = move || {
-            let changes = if blob.extension() == PARQUET {
+            if blob.extension() == PARQUET {
                 parquet::decode(&table.fields, bytes).map_err(|error| damaged(format!("cannot read {blob}: {error}")))
             } else {
                 CHANGES_FORMAT.decode(&bytes).map(|changes: Packed| changes.unpack()).map_err(unreadable(&blob))
-            };
-            changes.map(|changes| table.fit(changes))
+            }
         };
         offload(decode).await
     }

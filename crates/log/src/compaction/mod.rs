@@ -20,6 +20,7 @@ mod net;
 mod parquet;
 mod periods;
 mod size;
+mod steps;
 mod sweep;
 mod table_files;
 mod tables;
@@ -79,6 +80,8 @@ pub(crate) struct SequencerStatus {
     /// The first tick that a replica still needs.
     pub pinned_from: Option<TickIndex>,
     pub shards: usize,
+    /// The memory budget of the sequencer's process.
+    pub budget_bytes: usize,
 }
 
 impl Compactor {
@@ -141,7 +144,7 @@ impl CompactionTask {
         let mut ticks = self.log.fetched(ledger.position.next).boxed();
         while let Some(tick) = ticks.try_next().await? {
             // Apply the tick to the tables and the ledger.
-            tables.keep_up_with(self.status.borrow().shards);
+            tables.keep_up_with(&self.status.borrow());
             tables.add(tick.batches, &ledger.position).await?;
             for purge in tick.entry.change_in(&tick.headers).into_iter().flat_map(|change| change.purges()) {
                 tables.purge(purge, &ledger.position).await?;

@@ -114,7 +114,8 @@ impl KeySpan {
         if table.only_grows() {
             return Self::EMPTY;
         }
-        let identity = identity(table);
+        // The rows may lack columns that the table has gained. Those are null, and so add nothing to a prefix.
+        let identity = Vec::from_iter(identity(table).into_iter().filter(|&column| column < rows.width()));
         let counted = rows.diffs().iter().enumerate().filter(|&(_, &diff)| counts(diff));
         let keys = counted.map(|(row, _)| prefix(identity.iter().map(|&column| rows.column(column).get(row))));
         keys.fold(Self::EMPTY, |span, key| span.union(Self { min: key, max: key }))

@@ -19,6 +19,8 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::{ColumnPath, Type as Schema};
 
+use super::size::FILE_BYTES;
+
 /// Encodes the rows as one row group, since a file is small enough to be read at once.
 pub(super) fn encode(fields: &[Field], rows: &Chunk) -> Result<Bytes> {
     let columns = || fields.iter().zip(rows.columns());
@@ -34,6 +36,16 @@ pub(super) fn encode(fields: &[Field], rows: &Chunk) -> Result<Bytes> {
     }
     group.close()?;
     Ok(file.into_inner()?.into())
+}
+
+/// For each of the rows, whether it can be encoded. Arithmetic can give values beyond the range that their type reads.
+pub(super) fn can_encode(fields: &[Field], rows: &Chunk) -> Vec<bool> {
+    let is_fit = |(value, field): (ValueRef<'_>, &Field)| match value {
+        ValueRef::Word(word) if types(field.ty).0 == Physical::INT32 => i32::try_from(word).is_ok(),
+        ValueRef::Bytes(_) if is_printed(field.ty) => print(value, field.ty, &mut Vec::new(), &mut Vec::new()).is_ok(),
+        _ => true,
+    };
+    (0..rows.len()).map(|row| rows.row(row).zip(fields).all(is_fit)).collect()
 }
 
 /// Decodes a file. The result has only those `fields` that the table had when the file was written.
@@ -104,7 +116,7 @@ fn write_column(writer: &mut ColumnWriter<'_>, field: &Field, column: &Column) -
     let levels = levels.as_deref();
     match writer {
         ColumnWriter::BoolColumnWriter(writer) => writer.write_batch(&words(column, |word| word != 0), levels, None),
-        ColumnWriter::Int32ColumnWriter(writer) => writer.write_batch(&words(column, narrow), levels, None),
+        ColumnWriter::Int32ColumnWriter(writer) => writer.write_batch(&narrowed(column)?, levels, None),
         ColumnWriter::Int64ColumnWriter(writer) => writer.write_batch(&words(column, |word| word), levels, None),
         ColumnWriter::FloatColumnWriter(writer) => {
             writer.write_batch(&words(column, |word| word_to_float(word) as f32), levels, None)
@@ -124,8 +136,23 @@ fn words<T>(column: &Column, convert: impl Fn(i64) -> T) -> Vec<T> {
     }
 }
 
-fn narrow(word: i64) -> i32 {
-    word.try_into().expect("values are checked against their type on the way in")
+fn narrowed(column: &Column) -> Result<Vec<i32>> {
+    let narrowed: Option<_> = words(column, |word| word.try_into().ok()).into_iter().collect();
+    narrowed.ok_or_else(|| ParquetError::General("a value does not fit in 32 bits".into()))
+}
+
+/// Appends the text of a value to `buffer`, and checks that it reads back, since the segment that holds the original
+/// will be deleted.
+fn print(value: ValueRef<'_>, ty: Type, buffer: &mut Vec<u8>, scratch: &mut Vec<u8>) -> Result<()> {
+    if text::padding_bytes(value, ty) > FILE_BYTES {
+        return Err(ParquetError::General(format!("a value of type {ty} is too long to print")));
+    }
+    let start = buffer.len();
+    text::print(value, ty, buffer);
+    if parse(&buffer[start..], ty, scratch)? != value {
+        return Err(ParquetError::General(format!("a value of type {ty} does not read back as it was printed")));
+    }
+    Ok(())
 }
 
 /// The values that are not null, as slices of one buffer.
@@ -136,13 +163,7 @@ fn texts(column: &Column, ty: Type) -> Result<Vec<ByteArray>> {
     for value in column.iter() {
         let (start, ValueRef::Bytes(bytes)) = (buffer.len(), value) else { continue };
         if is_printed(ty) {
-            text::print(value, ty, &mut buffer);
-            // Check that the value reads back, since the segment that holds the original will be deleted.
-            if parse(&buffer[start..], ty, &mut scratch)? != value {
-                return Err(ParquetError::General(format!(
-                    "a value of type {ty} does not read back as it was printed"
-                )));
-            }
+            print(value, ty, &mut buffer, &mut scratch)?;
         } else {
             buffer.extend_from_slice(bytes);
         }

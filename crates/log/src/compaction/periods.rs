@@ -55,7 +55,7 @@ impl Periods {
     }
 
     /// The positions of the rows that have not expired, in one list for each file.
-    pub(super) fn split(self, rows: &Chunk) -> Vec<Vec<u32>> {
+    pub(super) fn split(self, table: &Table, rows: &Chunk) -> Vec<Vec<u32>> {
         let mut periods: BTreeMap<i64, Vec<u32>> = BTreeMap::new();
         match self.column {
             None => drop(periods.insert(0, rows.positions().collect())),
@@ -67,7 +67,7 @@ impl Periods {
                 }
             }
         }
-        let sizes = RowSizes::of(rows);
+        let sizes = RowSizes::of(&table.fields, rows);
         let mut files = Vec::new();
         for period in periods.values() {
             files.extend(sizes.files(period.iter().copied()).into_iter().map(|file| period[file].to_vec()));

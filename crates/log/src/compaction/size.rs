@@ -2,10 +2,12 @@
 //!
 //! Long strings count in full, since they may not compress at all. The rest of a row counts a quarter of what it takes
 //! in memory, since it is bit-packed. So the estimate bounds the memory that a file takes when it is read, too.
+//! A value that is stored as it prints also counts for the zeros and spaces that printing adds.
 
 use std::ops::Range;
 
-use deltaflow_model::{Chunk, ranges_within};
+use deltaflow_model::{Chunk, Field, Type, ranges_within};
+use deltaflow_scalar::text::padding_bytes;
 
 /// The largest estimated size of a file, unless it has a single row. Such a file holds about a million narrow rows. It
 /// fits in memory several times over, and occupies a store's disk for only a fraction of a second.
@@ -13,27 +15,41 @@ pub(super) const FILE_BYTES: usize = 16 << 20;
 /// Every row counts for at least this much, since the time that it takes to encode does not shrink with it.
 pub(super) const MIN_ROW_BYTES: usize = 16;
 const PACKING_RATIO: usize = 4;
+/// Padding of up to this much, as every numeric of up to 38 digits has, is covered by the fixed part of the estimate.
+const ORDINARY_PADDING_BYTES: usize = 40;
 
 /// The estimate for all of `rows`.
-pub(super) fn estimate(rows: &Chunk) -> usize {
-    rows.len() * fixed_bytes(rows) + rows.long_string_bytes()
+pub(super) fn estimate(fields: &[Field], rows: &Chunk) -> usize {
+    let padding: usize = paddings(fields, rows).map(|(_, bytes)| bytes).sum();
+    rows.len() * fixed_bytes(rows) + rows.long_string_bytes() + padding
 }
 
 /// The estimate for each row of a chunk.
 pub(super) struct RowSizes {
     fixed: usize,
-    long_strings: Vec<usize>,
+    variable: Vec<usize>,
 }
 
 impl RowSizes {
-    pub(super) fn of(rows: &Chunk) -> Self {
-        Self { fixed: fixed_bytes(rows), long_strings: rows.long_string_bytes_by_row() }
+    pub(super) fn of(fields: &[Field], rows: &Chunk) -> Self {
+        let mut variable = rows.long_string_bytes_by_row();
+        paddings(fields, rows).for_each(|(row, bytes)| variable[row] += bytes);
+        Self { fixed: fixed_bytes(rows), variable }
     }
 
     /// Splits a list of row `positions` into ranges of that list, each of which fits in a file.
     pub(super) fn files(&self, positions: impl Iterator<Item = u32>) -> Vec<Range<usize>> {
-        ranges_within(FILE_BYTES, positions.map(|row| self.fixed + self.long_strings[row as usize]))
+        ranges_within(FILE_BYTES, positions.map(|row| self.fixed + self.variable[row as usize]))
     }
+}
+
+/// The row and the padding of each value that has more than is ordinary.
+fn paddings(fields: &[Field], rows: &Chunk) -> impl Iterator<Item = (usize, usize)> {
+    let printed =
+        fields.iter().zip(rows.columns()).filter(|(field, _)| matches!(field.ty, Type::Numeric(_) | Type::Array(_)));
+    let paddings =
+        printed.flat_map(|(field, column)| column.iter().map(|value| padding_bytes(value, field.ty)).enumerate());
+    paddings.filter(|&(_, bytes)| bytes > ORDINARY_PADDING_BYTES)
 }
 
 fn fixed_bytes(rows: &Chunk) -> usize {

@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 use super::file_store::FileStore;
 use super::key_filter::KeyFilter;
 use super::net::{KeySpan, NetChanges};
+use super::parquet;
 use super::periods::Periods;
 use super::size::{FILE_BYTES, MIN_ROW_BYTES, RowSizes, estimate};
+use super::steps::CompactionSteps;
 use crate::BlobName;
 use crate::tasks::offload;
 
@@ -33,7 +35,8 @@ const _: () = assert!(SMALL_FILES_MERGED * SMALL_FILE_BYTES <= FILE_BYTES, "smal
 /// Changes are deferred if applying them would rewrite more than this many bytes for each byte of changes.
 const MAX_WRITE_AMPLIFICATION: usize = 4;
 /// Deferred changes are applied once they reach any of these limits, so that they fit in memory and wait for ten
-/// minutes at most. The limit in bytes is about what two million narrow rows take in memory.
+/// minutes at most. The limit in bytes is about what two million narrow rows take in memory. They are also applied once
+/// they fill half a step.
 const MAX_DEFERRED_ROWS: usize = 2_000_000;
 const MAX_DEFERRED_BYTES: usize = 128 << 20;
 const MAX_DEFERRED_GENERATIONS: u64 = 60;
@@ -46,7 +49,7 @@ pub(super) struct TableFiles {
     deferred: Vec<ChangeFile>,
 }
 
-/// A Parquet file of rows.
+/// A file of rows, which is in Parquet unless that cannot hold them. It lacks the columns that its table has gained since.
 #[derive(Clone, Serialize, Deserialize)]
 struct RowFile {
     blob: BlobName,
@@ -78,15 +81,17 @@ pub(super) struct TableWriter {
     pub file_store: FileStore,
     /// How many files are read or written at once.
     pub concurrency: usize,
+    /// The most memory that the rows which are worked on at once may take.
+    pub step_bytes: usize,
 }
 
 impl TableFiles {
     /// The table's blobs, in the order in which they must be applied.
     pub(super) fn blobs(&self) -> impl Iterator<Item = &BlobName> {
-        self.parquet().chain(self.deferred.iter().map(|changes| &changes.blob))
+        self.row_files().chain(self.deferred.iter().map(|changes| &changes.blob))
     }
 
-    pub(super) fn parquet(&self) -> impl Iterator<Item = &BlobName> {
+    pub(super) fn row_files(&self) -> impl Iterator<Item = &BlobName> {
         self.files.iter().map(|file| &file.blob)
     }
 
@@ -100,24 +105,12 @@ impl TableFiles {
     pub(super) async fn absorb(mut self, changes: Vec<Chunk>, writer: TableWriter) -> Result<Self> {
         self.files.retain(|file| writer.periods.of(file.newest).is_some());
 
-        let table = writer.table.clone();
-        let (hits, changes) = offload(move || {
-            let changes = if changes.is_empty() { Chunk::empty(&table.layouts()) } else { Chunk::concat(&changes) };
-            (KeySpan::hit_by(&table, &changes), changes)
-        })
-        .await;
-        let generation = writer.file_store.generation();
-        let all_hits = self.deferred.iter().fold(hits, |span, deferred| span.union(deferred.hits));
-        if self.is_time_to_apply(&changes, all_hits, generation) {
-            self.apply(changes, all_hits, &writer).await?;
-        } else {
-            for file in RowSizes::of(&changes).files(changes.positions()) {
-                let changes = changes.slice(file);
-                let rows = changes.len();
-                let bytes = estimate(&changes);
-                let blob = writer.file_store.write_changes(&writer.table, changes).await?;
-                self.deferred.push(ChangeFile { blob, rows, bytes, hits, generation });
-            }
+        // The changes may have to be applied together with deferred ones, so each of the two gets half a step.
+        let mut steps = CompactionSteps::new(&writer.table, writer.step_bytes / 2, Vec::new(), changes);
+        let first = steps.next(&writer.file_store).await?;
+        self.apply_or_defer(first.unwrap_or_else(|| Chunk::empty(&writer.table.layouts())), &writer).await?;
+        while let Some(changes) = steps.next(&writer.file_store).await? {
+            self.apply_or_defer(changes, &writer).await?;
         }
         self.divide_some_files(&writer).await?;
         self.merge_small_files(&writer).await.map(|()| self)
@@ -126,40 +119,59 @@ impl TableFiles {
     /// Reads every file, and rewrites those that hold a purged row.
     pub(super) async fn purge(mut self, purge: &Arc<Purge>, writer: &TableWriter) -> Result<Self> {
         // The changes that were deferred decide which rows the table holds, and may hold purged rows themselves.
-        if let Some(hits) = self.deferred.iter().map(|changes| changes.hits).reduce(KeySpan::union) {
-            self.apply(Chunk::empty(&writer.table.layouts()), hits, writer).await?;
-        }
+        self.apply(Vec::new(), writer).await?;
         let rewrites = std::mem::take(&mut self.files).into_iter().map(|file| writer.purge(file, purge.clone()));
         let rewrites = rewrites.collect();
         self.files.extend(writer.together(rewrites).await?.into_iter().flatten());
         Ok(self)
     }
 
-    fn is_time_to_apply(&self, latest: &Chunk, hits: KeySpan, generation: u64) -> bool {
-        let rows = latest.len() + self.deferred.iter().map(|changes| changes.rows).sum::<usize>();
-        let bytes = estimate(latest) + self.deferred.iter().map(|changes| changes.bytes).sum::<usize>();
+    async fn apply_or_defer(&mut self, changes: Chunk, writer: &TableWriter) -> Result<()> {
+        let table = writer.table.clone();
+        let (hits, bytes, changes) =
+            offload(move || (KeySpan::hit_by(&table, &changes), estimate(&table.fields, &changes), changes)).await;
+        if self.is_time_to_apply(changes.len(), bytes, hits, writer) {
+            return self.apply(vec![changes], writer).await;
+        }
+        let fields = &writer.table.fields;
+        for file in RowSizes::of(fields, &changes).files(changes.positions()) {
+            let changes = changes.slice(file);
+            let rows = changes.len();
+            let bytes = estimate(fields, &changes);
+            let blob = writer.file_store.write_changes(&writer.table, changes).await?;
+            self.deferred.push(ChangeFile { blob, rows, bytes, hits, generation: writer.file_store.generation() });
+        }
+        Ok(())
+    }
+
+    /// Whether to apply the deferred changes now, with later ones of this many `rows` and `bytes` and with these `hits`.
+    fn is_time_to_apply(&self, rows: usize, bytes: usize, hits: KeySpan, writer: &TableWriter) -> bool {
+        let rows = rows + self.deferred.iter().map(|changes| changes.rows).sum::<usize>();
+        let bytes = bytes + self.deferred.iter().map(|changes| changes.bytes).sum::<usize>();
+        let hits = self.deferred.iter().fold(hits, |span, deferred| span.union(deferred.hits));
         let rewritten: usize = self.files.iter().filter(|file| file.keys.overlaps(hits)).map(|file| file.bytes).sum();
+        let generation = writer.file_store.generation();
         let is_overdue =
             self.deferred.first().is_some_and(|first| first.generation + MAX_DEFERRED_GENERATIONS <= generation);
-        let is_too_much = rows >= MAX_DEFERRED_ROWS || bytes >= MAX_DEFERRED_BYTES;
+        let fills_step = bytes + rows * writer.table.fixed_row_bytes() > writer.step_bytes / 2;
+        let is_too_much = rows >= MAX_DEFERRED_ROWS || bytes >= MAX_DEFERRED_BYTES || fills_step;
         rewritten <= SMALL_FILE_BYTES + MAX_WRITE_AMPLIFICATION * bytes || is_too_much || is_overdue
     }
 
-    /// Applies the deferred changes and then the `latest`. Only files whose keys overlap `hits` are rewritten.
-    async fn apply(&mut self, latest: Chunk, hits: KeySpan, writer: &TableWriter) -> Result<()> {
-        let mut changes = Vec::new();
-        for deferred in std::mem::take(&mut self.deferred) {
-            changes.push(writer.read(&deferred.blob).await?);
-            writer.file_store.discard(&deferred.blob).await;
-        }
-        changes.push(latest);
-        let table = writer.table.clone();
-        let net = Arc::new(offload(move || NetChanges::of(&table, &Chunk::concat(&changes))).await);
+    /// Applies the deferred changes and then the `latest`. Only files whose keys they may hit are rewritten.
+    async fn apply(&mut self, latest: Vec<Chunk>, writer: &TableWriter) -> Result<()> {
+        let deferred = std::mem::take(&mut self.deferred).into_iter().map(|changes| changes.blob).collect();
+        let mut steps = CompactionSteps::new(&writer.table, writer.step_bytes, deferred, latest);
+        while let Some(changes) = steps.next(&writer.file_store).await? {
+            let table = writer.table.clone();
+            let (hits, net) =
+                offload(move || (KeySpan::hit_by(&table, &changes), Arc::new(NetChanges::of(&table, &changes)))).await;
 
-        let hit = self.files.extract_if(.., |file| file.keys.overlaps(hits));
-        let rewrites = hit.map(|file| writer.remove(file, net.clone()).boxed());
-        let jobs = [writer.write(net.added.clone()).boxed()].into_iter().chain(rewrites).collect();
-        self.files.extend(writer.together(jobs).await?.into_iter().flatten());
+            let hit = self.files.extract_if(.., |file| file.keys.overlaps(hits));
+            let rewrites = hit.map(|file| writer.remove(file, net.clone()).boxed());
+            let jobs = [writer.write(net.added.clone()).boxed()].into_iter().chain(rewrites).collect();
+            self.files.extend(writer.together(jobs).await?.into_iter().flatten());
+        }
         Ok(())
     }
 
@@ -180,11 +192,10 @@ impl TableFiles {
             small.entry(writer.periods.of(file.newest)).or_default().push(file.blob.clone());
         }
         for group in small.values().flat_map(|blobs| blobs.chunks_exact(SMALL_FILES_MERGED)) {
-            let parts = writer.together(group.iter().map(|blob| writer.read(blob)).collect()).await?;
             self.files.retain(|file| !group.contains(&file.blob));
-            self.files.extend(writer.write(offload(move || Chunk::concat(&parts)).await).await?);
-            for blob in group {
-                writer.file_store.discard(blob).await;
+            let mut steps = CompactionSteps::new(&writer.table, writer.step_bytes, group.to_vec(), Vec::new());
+            while let Some(rows) = steps.next(&writer.file_store).await? {
+                self.files.extend(writer.write(rows).await?);
             }
         }
         Ok(())
@@ -205,7 +216,15 @@ impl TableWriter {
             return Ok(vec![file]);
         }
         let rows = self.read(&file.blob).await?;
+        let table = self.table.clone();
+        let step_bytes = self.step_bytes;
         let (survivors, filter) = offload(move || {
+            // Without a key, a row is identified by all of its columns, also those that it was written without.
+            if table.key.is_empty() && rows.width() < table.fields.len() {
+                let pieces = table.fit_in_pieces(rows.clone(), step_bytes.min(FILE_BYTES));
+                let survivors = pieces.map(|piece| net.remove_from(&piece).project(0..rows.width()));
+                return (Chunk::concat(&Vec::from_iter(survivors)), None);
+            }
             let survivors = net.remove_from(&rows);
             let filter = (survivors.len() == rows.len()).then(|| Arc::new(net.filter_of(&rows)));
             (survivors, filter)
@@ -231,21 +250,51 @@ impl TableWriter {
 
     async fn write(&self, rows: Chunk) -> Result<Vec<RowFile>> {
         let periods = self.periods;
-        let (files, rows) = offload(move || (periods.split(&rows), Arc::new(rows))).await;
-        self.together(files.into_iter().map(|positions| self.write_one(rows.clone(), positions)).collect()).await
+        let table = self.table.clone();
+        let (files, rows) = offload(move || (periods.split(&table, &rows), Arc::new(rows))).await;
+        let jobs = files.into_iter().map(|positions| self.write_one(rows.clone(), positions)).collect();
+        Ok(self.together(jobs).await?.concat())
     }
 
-    async fn write_one(&self, rows: Arc<Chunk>, positions: Vec<u32>) -> Result<RowFile> {
+    /// Writes one Parquet file. Any rows that Parquet cannot hold go to a second file, in the format of changes.
+    async fn write_one(&self, rows: Arc<Chunk>, positions: Vec<u32>) -> Result<Vec<RowFile>> {
+        let gather = move || if positions.len() == rows.len() { Chunk::clone(&rows) } else { rows.gather(&positions) };
+        let rows = offload(gather).await;
+        if let Some(blob) = self.file_store.write_rows(&self.table, rows.clone()).await? {
+            return Ok(vec![self.describe(blob, rows).await]);
+        }
         let table = self.table.clone();
-        let periods = self.periods;
-        let count = positions.len();
-        let (keys, newest, bytes, rows) = offload(move || {
-            let rows = if count == rows.len() { Chunk::clone(&rows) } else { rows.gather(&positions) };
-            (KeySpan::of(&table, &rows), periods.newest(&rows), estimate(&rows), rows)
+        let [fit, mut unfit] = offload(move || {
+            let is_fit = parquet::can_encode(&table.fields, &rows);
+            [true, false].map(|wanted| rows.filter(|row| is_fit[row] == wanted))
         })
         .await;
-        let blob = self.file_store.write_rows(&self.table, rows).await?;
-        Ok(RowFile { blob, rows: count, bytes, keys, newest, filter: None })
+        let mut files = Vec::new();
+        if !fit.is_empty() {
+            match self.file_store.write_rows(&self.table, fit.clone()).await? {
+                Some(blob) => files.push(self.describe(blob, fit).await),
+                None => unfit.append(&fit),
+            }
+        }
+        if !unfit.is_empty() {
+            let blob = self.file_store.write_changes(&self.table, unfit.clone()).await?;
+            files.push(self.describe(blob, unfit).await);
+        }
+        Ok(files)
+    }
+
+    async fn describe(&self, blob: BlobName, rows: Chunk) -> RowFile {
+        let table = self.table.clone();
+        let periods = self.periods;
+        offload(move || RowFile {
+            blob,
+            rows: rows.len(),
+            bytes: estimate(&table.fields, &rows),
+            keys: KeySpan::of(&table, &rows),
+            newest: periods.newest(&rows),
+            filter: None,
+        })
+        .await
     }
 
     async fn together<T>(&self, jobs: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {

@@ -12,10 +12,10 @@ use std::sync::Arc;
 use deltaflow_catalog::Purge;
 use deltaflow_model::{Chunk, Op, Result, Table, TableId};
 
-use super::Manifest;
 use super::file_store::FileStore;
 use super::periods::Periods;
 use super::table_files::{TableFiles, TableWriter};
+use super::{Manifest, SequencerStatus};
 use crate::segment::Write;
 use crate::tasks::{Task, joined, spawn};
 use crate::{Log, Position};
@@ -24,6 +24,11 @@ use crate::{Log, Position};
 /// written out without waiting for the next snapshot.
 const BUFFER_BYTES_PER_TASK: usize = 32 << 20;
 const MAX_CONCURRENCY: usize = 8;
+/// The share of the process's memory budget that the rows of one step may take. A step holds about five times its rows:
+/// as they were read, joined, netted and encoded, and a file that they hit. With less, keyed tables are rewritten more often.
+const STEPS_PER_BUDGET: usize = 16;
+/// The smallest step is that of a budget of 256 MiB.
+const MIN_STEP_BYTES: usize = 16 << 20;
 /// How many full buffers of tables that only grow are written out at once. With three, one can be prepared while the
 /// next is encoded and the last is sent to the stores.
 const MAX_APPENDS: usize = 3;
@@ -40,6 +45,8 @@ pub(super) struct Tables {
     held: BTreeMap<TableId, BufferedChanges>,
     /// How many files of a table are worked on at once.
     concurrency: usize,
+    /// The most memory that the rows of one task's step take.
+    step_bytes: usize,
 }
 
 #[derive(Default)]
@@ -59,13 +66,16 @@ impl Tables {
             appending: VecDeque::new(),
             held: BTreeMap::new(),
             concurrency: 1,
+            step_bytes: MIN_STEP_BYTES,
         }
     }
 
-    /// Sets the concurrency from the number of shards. A small cluster compacts with one core and little memory, which
-    /// leaves the rest to its replicas.
-    pub(super) fn keep_up_with(&mut self, shards: usize) {
-        self.concurrency = shards.min(MAX_CONCURRENCY);
+    /// Sets the concurrency from the number of shards, as far as the memory budget allows. A small cluster compacts with
+    /// one core and little memory, which leaves the rest to its replicas.
+    pub(super) fn keep_up_with(&mut self, status: &SequencerStatus) {
+        let room_bytes = (status.budget_bytes / STEPS_PER_BUDGET).max(MIN_STEP_BYTES);
+        self.concurrency = status.shards.min(room_bytes / MIN_STEP_BYTES).clamp(1, MAX_CONCURRENCY);
+        self.step_bytes = room_bytes / self.concurrency;
     }
 
     /// Buffers the batches of the tick that follows `position`.
@@ -80,7 +90,8 @@ impl Tables {
             held.bytes += rows.value_bytes();
             held.changes.push(if op == Op::Delete { rows.negate() } else { rows });
         }
-        if self.held.values().map(|held| held.bytes).sum::<usize>() > BUFFER_BYTES_PER_TASK * self.concurrency
+        if self.held.values().map(|held| held.bytes).sum::<usize>()
+            > BUFFER_BYTES_PER_TASK.min(self.step_bytes) * self.concurrency
             && let Some((&largest, _)) = self.held.iter().max_by_key(|(_, held)| held.bytes)
         {
             let table = position.catalog.table(largest).expect("only a table that exists is written to");
@@ -157,8 +168,7 @@ impl Tables {
         position: &Position,
     ) -> Task<Result<TableFiles>> {
         let held = self.held.remove(&table.id).unwrap_or_default();
-        let changes = held.changes.into_iter().map(|rows| table.fit(rows)).collect();
-        spawn(files.absorb(changes, self.writer(table, position)))
+        spawn(files.absorb(held.changes, self.writer(table, position)))
     }
 
     fn writer(&self, table: &Arc<Table>, position: &Position) -> TableWriter {
@@ -172,6 +182,7 @@ impl Tables {
             periods,
             file_store: self.file_store.clone(),
             concurrency: self.concurrency,
+            step_bytes: self.step_bytes,
         }
     }
 

@@ -257,6 +257,7 @@ impl Proposer {
             head: self.ledger.position.clone(),
             pinned_from: self.admission.pinned_from(now),
             shards: self.admission.shards(),
+            budget_bytes: self.budget_bytes,
         }
     }
 

@@ -1,5 +1,6 @@
 //! The log is compacted into Parquet, gives the same tables back, and stops growing.
 
+use deltaflow_catalog::NameEdit;
 use deltaflow_model::{Code, Column, ColumnBuilder, ValueRef};
 use deltaflow_scalar::text;
 use fastrand::Rng;
@@ -237,4 +238,21 @@ async fn replay(history: &Log, until: &Position) -> PlainTables {
     }
     assert_eq!((position.time, position.running, &position.catalog), (until.time, until.running, &until.catalog));
     tables.at(until)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_script_for_duckdb_names_columns_by_position_and_keeps_apart_names_that_differ_in_case() {
+    let (stores, server) = start(Table { lateness: None, ..scans() }).await;
+    let other = TableId(1);
+    server.create(Table { id: other, name: "Scans".into(), lateness: None, ..scans() }).await;
+    server.writer.transact([SCANS, other].map(|table| (table, Op::Upsert, rows([(1, START)]))).into()).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    server.edit(Edit::Names(NameEdit::RenameColumn { relation: "scans".into(), column: 0, to: "AT".into() })).await;
+    sleep(Duration::from_secs(20)).await;
+
+    let name = stores.names("snapshots").into_iter().filter(|name| name.extension() == "sql").max().unwrap();
+    let script = String::from_utf8(stores.log().blobs.get(&name).await.unwrap().unwrap().into()).unwrap();
+    for part in [r#"AS file("AT", "at_2")"#, r#"VIEW "scans" AS"#, r#"VIEW "Scans_2" AS"#] {
+        assert!(script.contains(part), "{script}");
+    }
 }

@@ -1,7 +1,9 @@
 //! Files, segments, ticks and batches are bounded in bytes, however few rows that comes to.
 
 use deltaflow_model::{Code, Column, ValueRef};
+use deltaflow_scalar::{array, text};
 use futures::future::join_all;
+use parquet::file::reader::{FileReader, SerializedFileReader};
 use tokio::time::sleep;
 
 use super::*;
@@ -107,4 +109,108 @@ async fn a_transaction_too_large_for_one_message_is_refused() {
     let rows = Chunk::new(vec![Column::from(vec![0; 2000]), photo], vec![1; 2000]);
     let refusal = server.writer.transact(vec![(SCANS, Op::Upsert, rows)]).await.err();
     assert_eq!(refusal.map(|error| error.code), Some(Code::TooLarge));
+}
+
+fn nullable(name: String, ty: Type) -> Field {
+    Field { name, ty, nullable: true }
+}
+
+/// A server whose process has this memory budget.
+async fn start_within(budget_bytes: usize, table: Table) -> (Memory, Server) {
+    let stores = Memory::default();
+    let log = stores.log();
+    let sequencer = Sequencer::configured(crate::TICK, budget_bytes, log.clone(), RuntimeClock::from(START), 0);
+    let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
+    server.create(table).await;
+    (stores, server)
+}
+
+/// The number of rows and of columns in each Parquet file that there is.
+async fn shapes(stores: &Memory) -> Vec<(usize, usize)> {
+    let mut shapes = Vec::new();
+    for name in stores.names("tables").iter().filter(|name| name.extension() == "parquet") {
+        let file = SerializedFileReader::new(stores.log().blobs.get(name).await.unwrap().unwrap()).unwrap();
+        let group = file.metadata().row_group(0);
+        shapes.push((group.num_rows() as usize, group.num_columns()));
+    }
+    shapes
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_that_parquet_cannot_hold_is_kept_in_another_file() {
+    let dates = Type::Date.array().unwrap();
+    let numerics = Type::Numeric(None).array().unwrap();
+    let tiny = text::parse("1e-16383", Type::Numeric(None), &mut Vec::new()).unwrap().to_value();
+    for (ty, ordinary, odd) in [
+        (Type::Date, Value::Word(0), Value::Word(1 << 31)),
+        (dates, array::of([]), array::of([ValueRef::Word(-3_000_000)])),
+        (numerics, array::of([]), array::of(vec![tiny.as_ref(); 2000])),
+    ] {
+        let table = Table::new(SCANS, "t", vec![nullable("value".into(), ty)]);
+        let written = Chunk::from_rows(&table.layouts(), [([ordinary], 1), ([odd], 1)]);
+        let (stores, server) = start(table.clone()).await;
+        server.writer.submit(batch(written.clone())).await.unwrap();
+        sleep(Duration::from_secs(100)).await;
+
+        let mut base = stores.log().base().await.unwrap();
+        let mut expected = PlainTables::default();
+        expected.apply(&(SCANS, Op::Upsert, written), &server.writer.latest().catalog);
+        assert!(PlainTables::load(&mut base).await.unwrap() == expected, "{ty}");
+        assert_eq!(shapes(&stores).await, [(1, 1)], "{ty}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_is_sized_by_how_long_its_values_are_in_print() {
+    for (ty, value) in [(Type::Numeric(None), "1e-16383"), (Type::Char(Some(16_384)).array().unwrap(), "{a}")] {
+        let value = text::parse(value, ty, &mut Vec::new()).unwrap().to_value();
+        let (stores, server) = start(Table::new(SCANS, "t", vec![nullable("value".into(), ty)])).await;
+        server.writer.submit(batch(Chunk::from_rows(&[Layout::Bytes], vec![([value], 1); 1500]))).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let shapes = shapes(&stores).await;
+        assert!(shapes.len() == 2 && shapes.iter().all(|&(rows, _)| rows <= 1024), "{ty}: {shapes:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_from_before_a_table_gained_columns_are_widened_only_in_pieces() {
+    const ROWS: i64 = 150_000;
+    for key in [vec![0], vec![]] {
+        let table = Table { key, partition_by: vec![0], ..Table::new(SCANS, "t", scans().fields[..1].to_vec()) };
+        let (stores, server) = start(table.clone()).await;
+        let ids = |ids: std::ops::Range<i64>| Chunk::from_rows(&[Layout::Word], ids.map(|id| ([Value::Word(id)], 1)));
+        server.writer.submit(batch(ids(0..ROWS))).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        let added = (0..40).map(|at| nullable(format!("c{at}"), Type::Text));
+        let fields = table.fields.iter().cloned().chain(added).collect();
+        server.edit(Edit::Widen(Arc::new(Table { fields, ..table }))).await;
+        server.writer.transact(vec![(SCANS, Op::Delete, ids(5..6))]).await.unwrap();
+        sleep(Duration::from_secs(800)).await;
+
+        assert_eq!(shapes(&stores).await, [(ROWS as usize - 1, 1)]);
+        let mut base = stores.log().base().await.unwrap();
+        let mut count = 0;
+        while let Some((.., rows)) = base.next().await.unwrap() {
+            assert!(rows.width() == 41 && rows.value_bytes() < 26 * MIB);
+            count += rows.len() as i64;
+        }
+        assert_eq!(count, ROWS - 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn changes_are_deferred_and_applied_in_steps_that_suit_the_memory_budget() {
+    let (stores, server) = start_within(256 * MIB, photos(vec![0])).await;
+    for first in (0..120).step_by(10) {
+        server.writer.submit(batch(wide_rows(first..first + 10, MIB))).await.unwrap();
+    }
+    sleep(Duration::from_secs(20)).await;
+    // With memory to spare, all of these would be deferred, and then applied at once.
+    for first in 0..4 {
+        server.writer.submit(batch(wide_rows((first..120).step_by(20), MIB))).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+    }
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(stores.names("tables").iter().filter(|name| name.extension() == "changes").count(), 0);
+    assert_eq!(PlainTables::load(&mut stores.log().base().await.unwrap()).await.unwrap().rows(), 120);
 }

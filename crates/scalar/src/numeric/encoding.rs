@@ -123,6 +123,17 @@ pub(crate) fn comparable(bytes: &[u8]) -> &[u8] {
     &bytes[..bytes.len().saturating_sub(size_of::<u16>())]
 }
 
+/// At most how many zeros an encoded numeric is printed with, besides the digits that it stores.
+pub(crate) fn implied_zeros(bytes: &[u8]) -> usize {
+    let (number, scale) = bytes.split_last_chunk().expect("a numeric ends with its scale");
+    let byte = |at: usize| if number[0] < ZERO { !number[at] } else { number[at] };
+    let place = match byte(0) {
+        HUGE => i32::from_be_bytes([1, 2, 3, 4].map(byte)) as usize,
+        first => first.saturating_sub(UNITS).into(),
+    };
+    2 * place + usize::from(u16::from_be_bytes(*scale))
+}
+
 fn encode_place(place: i32, out: &mut Vec<u8>) {
     if place.abs() <= NEARBY {
         out.push((i32::from(UNITS) + place) as u8);

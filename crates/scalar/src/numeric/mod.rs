@@ -13,7 +13,7 @@ use deltaflow_model::{Result, Type};
 
 pub(crate) use decimal::Decimal;
 pub(crate) use digits::{from_digits, not_finite};
-pub(crate) use encoding::comparable;
+pub(crate) use encoding::{comparable, implied_zeros};
 
 use crate::{errors, work};
 

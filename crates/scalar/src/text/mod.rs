@@ -18,7 +18,7 @@ pub(crate) use scan::{check_scan_template, scan_timestamp};
 pub use template::template_resolution;
 pub(crate) use template::{format_interval, format_timestamp};
 
-use crate::numeric::Numeric;
+use crate::numeric::{Numeric, implied_zeros};
 use crate::{Interval, array, check_range, errors, json, record, regproc};
 
 /// Reads `text` for a column of type `ty`, rounding or refusing to fit it. RFC 3339 timestamps are understood too.
@@ -79,6 +79,21 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
             out.resize(out.len() + (length as usize).saturating_sub(characters), b' ');
         }
         (ValueRef::Bytes(bytes), _) => out.extend_from_slice(bytes),
+    }
+}
+
+/// At most how many zeros and spaces a value is printed with that it does not store, as `1e-9999` has thousands. The
+/// rest of what is printed is in proportion to the stored size.
+pub fn padding_bytes(value: ValueRef<'_>, ty: Type) -> usize {
+    match (value, ty) {
+        (ValueRef::Bytes(bytes), Type::Numeric(_)) => implied_zeros(bytes),
+        (ValueRef::Bytes(_), Type::Char(Some(length))) => length as usize,
+        (ValueRef::Bytes(bytes), Type::Array(_))
+            if let Some(inner @ (Type::Numeric(_) | Type::Char(_))) = ty.element() =>
+        {
+            array::elements(bytes, ty).map(|element| padding_bytes(element, inner)).sum()
+        }
+        _ => 0,
     }
 }
 
