@@ -21,6 +21,10 @@ const DURATION: Duration = Duration::from_secs(3);
 const RENEW_WITHIN: Duration = Duration::from_millis(1500);
 /// A lease is doubled up to about an hour, which is far longer than any compaction.
 const MAX_DOUBLINGS: u32 = 10;
+/// How long a sequencer leaves an expired lease to the others, for each of its compactions that has failed since a
+/// snapshot was published. It is ten ticks or more for them to race for.
+const BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFFS: u32 = 5;
 
 /// The right to write and publish snapshots. The default has expired, and nobody holds it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,12 +56,14 @@ pub(crate) struct CompactionCandidate {
     /// next, so that in the end one lasts long enough however often the lead moves. A process that dies forgets the
     /// count, so restarts do not lengthen the wait for a dead holder.
     interruptions: u32,
+    /// How many leases this sequencer has given up since a snapshot was last published. The cause may be its own node's.
+    failures: u32,
 }
 
 impl CompactionCandidate {
     /// A candidate for the sequencer with this id.
     pub(crate) fn new(sequencer: u64) -> Self {
-        Self { sequencer, released: None, interruptions: 0 }
+        Self { sequencer, released: None, interruptions: 0, failures: 0 }
     }
 
     /// Whether this sequencer holds `lease`. It does so until a tick has another, even after the lease has expired.
@@ -65,12 +71,22 @@ impl CompactionCandidate {
         lease.holder == self.sequencer && self.released != Some(lease.epoch)
     }
 
+    /// Whether a tick at `time` has left an expired `lease` that this sequencer may take. A leader does that only after its
+    /// own compaction has failed.
+    pub(crate) fn is_left_to_us(&self, lease: CompactionLease, time: CommitTime) -> bool {
+        lease.epoch > 0 && self.may_take(lease, time)
+    }
+
+    fn may_take(&self, lease: CompactionLease, time: CommitTime) -> bool {
+        time >= lease.expires.saturating_add(BACKOFF * self.failures)
+    }
+
     /// The lease for this sequencer's tick at `time`, given that of the tick before.
     pub(crate) fn propose(&self, last: CompactionLease, time: CommitTime) -> CompactionLease {
         let expires = time.saturating_add(DURATION * (1 << self.interruptions));
         if self.holds(last) {
             CompactionLease { expires, ..last }
-        } else if time >= last.expires {
+        } else if self.may_take(last, time) {
             CompactionLease { epoch: last.epoch + 1, holder: self.sequencer, expires }
         } else {
             last
@@ -81,13 +97,15 @@ impl CompactionCandidate {
     pub(crate) fn observe(&mut self, before: CompactionLease, after: CompactionLease, is_published: bool) {
         if is_published {
             self.interruptions = 0;
+            self.failures = 0;
         } else if self.holds(before) && !self.holds(after) {
             self.interruptions = MAX_DOUBLINGS.min(self.interruptions + 1);
         }
     }
 
-    /// Stops renewing the lease of this `epoch`. Once it expires, whoever leads takes a new one.
+    /// Stops renewing the lease of this `epoch`. Once it expires, the sequencer that has failed least takes a new one.
     pub(crate) fn release(&mut self, epoch: u64) {
         self.released = Some(epoch);
+        self.failures = MAX_BACKOFFS.min(self.failures + 1);
     }
 }

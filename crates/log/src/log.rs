@@ -19,7 +19,7 @@ use crate::entry::{CompactionState, TickEntry};
 use crate::segment::Header;
 use crate::{BlobName, BlobStore, Position, TickIndex, TickStore};
 
-const RETRY_AFTER: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// The two stores that hold a log. It is cheap to clone.
 #[derive(Clone)]

@@ -19,12 +19,16 @@ mod needed;
 mod net;
 mod parquet;
 mod periods;
+mod read_timeout;
 mod size;
 mod steps;
 mod sweep;
 mod table_files;
 mod tables;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +40,7 @@ pub use self::backup::Inventory;
 pub use self::base::Base;
 pub(crate) use self::manifest::Manifest;
 pub use self::needed::NeededBlobs;
+use self::read_timeout::TimedReads;
 pub(crate) use self::sweep::sweep;
 use self::tables::Tables;
 use crate::entry::CompactionState;
@@ -86,13 +91,15 @@ pub(crate) struct SequencerStatus {
 
 impl Compactor {
     /// Starts compacting, until something fails. The next attempt takes a new lease, and so can delete whatever this
-    /// one left behind.
-    pub(crate) fn start(log: Log, grant: LeaseGrant, status: SequencerStatus) -> Self {
+    /// one left behind. `lacked_room` tells each attempt whether the last one failed on a full disk.
+    pub(crate) fn start(log: Log, grant: LeaseGrant, status: SequencerStatus, lacked_room: Arc<AtomicBool>) -> Self {
+        let log = Log { blobs: Arc::new(TimedReads(log.blobs)), ..log };
         let (status, latest) = watch::channel(status);
         let (offer, offers) = mpsc::channel(1);
         let compaction = CompactionTask { log, status: latest, grant, offer };
         let task = spawn_apart(async move {
-            if let Err(error) = compaction.run().await {
+            if let Err(error) = compaction.run(lacked_room.swap(false, Relaxed)).await {
+                lacked_room.store(error.code == Code::DiskFull, Relaxed);
                 match error.code {
                     Code::Unavailable | Code::HistoryGone => tracing::info!("compaction will be tried again: {error}"),
                     _ => tracing::error!("cannot compact the log, so it will grow: {error}"),
@@ -125,7 +132,7 @@ struct CompactionTask {
 }
 
 impl CompactionTask {
-    async fn run(&self) -> Result<()> {
+    async fn run(&self, lacked_room: bool) -> Result<()> {
         let (published, ledger) = self.log.last_snapshot().await?;
         assert!(
             published.generation >= self.grant.generation,
@@ -133,6 +140,9 @@ impl CompactionTask {
         );
         sweep(&self.log, &published, self.grant.epoch).await;
         let mut tables = Tables::new(self.log.clone(), &published, self.grant.epoch, self.status.borrow().head.clone());
+        if lacked_room {
+            tables.postpone_rewrites();
+        }
         let outcome = self.build_on(published, ledger, &mut tables).await;
         tables.abandon().await;
         outcome

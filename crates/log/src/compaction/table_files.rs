@@ -83,6 +83,8 @@ pub(super) struct TableWriter {
     pub concurrency: usize,
     /// The most memory that the rows which are worked on at once may take.
     pub step_bytes: usize,
+    /// Whether files may be rewritten for anything but a purge. Both versions of each must fit on the disk for a while.
+    pub may_rewrite: bool,
 }
 
 impl TableFiles {
@@ -112,8 +114,11 @@ impl TableFiles {
         while let Some(changes) = steps.next(&writer.file_store).await? {
             self.apply_or_defer(changes, &writer).await?;
         }
-        self.divide_some_files(&writer).await?;
-        self.merge_small_files(&writer).await.map(|()| self)
+        if writer.may_rewrite {
+            self.divide_some_files(&writer).await?;
+            self.merge_small_files(&writer).await?;
+        }
+        Ok(self)
     }
 
     /// Reads every file, and rewrites those that hold a purged row.
@@ -150,6 +155,9 @@ impl TableFiles {
         let bytes = bytes + self.deferred.iter().map(|changes| changes.bytes).sum::<usize>();
         let hits = self.deferred.iter().fold(hits, |span, deferred| span.union(deferred.hits));
         let rewritten: usize = self.files.iter().filter(|file| file.keys.overlaps(hits)).map(|file| file.bytes).sum();
+        if !writer.may_rewrite {
+            return rewritten == 0 && self.deferred.is_empty();
+        }
         let generation = writer.file_store.generation();
         let is_overdue =
             self.deferred.first().is_some_and(|first| first.generation + MAX_DEFERRED_GENERATIONS <= generation);

@@ -29,6 +29,9 @@ const MAX_CONCURRENCY: usize = 8;
 const STEPS_PER_BUDGET: usize = 16;
 /// The smallest step is that of a budget of 256 MiB.
 const MIN_STEP_BYTES: usize = 16 << 20;
+/// For how many snapshots no file is rewritten after the disk was full. That is long enough for the log to delete the
+/// files of a table that has been dropped, which the snapshots of the last 70 s keep.
+const POSTPONED_GENERATIONS: u64 = 10;
 /// How many full buffers of tables that only grow are written out at once. With three, one can be prepared while the
 /// next is encoded and the last is sent to the stores.
 const MAX_APPENDS: usize = 3;
@@ -47,6 +50,8 @@ pub(super) struct Tables {
     concurrency: usize,
     /// The most memory that the rows of one task's step take.
     step_bytes: usize,
+    /// The first generation for which files may be rewritten.
+    rewrites_from: u64,
 }
 
 #[derive(Default)]
@@ -67,6 +72,7 @@ impl Tables {
             held: BTreeMap::new(),
             concurrency: 1,
             step_bytes: MIN_STEP_BYTES,
+            rewrites_from: 0,
         }
     }
 
@@ -76,6 +82,12 @@ impl Tables {
         let room_bytes = (status.budget_bytes / STEPS_PER_BUDGET).max(MIN_STEP_BYTES);
         self.concurrency = status.shards.min(room_bytes / MIN_STEP_BYTES).clamp(1, MAX_CONCURRENCY);
         self.step_bytes = room_bytes / self.concurrency;
+    }
+
+    /// Has the next few snapshots defer every change that would rewrite a file, for which the disk may have no room. Only a
+    /// snapshot that is published frees any.
+    pub(super) fn postpone_rewrites(&mut self) {
+        self.rewrites_from = self.file_store.generation() + POSTPONED_GENERATIONS;
     }
 
     /// Buffers the batches of the tick that follows `position`.
@@ -183,6 +195,7 @@ impl Tables {
             file_store: self.file_store.clone(),
             concurrency: self.concurrency,
             step_bytes: self.step_bytes,
+            may_rewrite: self.file_store.generation() >= self.rewrites_from,
         }
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod proposer;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Error, Result};
@@ -57,7 +58,16 @@ impl Sequencer {
         let (link, messages) = SequencerLink::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
-        let mut shell = SequencerShell { log: log.clone(), clock, rank, tick, budget_bytes, messages, progress };
+        let mut shell = SequencerShell {
+            log: log.clone(),
+            clock,
+            rank,
+            tick,
+            budget_bytes,
+            messages,
+            progress,
+            lacked_room: Arc::default(),
+        };
         let report = failure.clone();
         let shell = spawn(async move {
             loop {
@@ -102,6 +112,8 @@ struct SequencerShell {
     messages: mpsc::Receiver<Message>,
     /// The last tick followed.
     progress: watch::Sender<Option<TickIndex>>,
+    /// Whether this sequencer's last compaction failed on a full disk.
+    lacked_room: Arc<AtomicBool>,
 }
 
 impl SequencerShell {
@@ -179,7 +191,7 @@ impl SequencerShell {
         let status = proposer.status(Instant::now());
         match compactor {
             Some(compactor) if compactor.epoch() == grant.epoch => compactor.update(status),
-            _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status)),
+            _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status, self.lacked_room.clone())),
         }
     }
 }

@@ -129,11 +129,11 @@ impl Proposer {
         offer.filter(|offer| offer.compaction.generation == compaction.generation + 1)
     }
 
-    /// Whether this sequencer has a snapshot to publish or a lease to renew, which only a tick of its own can do.
+    /// Whether this sequencer has a snapshot to publish or a lease to renew or to take, which only a tick of its own can do.
     fn needs_tick_for_compaction(&self) -> bool {
         let Ledger { compaction_lease, position, .. } = &self.ledger;
         let must_renew = self.candidate.holds(*compaction_lease) && compaction_lease.needs_renewal(position.time);
-        must_renew || self.publishable().is_some()
+        must_renew || self.publishable().is_some() || self.candidate.is_left_to_us(*compaction_lease, position.time)
     }
 
     /// When to call [`propose`](Self::propose), if nothing happens first.

@@ -112,3 +112,19 @@ async fn a_sweep_that_was_paused_spares_the_files_of_later_snapshots() {
     crate::compaction::sweep(&stores.log(), &manifest_before_pause, 0).await;
     assert_eq!(stores.names("tables").len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_cannot_read_or_write_blobs_leaves_compaction_to_another_sequencer() {
+    for refuses_reads in [true, false] {
+        let stores = Memory::default();
+        let clock = RuntimeClock::from(START);
+        let leader = Sequencer::start(stores.refusing(refuses_reads, true), clock.clone(), 0);
+        let server =
+            Server { writer: Writer::start(stores.log(), leader.link()), log: stores.log(), sequencer: leader };
+        server.create(scans()).await;
+        server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+        let _standby = Sequencer::start(stores.log(), clock, 1);
+        sleep(Duration::from_secs(40)).await;
+        assert!(generation(&stores).await >= 2, "with reads refused: {refuses_reads}");
+    }
+}

@@ -22,6 +22,9 @@ pub(super) struct Memory {
     compaction_writes_take: Duration,
     /// While this is set, ticks cannot be appended through this handle or its clones.
     pub(super) cannot_append: Arc<AtomicBool>,
+    /// Whether blobs cannot be read, or cannot be written, through this handle.
+    refuses_reads: bool,
+    refuses_writes: bool,
 }
 
 #[derive(Default)]
@@ -31,6 +34,7 @@ struct Contents {
     reads: BTreeMap<BlobName, usize>,
     ticks: Vec<Bytes>,
     trimmed: TickIndex,
+    capacity_bytes: Option<usize>,
 }
 
 impl Memory {
@@ -51,6 +55,17 @@ impl Memory {
     /// The stores as seen from a node of its own, where each blob of a snapshot takes this long to write.
     pub(super) fn slow_to_compact(&self, compaction_writes_take: Duration) -> Self {
         Self { compaction_writes_take, cannot_append: Arc::default(), ..self.clone() }
+    }
+
+    /// Refuses from now on any table's file that would take the blobs more than `bytes` beyond their present size.
+    pub(super) fn leave_room_for(&self, bytes: usize) {
+        let capacity_bytes = self.blob_bytes() + bytes;
+        self.with(|contents| contents.capacity_bytes = Some(capacity_bytes));
+    }
+
+    /// The stores as seen from a node that cannot read blobs, or cannot write them.
+    pub(super) fn refusing(&self, refuses_reads: bool, refuses_writes: bool) -> Log {
+        Self { refuses_reads, refuses_writes, ..self.clone() }.log()
     }
 
     /// The size of the largest blob that has ever been in a folder.
@@ -90,6 +105,14 @@ impl Memory {
 impl BlobStore for Memory {
     async fn put(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
         name.verify(&bytes)?;
+        if self.refuses_writes {
+            return Err(Error::new(Code::Unavailable, "cut off"));
+        }
+        let capacity_bytes =
+            self.with(|contents| contents.capacity_bytes).filter(|_| name.as_str().starts_with("tables"));
+        if capacity_bytes.is_some_and(|capacity| self.blob_bytes() + bytes.len() > capacity) {
+            return Err(Error::new(Code::DiskFull, "the disk is full"));
+        }
         if !self.compaction_writes_take.is_zero() && !name.as_str().starts_with(crate::segment::FOLDER) {
             tokio::time::sleep(self.compaction_writes_take).await;
         }
@@ -98,6 +121,9 @@ impl BlobStore for Memory {
     }
 
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
+        if self.refuses_reads {
+            return Err(Error::new(Code::Unavailable, "cut off"));
+        }
         if !self.reads_take.is_zero() {
             tokio::time::sleep(self.reads_take).await;
         }

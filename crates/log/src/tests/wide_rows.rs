@@ -214,3 +214,20 @@ async fn changes_are_deferred_and_applied_in_steps_that_suit_the_memory_budget()
     assert_eq!(stores.names("tables").iter().filter(|name| name.extension() == "changes").count(), 0);
     assert_eq!(PlainTables::load(&mut stores.log().base().await.unwrap()).await.unwrap().rows(), 120);
 }
+
+#[tokio::test(start_paused = true)]
+async fn dropping_a_table_frees_a_disk_that_has_no_room_to_rewrite_another() {
+    let (stores, server) = start(photos(vec![0])).await;
+    let old = TableId(1);
+    server.create(Table { id: old, name: "old".into(), ..photos(vec![]) }).await;
+    server.writer.transact([SCANS, old].map(|table| (table, Op::Upsert, wide_rows(0..12, MIB))).into()).await.unwrap();
+    sleep(Duration::from_secs(120)).await;
+    stores.leave_room_for(10 * MIB);
+    server.writer.submit(batch(wide_rows([0, 4, 8, 11].into_iter(), MIB))).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+
+    server.edit(Edit::Drop("old".into())).await;
+    sleep(Duration::from_secs(400)).await;
+    assert!(stores.blob_bytes() < 13 * MIB, "{:?} are left", stores.names("tables"));
+    assert_eq!(PlainTables::load(&mut stores.log().base().await.unwrap()).await.unwrap().rows(), 12);
+}
