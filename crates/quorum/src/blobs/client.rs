@@ -13,11 +13,13 @@ use deltaflow_ir::Place;
 use deltaflow_log::{BlobName, BlobStore, Shares};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_wire::verify;
-use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
-use tokio::time::{sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{BlobRequest, BlobResponse, QUORUM, StoreProtocol, assigned_stores};
 use crate::hedge::{Hedging, hedged};
@@ -28,12 +30,18 @@ use crate::{ClusterLayout, CurrentLayout, unavailable};
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a client takes to replace a link that it has found to be dead.
 const REDIALLED_WITHIN: Duration = Duration::from_millis(100);
+/// How many bytes of durable blobs may still be on their way to their third store. It is two of a table's largest files.
+const MAX_TRAILING_BYTES: usize = 32 << 20;
+/// The least time for which a deletion waits for the last store, after all the others have answered.
+const LAST_DELETION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// All of a cluster's stores, used as one.
 #[derive(Clone)]
 pub struct Stores {
     connections: Arc<Connections<StoreProtocol>>,
     reads: Arc<Hedging>,
+    /// A permit for each byte that may yet be added to the trailing writes.
+    trailing_bytes: Arc<Semaphore>,
 }
 
 /// The stores of one version of the layout.
@@ -46,7 +54,8 @@ pub(super) struct StoreSet {
 impl Stores {
     /// Creates a client that connects on demand to whichever stores the layout names.
     pub fn connect(layout: &CurrentLayout) -> Self {
-        Self { connections: Connections::new(layout), reads: Arc::default() }
+        let trailing_bytes = Arc::new(Semaphore::new(MAX_TRAILING_BYTES));
+        Self { connections: Connections::new(layout), reads: Arc::default(), trailing_bytes }
     }
 
     /// Fails unless every store that `layout` assigns blobs to answers.
@@ -172,11 +181,11 @@ impl StoreSet {
 
     /// Writes a blob to its three stores, and waits for two.
     async fn write(&self, name: &BlobName, bytes: Bytes) -> Result<()> {
-        // Each write is a task of its own, so that the third continues after this function returns.
+        // Each write is a task of its own, so that the third can continue after this function returns.
         let write = |store| {
             let stores = self.clone();
             let request = BlobRequest::Put(name.clone(), bytes.clone());
-            tokio::spawn(async move { stores.ask_twice(store, &request).await.map(|_| store) })
+            AbortOnDropHandle::new(tokio::spawn(async move { stores.ask_twice(store, &request).await.map(|_| store) }))
         };
         let mut writes: FuturesUnordered<_> = assigned_stores(name, &self.layout).map(write).collect();
         let mut synced = Vec::new();
@@ -186,7 +195,14 @@ impl StoreSet {
             tokio::select! {
                 biased;
                 Some(outcome) = confirmations.next() => match outcome {
-                    Ok(()) => return Ok(()),
+                    Ok(()) => {
+                        // A store that is far behind is left to fetch the blob in its next repair.
+                        let size = bytes.len().min(MAX_TRAILING_BYTES) as u32;
+                        if let Ok(room) = self.stores.trailing_bytes.clone().try_acquire_many_owned(size) {
+                            tokio::spawn(writes.count().map(|_| drop(room)));
+                        }
+                        return Ok(());
+                    }
                     Err(error) => failures.push(error),
                 },
                 Some(Ok(outcome)) = writes.next() => match outcome {
@@ -236,7 +252,18 @@ impl BlobStore for Stores {
     async fn delete(&self, names: &[BlobName]) -> Result<()> {
         let request = BlobRequest::Delete(names.to_vec());
         let stores = self.current();
-        join_all(stores.layout.member_stores().map(|store| stores.ask(store, &request))).await;
+        let delete = |store| {
+            let stores = stores.clone();
+            let request = request.clone();
+            tokio::spawn(async move { stores.ask(store, &request).await })
+        };
+        let began = Instant::now();
+        let mut deletions: FuturesUnordered<_> = stores.layout.member_stores().map(delete).collect();
+        while deletions.len() > 1 {
+            deletions.next().await;
+        }
+        // One stalled disk must not hold up compaction. Its deletion goes on, or is repeated by a later sweep.
+        timeout(began.elapsed().max(LAST_DELETION_TIMEOUT), deletions.next()).await.ok();
         Ok(())
     }
 }

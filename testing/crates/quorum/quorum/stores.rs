@@ -3,6 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_catalog::{CatalogChange, Edit, Item};
@@ -66,6 +67,7 @@ impl BlobStore for Disk {
     }
 
     async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        self.fate.subscribe().wait_for(|fate| *fate != Fate::Waits).await.unwrap();
         self.folder.delete(names).await
     }
 }
@@ -358,4 +360,32 @@ async fn a_store_that_answers_at_the_addresses_of_others_is_counted_once() {
     let misled = CurrentLayout::new(layout, ClusterId::named("test")).resolving(move |_| only_store.clone());
     let name = BlobName::new("segments/test", "txt", b"once");
     assert!(Stores::connect(&misled).put(&name, Bytes::from("once")).await.is_err());
+}
+
+#[tokio::test]
+async fn a_deletion_does_not_wait_for_a_stalled_disk() {
+    let rig = Rig::new().await;
+    let name = rig.put("garbage").await;
+    rig.fates[1].send_replace(Fate::Waits);
+    // Each would wait for 30 s, until its call timed out.
+    let deletions = async {
+        for _ in 0..4 {
+            rig.client.delete(std::slice::from_ref(&name)).await.unwrap();
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(90), deletions).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_writer_keeps_only_so_many_blobs_for_a_stalled_disk() {
+    let rig = Rig::new().await;
+    rig.fates[1].send_replace(Fate::Waits);
+    let blobs = Vec::from_iter((0..16).map(|number| Bytes::from(vec![number; 4 << 20])));
+    for bytes in &blobs {
+        let name = BlobName::new("segments/test", "txt", bytes);
+        eventually(|| rig.client.put(&name, bytes.clone())).await;
+    }
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let kept = blobs.iter().filter(|bytes| !bytes.is_unique()).count();
+    assert!(kept <= 9, "the writer still holds {kept} blobs");
 }

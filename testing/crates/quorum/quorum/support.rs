@@ -40,7 +40,8 @@ impl Running {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        // On a single-threaded runtime a slow sync would hold up the heartbeats, and the server would be taken for dead.
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = std::net::TcpListener::bind(address).unwrap();
         listener.set_nonblocking(true).unwrap();
         let socket = listener.try_clone().unwrap().into();
