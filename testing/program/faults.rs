@@ -54,6 +54,12 @@ fn a_cluster_changes_its_shards_stores_and_etcd_nodes_amid_failures() {
 }
 
 #[test]
+fn a_cluster_keeps_its_promises_when_nodes_share_a_disk_and_a_clock() {
+    let faults = ["forgetful-machine", "wrong-machine-clock"].map(String::from).into();
+    keeps_its_promises(Options { faults, seconds: 25, ..options(Shape::Cluster, 22) });
+}
+
+#[test]
 fn a_cluster_is_upgraded_and_rolled_back_amid_failures() {
     keeps_its_promises(Options { faults: vec!["upgrade".into()], seconds: 10, ..options(Shape::Shards, 20) });
 }

@@ -12,7 +12,7 @@ use clap::builder::NonEmptyStringValueParser;
 use deltaflow_cluster::{Host, LOCAL_NODE, Replicas};
 use deltaflow_gateway::{Gateway, GatewayPlace, Listener, Neighbours, NodeProbe, Tls};
 use deltaflow_launcher::{CertificateWatch, Certificates, Security, USUAL_VALIDITY};
-use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer};
+use deltaflow_log::{Clock, Log, Sequencer, SteadyClock, SystemClock, Writer, local};
 use deltaflow_model::NodeLiveness;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -79,14 +79,20 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
-        let server = Server::start(&options, Arc::new(SteadyClock::default()))?;
+        let now = SystemClock.now().unwrap_or_default();
+        local::copy_after_outage(&options.data, now).await.map_err(process::explain)?;
+        let clock = Arc::new(SteadyClock::default());
+        let server = Server::start(&options, clock.clone())?;
         if options.workers == 0 {
             tracing::warn!(http = %server.http, pg = %server.pg, "running with no workers: no view will answer");
         } else {
             server.ready().await?;
             tracing::info!(http = %server.http, pg = %server.pg, workers = options.workers, "ready");
         }
-        Err(server.failed().await)
+        tokio::select! {
+            failure = server.failed() => Err(failure),
+            () = local::expire_outage_copies(&options.data, &*clock) => Err(server.failed().await),
+        }
     };
     tokio::select! {
         outcome = serve => outcome,

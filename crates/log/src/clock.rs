@@ -13,7 +13,12 @@ const MAX_STEP: Duration = Duration::from_secs(5);
 /// in twenty, while a clock that is wrong for an hour expires rows only three minutes early.
 const SLEW_DIVISOR: u32 = 20;
 /// A start that finds the log older than this is worth a warning. An ordinary restart takes far less.
-const LONG_OUTAGE: Duration = Duration::from_mins(10);
+pub(crate) const LONG_OUTAGE: Duration = Duration::from_mins(10);
+/// A clock that was behind the log at the start says nothing of how long the server was down. Its correction is followed
+/// at once if it implies no longer an outage than this, which is enough for a reboot.
+const MAX_UNSEEN_OUTAGE: Duration = Duration::from_mins(1);
+/// The most that one tick advances while the clock is behind, which is half the most that it adds to the running time.
+const MAX_PACED_STEP: Duration = Duration::from_millis(125);
 /// A system clock that can't be set, and that keeps running while the process is stopped or the machine is suspended.
 #[cfg(target_os = "linux")]
 const UPTIME: ClockId = ClockId::Boottime;
@@ -28,6 +33,17 @@ pub trait Clock: Send + Sync + 'static {
 
     /// Tells the clock the time of the log's last tick. A sequencer calls this before it first asks for the time.
     fn resume_after(&self, _last_tick: CommitTime) {}
+
+    /// The time to propose for the tick after `last_tick`, which the sequencer read this long ago.
+    fn tick_time(&self, _last_tick: CommitTime, _waited: Duration) -> Option<CommitTime> {
+        self.now()
+    }
+}
+
+/// The time for the tick after `last_tick`, given that the clock says `now`. While the clock is far behind, commit time
+/// advances at half speed. So the clock catches up in the end, and meanwhile snapshots are made and leases run out.
+pub fn keep_pace(now: CommitTime, last_tick: CommitTime, waited: Duration) -> CommitTime {
+    if last_tick.since(now) > MAX_STEP { last_tick.saturating_add(MAX_PACED_STEP.min(waited / 2)) } else { now }
 }
 
 /// This machine's clock, trusted as it stands.
@@ -44,9 +60,11 @@ pub struct SteadyClock(Mutex<StepFilter>);
 /// Decides which readings of the wall clock to follow. It reads no clock itself.
 #[derive(Debug, Default)]
 struct StepFilter {
-    /// The time of the log's last tick. A wall clock that is behind it is known to be wrong, so no estimate starts from
-    /// such a reading.
+    /// The time of the log's last tick. A wall clock that is behind it is known to be wrong, so the estimate then starts
+    /// from this time.
     last_tick: CommitTime,
+    /// Whether the wall clock was behind the last tick at the start, and has yet to be put right.
+    awaits_correction: bool,
     /// The filter's own estimate of the time since the Unix epoch, and the uptime at which it was made.
     reckoned: Option<(Duration, Duration)>,
     is_refusing: bool,
@@ -72,6 +90,10 @@ impl Clock for SteadyClock {
         Some(CommitTime(0).saturating_add(filter.read(wall, uptime)))
     }
 
+    fn tick_time(&self, last_tick: CommitTime, waited: Duration) -> Option<CommitTime> {
+        Some(keep_pace(self.now()?, last_tick, waited))
+    }
+
     fn resume_after(&self, last_tick: CommitTime) {
         self.0.lock().expect("nothing panics while holding this lock").last_tick = last_tick;
         let gap = SystemClock.now().map_or(Duration::ZERO, |now| now.since(last_tick));
@@ -92,12 +114,17 @@ impl StepFilter {
     /// wall clock is ahead of that. A wall clock of 12:00:24 is followed, and so is one of 09:00, but not one of 13:00.
     fn read(&mut self, wall: Duration, uptime: Duration) -> Duration {
         let Some((earlier, earlier_uptime)) = self.reckoned else {
-            self.reckoned = (wall >= Duration::from_millis(self.last_tick.0)).then_some((wall, uptime));
+            let last_tick = Duration::from_millis(self.last_tick.0);
+            self.awaits_correction = wall < last_tick;
+            self.reckoned = Some((wall.max(last_tick), uptime));
             return wall;
         };
         // The estimate never follows a step back, or the step that corrects it would be refused.
         let elapsed = uptime.saturating_sub(earlier_uptime);
-        let reckoned = wall.clamp(earlier + elapsed, earlier + elapsed + elapsed / SLEW_DIVISOR);
+        let least = earlier + elapsed;
+        let is_correction = self.awaits_correction && (least..=least + MAX_UNSEEN_OUTAGE).contains(&wall);
+        self.awaits_correction &= !is_correction;
+        let reckoned = if is_correction { wall } else { wall.clamp(least, least + elapsed / SLEW_DIVISOR) };
         self.reckoned = Some((reckoned, uptime));
 
         let ahead = wall.saturating_sub(reckoned);
@@ -105,7 +132,7 @@ impl StepFilter {
         match (was_refusing, self.is_refusing) {
             (false, true) => tracing::warn!(
                 "the clock has jumped {} s ahead, and commit time does not follow it. If the clock is wrong, set it \
-                 before this server next starts, or rows will expire for good. If it is right, restart the server",
+                 before this server next starts, or rows will expire. If it is right, restart the server",
                 ahead.as_secs()
             ),
             (true, false) => tracing::info!("commit time follows the clock again"),
@@ -167,5 +194,20 @@ mod tests {
     fn a_clock_that_was_behind_may_be_put_right_at_once() {
         assert_eq!(times(0, [(NOON, 0), (7, 1), (NOON + 2, 2)]), [NOON, 7, NOON + 2]);
         assert_eq!(times(NOON, [(7, 0), (NOON + 60, 1), (NOON + DAY, 2)]), [7, NOON + 60, NOON + 61]);
+    }
+
+    #[test]
+    fn a_jump_is_not_followed_after_a_start_with_the_clock_behind() {
+        let readings = [(NOON - 60, 0), (NOON + DAY, 5), (NOON + 8, 6)];
+        assert_eq!(times(NOON, readings), [NOON - 60, NOON + 5, NOON + 8]);
+    }
+
+    #[test]
+    fn commit_time_advances_at_half_speed_while_the_clock_is_far_behind() {
+        let last_tick = SystemClock.now().unwrap().saturating_add(Duration::from_hours(1));
+        let clock = SteadyClock::default();
+        clock.resume_after(last_tick);
+        assert_eq!(clock.tick_time(last_tick, Duration::from_millis(50)), Some(CommitTime(last_tick.0 + 25)));
+        assert_eq!(clock.tick_time(last_tick, Duration::from_hours(5)), Some(CommitTime(last_tick.0 + 125)));
     }
 }

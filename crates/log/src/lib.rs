@@ -43,7 +43,7 @@ mod watermark;
 mod writer;
 
 pub use blob_store::{BlobName, BlobStore};
-pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock};
+pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use link::SequencerLink;

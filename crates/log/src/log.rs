@@ -15,11 +15,15 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 
+use crate::compaction::{MANIFEST_EXTENSION, SNAPSHOTS};
+use crate::compaction_lease::CompactionLease;
 use crate::entry::{CompactionState, TickEntry};
-use crate::segment::Header;
+use crate::segment::{self, Header};
 use crate::{BlobName, BlobStore, Position, TickIndex, TickStore};
 
 const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// How often a reader that cannot get a blob checks whether the log still has a use for it.
+const CHECK_START_EVERY: Duration = Duration::from_secs(1);
 
 /// The two stores that hold a log. It is cheap to clone.
 #[derive(Clone)]
@@ -44,6 +48,28 @@ impl Log {
             return Err(self.missing(tick(position.next), position.next).await);
         }
         Ok(self.entries(last).try_next().await?.is_some_and(|entry| entry.time == position.time))
+    }
+
+    /// Fails if the log has no tick, but its blob store holds the files of a log that has. This log would delete them as
+    /// garbage. A restore that was interrupted leaves neither a segment nor a manifest that was written under a lease.
+    pub(crate) async fn check_no_foreign_blobs(&self) -> Result<()> {
+        if self.head().await? > 0 {
+            return Ok(());
+        }
+        let segments = retry_while_unavailable(|| self.blobs.list(segment::FOLDER)).await?;
+        let snapshots = retry_while_unavailable(|| self.blobs.list(SNAPSHOTS)).await?;
+        let is_compacted = |blob: &&BlobName| {
+            blob.extension() == MANIFEST_EXTENSION && blob.epoch() > Some(CompactionLease::default().epoch)
+        };
+        match segments.first().or(snapshots.iter().find(is_compacted)) {
+            // Another sequencer may have begun this log meanwhile.
+            Some(blob) if self.head().await? == 0 => {
+                Err(Error::new(Code::InvalidArgument, "cannot begin a new log where another log keeps its files")
+                    .with_detail(format!("The bucket or the stores hold {blob}, but the witnesses hold no tick."))
+                    .with_hint("Give this cluster another name, or empty stores. A cluster's name is never reused."))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Fails if `value` must not be stored yet, because the cluster may still go back to a release that cannot read it.
@@ -75,11 +101,16 @@ impl Log {
 
     /// The state of compaction, as of a moment after this call began.
     pub(crate) async fn compaction(&self) -> Result<CompactionState> {
+        Ok(self.last_tick().await?.map(|tick| tick.compaction).unwrap_or_default())
+    }
+
+    /// The last tick, as of a moment after this call began.
+    pub(crate) async fn last_tick(&self) -> Result<Option<TickEntry>> {
         loop {
-            let Some(last) = self.head().await?.checked_sub(1) else { return Ok(CompactionState::default()) };
+            let Some(last) = self.head().await?.checked_sub(1) else { return Ok(None) };
             match retry_while_unavailable(|| self.ticks.read(last)).await {
                 Err(error) if error.code == Code::HistoryGone => tokio::time::sleep(RETRY_AFTER).await,
-                page => return Ok(decode_entry(last, &page?[0])?.compaction),
+                page => return decode_entry(last, &page?[0]).map(Some),
             }
         }
     }
@@ -90,16 +121,37 @@ impl Log {
 
     /// Fetches a blob that must exist for as long as tick `needed_by` may be read.
     pub(crate) async fn fetch(&self, blob: &BlobName, needed_by: TickIndex) -> Result<Bytes> {
-        match retry_while_unavailable(|| self.blobs.get(blob)).await? {
-            Some(bytes) => Ok(bytes),
-            None => Err(self.missing(blob, needed_by).await),
-        }
+        self.while_needed(blob, needed_by, || self.blobs.get(blob)).await
     }
 
     pub(crate) async fn shares(&self, segment: &BlobName, place: Place, admitted_at: TickIndex) -> Result<Vec<Bytes>> {
-        match retry_while_unavailable(|| self.blobs.get_shares(segment, place)).await? {
-            Some(shares) => Ok(shares),
-            None => Err(self.missing(segment, admitted_at).await),
+        self.while_needed(segment, admitted_at, || self.blobs.get_shares(segment, place)).await
+    }
+
+    /// Repeats a `read` of `blob` until the store answers, or tick `needed_by` has been trimmed. While some stores are
+    /// down, the others may never be able to say that a blob has been deleted.
+    async fn while_needed<T, F>(&self, blob: &BlobName, needed_by: TickIndex, read: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        let mut checked_at = tokio::time::Instant::now();
+        let attempt = loop {
+            match read().await {
+                Err(error) if is_temporary(&error) => tracing::debug!("waiting for the log: {error}"),
+                outcome => break outcome?,
+            }
+            if checked_at.elapsed() >= CHECK_START_EVERY {
+                let compaction = tokio::time::timeout(CHECK_START_EVERY, self.compaction()).await;
+                if matches!(compaction, Ok(Ok(compaction)) if needed_by < compaction.oldest) {
+                    break None;
+                }
+                checked_at = tokio::time::Instant::now();
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+        };
+        match attempt {
+            Some(found) => Ok(found),
+            None => Err(self.missing(blob, needed_by).await),
         }
     }
 
@@ -152,11 +204,15 @@ fn tick(index: TickIndex) -> impl Display {
 pub(crate) async fn retry_while_unavailable<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> Result<T> {
     loop {
         match attempt().await {
-            Err(error) if matches!(error.code, Code::Unavailable | Code::Overloaded) => {
+            Err(error) if is_temporary(&error) => {
                 tracing::debug!("waiting for the log: {error}");
                 tokio::time::sleep(RETRY_AFTER).await;
             }
             outcome => return outcome,
         }
     }
+}
+
+fn is_temporary(error: &Error) -> bool {
+    matches!(error.code, Code::Unavailable | Code::Overloaded)
 }

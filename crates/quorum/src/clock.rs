@@ -1,96 +1,235 @@
 //! A clock that stays right when any one machine's clock is wrong.
 //!
-//! Invariant: the time is within [`TOLERANCE`] of the median of the three witnesses' clocks. One tick from a clock that
-//! is hours fast would expire every row, and commit time can never be put back.
+//! Invariant: the time leaps forward only if two witnesses have said so in the last few seconds, and have said so again
+//! when asked afresh. One tick from a clock that is hours fast would expire every row, and commit time can never be put
+//! back. The local monotonic clock is one machine's clock too, so it is trusted only for short spans.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_log::Clock;
+use deltaflow_log::{Clock, keep_pace};
 use deltaflow_model::CommitTime;
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Witnesses;
 
 const TOLERANCE: Duration = Duration::from_secs(1);
 const SAMPLE_EVERY: Duration = Duration::from_millis(500);
-/// Slower samples are discarded, since they say too little about when the witness read its clock.
-const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// Slower samples are discarded. A sample's delay can only make the time too early, which destroys nothing.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+/// Older samples do not count. With the tolerance, this is the most that a jump of the local clock can add to the time.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
+/// A longer gap between two readings is a pause or a jump of the local clock, and adds nothing to the estimate.
+const MAX_GAP: Duration = Duration::from_millis(1500);
+/// A longer step forward must be confirmed. It is how far one clock may move a cluster's commit time.
+const MAX_STEP: Duration = Duration::from_secs(5);
 
-/// Each witness's last reported time, and when it arrived by the local monotonic clock.
-type Samples = [Option<(CommitTime, Instant)>; Witnesses::COUNT];
-
-/// The local clock, checked against the witnesses' clocks. It gives no time until at least two witnesses agree.
+/// The local clock, checked against the witnesses' clocks. It gives no time unless at least two witnesses answer.
 pub struct MedianClock {
     ours: Arc<dyn Clock>,
-    samples: Arc<Mutex<Samples>>,
+    vote: Arc<Mutex<ClockVote>>,
     _sampler: AbortOnDropHandle<Vec<()>>,
+}
+
+/// Decides the time from the witnesses' samples. It reads no clock itself. Times are since the Unix epoch.
+#[derive(Default)]
+struct ClockVote {
+    /// Each witness's last reported time, and when it arrived.
+    samples: [Option<(Duration, Instant)>; Witnesses::COUNT],
+    /// The last time that was decided, and when.
+    estimate: Option<(Duration, Instant)>,
+    /// When a step forward was seen that has yet to be confirmed.
+    step_seen: Option<Instant>,
+    is_split: bool,
 }
 
 impl MedianClock {
     /// Starts sampling the witnesses in the background, on the current Tokio runtime.
     pub fn start(ours: Arc<dyn Clock>, witnesses: &Witnesses) -> Self {
-        let samples = Arc::<Mutex<Samples>>::default();
-        let samplers = (0..Witnesses::COUNT).map(|witness| keep_sampling(witnesses.clone(), witness, samples.clone()));
-        Self { ours, _sampler: AbortOnDropHandle::new(tokio::spawn(join_all(samplers))), samples }
+        let vote = Arc::<Mutex<ClockVote>>::default();
+        let samplers = (0..Witnesses::COUNT).map(|witness| keep_sampling(witnesses.clone(), witness, vote.clone()));
+        Self { ours, _sampler: AbortOnDropHandle::new(tokio::spawn(join_all(samplers))), vote }
+    }
+
+    /// Returns the local time if it is close to the witnesses', since it runs more smoothly than their samples.
+    fn read(&self, last_tick: Option<CommitTime>) -> Option<CommitTime> {
+        let voted = self.vote.lock().decide(last_tick.map(since_epoch), Instant::now())?;
+        let ours = self.ours.now().filter(|&ours| since_epoch(ours).abs_diff(voted) <= TOLERANCE);
+        Some(ours.unwrap_or(CommitTime(0).saturating_add(voted)))
     }
 }
 
 impl Clock for MedianClock {
     fn now(&self) -> Option<CommitTime> {
-        let samples = *self.samples.lock();
-        let readings = samples.into_iter().flatten().map(|(time, at)| time.saturating_add(at.elapsed()));
-        checked_time(self.ours.now(), &readings.sorted().collect_vec())
+        self.read(None)
+    }
+
+    fn tick_time(&self, last_tick: CommitTime, waited: Duration) -> Option<CommitTime> {
+        Some(keep_pace(self.read(Some(last_tick).filter(|&time| time > CommitTime(0)))?, last_tick, waited))
     }
 }
 
-async fn keep_sampling(witnesses: Witnesses, witness: usize, samples: Arc<Mutex<Samples>>) {
+impl ClockVote {
+    /// Records the `time` that a witness was `asked` for, and that arrives `now`.
+    fn record(&mut self, witness: usize, time: Duration, asked: Instant, now: Instant) {
+        if now - asked < MAX_ROUND_TRIP && self.step_seen.is_none_or(|seen| asked >= seen) {
+            self.samples[witness] = Some((time, now));
+            // A standby keeps its estimate up to date too.
+            self.decide(None, now);
+        }
+    }
+
+    /// The time `now`, if it is known.
+    ///
+    /// With two witnesses that disagree, the estimate takes the place of the third. Say that it was 12:00:00 a second ago.
+    /// The time is then 12:00:01, whether the wrong one of the two says 09:00 or 15:00.
+    fn decide(&mut self, last_tick: Option<Duration>, now: Instant) -> Option<Duration> {
+        let carried = |(time, at): (Duration, Instant)| if now - at <= MAX_GAP { time + (now - at) } else { time };
+        let estimate = self.estimate.map(carried).max(last_tick);
+        self.estimate = estimate.map(|time| (time, now));
+
+        let fresh = self.samples.into_iter().flatten().filter(|&(_, at)| now - at <= MAX_SAMPLE_AGE);
+        let readings = fresh.map(|(time, at)| time.saturating_add(now - at)).sorted().collect_vec();
+        let is_split = matches!(readings[..], [early, late] if late - early > TOLERANCE);
+        let time = match readings[..] {
+            [_, median, _] => median,
+            // An estimate near the earlier reading gives way to it, so that a local clock that runs fast gains nothing.
+            [early, late] if is_split && estimate? > early.saturating_add(MAX_GAP + TOLERANCE) => estimate?.min(late),
+            [early, _] => early,
+            _ => return None,
+        };
+        if !std::mem::replace(&mut self.is_split, is_split) && is_split {
+            let apart = readings[1] - readings[0];
+            tracing::warn!(
+                "only two witnesses tell the time, and their clocks are {apart:.1?} apart: set the wrong one"
+            );
+        }
+
+        // The samples were taken at different moments, at which different clocks may have been wrong.
+        let is_step = estimate.is_some_and(|estimate| time > estimate.saturating_add(MAX_STEP));
+        if self.step_seen.take().is_none() && is_step {
+            self.step_seen = Some(now);
+            self.samples = Default::default();
+            return None;
+        }
+        self.estimate = Some((time, now));
+        Some(time)
+    }
+}
+
+/// By how much, at least, the clock of the witness at `address` differs from both the others', if that is over a second.
+pub async fn clock_error(witnesses: &Witnesses, address: &str) -> Option<Duration> {
+    let own = witnesses.layout().get().witnesses.iter().position(|witness| witness == address)?;
+    let asked = Instant::now();
+    let times = join_all((0..Witnesses::COUNT).map(|witness| witnesses.clock_of(witness)));
+    let times = timeout(MAX_ROUND_TRIP, times).await.ok()?;
+    let times: Vec<Duration> = times.into_iter().map(|time| time.map(since_epoch)).collect::<Option<_>>()?;
+    let others = (0..Witnesses::COUNT).filter(|&other| other != own);
+    let nearest = others.map(|other| times[other].abs_diff(times[own])).min()?;
+    nearest.checked_sub(asked.elapsed()).filter(|&error| error > TOLERANCE)
+}
+
+async fn keep_sampling(witnesses: Witnesses, witness: usize, vote: Arc<Mutex<ClockVote>>) {
     loop {
         let asked = Instant::now();
-        if let Some(time) = witnesses.clock_of(witness).await
-            && asked.elapsed() < MAX_ROUND_TRIP
-        {
-            samples.lock()[witness] = Some((time, Instant::now()));
+        if let Some(time) = witnesses.clock_of(witness).await {
+            vote.lock().record(witness, since_epoch(time), asked, Instant::now());
         }
         tokio::time::sleep(SAMPLE_EVERY).await;
     }
 }
 
-/// Returns the local time if it is close to the witnesses' median, since it runs more smoothly than their samples.
-/// Otherwise returns the median, or `None` if that is not known.
-fn checked_time(ours: Option<CommitTime>, sorted_readings: &[CommitTime]) -> Option<CommitTime> {
-    let agree = |one: CommitTime, other: CommitTime| Duration::from_millis(one.0.abs_diff(other.0)) <= TOLERANCE;
-    let median = match *sorted_readings {
-        [_, median, _] => median,
-        // If two readings agree, the median lies between them whatever the third is.
-        [early, late] if agree(early, late) => early,
-        _ => return None,
-    };
-    Some(ours.filter(|&ours| agree(ours, median)).unwrap_or(median))
+fn since_epoch(time: CommitTime) -> Duration {
+    Duration::from_millis(time.0)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const NOON: u64 = 43_200_000;
-    const FAST: u64 = NOON + 32_400_000;
+    const NOON: u64 = 43_200;
+    const DAY: u64 = 86_400;
 
-    fn time(ours: u64, readings: &[u64]) -> Option<u64> {
-        checked_time(Some(CommitTime(ours)), &readings.iter().map(|&ms| CommitTime(ms)).collect_vec())
-            .map(|time| time.0)
+    struct Rig {
+        vote: ClockVote,
+        now: Instant,
+    }
+
+    impl Rig {
+        fn at_noon() -> Self {
+            let mut rig = Self { vote: ClockVote::default(), now: Instant::now() };
+            assert_eq!(rig.after(0, [Some(NOON); 3]), Some(NOON));
+            rig
+        }
+
+        /// The time after the local clock has advanced by this many seconds, and these samples have arrived.
+        fn after(&mut self, seconds: u64, samples: [Option<u64>; 3]) -> Option<u64> {
+            self.now += Duration::from_secs(seconds);
+            for (witness, time) in samples.into_iter().enumerate() {
+                let asked = self.now - Duration::from_millis(1);
+                time.inspect(|&time| self.vote.record(witness, Duration::from_secs(time), asked, self.now));
+            }
+            self.vote.decide(None, self.now).map(|time| time.as_secs())
+        }
     }
 
     #[test]
     fn no_one_clock_moves_the_time() {
-        assert_eq!(time(NOON + 7, &[NOON, NOON + 1, FAST]), Some(NOON + 7));
-        assert_eq!(time(FAST, &[NOON, NOON + 1, FAST]), Some(NOON + 1));
-        assert_eq!(time(0, &[NOON, NOON + 1]), Some(NOON));
-        assert_eq!(time(FAST, &[NOON, FAST]), None);
-        assert_eq!(time(NOON, &[NOON]), None);
+        let mut rig = Rig::at_noon();
+        assert_eq!(rig.after(1, [Some(NOON + DAY), Some(NOON + 1), Some(NOON + 1)]), Some(NOON + 1));
+        assert_eq!(rig.after(1, [Some(7), Some(NOON + 2), Some(NOON + 2)]), Some(NOON + 2));
+        assert_eq!(rig.after(4, [Some(NOON + 6), None, None]), None);
+
+        let mut new = Rig { vote: ClockVote::default(), now: Instant::now() };
+        assert_eq!(new.after(0, [Some(NOON), Some(NOON + DAY), None]), None);
+    }
+
+    #[test]
+    fn a_jump_of_the_local_monotonic_clock_does_not_move_the_time() {
+        let mut rig = Rig::at_noon();
+        assert_eq!(rig.after(DAY, [None; 3]), None);
+        // The witness on the same machine has jumped too, and the third is dead.
+        assert_eq!(rig.after(0, [Some(NOON + DAY), Some(NOON), None]), Some(NOON));
+    }
+
+    #[test]
+    fn the_clock_of_a_dead_witness_has_no_vote() {
+        let mut rig = Rig::at_noon();
+        rig.after(0, [Some(NOON + DAY), None, None]);
+        for second in 1..20 {
+            let wrong = if second < 10 { 0 } else { DAY };
+            assert_eq!(rig.after(1, [None, Some(NOON + second + wrong), Some(NOON + second)]), Some(NOON + second));
+        }
+    }
+
+    #[test]
+    fn time_goes_on_with_one_witness_dead_and_another_slow() {
+        let mut rig = Rig::at_noon();
+        for second in 1..20 {
+            assert_eq!(rig.after(1, [None, Some(second), Some(NOON + second)]), Some(NOON + second));
+        }
+    }
+
+    #[test]
+    fn a_new_sequencer_goes_on_with_two_clocks_that_are_seconds_apart() {
+        let mut rig = Rig { vote: ClockVote::default(), now: Instant::now() };
+        rig.after(0, [None, Some(NOON + 2), Some(NOON)]);
+        let last_tick = Duration::from_secs(NOON - 3);
+        assert_eq!(rig.vote.decide(Some(last_tick), rig.now), Some(Duration::from_secs(NOON)));
+    }
+
+    #[test]
+    fn a_step_is_followed_only_if_fresh_samples_confirm_it() {
+        let mut rig = Rig::at_noon();
+        rig.after(0, [Some(NOON + DAY), None, None]);
+        assert_eq!(rig.after(1, [None, Some(NOON + DAY + 1), Some(NOON + 1)]), None);
+        assert_eq!(rig.after(1, [Some(NOON + 2), Some(NOON + DAY + 2), Some(NOON + 2)]), Some(NOON + 2));
+
+        assert_eq!(rig.after(1, [Some(NOON + DAY + 3); 3]), None);
+        assert_eq!(rig.after(1, [Some(NOON + DAY + 4); 3]), Some(NOON + DAY + 4));
     }
 }

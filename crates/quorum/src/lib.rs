@@ -20,7 +20,7 @@ mod ticks;
 use deltaflow_model::{Code, Error};
 
 pub use blobs::{Bucket, Store, Stores};
-pub use clock::MedianClock;
+pub use clock::{MedianClock, clock_error};
 pub use layout::{ClusterLayout, CurrentLayout, LayoutLineage, TicksWithLayout};
 pub use ticks::{Ticks, Witness, Witnesses};
 

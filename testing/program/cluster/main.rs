@@ -112,6 +112,37 @@ async fn everything_may_fail_at_once_and_a_disk_with_it() {
     load.finish().await;
 }
 
+#[tokio::test]
+async fn after_an_outage_a_missing_witness_is_waited_for_until_it_is_declared_lost() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let load = Load::start(&cluster).await;
+    load.carries_on().await;
+    cluster.kill(&["store-0", "store-2"]).await;
+    let node = |name: &str, flags: &[&str]| {
+        let mut command = rig::deltaflow();
+        command.args(["node", name, "--config"]).arg(cluster.config_file()).args(flags);
+        command
+    };
+    let mut store = node("store-0", &["--data"]).arg(cluster.node("store-0").data).spawn().unwrap();
+    let explains = async {
+        let check = async || node("store-0", &["--check"]).output().await.unwrap().stderr;
+        while !String::from_utf8_lossy(&check().await).contains("--declare-lost") {
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(rig::TIMEOUT, explains).await.expect("the witness says what it waits for");
+
+    assert!(!node("store-1", &["--declare-lost"]).status().await.unwrap().success(), "store-1 is running");
+    assert!(node("store-2", &["--declare-lost"]).status().await.unwrap().success());
+    load.carries_on().await;
+
+    // A store that is replaced as lost needs no declaration of its own.
+    store.kill().await.unwrap();
+    cluster.run("replace-store", &["store-2", "store-3", "--lost"]).await;
+    load.carries_on().await;
+    load.finish().await;
+}
+
 /// Has batches taken that etcd-1 misses, and gives etcd-0's disk from before them.
 async fn leave_etcd_1_behind() -> (Cluster, Load, std::path::PathBuf) {
     let cluster = Cluster::up("--nodes 12", &[]).await;

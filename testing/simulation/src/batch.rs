@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 
 use crate::schedule::Summary;
 
-pub(crate) fn run(seeds: Range<u64>, reshape: bool, twice: bool, max_failures: usize) -> ExitCode {
+pub(crate) fn run(seeds: Range<u64>, flags: &[&str], twice: bool, max_failures: usize) -> ExitCode {
     let began = Instant::now();
     let seeds = Mutex::new(seeds);
     let passed = Mutex::new(Vec::new());
@@ -16,7 +16,7 @@ pub(crate) fn run(seeds: Range<u64>, reshape: bool, twice: bool, max_failures: u
     let unclaimed = || seeds.lock().next().filter(|_| *failed.lock() < max_failures);
     let work = || {
         while let Some(seed) = unclaimed() {
-            let arguments = Vec::from_iter([seed.to_string()].into_iter().chain(reshape.then(|| "--reshape".into())));
+            let arguments = Vec::from_iter([seed.to_string()].into_iter().chain(flags.iter().map(|&flag| flag.into())));
             match if twice { run_twice(&arguments) } else { run_once(&arguments) } {
                 Ok(summary) => passed.lock().push(summary),
                 Err(reason) => {

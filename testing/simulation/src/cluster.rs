@@ -102,6 +102,14 @@ impl Cluster {
         self.machines.iter().filter(|machine| machine.role == role).cloned().collect()
     }
 
+    /// The nodes that share a host with this one, itself included. Store N, etcd member N and sequencer N do.
+    pub(crate) fn on_host_of(&self, node: &Machine) -> Vec<Arc<Machine>> {
+        let shares = |other: &&Arc<Machine>| {
+            other.number == node.number && matches!(other.role, Role::Store | Role::Etcd | Role::Sequencer)
+        };
+        self.machines.iter().filter(shares).cloned().collect()
+    }
+
     pub(crate) fn any(&self, role: Role) -> Arc<Machine> {
         any(&self.those(role))
     }
@@ -247,7 +255,10 @@ impl<'a> Wiring<'a> {
         let address = format!("witness-{}", machine.number);
         let witness = Witness::open(&folder, address, self.witnesses(), self.etcd(), machine.clone()).unwrap();
         self.offer(Node::Store(store.clone(), witness.clone()));
-        tokio::join!(store.run(self.listen("store"), id()), witness.run(self.listen("witness"), id()));
+        store.share_disk_with(witness.clone());
+        tokio::join!(store.run(self.listen("store"), id()), witness.clone().run(self.listen("witness"), id()), async {
+            panic!("{} has failed: {}", machine.name, witness.failed().await)
+        });
     }
 
     async fn run_sequencer(&self) {

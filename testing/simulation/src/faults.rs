@@ -41,6 +41,10 @@ pub(crate) enum Fault {
     Blackout,
     /// Power fails, here or everywhere, just as a sync is about to take effect.
     PowerLossInSync,
+    /// The disk that a store shares with an etcd member is rolled back, so that both forget at once.
+    OldHostDisk,
+    /// The clock that a store shares with a sequencer is wrong.
+    WrongHostClock,
 }
 
 pub(crate) struct Striker {
@@ -82,6 +86,17 @@ impl Fault {
     /// Those that leave a blob short of copies.
     pub(crate) const OF_DISKS: [Self; 6] =
         [Self::Kill, Self::SlowDisk, Self::FullDisk, Self::FailingReads, Self::EmptyDisk, Self::OldDisk];
+    /// Those that strike all the nodes of one host, and those that make the other hosts lag or stay away meanwhile.
+    pub(crate) const OF_HOSTS: [Self; 8] = [
+        Self::OldHostDisk,
+        Self::OldHostDisk,
+        Self::WrongHostClock,
+        Self::Kill,
+        Self::CutOff,
+        Self::CutOneWay,
+        Self::Partition,
+        Self::Blackout,
+    ];
     pub(crate) const WORSE: [Self; 7] = [
         Self::Rot,
         Self::FailingReads,
@@ -113,7 +128,8 @@ impl Striker {
         let stores = self.cluster.those(Role::Store);
         let workers = self.cluster.those(Role::Worker);
         match fault {
-            Fault::WrongClock => self.odd_clock.clone(),
+            Fault::WrongClock | Fault::WrongHostClock => self.odd_clock.clone(),
+            Fault::OldHostDisk => any(&stores[..3]),
             Fault::EmptyDisk | Fault::OldDisk if one_in(3) => any(&self.cluster.etcd.members),
             Fault::EmptyDisk | Fault::OldDisk | Fault::Rot | Fault::SlowDisk | Fault::FullDisk => any(&stores),
             _ if one_in(2) && !workers.is_empty() => any(&workers),
@@ -145,10 +161,14 @@ impl Striker {
             Fault::SlowNetwork => victim.ailments.lock().slow_network.extend(span),
             Fault::NoisyNetwork => victim.ailments.lock().noisy_network.extend(span),
             Fault::WrongClock => victim.ailments.lock().clock_error_ms = any(&[-1, 1]) * any(&[900, 6_000, 32_400_000]),
+            Fault::WrongHostClock => {
+                let error_ms = any(&[-1, 1]) * any(&[900, 6_000, 32_400_000]);
+                self.cluster.on_host_of(victim).iter().for_each(|node| node.ailments.lock().clock_error_ms = error_ms);
+            }
             Fault::CutOneWay => deafen(victim, &all[fastrand::usize(..all.len())], span),
             Fault::CutOff => self.split(|machine| machine.name == victim.name, span),
             Fault::Partition => self.split(|_| fastrand::bool(), span),
-            Fault::EmptyDisk | Fault::OldDisk | Fault::Rot => self.spoil_disk(fault, victim, span),
+            Fault::EmptyDisk | Fault::OldDisk | Fault::OldHostDisk | Fault::Rot => self.spoil_disk(fault, victim, span),
         }
     }
 
@@ -229,6 +249,11 @@ impl Striker {
         (state.is_mending, state.has_rot, state.bad_disks) = (true, fault == Fault::Rot, state.bad_disks + 1);
         self.stop(victim, Machine::cut_power, span);
         match (victim.role, fault) {
+            (_, Fault::OldHostDisk) => {
+                self.cluster.on_host_of(victim).iter().for_each(|node| self.stop(node, Machine::cut_power, span));
+                self.cluster.etcd.keys.lock().clone_from(&state.etcd_backup);
+                victim.disk.replace(state.backups.get(&victim.name).cloned().unwrap_or_default());
+            }
             (Role::Etcd, Fault::EmptyDisk) => self.cluster.etcd.keys.lock().clear(),
             (Role::Etcd, _) => self.cluster.etcd.keys.lock().clone_from(&state.etcd_backup),
             (_, Fault::EmptyDisk) => victim.disk.replace(Image::new()),
@@ -236,11 +261,13 @@ impl Striker {
             _ => victim.disk.replace(rot(victim.disk.durable())),
         }
         tracing::info!("FAULT: the disk of {} is bad", victim.name);
-        tokio::spawn(self.clone().await_mending(victim.clone()));
+        tokio::spawn(
+            self.clone().await_mending(victim.clone(), victim.role == Role::Etcd || fault == Fault::OldHostDisk),
+        );
     }
 
-    async fn await_mending(self: Arc<Self>, victim: Arc<Machine>) {
-        if victim.role == Role::Etcd {
+    async fn await_mending(self: Arc<Self>, victim: Arc<Machine>, has_etcd_forgotten: bool) {
+        if has_etcd_forgotten {
             // It has no account to give, but is over its loss once the log has moved on and the witnesses have all of it.
             let ticks = self.cluster.history.len();
             while self.cluster.history.len() < ticks + 5 {

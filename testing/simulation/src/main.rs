@@ -46,6 +46,9 @@ struct Options {
     /// Has an operator add, retire and replace stores while the faults go on.
     #[arg(long)]
     reshape: bool,
+    /// Has the nodes of one host share a disk and a clock, so that they forget together and are wrong together.
+    #[arg(long)]
+    hosts: bool,
     /// Gives up on the range after this many failures.
     #[arg(long, default_value_t = 8)]
     failures: usize,
@@ -61,12 +64,16 @@ fn main() -> ExitCode {
     let options = Options::parse();
     match options.seeds {
         Seeds::One(seed) => {
-            let summary =
-                system::run_alone(seed, !options.quiet, async |scratch| schedule::run(scratch, options.reshape).await);
+            let summary = system::run_alone(seed, !options.quiet, async |scratch| {
+                schedule::run(scratch, options.reshape, options.hosts).await
+            });
             println!("{}", serde_json::json!(summary));
             ExitCode::SUCCESS
         }
-        Seeds::Many(seeds) => batch::run(seeds, options.reshape, options.twice, options.failures),
+        Seeds::Many(seeds) => {
+            let flags = [options.reshape.then_some("--reshape"), options.hosts.then_some("--hosts")];
+            batch::run(seeds, &Vec::from_iter(flags.into_iter().flatten()), options.twice, options.failures)
+        }
     }
 }
 

@@ -35,8 +35,9 @@ pub(crate) struct Summary {
     fingerprint: u64,
 }
 
-/// Runs one schedule. If the cluster `is_reshaped`, an operator changes its layout while the faults overlap.
-pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool) -> Summary {
+/// Runs one schedule. If the cluster `is_reshaped`, an operator changes its layout while the faults overlap. If
+/// nodes `share_hosts`, the faults strike all the nodes of a host at once.
+pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool, share_hosts: bool) -> Summary {
     // The log is compacted every 10 s, but nothing is deleted for 80 s. Few runs can afford to see that.
     let is_long = one_in(40);
     let length = if is_long { millis(100_000..200_000) } else { millis(2_000..any(&[6_000, 6_000, 25_000])) };
@@ -48,10 +49,10 @@ pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool) -> Summary {
     let operator = Operator { cluster: cluster.clone(), striker: striker.clone() };
     let changes = is_reshaped.then(|| tokio::spawn(operator.work(clients.until)));
 
-    if !is_reshaped && one_in(5) {
+    if !is_reshaped && !share_hosts && one_in(5) {
         strike_singly(&striker, &clients).await
     } else {
-        strike_freely(&striker, &clients, length).await
+        strike_freely(&striker, &clients, length, share_hosts).await
     }
     let recover = async {
         striker.relent().await;
@@ -75,9 +76,14 @@ pub(crate) async fn run(scratch: PathBuf, is_reshaped: bool) -> Summary {
 }
 
 /// Faults overlap, so all that is asked is that nothing is lost and nobody is told a falsehood.
-async fn strike_freely(striker: &Arc<Striker>, clients: &Clients, length: Duration) {
+async fn strike_freely(striker: &Arc<Striker>, clients: &Clients, length: Duration, share_hosts: bool) {
     let all = if one_in(5) { Fault::OF_DISKS.to_vec() } else { [&Fault::OF_ONE_NODE[..], &Fault::WORSE].concat() };
-    let kinds: Vec<Fault> = (0..fastrand::usize(2..9)).map(|_| any(&all)).collect();
+    let mut kinds: Vec<Fault> = (0..fastrand::usize(2..9)).map(|_| any(&all)).collect();
+    if share_hosts {
+        kinds.truncate(2);
+        kinds.push(Fault::OldHostDisk);
+        kinds.extend((0..3).map(|_| any(&Fault::OF_HOSTS)));
+    }
     let longest_gap_ms = length.as_millis() as u64 / any(&[5, 20, 60]);
     clients.cluster.history.0.lock().ambushes = any(&[0.0, 0.1, 0.3]);
     while Instant::now() < clients.until {

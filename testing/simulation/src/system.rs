@@ -86,3 +86,29 @@ unsafe extern "C" fn getrandom(buffer: *mut u8, length: usize, _flags: c_uint) -
     (0..length).for_each(|at| unsafe { buffer.add(at).write(fastrand::u8(..)) });
     length as isize
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::rc::Rc;
+
+    use deltaflow_log::local::{Folder, create_folder};
+
+    use super::*;
+
+    #[test]
+    fn names_that_a_killed_process_left_unsynced_are_synced_at_the_next_start() {
+        let scratch = tempfile::tempdir().unwrap();
+        let root = scratch.path().canonicalize().unwrap();
+        fs::create_dir_all(root.join("store/tables/7")).unwrap();
+        let synced = Rc::new(RefCell::new(Vec::new()));
+        let noted = synced.clone();
+        on_sync(move |path| noted.borrow_mut().push(path.to_owned()));
+
+        create_folder(&root.join("store")).unwrap();
+        Folder::open(&root.join("store")).unwrap();
+        for folder in ["", "store", "store/tables", "store/tables/7"] {
+            assert!(synced.borrow().contains(&root.join(folder)), "{folder:?} was not synced");
+        }
+    }
+}

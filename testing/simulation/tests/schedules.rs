@@ -18,6 +18,11 @@ fn promises_hold_while_stores_are_changed_under_faults() {
 }
 
 #[test]
+fn promises_hold_when_the_nodes_of_a_host_share_a_disk_and_a_clock() {
+    simulate(&[if std::env::var_os("CI").is_some() { "0..600" } else { "0..100" }, "--hosts"]);
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     simulate(&["0..40", "--twice"]);
 }

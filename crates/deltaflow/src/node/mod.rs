@@ -7,6 +7,7 @@ mod folder;
 mod layout;
 mod neighbours;
 mod roles;
+mod witnesses;
 
 use std::net::IpAddr;
 use std::path::PathBuf;
@@ -30,7 +31,7 @@ pub struct NodeOptions {
     #[arg(env = "DELTAFLOW_NODE")]
     pub node: NodeName,
     /// The folder that holds this node's data. It is made if it is missing.
-    #[arg(long, value_name = "DIR", required_unless_present_any = ["check", "check_alive"])]
+    #[arg(long, value_name = "DIR", required_unless_present_any = ["check", "check_alive", "declare_lost"])]
     pub data: Option<PathBuf>,
     /// Starts nothing, but asks the running node whether it has caught up, so that the cluster could lose another.
     #[arg(long, conflicts_with = "data")]
@@ -38,6 +39,9 @@ pub struct NodeOptions {
     /// Starts nothing, and fails only if the running node is stuck in a way that a restart would cure.
     #[arg(long, conflicts_with_all = ["data", "check"])]
     pub check_alive: bool,
+    /// Starts nothing, but tells the other two witnesses to resume without this node. Neither may have an old or an empty disk.
+    #[arg(long, conflicts_with_all = ["data", "check", "check_alive"])]
+    pub declare_lost: bool,
     /// Listens at this IP address, such as 0.0.0.0 in a container whose name resolves late [default: that of its host].
     #[arg(long, value_name = "IP")]
     pub listen: Option<IpAddr>,
@@ -102,12 +106,14 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
     }
     LocalCluster::wait_until_listed(options.node)?;
     let (cluster_config, address) = options.configure()?;
+    if options.declare_lost {
+        return witnesses::declare_lost(&cluster_config, &address).await;
+    }
     let NodeOptions { node: name, data, listen, token, token_file, refound, config, .. } = options;
     let identity = cluster_config.security.certificates().map(|it| watch_identity(&it, &address.host)).transpose()?;
     let Some(data) = data else {
-        return health::ask(&cluster_config, name)
-            .await
-            .map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"));
+        health::ask(&cluster_config, name).await.map_err(|why_not| anyhow!("{name} has not caught up: {why_not}"))?;
+        return witnesses::check_clock(&cluster_config, name, &address).await;
     };
     cluster_config.check_exposure()?;
     let listen_address = listen.map_or_else(|| address.clone(), |ip| address.at(ip));
@@ -133,8 +139,8 @@ pub async fn run(options: NodeOptions) -> anyhow::Result<()> {
                 layout::ask_once(&live).await?;
                 node.become_etcd(refound).await
             }
-            NodeRole::Store => node.run_store().await,
-            NodeRole::Sequencer => node.run_sequencer().await,
+            NodeRole::Store => node.while_witness_lasts(node.run_store()).await,
+            NodeRole::Sequencer => node.while_witness_lasts(node.run_sequencer()).await,
             NodeRole::Worker => node.run_worker().await,
             NodeRole::Gateway => node.run_gateway(token::given_or_read(token, token_file.as_deref())?).await,
         }

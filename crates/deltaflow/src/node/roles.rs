@@ -18,7 +18,7 @@ use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, TicksWithLayou
 use deltaflow_wire::ClusterId;
 use futures::FutureExt;
 use tokio::net::{TcpListener, lookup_host};
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 use super::configuration::LiveConfiguration;
 use super::neighbours::ConfiguredNeighbours;
@@ -42,7 +42,7 @@ pub(super) struct NodeProcess {
     cluster_config: ClusterConfig,
     live: Arc<LiveConfiguration>,
     /// This node's witness, if it has one and that has started.
-    witness: OnceLock<Arc<Witness>>,
+    witness: SetOnce<Arc<Witness>>,
     /// This node's gateway, if it is one and that has started.
     gateway: OnceLock<Gateway>,
     meter: Arc<NodeMeter>,
@@ -66,7 +66,7 @@ impl NodeProcess {
             data,
             cluster_config: live.get(),
             live,
-            witness: OnceLock::new(),
+            witness: SetOnce::new(),
             gateway: OnceLock::new(),
             meter,
         }
@@ -106,13 +106,15 @@ impl NodeProcess {
         layout.etcd.iter().map(|member| member.parse().map_err(anyhow::Error::msg)).collect()
     }
 
-    pub(super) async fn run_store(self) -> Result<()> {
+    pub(super) async fn run_store(&self) -> Result<()> {
         let disk = Folder::open(&self.data.join("blobs")).map_err(explain)?;
         self.meter.blobs.get_or_init(|| disk.clone());
         let store =
             Store::open(Arc::new(disk), self.name.number, self.stores(), self.ticks()).await.map_err(explain)?;
-        tokio::spawn(store.clone().run(listen(self.listen_address.first()).await?, self.cluster()));
+        let listener = listen(self.listen_address.first()).await?;
         let witness = self.start_witness(NodeRole::Store).await?;
+        witness.iter().for_each(|witness| store.share_disk_with(witness.clone()));
+        tokio::spawn(store.clone().run(listener, self.cluster()));
         let progress = {
             let store = store.clone();
             move || store.describe_progress()
@@ -120,12 +122,16 @@ impl NodeProcess {
         let check = move || {
             let store = store.clone();
             let witness = witness.clone();
-            async move { caught_up(store.repair().await).and(has_witnessed_all(witness).await) }
+            async move {
+                let repaired = caught_up(store.repair().await);
+                // A witness that waits is the likelier cause, since the store needs the log in order to repair.
+                has_witnessed_all(witness).await.and(repaired)
+            }
         };
         self.report(check, Some(Box::new(progress))).await
     }
 
-    pub(super) async fn run_sequencer(self) -> Result<()> {
+    pub(super) async fn run_sequencer(&self) -> Result<()> {
         let witness = self.start_witness(NodeRole::Sequencer).await?;
         let clock = Arc::new(MedianClock::start(Arc::new(SystemClock), &self.witnesses()));
         let tick = self.cluster_config.tick_ms.map_or(TICK, Duration::from_millis);
@@ -153,7 +159,10 @@ impl NodeProcess {
             move || {
                 let sequencer = sequencer.clone();
                 let witness = witness.clone();
-                async move { caught_up(sequencer.catch_up().await).and(has_witnessed_all(witness).await) }
+                async move {
+                    let followed = caught_up(sequencer.catch_up().await);
+                    has_witnessed_all(witness).await.and(followed)
+                }
             }
         };
         tokio::select! {
@@ -248,7 +257,29 @@ impl NodeProcess {
         );
         let witness = witness.context("cannot open the witness's ledger")?;
         tokio::spawn(witness.clone().run(listen(self.listen_address.second()).await?, self.cluster()));
-        Ok(Some(self.witness.get_or_init(|| witness).clone()))
+        // A store that is retired while it is still a witness has been given up as lost.
+        let mut configs = self.live.subscribe();
+        let told = witness.clone();
+        tokio::spawn(async move {
+            loop {
+                let config = configs.borrow_and_update().clone();
+                let retired = config.retired_stores.iter().filter_map(|&store| config.stores.get(store));
+                retired.for_each(|store| told.declare_lost(&store.second()));
+                if configs.changed().await.is_err() {
+                    break;
+                }
+            }
+        });
+        self.witness.set(witness.clone()).ok();
+        Ok(Some(witness))
+    }
+
+    /// Runs `role`, and ends it if the node's witness fails.
+    pub(super) async fn while_witness_lasts(&self, role: impl Future<Output = Result<()>>) -> Result<()> {
+        tokio::select! {
+            outcome = role => outcome,
+            error = async { self.witness.wait().await.failed().await } => Err(explain(error)),
+        }
     }
 
     async fn report<F>(

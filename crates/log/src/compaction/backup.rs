@@ -84,6 +84,7 @@ impl Log {
         if self.has_begun().await? {
             return Ok(None);
         }
+        self.check_no_foreign_blobs().await?;
         let record = find_record(backups, time).await?;
         let saved = Manifest::decode(&fetch(backups, &record).await?).map_err(unreadable(&record))?;
         let copy = |blob: BlobName| async move {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use deltaflow_model::Result;
 
 use super::{check_room, check_room_for_compaction, create_folder, failed, has_room, sync_folder, write_whole};
-use crate::compaction::{MANIFEST_EXTENSION, TABLES};
+use crate::compaction::{MANIFEST_EXTENSION, SNAPSHOTS, TABLES};
 use crate::tasks::offload;
 use crate::{BlobName, BlobStore};
 
@@ -51,6 +51,10 @@ impl Folder {
 
     /// Creates the folder if need be, and clears away any files that were left half written.
     pub fn open(root: &Path) -> Result<Self> {
+        // Whatever is listed counts as durable, so it must be.
+        for blobs in [crate::segment::FOLDER, SNAPSHOTS, TABLES].map(|name| root.join(name)) {
+            unless_missing(super::sync_tree(&blobs)).map_err(failed("sync", &blobs))?;
+        }
         let scratch = root.join(SCRATCH);
         create_folder(&scratch).map_err(failed("create", &scratch))?;
         let clear = || fs::read_dir(&scratch)?.try_for_each(|file| fs::remove_file(file?.path()));

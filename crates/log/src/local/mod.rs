@@ -4,12 +4,14 @@
 //! lock        held by the one process that may use the folder
 //! ticks/      see `tick_files`
 //! segments/   snapshots/   tables/     blobs, each a plain file
+//! before-outage/   see `outage_copies`
 //! ```
 //!
 //! A failed sync stops the process. The kernel may have dropped the pages and cleared the error, so a second try could
 //! report success for data that is nowhere.
 
 mod folder;
+mod outage_copies;
 mod tick_files;
 
 use std::fs::{self, File, TryLockError};
@@ -20,12 +22,14 @@ use std::sync::Arc;
 use deltaflow_model::{Code, Error, Result};
 
 pub use self::folder::Folder;
+pub use self::outage_copies::{copy_after_outage, expire_outage_copies};
 use self::tick_files::TickFiles;
 use crate::Log;
 
 /// The disk space that is reserved for ticks and compaction. On a small disk the reserve is an eighth of the disk
 /// instead.
 const RESERVE_BYTES: u64 = 256 << 20;
+const TICKS: &str = "ticks";
 
 impl Log {
     /// Opens or creates a log in a local folder, which no other process may be using.
@@ -35,7 +39,7 @@ impl Log {
         let blobs = Folder::open(folder)?;
         let has = |name| folder.join(name).try_exists().map_err(failed("list", folder));
         let has_history = has(crate::segment::FOLDER)? || has(crate::compaction::SNAPSHOTS)?;
-        let ticks = TickFiles::open(&folder.join("ticks"), has_history, lock)?;
+        let ticks = TickFiles::open(&folder.join(TICKS), has_history, lock)?;
         Ok(Self { blobs: Arc::new(blobs), ticks: Arc::new(ticks) })
     }
 }
@@ -67,7 +71,13 @@ fn lock(folder: &Path) -> Result<Lock> {
 /// Creates a folder and its parents, so that they survive a loss of power.
 pub fn create_folder(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    let Some(parent) = path.parent() else { return Ok(()) };
+    if path.is_dir() {
+        // A process may have been killed just after it made this folder. If the parent cannot be opened or synced, as on
+        // a read-only file system, then the folder is not of our making.
+        File::open(parent).and_then(|parent| parent.sync_all()).ok();
+        return Ok(());
+    }
     create_folder(parent)?;
     fs::create_dir_all(&path)?;
     sync_folder(parent)
@@ -95,13 +105,23 @@ fn check_room_for_compaction(folder: &Path, bytes: u64) -> io::Result<()> {
 /// Fails unless `bytes` fit on the disk. `left` says how many bytes must stay free, given the size of the reserve.
 fn check_room_leaving(folder: &Path, bytes: u64, left: impl FnOnce(u64) -> u64) -> io::Result<()> {
     let disk = rustix::fs::statvfs(folder)?;
-    let size = disk.f_blocks.saturating_mul(disk.f_frsize);
     let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-    if free.saturating_sub(left(RESERVE_BYTES.min(size / 8))) < bytes {
-        Err(ErrorKind::StorageFull.into())
-    } else {
-        Ok(())
+    if free.saturating_sub(left(reserve_of(&disk))) < bytes { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+}
+
+fn reserve_of(disk: &rustix::fs::StatVfs) -> u64 {
+    RESERVE_BYTES.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 8)
+}
+
+/// Syncs `folder` and every folder below it. A killed process may have left names there that are not yet durable.
+fn sync_tree(folder: &Path) -> io::Result<()> {
+    for child in fs::read_dir(folder)? {
+        let child = child?;
+        if child.file_type()?.is_dir() {
+            sync_tree(&child.path())?;
+        }
     }
+    sync_folder(folder)
 }
 
 fn sync_folder(path: &Path) -> io::Result<()> {
@@ -111,7 +131,9 @@ fn sync_folder(path: &Path) -> io::Result<()> {
 
 fn must_sync(outcome: io::Result<()>, path: &Path) {
     if let Err(error) = outcome {
-        panic!("cannot sync {}, so what it holds is no longer known: {error}", path.display());
+        // A panic would end only this thread, if it is one of compaction's.
+        tracing::error!("cannot sync {}, so what it holds is no longer known: {error}", path.display());
+        std::process::abort();
     }
 }
 
@@ -143,5 +165,27 @@ fn failed(verb: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
         } else {
             Error::new(Code::Unavailable, format!("cannot {verb} {}: {error}", path.display()))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_failed_sync_on_any_thread_stops_the_process() {
+        const IS_CHILD: &str = "DELTAFLOW_TEST_FAILS_A_SYNC";
+        const SIGABRT: i32 = 6;
+        if std::env::var_os(IS_CHILD).is_some() {
+            std::thread::spawn(|| must_sync(Err(ErrorKind::Other.into()), Path::new("snapshots"))).join().ok();
+            return;
+        }
+        let scratch = tempfile::tempdir().unwrap();
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.arg("a_failed_sync_on_any_thread_stops_the_process").env(IS_CHILD, "1").current_dir(&scratch);
+        assert_eq!(child.output().unwrap().status.signal(), Some(SIGABRT));
     }
 }

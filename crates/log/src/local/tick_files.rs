@@ -33,6 +33,8 @@ use crate::{Appended, TickIndex, TickStore};
 /// The format of the count file, whose version stands for the layout of all the tick files.
 const COUNT_FORMAT: Format = Format::new("tick count", 1);
 const FILE_BYTES: usize = 1 << 20;
+/// The size of a record's length and checksum.
+const HEADER_BYTES: usize = 12;
 const TICKS_PER_READ: usize = 1024;
 
 pub(super) struct TickFiles {
@@ -133,16 +135,12 @@ impl RetainedTicks {
         let mut rest = content;
         while let Some((checksum, tick, after)) = split_record(rest) {
             if checksum != xxh3_64_with_seed(tick, self.head()) {
-                let is_good = |(checksum, tick, _)| checksum == xxh3_64_with_seed(tick, self.head() + 1);
-                if split_record(after).is_some_and(is_good) {
-                    return None;
-                }
                 break;
             }
             self.ticks.push_back(Bytes::copy_from_slice(tick));
             rest = after;
         }
-        Some(content.len() - rest.len())
+        (!holds_later_record(rest, self.head())).then_some(content.len() - rest.len())
     }
 }
 
@@ -205,6 +203,18 @@ fn reopen(path: &Path, mut content: Vec<u8>, used: usize) -> io::Result<(File, R
     file.write_all_at(&content, 0)?;
     must_sync(file.sync_all(), path);
     Ok((file, used..content.len()))
+}
+
+/// Whether `rest`, which begins with the bad record of tick `bad`, holds a good record of any later tick. The bad record's
+/// length cannot be trusted, and the damage may cover several records, so every offset is tried.
+fn holds_later_record(rest: &[u8], bad: TickIndex) -> bool {
+    let written = rest.iter().rposition(|&byte| byte != 0).unwrap_or(0);
+    (HEADER_BYTES..written).any(|offset| {
+        let mut indexes = bad + 1..=bad + (offset / HEADER_BYTES) as TickIndex;
+        split_record(&rest[offset..]).is_some_and(|(checksum, tick, _)| {
+            !tick.is_empty() && indexes.any(|index| checksum == xxh3_64_with_seed(tick, index))
+        })
+    })
 }
 
 fn split_record(bytes: &[u8]) -> Option<(u64, &[u8], &[u8])> {

@@ -108,6 +108,8 @@ impl SequencerShell {
     async fn run(&mut self) -> Result<Infallible> {
         let ledger = recover(&self.log).await?;
         self.clock.resume_after(ledger.position.time);
+        let mut last_tick = ledger.position.time;
+        let mut followed_at = Instant::now();
         let mut entries = self.log.entries(ledger.position.next).ready_chunks(PREFETCH_TICKS);
         let mut proposer =
             Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now()).within(self.budget_bytes);
@@ -119,7 +121,10 @@ impl SequencerShell {
                 outcome = &mut appending => check(outcome)?,
                 Some(entries) = entries.next() => {
                     let was_leading = proposer.is_leading();
-                    self.follow(&mut proposer, &entries.into_iter().collect::<Result<Vec<_>>>()?).await?;
+                    let entries = entries.into_iter().collect::<Result<Vec<_>>>()?;
+                    last_tick = entries.last().map_or(last_tick, |entry| entry.time);
+                    followed_at = Instant::now();
+                    self.follow(&mut proposer, &entries).await?;
                     appending = Fuse::terminated();
                     match (was_leading, proposer.is_leading()) {
                         (false, true) => tracing::info!("this sequencer now leads"),
@@ -129,7 +134,8 @@ impl SequencerShell {
                     self.update_compactor(&mut compactor, &proposer);
                 }
                 () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
-                    if let Some(entry) = proposer.propose(self.clock.now(), Instant::now()) {
+                    let time = self.clock.tick_time(last_tick, followed_at.elapsed());
+                    if let Some(entry) = proposer.propose(time, Instant::now()) {
                         let ticks = self.log.ticks.clone();
                         let tick = TickEntry::FORMAT.encode(&entry);
                         appending = async move { ticks.append(entry.index, tick).await }.boxed().fuse();
@@ -185,7 +191,8 @@ impl SequencerShell {
 }
 
 /// Rebuilds the ledger at the head of the log, from the last snapshot and the headers of the segments admitted since.
-async fn recover(log: &Log) -> Result<Ledger> {
+pub(crate) async fn recover(log: &Log) -> Result<Ledger> {
+    log.check_no_foreign_blobs().await?;
     let (_, mut ledger) = log.last_snapshot().await?;
     let behind = log.head().await?.saturating_sub(ledger.position.next);
     let with_headers = |entry: Result<TickEntry>| async move {

@@ -10,7 +10,8 @@ use tempfile::{TempDir, tempdir};
 use tokio::time::sleep;
 
 use super::*;
-use crate::{Appended, Receipt};
+use crate::local::{copy_after_outage, expire_outage_copies};
+use crate::{Appended, PlainTables, Receipt, ScriptedClock};
 
 /// Stopped tasks let go of the folder when the runtime next gets to them.
 async fn reopen(folder: &Path) -> Result<Log> {
@@ -56,6 +57,23 @@ async fn restart_keeps_rows_and_receipts_and_never_goes_back_in_time() {
     let fresh = server.writer.submit(numbered(3, rows([(3, START)]))).await.unwrap();
     assert!(fresh.time > receipts[2].time);
     assert_eq!(server.ids().await.unwrap(), [0, 1, 2, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn snapshots_go_on_while_the_clock_is_set_back() {
+    struct SetBack;
+    impl Clock for SetBack {
+        fn now(&self) -> Option<CommitTime> {
+            Some(START.saturating_sub(Duration::from_hours(1)))
+        }
+        fn tick_time(&self, last_tick: CommitTime, waited: Duration) -> Option<CommitTime> {
+            Some(crate::keep_pace(self.now()?, last_tick, waited))
+        }
+    }
+    let (folder, _) = three_batches().await;
+    let server = Server::start(reopen(folder.path()).await.unwrap(), Arc::new(SetBack));
+    let snapshot = server.log.snapshot_through(server.writer.head().await.unwrap().time);
+    tokio::time::timeout(Duration::from_secs(30), snapshot).await.expect("compaction goes on").unwrap();
 }
 
 #[test]
@@ -109,6 +127,58 @@ async fn an_acknowledged_tick_flipped_or_cut_anywhere_is_reported() {
     }
     fs::remove_file(&path).unwrap();
     assert_eq!(refusal(), Some(Code::Damaged));
+}
+
+#[tokio::test]
+async fn a_bad_sector_among_the_ticks_is_reported_although_the_count_was_lost() {
+    let folder = tempdir().unwrap();
+    let log = Log::open(folder.path()).unwrap();
+    for index in 0..20 {
+        log.ticks.append(index, vec![7; 150].into()).await.unwrap();
+    }
+    drop(log);
+    let path = tick_file(folder.path());
+    let whole = fs::read(&path).unwrap();
+
+    for (sector, filling) in (0..5).flat_map(|sector| [(sector, 0), (sector, 0xff)]) {
+        let mut damaged = whole.clone();
+        damaged[512 * sector..][..512].fill(filling);
+        fs::write(&path, &damaged).unwrap();
+        fs::write(folder.path().join("ticks/count"), []).unwrap();
+        assert_eq!(Log::open(folder.path()).err().map(|error| error.code), Some(Code::Damaged), "in sector {sector}");
+        assert!(fs::read(&path).unwrap() == damaged, "the later ticks were overwritten");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_a_start_with_the_clock_ahead_expires_are_kept_in_a_copy_for_a_week() {
+    let folder = tempdir().unwrap();
+    let server = Server::start(Log::open(folder.path()).unwrap(), RuntimeClock::from(START));
+    server.create(Table { retention: Some(Duration::from_hours(12)), ..scans() }).await;
+    server.writer.submit(batch(rows([(1, START), (2, START)]))).await.unwrap();
+    sleep(Duration::from_secs(15)).await;
+    drop(server);
+    drop(reopen(folder.path()).await.unwrap());
+    let copies = folder.path().join("before-outage");
+    copy_after_outage(folder.path(), START.saturating_add(Duration::from_mins(5))).await.unwrap();
+    assert!(!copies.exists(), "an ordinary restart makes no copy");
+
+    let tomorrow = START.saturating_add(Duration::from_hours(24));
+    copy_after_outage(folder.path(), tomorrow).await.unwrap();
+    let count = async |server: &Server| PlainTables::load(&mut server.log.base().await.unwrap()).await.unwrap().rows();
+    let server = Server::start(reopen(folder.path()).await.unwrap(), RuntimeClock::from(tomorrow));
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(count(&server).await, 0);
+    drop(server);
+
+    let copy = copies.join(tomorrow.0.to_string());
+    let server = Server::start(Log::open(&copy).unwrap(), RuntimeClock::from(START.saturating_add(LATENESS)));
+    assert_eq!(server.ids().await.unwrap(), [1, 2]);
+    drop(server);
+
+    let next_week = ScriptedClock::new(tomorrow.saturating_add(Duration::from_hours(7 * 24 + 1)));
+    expire_outage_copies(folder.path(), &next_week).await;
+    assert!(!copy.exists());
 }
 
 #[tokio::test]

@@ -18,6 +18,7 @@ pub(super) struct Memory {
     contents: Arc<Mutex<Contents>>,
     appended: Arc<Notify>,
     sees_everything: bool,
+    cannot_deny: bool,
     reads_take: Duration,
     compaction_writes_take: Duration,
     /// While this is set, ticks cannot be appended through this handle or its clones.
@@ -41,6 +42,11 @@ impl Memory {
     /// The log as if nothing had ever been removed.
     pub(super) fn history(&self) -> Log {
         Self { sees_everything: true, ..self.clone() }.log()
+    }
+
+    /// The log as seen while too few stores have caught up to say that a blob does not exist.
+    pub(super) fn without_denials(&self) -> Log {
+        Self { cannot_deny: true, ..self.clone() }.log()
     }
 
     /// The log as seen from where each blob takes this long to read.
@@ -100,6 +106,9 @@ impl BlobStore for Memory {
     async fn get(&self, name: &BlobName) -> Result<Option<Bytes>> {
         if !self.reads_take.is_zero() {
             tokio::time::sleep(self.reads_take).await;
+        }
+        if self.cannot_deny && !self.with(|contents| contents.blobs.contains_key(name)) {
+            return Err(Error::new(Code::Unavailable, "still catching up"));
         }
         Ok(self.with(|contents| {
             *contents.reads.entry(name.clone()).or_default() += 1;

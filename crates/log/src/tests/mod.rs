@@ -7,6 +7,7 @@ mod compaction;
 mod compaction_leases;
 mod connector_records;
 mod flow_control;
+mod foreign_and_swept_blobs;
 mod local;
 mod memory;
 mod mixed;

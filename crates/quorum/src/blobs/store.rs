@@ -4,7 +4,7 @@
 //! under the reader's layout. A blob leaves the inventory only if it is deleted, is not on the disk, or fails its checksum.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use deltaflow_log::{BlobName, BlobStore, Log, NeededBlobs, TickStore};
@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, SetOnce, watch};
 use super::recent::{Blob, Recent};
 use super::repair::RepairProgress;
 use super::{BlobRequest, BlobResponse, StoreProtocol, Stores};
-use crate::unavailable;
+use crate::{Witness, unavailable};
 
 /// The limit on concurrent writes, each of which occupies a thread while it syncs.
 const MAX_WRITES_AT_ONCE: usize = 48;
@@ -40,6 +40,8 @@ pub struct Store {
     pub(super) repairing: tokio::sync::Mutex<()>,
     recent: Mutex<Recent>,
     writes: Arc<Semaphore>,
+    /// The witness that shares this store's disk.
+    witness: OnceLock<Arc<Witness>>,
 }
 
 /// Counts the reasons to think that the store lacks a blob: its start, and each copy found missing or damaged since.
@@ -84,7 +86,14 @@ impl Store {
             repairing: Default::default(),
             recent: Mutex::default(),
             writes: Arc::new(Semaphore::new(MAX_WRITES_AT_ONCE)),
+            witness: OnceLock::new(),
         }))
+    }
+
+    /// Has this store delete nothing unless the `witness` on its disk [is in step](Witness::is_in_step). The files of
+    /// another history would look like garbage.
+    pub fn share_disk_with(&self, witness: Arc<Witness>) {
+        self.witness.set(witness).ok();
     }
 
     /// Serves requests, repairs and scrubs, until the future is dropped.
@@ -153,6 +162,9 @@ impl Store {
                 let is_inside =
                     |name: &&BlobName| folder.is_empty() || name.as_str().split('/').next() == Some(&folder);
                 Ok(BlobResponse::Names(self.inventory.lock().iter().filter(is_inside).cloned().collect()))
+            }
+            BlobRequest::Delete(_) if self.witness.get().is_some_and(|witness| !witness.is_in_step()) => {
+                Err(unavailable(format!("store {} has yet to compare its log with the others'", self.number)))
             }
             BlobRequest::Delete(names) => {
                 for name in &names {

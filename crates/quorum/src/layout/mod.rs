@@ -143,6 +143,11 @@ impl ClusterLayout {
         (self.lineage.vacant_witness != Some(number)).then_some(&self.witnesses[number])
     }
 
+    /// The number of the witness that is being replaced.
+    pub(crate) fn vacant_witness(&self) -> Option<usize> {
+        self.lineage.vacant_witness
+    }
+
     /// The layout of the tick after one that stands with this layout, or `None` if it is the same.
     ///
     /// A witness is replaced in two steps, so that a quorum of each layout overlaps every quorum of the next. For

@@ -1,4 +1,4 @@
-//! Stores the layout with each tick, and lets a sequencer change it.
+//! Stores the layout and a link to the tick before with each tick, and lets a sequencer change it.
 //!
 //! Invariant: a tick states the same layout as the tick before it, or one step further. A sequencer takes a step only
 //! from a layout that it has read in a tick that stands.
@@ -14,6 +14,7 @@ use deltaflow_wire::release::CLUSTER_VERSION;
 use parking_lot::Mutex;
 
 use super::{ClusterLayout, CurrentLayout};
+use crate::ticks::chain::{self, CHAINED_SINCE_VERSION, ChainLink};
 use crate::{Stores, Witnesses};
 
 const FORMAT: Format = Format::tagged("tick with its layout");
@@ -29,6 +30,8 @@ pub struct TicksWithLayout<T> {
     standing: Mutex<Option<ClusterLayout>>,
     /// The layout that this process's ticks should move on to.
     proposal: Mutex<Option<ClusterLayout>>,
+    /// The latest tick that has been read, as it is stored, and its index.
+    latest: Mutex<Option<(TickIndex, Bytes)>>,
 }
 
 impl<T> TicksWithLayout<T> {
@@ -40,6 +43,7 @@ impl<T> TicksWithLayout<T> {
             release: CLUSTER_VERSION,
             standing: Mutex::default(),
             proposal: Mutex::default(),
+            latest: Mutex::default(),
         }
     }
 
@@ -107,7 +111,20 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
             Arc::make_mut(&mut layout).cluster_version = self.release;
         }
         layout.check_release(self.release)?;
-        self.ticks.append(index, FORMAT.encode(&(&*layout, tick))).await
+        let mut stored = FORMAT.encode(&(&*layout, tick));
+        if let Some(previous) = index.checked_sub(1).filter(|_| layout.cluster_version >= CHAINED_SINCE_VERSION) {
+            let latest = self.latest.lock().clone();
+            let previous = match latest {
+                Some((read, tick)) if read == previous => tick,
+                _ => match self.ticks.read(previous).await {
+                    Ok(ticks) => ticks[0].clone(),
+                    Err(error) if error.code == Code::HistoryGone => return Ok(Appended::Lost),
+                    Err(error) => return Err(error),
+                },
+            };
+            stored = ChainLink::after(&previous).attach(stored);
+        }
+        self.ticks.append(index, stored).await
     }
 
     async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
@@ -122,7 +139,11 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
             }
             Ok(tick)
         };
-        self.ticks.read(from).await?.iter().map(open).collect()
+        let stored = self.ticks.read(from).await?;
+        let last = (from..).zip(&stored).last().map(|(index, tick)| (index, tick.clone()));
+        let mut latest = self.latest.lock();
+        *latest = latest.take().max(last);
+        stored.iter().map(open).collect()
     }
 
     async fn head(&self) -> Result<TickIndex> {
@@ -140,7 +161,8 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
 
 /// The witnesses have checked the bytes, so a tick that can't be decoded was written by another release.
 fn decode(stored: &[u8]) -> Result<(ClusterLayout, Bytes)> {
-    FORMAT.decode(stored).map_err(|error| {
+    let unchained = chain::split(stored).map(|(_, tick)| tick);
+    FORMAT.decode(unchained.as_deref().unwrap_or(stored)).map_err(|error| {
         Error::new(Code::UnknownVersion, format!("cannot read the cluster's log: {error}"))
             .with_hint("Run the release that wrote it.")
     })

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use deltaflow_log::TickIndex;
 use serde::{Deserialize, Serialize};
 
+use super::chain::{self, ChainLink};
+
 /// The consecutive ticks that a witness holds, starting at the index `first`.
 #[derive(Default)]
 pub(crate) struct TickLedger {
@@ -41,18 +43,42 @@ impl TickLedger {
         self.ticks.range(self.offset(from).unwrap_or(self.ticks.len())..)
     }
 
+    /// The id of the log that the ticks belong to, if they are chained.
+    pub(super) fn log(&self) -> Option<u64> {
+        ChainLink::of(self.last()?).map(|link| link.log)
+    }
+
     /// The entries that append those of `ticks` that continue the ledger. The ticks were chosen by etcd and start at
-    /// `from`. A tick that is already held is never replaced.
+    /// `from`. A tick that is already held is never replaced, and one that follows another history is never appended.
     pub(super) fn adopt(&self, from: TickIndex, ticks: Vec<Bytes>) -> Vec<LedgerEntry> {
         let Some(known) = self.head().checked_sub(from) else { return Vec::new() };
-        (from..).zip(ticks).skip(known as usize).map(|(index, tick)| LedgerEntry::Hold(index, tick)).collect()
+        let mut last = self.last().cloned();
+        let continues = |(_, tick): &(TickIndex, Bytes)| {
+            last.replace(tick.clone()).is_none_or(|previous| chain::may_follow(&previous, tick))
+        };
+        let new = (from..).zip(ticks).skip(known as usize).take_while(continues);
+        new.map(|(index, tick)| LedgerEntry::Hold(index, tick)).collect()
     }
 
     /// The entries that replace each held tick that differs from the `standing` tick, which both other witnesses hold.
+    /// There are none if those are of another history.
     pub(super) fn correct(&self, from: TickIndex, standing: Vec<Bytes>) -> Vec<LedgerEntry> {
-        let differs = |index, tick: &Bytes| self.offset(index).is_some_and(|offset| self.ticks[offset] != tick);
-        let outvoted = (from..).zip(standing).filter(|(index, tick)| differs(*index, tick));
+        if self.contradicts(from, &standing) {
+            return Vec::new();
+        }
+        let outvoted = (from..).zip(standing).filter(|(index, tick)| self.differs(*index, tick));
         outvoted.map(|(index, tick)| LedgerEntry::Hold(index, tick)).collect()
+    }
+
+    /// Whether one of `ticks`, which start at `from`, differs from a held tick that is known to have stood, because the
+    /// next is chained to it.
+    pub(super) fn contradicts(&self, from: TickIndex, ticks: &[Bytes]) -> bool {
+        let has_stood = |index| self.starting_at(index + 1).next().is_some_and(|next| ChainLink::of(next).is_some());
+        (from..).zip(ticks).any(|(index, tick)| self.differs(index, tick) && has_stood(index))
+    }
+
+    fn differs(&self, index: TickIndex, tick: &Bytes) -> bool {
+        self.offset(index).is_some_and(|offset| self.ticks[offset] != tick)
     }
 
     pub(super) fn trim(&self, before: TickIndex) -> Vec<LedgerEntry> {

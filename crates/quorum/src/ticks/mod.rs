@@ -8,6 +8,7 @@
 //! before then. A conflicting tick that etcd accepts after forgetting cannot get two witnesses. See
 //! `journal/etcd-forgets.md`.
 
+pub(crate) mod chain;
 mod ledger;
 pub(crate) mod ledger_file;
 pub(crate) mod protocol;
@@ -25,6 +26,7 @@ use tokio::time::timeout;
 pub use witness::Witness;
 pub use witnesses::Witnesses;
 
+use crate::ClusterLayout;
 use crate::etcd::{Etcd, Swap};
 
 /// The time after which an append is reported as in doubt. Several of etcd's elections fit in it.
@@ -45,6 +47,10 @@ impl Ticks {
     /// Proposes `ours` at `index`, and returns the tick that stands there, which differs if another sequencer came
     /// first. Returns `None` if that tick has been trimmed.
     async fn settle(&self, index: TickIndex, ours: &Bytes) -> Result<Option<Bytes>> {
+        // Once a witness's place is vacant, nobody asks that witness. So it must not have the only other copy of a tick.
+        if let Some(vacant) = ClusterLayout::of_tick(ours).and_then(|layout| layout.vacant_witness()) {
+            self.witnesses.await_others(vacant, index - 1).await?;
+        }
         let mut head = index;
         loop {
             match self.etcd.swap(head, index, ours).await? {

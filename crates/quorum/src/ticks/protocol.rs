@@ -29,6 +29,8 @@ pub(crate) enum WitnessRequest {
     /// Runs [`Witness::catch_up`](super::Witness::catch_up). The status says that the witness has caught up only if
     /// that succeeds.
     CatchUp,
+    /// Passes on an operator's word that the witness at this address is lost.
+    DeclareLost(String),
 }
 
 /// The response to any request. It describes only what is synced to the witness's disk.
@@ -40,6 +42,8 @@ pub(crate) struct WitnessStatus {
     pub(super) head: TickIndex,
     /// Whether the witness has caught up since it started. Until it has, `head` may be lower than it once was.
     pub(super) has_caught_up: bool,
+    /// The id of the log that the witness holds, if its ticks are chained.
+    pub(super) log: Option<u64>,
     pub(super) clock: Option<CommitTime>,
     /// The latest layout that the witness knows of, which is no earlier than that of any tick that it holds.
     pub(super) layout: ClusterLayout,

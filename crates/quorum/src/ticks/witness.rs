@@ -1,23 +1,28 @@
 //! One witness: it syncs each tick that it is offered, and fills its gaps from the other witnesses.
 //!
-//! Invariant: after a start, a witness's head does not count, and it accepts no offer, until it has everything that two
-//! of three sources have: its two peers and etcd. Any tick that it once helped to commit is in etcd and with a peer, so
-//! it recovers that tick. A witness that takes another's place does the same.
+//! Invariant: after a start, a witness's head does not count, and it accepts no offer, until it has everything that both
+//! its peers have. Any tick that it once helped to commit is with one of them, so it recovers that tick. etcd cannot
+//! stand in for a peer, since a member on the witness's own machine may have forgotten the same ticks. It does so only
+//! for a peer that an operator has declared lost. A witness that takes another's place catches up in the same way.
+//!
+//! A witness whose peers both hold another history stops, and leaves its ledger as it is.
 //!
 //! Every store runs a witness, which is idle unless the layout names it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use deltaflow_log::{Clock, TickIndex, offload};
-use deltaflow_model::Result;
+use deltaflow_model::{Code, Error, Result};
 use deltaflow_wire::{Accept, ClusterId, Replies};
 use futures::future::join_all;
-use tokio::sync::{Mutex, watch};
-use tokio::time::{sleep, timeout};
+use tokio::sync::{Mutex, SetOnce, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Witnesses;
 use super::ledger::{LedgerEntry, TickLedger};
@@ -32,6 +37,8 @@ const MAX_TICKS_PER_READ: usize = 1024;
 const COPY_EVERY: Duration = Duration::from_millis(100);
 const AUDIT_EVERY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a witness that cannot catch up logs the reason.
+const EXPLAIN_EVERY: Duration = Duration::from_secs(10);
 
 /// The server that keeps one of the three durable copies of the log's ticks.
 pub struct Witness {
@@ -46,6 +53,16 @@ pub struct Witness {
     has_caught_up: watch::Sender<bool>,
     /// The held ticks before this index are known to stand.
     audited: AtomicU64,
+    /// The addresses of the peers that an operator has declared lost since the start.
+    lost_peers: parking_lot::Mutex<BTreeSet<String>>,
+    /// Set once both peers are known to hold another history.
+    diverged: SetOnce<()>,
+}
+
+/// How a peer's ticks compare with a witness's own.
+enum PeerHistory {
+    Same { head: TickIndex },
+    Other,
 }
 
 impl Witness {
@@ -62,7 +79,18 @@ impl Witness {
         let ledger = watch::Sender::new(ledger);
         let has_caught_up = watch::Sender::new(false);
         let audited = AtomicU64::new(0);
-        Ok(Arc::new(Self { address, witnesses, etcd, clock, ledger, file, has_caught_up, audited }))
+        Ok(Arc::new(Self {
+            address,
+            witnesses,
+            etcd,
+            clock,
+            ledger,
+            file,
+            has_caught_up,
+            audited,
+            lost_peers: Default::default(),
+            diverged: SetOnce::new(),
+        }))
     }
 
     /// The latest layout that this witness knows the log to have stated, if it knows of any.
@@ -81,7 +109,33 @@ impl Witness {
         ClusterLayout::of_tick(ledger_file::peek(folder)?.last()?)
     }
 
-    /// Serves requests and keeps up with the other witnesses, until the future is dropped.
+    /// Lets this witness catch up without the one at `address`. That is safe only if the other two have their own disks,
+    /// as they were when they stopped.
+    pub fn declare_lost(&self, address: &str) {
+        if !*self.has_caught_up.borrow() && self.lost_peers.lock().insert(address.into()) {
+            tracing::warn!("the witness at {address} has been declared lost, so this one does not wait for it");
+        }
+    }
+
+    /// Whether the ledger has been compared with the peers' since the start, or the layout does not name this witness.
+    /// Until then, this node's disk may hold the last copy of another history.
+    pub fn is_in_step(&self) -> bool {
+        !self.diverged.initialized() && (self.number().is_none() || *self.has_caught_up.borrow())
+    }
+
+    /// Resolves if both peers hold another history. The process should then exit, so that its disk stays as it is.
+    pub async fn failed(&self) -> Error {
+        self.diverged.wait().await;
+        Error::new(Code::Damaged, "this witness holds another history of the log than the other two")
+            .with_detail("Its folder may have the only copy of acknowledged rows, so it has been left as it is.")
+            .with_hint(
+                "To keep this node's history, stop the cluster and empty the other witnesses' and etcd's folders. To \
+                 keep theirs, empty this node's folder.",
+            )
+    }
+
+    /// Serves requests and keeps up with the other witnesses, until the future is dropped or the witness has
+    /// [`failed`](Self::failed).
     pub async fn run(self: Arc<Self>, listener: impl Accept, cluster: ClusterId) {
         let witness = self.clone();
         let own_id = cluster.qualified(self.address.as_bytes());
@@ -101,13 +155,22 @@ impl Witness {
                 self.has_caught_up.send_replace(false);
             }
         };
-        tokio::join!(serving, while_named);
+        tokio::select! {
+            biased;
+            _ = self.diverged.wait() => {}
+            _ = async { tokio::join!(serving, while_named) } => {}
+        }
     }
 
     async fn keep_up(&self) {
         let copying = join_all(self.peers().map(|peer| self.keep_copying(peer)));
         tokio::join!(copying, self.keep_auditing(), async {
-            while self.recover().await.is_err() {
+            let mut explained = Instant::now();
+            while let Err(reason) = self.recover().await {
+                if explained.elapsed() >= EXPLAIN_EVERY {
+                    tracing::warn!("the witness has not caught up: {reason}");
+                    explained = Instant::now();
+                }
                 sleep(COPY_EVERY).await;
             }
         });
@@ -125,35 +188,120 @@ impl Witness {
         timeout(CALL_TIMEOUT, self.audit()).await.map_err(|_| unavailable("the witness is still checking its ticks"))?
     }
 
-    /// Catches up with the highest head among at least two of the two peers and etcd.
+    /// Catches up with the highest head among the peers and etcd. A peer's answer counts only under the layout that it was
+    /// asked under, so this starts again if it learns of a later one.
     async fn recover(&self) -> Result<()> {
-        let peers = join_all(self.peers().map(|peer| self.witnesses.ask(peer, &WitnessRequest::Status)));
-        let (peers, etcd_head) = tokio::join!(peers, self.etcd.head());
-        let mut heads: Vec<_> = peers.into_iter().flatten().map(|status| status.head).collect();
-        let peers_head = heads.iter().copied().max().unwrap_or(0);
-        heads.extend(etcd_head);
-        if heads.len() < 2 {
+        let target = self.witnesses.layout().retry_on_change(|layout| self.recover_under(layout)).await?;
+        if self.number().is_some() && !self.has_caught_up.send_replace(true) {
+            self.lost_peers.lock().clear();
+            tracing::info!("the witness has caught up, at tick {target}");
+        }
+        Ok(())
+    }
+
+    async fn recover_under(&self, layout: Arc<ClusterLayout>) -> Result<TickIndex> {
+        // A witness that is about to fill a vacant place is asked too, since it may have done so already.
+        let peers = Vec::from_iter(self.peers().map(|peer| layout.witnesses[peer].as_str()));
+        let asking = join_all(peers.iter().map(|peer| self.compare_with(peer)));
+        let (answers, etcd_head) = tokio::join!(asking, self.etcd.head());
+        if answers.len() == 2 && answers.iter().all(|answer| matches!(answer, Some(PeerHistory::Other))) {
+            self.diverged.set(()).ok();
+        }
+        let mut heads = Vec::new();
+        for (peer, answer) in peers.into_iter().zip(answers) {
+            match answer {
+                Some(PeerHistory::Same { head }) => heads.push((peer, head)),
+                // A witness that has caught up since its start has forgotten nothing.
+                _ if *self.has_caught_up.borrow() || self.lost_peers.lock().contains(peer) => {}
+                Some(PeerHistory::Other) => {
+                    return Err(unavailable(format!("the witness at {peer} holds another history of the log")));
+                }
+                None => {
+                    return Err(unavailable(format!(
+                        "it waits for the witness at {peer}, which may hold ticks that this disk has lost. Start that \
+                         node, or if it is gone for good, run `deltaflow node` for it with --declare-lost"
+                    )));
+                }
+            }
+        }
+        if heads.len() + usize::from(etcd_head.is_ok()) < 2 {
             return Err(unavailable("a witness needs both its peers, or one and etcd, to catch up"));
+        }
+        let peers_head = heads.iter().map(|&(_, head)| head).fold(0, TickIndex::max);
+        let target = peers_head.max(etcd_head.unwrap_or(0));
+        if heads.len() < 2 && target.max(self.head()) == 0 {
+            return Err(unavailable("a log can begin only once all three witnesses say that they hold none"));
         }
 
         // Ticks are taken from the peers first, since after forgetting, etcd may hold ticks that never stood.
-        let target = heads.into_iter().fold(0, TickIndex::max);
-        timeout(CALL_TIMEOUT, self.reach(peers_head))
-            .await
-            .map_err(|_| unavailable("the witness is still copying ticks"))?;
+        let copying = async {
+            let Some(last) = peers_head.checked_sub(1) else { return Ok(()) };
+            self.reach(last).await;
+            self.copy_last_tick(last, heads.iter().filter(|&&(_, head)| head > last).map(|&(peer, _)| peer)).await
+        };
+        let still_copying = || unavailable("the witness is still copying ticks");
+        timeout(CALL_TIMEOUT, copying).await.map_err(|_| still_copying())??;
+        if self.head() < peers_head {
+            return Err(still_copying());
+        }
         while let from = self.head()
             && from < target
         {
             let ticks = self.etcd.ticks_from(from).await?;
-            if ticks.is_empty() {
+            self.amend(|ledger| ledger.adopt(from, ticks)).await;
+            if self.head() == from {
                 return Err(unavailable(format!("only a witness that is out of touch can supply tick {from}")));
             }
-            self.amend(|ledger| ledger.adopt(from, ticks)).await;
         }
-        if !self.has_caught_up.send_replace(true) {
-            tracing::info!("the witness has caught up, at tick {target}");
+        Ok(target)
+    }
+
+    /// Copies the tick at `index`, which was the last that these peers held.
+    ///
+    /// If they differ, etcd has forgotten one tick and chosen the other. This witness may have forgotten along with etcd,
+    /// and so may have helped to commit the earlier one, but not the one that etcd holds now.
+    async fn copy_last_tick(&self, index: TickIndex, holders: impl Iterator<Item = &str>) -> Result<()> {
+        if self.head() > index {
+            return Ok(());
         }
+        let request = WitnessRequest::Read(index);
+        let mut held: Vec<Vec<Bytes>> = Vec::new();
+        for status in join_all(holders.map(|peer| self.witnesses.ask_at(peer, &request))).await {
+            held.push(status.ok_or_else(|| unavailable("a witness has gone out of touch"))?.ticks);
+        }
+        if let [one, other] = &held[..]
+            && one.len().max(other.len()) == 1
+            && one != other
+        {
+            let chosen_since = self.etcd.ticks_from(index).await?;
+            held.retain(|ticks| ticks.first() != chosen_since.first());
+        }
+        // A tick that has a successor has stood.
+        let tick = held.into_iter().max_by_key(Vec::len).and_then(|ticks| ticks.into_iter().next());
+        self.amend(|ledger| ledger.adopt(index, Vec::from_iter(tick))).await;
         Ok(())
+    }
+
+    /// Finds out whether the witness at `peer` holds the same history as this one. Returns `None` if it does not answer.
+    async fn compare_with(&self, peer: &str) -> Option<PeerHistory> {
+        let status = self.witnesses.ask_at(peer, &WitnessRequest::Status).await?;
+        if self.is_of_another_log(&status) {
+            return Some(PeerHistory::Other);
+        }
+        // The last tick of a ledger may never have stood. The hashes make the one before it speak for all earlier ones.
+        let common = status.head.min(self.head()).checked_sub(2);
+        if let Some(common) = common.filter(|&common| common >= status.first.max(self.first())) {
+            let request = WitnessRequest::Read(common);
+            let theirs = timeout(CALL_TIMEOUT, self.witnesses.ask_at(peer, &request)).await.ok()??.ticks;
+            if self.ledger.borrow().contradicts(common, &theirs[..theirs.len().min(1)]) {
+                return Some(PeerHistory::Other);
+            }
+        }
+        Some(PeerHistory::Same { head: status.head })
+    }
+
+    fn is_of_another_log(&self, status: &WitnessStatus) -> bool {
+        status.log.zip(self.ledger.borrow().log()).is_some_and(|(theirs, ours)| theirs != ours)
     }
 
     async fn answer(&self, request: WitnessRequest) -> WitnessStatus {
@@ -171,7 +319,10 @@ impl Witness {
                 self.reach(index).await;
                 self.amend(|ledger| ledger.adopt(index, vec![tick])).await;
             }
-            WitnessRequest::Trim(before) => self.amend(|ledger| ledger.trim(before)).await,
+            WitnessRequest::Trim(before) if self.is_in_step() => self.amend(|ledger| ledger.trim(before)).await,
+            // The witness will trim as its peers have, once it knows that they hold the same history.
+            WitnessRequest::Trim(_) => {}
+            WitnessRequest::DeclareLost(address) => self.declare_lost(&address),
         }
         let has_caught_up = *self.has_caught_up.borrow() && !is_behind;
         let ledger = self.ledger.borrow();
@@ -180,21 +331,39 @@ impl Witness {
         }
         let layout = (*self.witnesses.layout().get()).clone();
         let clock = self.clock.now();
-        WitnessStatus { first: ledger.first(), head: ledger.head(), has_caught_up, clock, layout, ticks }
+        WitnessStatus {
+            first: ledger.first(),
+            head: ledger.head(),
+            has_caught_up,
+            log: ledger.log(),
+            clock,
+            layout,
+            ticks,
+        }
     }
 
     /// Copies ticks from `peer` continuously. Whatever a peer holds was chosen by etcd, so it is equivalent to a late
     /// offer.
     async fn keep_copying(&self, peer: usize) {
+        while let address = self.witnesses.layout().get().witnesses[peer].clone()
+            && !matches!(self.compare_with(&address).await, Some(PeerHistory::Same { .. }))
+        {
+            sleep(COPY_EVERY).await;
+        }
         loop {
             let from = self.head();
             // A witness that has been replaced gets no more ticks, so a read from it would wait for ever.
             let request = WitnessRequest::Read(from);
             let reading = self.witnesses.layout().retry_on_change(|_| self.witnesses.ask(peer, &request));
-            if let Some(WitnessStatus { first, head, ticks, .. }) = reading.await {
+            if let Some(status) = reading.await.filter(|status| !self.is_of_another_log(status)) {
+                let WitnessStatus { first, head, mut ticks, .. } = status;
+                // A peer's last tick may be the rival of one that this witness helped to commit and has forgotten.
+                if !*self.has_caught_up.borrow() {
+                    ticks.truncate(head.saturating_sub(from + 1) as usize);
+                }
                 self.amend(|ledger| ledger.trim(first)).await;
                 self.amend(|ledger| ledger.adopt(from, ticks)).await;
-                if self.head() < head {
+                if from < self.head() && self.head() < head {
                     continue;
                 }
             }
@@ -217,6 +386,10 @@ impl Witness {
             && from < head
         {
             let standing = self.witnesses.read(from).await?;
+            if self.ledger.borrow().contradicts(from, &standing) {
+                self.diverged.set(()).ok();
+                return Err(self.failed().await);
+            }
             let until = head.min(from + standing.len() as TickIndex);
             self.amend(|ledger| ledger.correct(from, standing)).await;
             self.audited.fetch_max(until, Ordering::Relaxed);

@@ -34,7 +34,7 @@ impl Witnesses {
         Self(Connections::new(layout))
     }
 
-    pub(super) fn layout(&self) -> &CurrentLayout {
+    pub(crate) fn layout(&self) -> &CurrentLayout {
         &self.0.layout
     }
 
@@ -49,9 +49,39 @@ impl Witnesses {
         Ok(())
     }
 
-    /// Whether two witnesses have never seen a tick, which is true only of a new cluster.
+    /// Waits until both witnesses other than `replaced` hold the tick at `index`.
+    pub(super) async fn await_others(&self, replaced: usize, index: TickIndex) -> Result<()> {
+        for witness in (0..Self::COUNT).filter(|&witness| witness != replaced) {
+            let status = self.ask(witness, &WitnessRequest::Read(index)).await;
+            status.ok_or_else(|| unavailable("a witness is down, so no other can be replaced"))?;
+        }
+        Ok(())
+    }
+
+    /// Whether no witness has ever seen a tick, which is true only of a new cluster. All three must say so, since two
+    /// may have lost their disks.
     pub async fn know_no_ticks(&self) -> Result<bool> {
-        Ok(self.first_two(&WitnessRequest::Status, |_| true).await?.iter().all(|status| status.head == 0))
+        let statuses = join_all((0..Self::COUNT).map(|witness| self.ask(witness, &WitnessRequest::Status))).await;
+        let heads: Option<Vec<TickIndex>> = statuses.into_iter().map(|status| Some(status?.head)).collect();
+        let heads = heads.ok_or_else(|| unavailable("cannot reach all three of the log's witnesses"))?;
+        Ok(heads.iter().all(|&head| head == 0))
+    }
+
+    /// Tells the other two witnesses not to wait for the one at `address`. Each heeds this until it has caught up or is
+    /// restarted. It fails if that witness answers, or if either of the others does not.
+    pub async fn declare_lost(&self, address: &str) -> Result<()> {
+        let layout = self.layout().get();
+        if !layout.witnesses.iter().any(|witness| witness == address) {
+            return Err(Error::new(Code::InvalidArgument, format!("the cluster has no witness at {address}")));
+        }
+        if self.ask_at(address, &WitnessRequest::Status).await.is_some() {
+            return Err(Error::new(Code::InvalidArgument, format!("the witness at {address} is running")));
+        }
+        for other in layout.witnesses.iter().filter(|witness| *witness != address) {
+            let status = self.ask_at(other, &WitnessRequest::DeclareLost(address.into())).await;
+            status.ok_or_else(|| unavailable(format!("cannot reach the witness at {other}")))?;
+        }
+        Ok(())
     }
 
     /// Succeeds once the witnesses hold whatever etcd may have forgotten: two or more answer, and all of those have
@@ -108,7 +138,11 @@ impl Witnesses {
     /// Asks the witness that has this number in the current layout, and adopts the layout that it knows of.
     pub(super) async fn ask(&self, witness: usize, request: &WitnessRequest) -> Option<WitnessStatus> {
         let layout = self.layout().get();
-        let address = layout.witness(witness)?;
+        self.ask_at(layout.witness(witness)?, request).await
+    }
+
+    /// Like [`ask`](Self::ask), for the witness at `address`, whether or not it counts towards a quorum.
+    pub(super) async fn ask_at(&self, address: &str, request: &WitnessRequest) -> Option<WitnessStatus> {
         let client = self.0.to(address, address);
         let status = client.call(request).await.ok()?;
         self.layout().adopt(&status.layout);

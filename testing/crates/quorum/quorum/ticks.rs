@@ -9,7 +9,7 @@ use bytes::Bytes;
 use deltaflow_log::{Appended, TickIndex, TickStore};
 use deltaflow_model::Code;
 use deltaflow_quorum::etcd::{Etcd, Member, MemberAddress, check_installed};
-use deltaflow_quorum::{ClusterLayout, CurrentLayout, Ticks, Witness, Witnesses};
+use deltaflow_quorum::{ClusterLayout, CurrentLayout, Ticks, TicksWithLayout, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -24,19 +24,29 @@ struct Rig {
     running: [Option<(Arc<Witness>, Running)>; 3],
     etcd: Etcd,
     witnesses: Witnesses,
-    ticks: Ticks,
+    ticks: Box<dyn TickStore>,
     folder: TempDir,
 }
 
 impl Rig {
     async fn new() -> Self {
+        Self::with(|ticks, _| Box::new(ticks)).await
+    }
+
+    /// A rig whose ticks are stored as a cluster's are, with a layout and a link to the tick before.
+    async fn chained() -> Self {
+        Self::with(|ticks, layout| Box::new(TicksWithLayout::new(ticks, layout))).await
+    }
+
+    async fn with(wrap: fn(Ticks, &CurrentLayout) -> Box<dyn TickStore>) -> Self {
         check_installed().unwrap();
         let members = [(); 3].map(|()| reserve_addresses()).map(|[client, peer]| MemberAddress { client, peer });
         let etcd = Etcd::new(&members.each_ref().map(|member| format!("http://{}", member.client)), "test");
         let witness_addresses = reserve_addresses();
         let layout = ClusterLayout { witnesses: witness_addresses.clone(), ..ClusterLayout::default() };
-        let witnesses = Witnesses::connect(&CurrentLayout::new(layout, ClusterId::named("test")));
-        let ticks = Ticks::new(etcd.clone(), witnesses.clone());
+        let layout = CurrentLayout::new(layout, ClusterId::named("test"));
+        let witnesses = Witnesses::connect(&layout);
+        let ticks = wrap(Ticks::new(etcd.clone(), witnesses.clone()), &layout);
         let processes = Default::default();
         let running = Default::default();
         let folder = TempDir::new().unwrap();
@@ -89,6 +99,35 @@ impl Rig {
         let witness = witness.unwrap();
         let run = |listener, cluster| witness.clone().run(listener, cluster);
         self.running[number] = Some((witness.clone(), Running::on(&self.witness_addresses[number], run)));
+    }
+
+    fn witness(&self, number: usize) -> &Witness {
+        &self.running[number].as_ref().unwrap().0
+    }
+
+    /// A witness's ledger, once it has caught up.
+    async fn ledger(&self, number: usize) -> Vec<u8> {
+        eventually(|| self.witness(number).catch_up()).await;
+        fs::read(self.path("witness", number).join("ledger")).unwrap()
+    }
+
+    /// Stops every witness, and starts the first few with these ledgers.
+    fn restart_with(&mut self, ledgers: &[&[u8]]) {
+        self.running = Default::default();
+        for (number, ledger) in ledgers.iter().enumerate() {
+            fs::write(self.path("witness", number).join("ledger"), ledger).unwrap();
+            self.start_witness(number);
+        }
+    }
+
+    /// Stops every witness, and has etcd forget everything.
+    async fn refound(&mut self) {
+        self.running = Default::default();
+        for number in 0..3 {
+            self.stop_member(number).await;
+            fs::remove_dir_all(self.path("etcd", number)).unwrap();
+        }
+        self.start_members_with(&[0, 1, 2], true).await;
     }
 
     async fn append(&self, index: TickIndex, text: &str) -> Appended {
@@ -202,8 +241,94 @@ async fn an_emptied_witness_and_a_lagging_one_cannot_shorten_the_log() {
     fs::remove_dir_all(rig.path("witness", 0)).unwrap();
     rig.start_witness(0);
     rig.start_witness(1);
+    assert_eq!(rig.ticks.head().await.unwrap_err().code, Code::Unavailable);
+    eventually(|| rig.witnesses.declare_lost(&rig.witness_addresses[2])).await;
     rig.assert_holds(0..30).await;
     rig.append_all(30..40).await;
+}
+
+#[tokio::test]
+async fn a_witness_and_a_member_that_forget_together_cannot_shorten_the_log() {
+    let mut rig = Rig::chained().await;
+    rig.append_all(0..10).await;
+    let old_ledger = rig.ledger(0).await;
+    rig.running[1] = None;
+    rig.append_all(10..30).await;
+
+    rig.refound().await;
+    rig.restart_with(&[&old_ledger, &old_ledger]);
+    let reason = rig.witness(0).catch_up().await.unwrap_err();
+    assert!(reason.message.contains("it waits for the witness at"), "{reason}");
+    assert_eq!(rig.ticks.head().await.unwrap_err().code, Code::Unavailable);
+    rig.start_witness(2);
+    rig.assert_holds(0..30).await;
+    rig.append_all(30..40).await;
+}
+
+#[tokio::test]
+async fn a_witness_that_has_forgotten_a_tick_does_not_side_with_its_rival() {
+    let mut rig = Rig::chained().await;
+    rig.append_all(0..10).await;
+    let old_ledger = rig.ledger(0).await;
+    rig.append_all(10..11).await;
+    let with_tick = rig.ledger(2).await;
+    rig.refound().await;
+    rig.restart_with(&[&old_ledger, &old_ledger, &old_ledger]);
+    assert_eq!(rig.append(10, "rival").await, Appended::Won);
+    let with_rival = rig.ledger(1).await;
+
+    for peers in [[&with_rival, &with_tick], [&with_tick, &with_rival]] {
+        rig.restart_with(&[&old_ledger, peers[0], peers[1]]);
+        rig.assert_holds(0..11).await;
+    }
+    rig.append_all(11..20).await;
+}
+
+#[tokio::test]
+async fn two_empty_witnesses_do_not_begin_a_new_log() {
+    let mut rig = Rig::chained().await;
+    rig.append_all(0..10).await;
+    rig.ledger(2).await;
+    rig.refound().await;
+    rig.restart_with(&[&[], &[]]);
+    assert!(rig.witnesses.know_no_ticks().await.is_err());
+    eventually(|| rig.witnesses.declare_lost(&rig.witness_addresses[2])).await;
+    assert_eq!(rig.ticks.head().await.unwrap_err().code, Code::Unavailable);
+
+    rig.start_witness(2);
+    rig.assert_holds(0..10).await;
+}
+
+#[tokio::test]
+async fn a_witness_with_another_history_stops_and_keeps_it() {
+    // The other history either branches off, or is a new log that has no index in common with the first any more.
+    for is_new_log in [false, true] {
+        let mut rig = Rig::chained().await;
+        rig.append_all(0..10).await;
+        let old_ledger = rig.ledger(0).await;
+        rig.append_all(10..20).await;
+        let survivor = rig.ledger(2).await;
+
+        rig.refound().await;
+        let ledger: &[u8] = if is_new_log { &[] } else { &old_ledger };
+        rig.restart_with(&[ledger; 3]);
+        for index in if is_new_log { 0 } else { 10 }..40 {
+            assert_eq!(rig.append(index, "other").await, Appended::Won);
+        }
+        if is_new_log {
+            eventually(|| rig.ticks.trim(30)).await;
+        }
+        let others = [rig.ledger(0).await, rig.ledger(1).await];
+        rig.restart_with(&[&others[0], &others[1], &survivor]);
+        let failure = tokio::time::timeout(std::time::Duration::from_secs(120), rig.witness(2).failed()).await;
+        assert_eq!(failure.expect("the witness stops").code, Code::Damaged);
+        assert!(!rig.witness(2).is_in_step());
+
+        rig.refound().await;
+        rig.restart_with(&[&[], &[]]);
+        rig.start_witness(2);
+        rig.assert_holds(0..20).await;
+    }
 }
 
 #[tokio::test]
@@ -259,4 +384,26 @@ async fn a_witness_that_starts_from_an_old_layout_stops_waiting_for_the_witnesse
     layouts[2].adopt(&ClusterLayout { version: 1, witnesses: [first, second, old_addresses[2].clone()], ..old });
     rig.append_all(0..1).await;
     eventually(|| stays.catch_up()).await;
+}
+
+#[tokio::test]
+async fn a_witness_does_not_catch_up_from_a_peer_that_has_been_replaced() {
+    let rig = Rig::new().await;
+    let [stale, replaced, knowing, successor]: [String; 4] = reserve_addresses();
+    let old = ClusterLayout { witnesses: [&stale, &replaced, &knowing].map(String::clone), ..ClusterLayout::default() };
+    let new = ClusterLayout { version: 1, witnesses: [&stale, &successor, &knowing].map(String::clone), ..old.clone() };
+    let open = |number: usize, address: &String, layout: &ClusterLayout| {
+        let peers = Witnesses::connect(&CurrentLayout::new(layout.clone(), ClusterId::named("test")));
+        let clock = Arc::new(deltaflow_log::SystemClock);
+        Witness::open(&rig.path("other", number), address.clone(), peers, rig.etcd.clone(), clock).unwrap()
+    };
+    let _running = [(1, &replaced, &old), (2, &knowing, &new)].map(|(number, address, layout)| {
+        Running::on(address, |listener, cluster| open(number, address, layout).run(listener, cluster))
+    });
+    let witness = open(0, &stale, &old);
+    eventually(async || match witness.catch_up().await.unwrap_err() {
+        reason if reason.message.contains(&successor) => Ok(()),
+        reason => Err(reason),
+    })
+    .await;
 }

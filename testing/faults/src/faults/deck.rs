@@ -119,6 +119,9 @@ pub(crate) const FAULTS: &[Fault] = &[
     fault("replace-store", Needs::StoresWithoutDrives, 0, reshaping::replace_store),
     fault("move-etcd", Needs::NoDrives, 0, reshaping::move_etcd),
     fault("upgrade", Needs::NoDrives, 0, reshaping::upgrade),
+    // These two strike several nodes as one machine, so they are dealt only when asked for.
+    fault("forgetful-machine", Needs::StoresWithoutDrives, 0, disks::forgetful_machine),
+    fault("wrong-machine-clock", Needs::StoresWithoutDrives, 0, processes::wrong_machine_clock),
     // This starts a whole cluster beside the server, so it is dealt only when asked for.
     fault("restore-into-cluster", Needs::OneProcess, 0, backups::restore_into_cluster),
     // Nothing survives these. They are here to show that the checks can fail.

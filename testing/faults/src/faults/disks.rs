@@ -72,6 +72,27 @@ pub(super) fn forgetful_majority(nemesis: &mut Nemesis) -> Result<()> {
     Ok(())
 }
 
+/// Like [`forgetful_majority`], for three machines that each keep a store and an etcd member on one disk. Everything is
+/// restarted, so that nobody remembers, and the machine that knows better is the last to start.
+pub(super) fn forgetful_machine(nemesis: &mut Nemesis) -> Result<()> {
+    let pairs = nemesis.system.with_role("store").into_iter().zip(nemesis.system.with_role("etcd"));
+    let mut machines = pairs.map(|(store, member)| [store, member]).collect_vec();
+    nemesis.rng.shuffle(&mut machines);
+    nemesis.announce(&machines.concat());
+    let forgetful = machines[0];
+    let lagging = machines[1];
+    let knowing = machines[2];
+    nemesis.kill(&lagging);
+    let backups: Vec<_> = forgetful.iter().map(|&node| take_backup(nemesis, node)).try_collect()?;
+    nemesis.endure()?;
+    nemesis.kill(&nemesis.everyone());
+    forgetful.iter().zip(backups).try_for_each(|(&node, backup)| disk::copy(&backup, &nemesis.node(node).data))?;
+    let mut early = nemesis.everyone().into_iter().filter(|node| !knowing.contains(node));
+    early.try_for_each(|node| nemesis.system.launch(node))?;
+    nemesis.sleep(6_000..8_000);
+    Ok(())
+}
+
 pub(super) fn kill_all_and_lose_one(nemesis: &mut Nemesis) -> Result<()> {
     let node = nemesis.victim(KEEPERS);
     let backup = if nemesis.rng.bool() { Some(some_backup(nemesis, node)?) } else { None };

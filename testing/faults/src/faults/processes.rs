@@ -181,6 +181,25 @@ pub(super) fn wrong_clock(nemesis: &mut Nemesis) -> Result<()> {
     nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, 0)
 }
 
+/// Sets the clock that a store and a sequencer share days ahead, and kills another store, which leaves that clock half of
+/// the vote.
+pub(super) fn wrong_machine_clock(nemesis: &mut Nemesis) -> Result<()> {
+    let stores = nemesis.rng.choose_multiple(nemesis.system.with_role("store"), 2);
+    let machine = [stores[0], nemesis.pick(&["sequencer"])];
+    nemesis.announce(&[machine[0], machine[1], stores[1]]);
+    let set = |nemesis: &Nemesis, seconds| {
+        machine
+            .iter()
+            .try_for_each(|&node| nemesis.system.shim.set(nemesis.node(node), Switch::ClockOffsetSeconds, seconds))
+    };
+    let days = nemesis.rng.i64(1..10);
+    set(nemesis, days * 86_400)?;
+    nemesis.kill(&[stores[1]]);
+    nemesis.sleep(4_000..5_000);
+    nemesis.endure()?;
+    set(nemesis, 0)
+}
+
 /// A bucket refuses a node whose clock is wrong, so that one counts as dead. It must say why, and the rest must carry
 /// on. That it rejoins once its clock is right is checked as after any fault.
 fn restart_unheard_by_bucket(nemesis: &mut Nemesis, skewed: usize, killed: usize) -> Result<()> {

@@ -1,0 +1,42 @@
+//! Blobs that the log does not name: those of another log, and those that it has deleted.
+
+use deltaflow_model::Code;
+use tokio::time::{sleep, timeout};
+
+use super::*;
+
+const UNTIL_SWEPT: Duration = Duration::from_secs(200);
+
+async fn log_with_a_row() -> (Memory, Server) {
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    (stores, server)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_log_begins_among_the_blobs_of_another() {
+    let (stores, live) = log_with_a_row().await;
+    let backups = Memory::default();
+    // At first the live log has only segments, and in the end only snapshots.
+    for _ in 0..2 {
+        let trial = Log { blobs: live.log.blobs.clone(), ..Memory::default().log() };
+        let refusal = trial.restore(&backups, None, &*RuntimeClock::from(START)).await.unwrap_err();
+        assert!(refusal.message.contains("another log"), "{refusal}");
+        let sequencer = Sequencer::start(trial.clone(), RuntimeClock::from(START), 0);
+        assert_eq!(timeout(UNTIL_SWEPT, sequencer.failed()).await.unwrap().code, Code::InvalidArgument);
+        assert_eq!(trial.ticks.head().await.unwrap(), 0);
+        sleep(UNTIL_SWEPT).await;
+        assert_eq!(stores.names("segments"), []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_learns_that_a_blob_was_swept_although_no_store_can_deny_having_it() {
+    let (stores, _server) = log_with_a_row().await;
+    let segment = stores.names("segments").remove(0);
+    sleep(UNTIL_SWEPT).await;
+    let outcome = timeout(UNTIL_SWEPT, stores.without_denials().fetch(&segment, 1)).await;
+    assert_eq!(outcome.expect("the reader gives up").unwrap_err().code, Code::HistoryGone);
+}
