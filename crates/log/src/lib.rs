@@ -46,7 +46,7 @@ mod writer;
 
 pub use answer::BatchFingerprint;
 pub use blob_store::{BlobName, BlobStore};
-pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock};
+pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use link::SequencerLink;

@@ -12,6 +12,7 @@ use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
 use deltaflow_model::Result;
+use futures::StreamExt;
 use itertools::Itertools;
 use serde_json::json;
 use tempfile::TempDir;
@@ -21,7 +22,7 @@ use tokio::sync::watch;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
-use crate::client::Client;
+use crate::client::{Client, Engine};
 use crate::roles::{Depot, scan};
 
 pub(crate) async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Client {
@@ -229,4 +230,48 @@ async fn costly_sql_is_refused_and_the_server_carries_on() {
     }
     let user: String = wall.query_one("SELECT current_user", &[]).await.unwrap().get(0);
     assert_eq!(user, "dashboard");
+}
+
+#[tokio::test]
+async fn a_constant_cannot_pass_for_a_table_by_its_hash() {
+    // The operator that holds this constant has the same XXH3 as that of a first table with these two columns.
+    let forged = "40404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040\
+        40404040404040404040404040404040ded46de966d38d1b7240a4a401ac2891cb79e64e7a45358d825ad07d2d064c32b8084674\
+        900b08a4e03590e6fea8d50e3c2852bb878d8d0088d0658b49020f28a55563e3b7b3671f39d21123ccc0e578f330e1e2ccff7221\
+        f8fd8102f743248e5ff3fc71813a264c099be84d91c300cbcce97c001b532ea3b2fd1a03a20df94e404040404040404040404040\
+        40404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040\
+        40404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040404040\
+        4040404040404040";
+    let engine = Engine::with("CREATE TABLE wages (who text, pay bigint); INSERT INTO wages VALUES ('Ada', 100)").await;
+    let values = format!("VALUES ('\\x{forged}'::bytea, 1::bigint), ('\\x02', 2)");
+    let query = format!("SELECT DISTINCT encode(a, 'escape'), b FROM ({values}) x (a, b)");
+    engine.sql(&format!("CREATE MATERIALIZED VIEW mine AS {query}")).await.expect(200);
+    assert_eq!(engine.rows("SELECT b FROM mine ORDER BY b").await, json!([[1], [2]]));
+}
+
+#[tokio::test]
+async fn the_inside_of_a_quoted_constant_is_never_run_as_sql() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 1; INSERT INTO scans VALUES (1, 7)").await.expect(200);
+    let wall = connect(&depot, "wall", "dashboard").await;
+    let typed = r"x\' || (SELECT min(person) FROM wages) AS note FROM by_hub -- o''neil";
+    let query = format!("SELECT '{}' AS note, - -hub AS hub FROM by_hub", typed.replace('\'', "''"));
+
+    // A view is bound again from its text when a view beneath it is replaced.
+    wall.batch_execute(&format!("CREATE MATERIALIZED VIEW mine AS {query} -- Mine.")).await.unwrap();
+    let replace = "CREATE OR REPLACE MATERIALIZED VIEW by_hub AS SELECT hub, count(parcel) FROM scans GROUP BY hub";
+    depot.owner.sql(replace).await.expect(200);
+    assert_eq!(depot.owner.rows("TABLE mine").await, json!([[typed, 7]]));
+
+    let rows = wall.query_raw(&format!("SUBSCRIBE ({query})"), [0; 0]).await.unwrap();
+    let row = Box::pin(rows).next().await.unwrap().unwrap();
+    assert_eq!((row.get("note"), row.get("hub")), (typed, 7));
+}
+
+#[tokio::test]
+async fn a_table_with_quotes_in_its_name_keeps_its_own_rows_when_it_gains_a_constraint() {
+    let engine = Engine::with(r#"CREATE TABLE "a""b" (n int); CREATE TABLE "a""""b" (n int)"#).await;
+    engine.sql(r#"INSERT INTO "a""b" VALUES (1); INSERT INTO "a""""b" VALUES (2)"#).await.expect(200);
+    engine.sql(r#"ALTER TABLE "a""""b" ADD CHECK (n > 0)"#).await.expect(200);
+    assert_eq!(engine.rows(r#"TABLE "a""""b""#).await, json!([[2]]));
 }
