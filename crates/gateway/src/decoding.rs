@@ -14,8 +14,10 @@ use crate::offload::offload_decoding;
 /// The inputs that are being decoded may take one part in this many of the memory budget.
 const ROOM_FRACTION: usize = 4;
 /// One input's cells may take one part in this many of the memory budget. The gateway, the replica and compaction each
-/// hold them, and at their peak they were measured at five times their size.
-const CELL_FRACTION: usize = 8;
+/// hold them, and a run of such inputs was measured at nine times the size of one.
+const CELL_FRACTION: usize = 16;
+/// Under any budget, an input has room for the cells of 100,000 rows of 19 text columns.
+const MIN_CELL_BYTES: usize = 32 << 20;
 /// A smaller budget serves only to force state onto the disk, and a larger one has room for any inputs.
 const MIN_BUDGET_BYTES: usize = 256 << 20;
 const MAX_BUDGET_BYTES: usize = 64 << 30;
@@ -82,11 +84,12 @@ impl DecodingRoom {
     pub(crate) fn within(budget_bytes: usize) -> Self {
         let budget_bytes = budget_bytes.clamp(MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
         let total_mib = (budget_bytes / ROOM_FRACTION) >> 20;
+        let max_cell_bytes = (budget_bytes / CELL_FRACTION).max(MIN_CELL_BYTES);
         Self {
-            max_cell_bytes: budget_bytes / CELL_FRACTION,
+            max_cell_bytes,
             total_mib,
             free_mib: Arc::new(Semaphore::new(total_mib)),
-            expansion: ByteBudget::new(budget_bytes / ROOM_FRACTION),
+            expansion: ByteBudget::new(2 * max_cell_bytes),
         }
     }
 

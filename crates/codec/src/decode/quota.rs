@@ -149,7 +149,7 @@ fn expands_too_far() -> Error {
 fn too_many_cells() -> Error {
     expands_too_far()
         .with_detail("Each row takes 9 or 17 bytes for every column of its table, even for one that is null.")
-        .with_hint("Send fewer rows at a time. Together they may take an eighth of --memory, from 32 MiB to 256 MiB.")
+        .with_hint("Send fewer rows at a time. They may take a sixteenth of --memory, from 32 MiB to 256 MiB.")
 }
 
 #[cold]
