@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::ConnectorId;
 use deltaflow_log::{ConnectorRecord, ConnectorRecordId, Divert, Position, Write};
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Result, Table};
 
 use crate::context::ConnectorContext;
 
@@ -31,6 +31,13 @@ impl<'a> SourceCommitter<'a> {
         Self { context, id, revision: position.connector_records.revision(id) }
     }
 
+    /// Prepares to commit the next revision of what `source` has recorded at `position` about the identity of the
+    /// other side. That is a record of its own, which the release that did not keep it passes over.
+    pub(crate) fn of_identity(context: &'a ConnectorContext, source: ConnectorId, position: &Position) -> Self {
+        let id = identity_id(source);
+        Self { context, id, revision: position.connector_records.revision(id) }
+    }
+
     /// Applies `writes` and stores `offsets` at one stamp, and returns once both are durable. After an error the
     /// instance must end, because the commit may have been applied or not.
     pub(crate) async fn commit(&mut self, offsets: String, writes: Vec<Write>, divert: Divert) -> Result<()> {
@@ -49,6 +56,12 @@ impl<'a> SourceCommitter<'a> {
     /// Like [`Self::commit`], for tables that limit neither lateness nor earliness.
     pub(crate) async fn commit_rows(&mut self, offsets: String, mut writes: Vec<Write>) -> Result<()> {
         writes.retain(|(.., rows)| !rows.is_empty());
+        // No limit can be given to a table that a connector needs, so none can come between this check and the commit.
+        let catalog = self.context.writer.latest().catalog;
+        if let Some(table) = writes.iter().filter_map(|(id, ..)| catalog.table(*id)).find(|it| limits_event_time(it)) {
+            let message = format!("table \"{}\" limits lateness or earliness, or once did", table.name);
+            return Err(Error::new(Code::InvalidDefinition, message));
+        }
         self.commit(offsets, writes, Arc::new(|_| unreachable!("these tables take rows of any time"))).await
     }
 }
@@ -57,4 +70,19 @@ impl<'a> SourceCommitter<'a> {
 pub(crate) fn committed_offsets(position: &Position, source: ConnectorId) -> Option<&str> {
     let (record, _) = position.connector_records.get(ConnectorRecordId::offsets(source))?;
     Some(str::from_utf8(&record.note).expect("a source writes its offsets as text"))
+}
+
+/// What `source` had recorded at `position` about the identity of the other side, if anything.
+pub(crate) fn recorded_identity(position: &Position, source: ConnectorId) -> Option<&[u8]> {
+    position.connector_records.get(identity_id(source)).map(|(record, _)| &record.note[..])
+}
+
+/// Whether the log may refuse a row of `table` for its event time. A lateness that has been reset leaves its cutoff.
+pub(crate) fn limits_event_time(table: &Table) -> bool {
+    let mut limits = table.former_limits.iter().copied().chain([table.limits()]);
+    table.event_time.is_some() && limits.any(|it| it.lateness.is_some() || it.earliness.is_some())
+}
+
+fn identity_id(source: ConnectorId) -> ConnectorRecordId {
+    ConnectorRecordId(source, 2)
 }

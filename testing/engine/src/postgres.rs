@@ -60,8 +60,14 @@ impl Postgres {
 
     /// Kills the server's processes with `SIGKILL`, and starts it again, so that it recovers from its WAL.
     pub fn crash_and_restart(&mut self) {
+        self.crash_and_restart_after("true");
+    }
+
+    /// Like [`Self::crash_and_restart`], and meanwhile runs a shell `script` in the folder that holds `data`.
+    pub fn crash_and_restart_after(&mut self, script: &str) {
         writeln!(self.keeper.stdin.as_ref().expect("it is piped")).expect("the shell is reading");
         self.keeper.wait().expect("the shell is our child");
+        assert!(command("sh".into(), &self.folder).args(["-c", script]).status().expect("a shell runs").success());
         // The server does not start while a process of the old one is left.
         let mut attempts = (0..100).map(|_| launch(&self.folder, &self.flags));
         self.keeper = attempts.find_map(Result::ok).expect("PostgreSQL starts again");

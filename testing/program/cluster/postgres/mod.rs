@@ -1,5 +1,6 @@
 //! Sources and sinks, between real engines and a real PostgreSQL.
 
+mod changes;
 mod faults;
 mod sinks;
 mod sources;

@@ -35,7 +35,7 @@ const SCHEMA: &str = r#"
     ALTER DATABASE erp SET DateStyle = 'SQL, DMY'; ALTER DATABASE erp SET IntervalStyle = sql_standard"#;
 
 /// The name of the source's slot, which changes with each snapshot.
-async fn slot(sql: &Sql) -> String {
+pub(super) async fn slot(sql: &Sql) -> String {
     sql.shows("erp", |line| line["status"] == "running").await["offsets"]["slot"].as_str().unwrap().into()
 }
 
@@ -255,6 +255,55 @@ async fn rows_that_do_not_fit_are_set_aside_and_a_lost_slot_is_explained() {
         sql.comes_to(loads, json!([[2, parcels, null], [3, parcels, null]])).await;
         slot(sql).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_whose_numbers_expand_too_far_is_set_aside_alone() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, extra json); CREATE PUBLICATION erp FOR TABLE t;
+        INSERT INTO t VALUES (1, '1'), (2, ('[' || repeat('1e100000,', 700) || '1]')::json), (3, '3')";
+    database.run(schema).await;
+    sql.run(&database.source()).await;
+    slot(sql).await;
+    assert_eq!(sql.rows("SELECT id FROM t ORDER BY id").await, json!([[1], [3]]));
+    assert_eq!(sql.rows("SELECT key::jsonb ->> 'id' FROM erp_refused").await, json!([["2"]]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_values_that_are_too_many_to_read_back_come_from_a_snapshot() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&["--memory", "2GiB"]);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, is_read boolean, body text); CREATE PUBLICATION erp FOR TABLE t;
+        INSERT INTO t SELECT n, false, repeat(md5(n::text), 32000) FROM generate_series(1, 270) AS n";
+    database.run(schema).await;
+    sql.run(&database.source()).await;
+    slot(sql).await;
+    database.run("UPDATE t SET is_read = true").await;
+    database.is_replicated(sql, "t", "id is_read").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_that_comes_to_fit_arrives_with_the_large_value_that_its_update_leaves_out() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let table = "CREATE TABLE t (id int PRIMARY KEY, due date, body text NOT NULL)";
+    let rows = "
+        ALTER TABLE t ALTER body SET STORAGE EXTERNAL; CREATE PUBLICATION erp FOR TABLE t;
+        INSERT INTO t VALUES (1, 'infinity', repeat('x', 16000)), (2, '2027-01-01', repeat('x', 2000000))";
+    database.run(&format!("{table}; {rows}")).await;
+    sql.run(&format!("{table}; {}", database.source())).await;
+    slot(sql).await;
+    database.run("UPDATE t SET due = '2027-01-02'").await;
+    sql.comes_to("SELECT id, length(body) FROM t", json!([[1, 16000]])).await;
+
+    println!("a row whose large value is what does not fit causes no further snapshot");
+    let second_slot = slot(sql).await;
+    database.run("UPDATE t SET due = '2027-01-03'").await;
+    sql.comes_to("SELECT due FROM t", json!([["2027-01-03"]])).await;
+    assert_eq!(slot(sql).await, second_slot);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_log::Write;
-use deltaflow_model::{Chunk, Field, Op, Result, Table, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, Field, Op, Result, Table, Value, ValueRef};
 use deltaflow_scalar::{Comparison, Expr, text};
 
 use super::PostgresSource;
@@ -57,11 +57,23 @@ impl PostgresSource<'_> {
         }
 
         let targets = targets.clone();
+        let mut reloaded = std::mem::take(&mut *self.reloaded_rows.lock());
         let decode = move || {
-            targets.iter().zip(nets).try_for_each(|(target, net)| net.write(target, &mut writes))?;
-            Ok(Some(writes))
+            for (target, net) in targets.iter().zip(nets) {
+                net.write(target, &mut writes)?;
+                let name = &target.table.name;
+                let lacking = net.keys_that_only_lack_values(target);
+                reloaded.retain(|(table, key)| table != name || lacking.contains(key) || !net.has_changed(key));
+                for key in lacking {
+                    writes.lacks_values |= reloaded.insert((name.clone(), key));
+                }
+            }
+            Ok((writes, reloaded))
         };
-        offload(decode).await?
+        let decoded: Result<_> = offload(decode).await?;
+        let (writes, reloaded) = decoded?;
+        *self.reloaded_rows.lock() = reloaded;
+        Ok(Some(writes))
     }
 
     /// Returns the write that empties a table, or `None` if that would take more than `left_bytes`.
@@ -133,7 +145,10 @@ impl PostgresSource<'_> {
     /// Runs a query, and subtracts the size of its rows from `left_bytes`. Returns `None` if they are larger than that.
     async fn read(&self, relation: Relation, left_bytes: &mut usize) -> Result<Option<Chunk>> {
         let replicas = &self.context.replicas;
-        let rows = replicas.while_live(replicas.query(relation, self.context.writer.latest().time, None)).await?.rows;
+        let rows = match replicas.while_live(replicas.query(relation, self.context.writer.latest().time, None)).await {
+            Err(error) if error.code == Code::TooLarge => return Ok(None),
+            answer => answer?.rows,
+        };
         // The rows are held twice until they are committed: as they were read, and as they will be written.
         let Some(left) = left_bytes.checked_sub(2 * rows.value_bytes()) else { return Ok(None) };
         *left_bytes = left;

@@ -17,6 +17,7 @@ use deltaflow_sql::Statement;
 use super::PostgresSource;
 use super::publication::{PublicationChange, PublishedTable, compare};
 use crate::context::required_table;
+use crate::offsets::limits_event_time;
 use crate::postgres::{identifier, offload};
 
 /// A catalog with edits that have yet to be committed.
@@ -27,8 +28,13 @@ struct CatalogDraft {
 
 impl PostgresSource<'_> {
     /// Begins a snapshot: creates the tables that are missing, and an empty staging table for each. Returns the
-    /// position just after that change.
-    pub(super) async fn create_staging_tables(&self, published: &[PublishedTable]) -> Result<Position> {
+    /// position just after that change. The snapshot's number is above `highest_slot`, the highest that any of the
+    /// source's slots has, which is beyond the catalog's if a backup has been restored here.
+    pub(super) async fn create_staging_tables(
+        &self,
+        published: &[PublishedTable],
+        highest_slot: u64,
+    ) -> Result<Position> {
         loop {
             let head = self.context.writer.head().await?;
             let inflow = self.inflow(&head)?;
@@ -57,7 +63,7 @@ impl PostgresSource<'_> {
 
             let state = ReplicationState {
                 slot: inflow.state.slot.clone().or_else(|| Some(super::slot::new_prefix(&self.connector.name))),
-                snapshots_begun: inflow.state.snapshots_begun + 1,
+                snapshots_begun: inflow.state.snapshots_begun.max(highest_slot).saturating_add(1),
                 requests_served: inflow.snapshots_requested,
                 is_loaded: false,
                 tables,
@@ -121,6 +127,9 @@ impl PostgresSource<'_> {
             for (known, PublishedTable { definition, .. }) in state.tables.iter_mut().zip(published) {
                 let old = required_table(&head.catalog, &known.name)?;
                 let (new, targets) = with_new_columns(&old, Some(known), definition);
+                if !targets.starts_with(&known.targets) {
+                    return Err(Error::new(Code::Unavailable, format!("table \"{}\" has been altered", known.name)));
+                }
                 if new.fields != old.fields {
                     draft.apply(Edit::Widen(Arc::new(new)))?;
                 }
@@ -184,8 +193,13 @@ impl CatalogDraft {
         if let Some(other) = self.catalog.connectors().find(|other| other.dependencies().contains(&&*name)) {
             return Err(unfit(upstream, &name, &format!("{} \"{}\" uses that table", other.kind(), other.name)));
         }
-        let (table, targets) = with_new_columns(table, known, upstream);
+        let (mut table, targets) = with_new_columns(table, known, upstream);
         check_fit(&table, upstream, &targets)?;
+        // The staging table is a new one, so no cutoff of a lateness that has been reset applies to it.
+        for limits in &mut table.former_limits {
+            limits.lateness = None;
+            limits.earliness = None;
+        }
 
         let id = TableId(self.catalog.next_id());
         let staging = format!("{name} (snapshot {})", id.0);
@@ -218,17 +232,30 @@ impl CatalogDraft {
     }
 }
 
-/// Finds the record of a published table: by its id, or by its name if it was dropped and created again.
+/// Whether the stream alone can keep the tables of `state` right. It cannot if a table has gained a column that was
+/// left out, which its rows lack, or if a table would refuse a row as late.
+pub(super) fn tables_can_follow(catalog: &Catalog, state: &ReplicationState) -> Result<bool> {
+    for known in &state.tables {
+        let table = required_table(catalog, &known.name)?;
+        if limits_event_time(&table) || with_new_columns(&table, Some(known), &known.upstream).1 != known.targets {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Finds the record of a published table by its name. A table that has been renamed is found by its id, unless another
+/// has taken its old name.
 fn known_table<'a>(
     state: &'a ReplicationState,
     published: &[PublishedTable],
     upstream: &UpstreamTable,
 ) -> Option<&'a ReplicatedTable> {
-    let is_gone = |known: &ReplicatedTable| published.iter().all(|it| it.definition.oid != known.upstream.oid);
-    let by_id = state.tables.iter().find(|known| known.upstream.oid == upstream.oid);
-    by_id.or_else(|| {
-        state.tables.iter().find(|known| is_gone(known) && known.name == full_name(&upstream.schema, &upstream.name))
-    })
+    let has_name_of =
+        |known: &ReplicatedTable, table: &UpstreamTable| known.name == full_name(&table.schema, &table.name);
+    let is_taken = |known: &ReplicatedTable| published.iter().any(|it| has_name_of(known, &it.definition));
+    let by_name = state.tables.iter().find(|known| has_name_of(known, upstream));
+    by_name.or_else(|| state.tables.iter().find(|known| known.upstream.oid == upstream.oid && !is_taken(known)))
 }
 
 /// The type that a new column gets here. A type that tables cannot have is kept as its text.

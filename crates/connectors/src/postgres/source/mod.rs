@@ -13,6 +13,7 @@
 
 mod commit;
 mod definitions;
+mod identity;
 mod net;
 mod pgoutput;
 mod publication;
@@ -21,13 +22,16 @@ mod slot;
 mod snapshot;
 mod stream;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 
 use deltaflow_catalog::{Connector, Flow, PostgresInflow};
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Result};
+use parking_lot::Mutex;
 
 use self::publication::PublicationChange;
+use self::rows::TupleValue;
 pub(crate) use self::slot::release_slot;
 use super::connection::PostgresConnection;
 use super::startup::{ConnectionMode, connect};
@@ -49,6 +53,9 @@ struct PostgresSource<'a> {
     reporter: &'a StatusReporter,
     /// The most memory that the changes of one commit may take.
     max_stamp_bytes: usize,
+    /// The table and the key of each row for whose large values this instance has taken a snapshot. If such a row is
+    /// still missing, it is those values that do not fit, and another snapshot would not help.
+    reloaded_rows: Mutex<HashSet<(String, Vec<TupleValue>)>>,
 }
 
 /// Why streaming has stopped, though nothing has failed.
@@ -57,6 +64,10 @@ enum StreamEnd {
     Redefined,
     /// The next transaction is too large to apply at one stamp.
     TooLarge,
+    /// An update has left out a large value of a row that the table does not have.
+    LacksValues,
+    /// One of the source's tables has been altered here.
+    AlteredHere,
 }
 
 /// Runs one instance of a source until it fails.
@@ -66,7 +77,7 @@ pub(crate) async fn run(
     reporter: &StatusReporter,
 ) -> Result<Infallible> {
     let max_stamp_bytes = (context.replicas.row_store().budget_bytes() / MEMORY_FRACTION).min(MAX_STAMP_BYTES);
-    let source = PostgresSource { context, connector, reporter, max_stamp_bytes };
+    let source = PostgresSource { context, connector, reporter, max_stamp_bytes, reloaded_rows: Mutex::default() };
     let mut control = source.connect(ConnectionMode::Ordinary).await?;
     let mut ended = None;
     loop {
@@ -77,6 +88,10 @@ pub(crate) async fn run(
             _ if !inflow.state.is_loaded => Some("it has none yet"),
             _ if inflow.snapshots_requested != inflow.state.requests_served => Some("one was requested"),
             (_, Some(StreamEnd::TooLarge)) => Some("a transaction is too large to apply at one stamp"),
+            (_, Some(StreamEnd::LacksValues)) => Some("an update has left out a value of a row that is missing here"),
+            _ if !definitions::tables_can_follow(&head.catalog, &inflow.state)? => {
+                Some("one of its tables has been altered here")
+            }
             // If the stream disagrees with a publication that seems unchanged, a change was made and undone.
             (PublicationChange::Other, _) | (PublicationChange::None, Some(StreamEnd::Redefined)) => {
                 Some("the definition of its tables has changed")
@@ -85,7 +100,7 @@ pub(crate) async fn run(
                 source.add_columns(&published).await?;
                 None
             }
-            (PublicationChange::None, None) => None,
+            (PublicationChange::None, None | Some(StreamEnd::AlteredHere)) => None,
         };
         if let Some(reason) = reason_for_snapshot {
             tracing::info!("source \"{}\" takes a snapshot, because {reason}", connector.name);

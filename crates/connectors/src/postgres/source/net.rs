@@ -3,7 +3,7 @@
 //! Invariant: emptying the table if it was truncated, then applying the deletes, and then the upserts, has the effect
 //! of the changes in their order.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use deltaflow_model::Result;
 
@@ -79,6 +79,17 @@ impl NetRowChanges {
     /// The rows that need values from the table.
     pub(super) fn incomplete_rows(&mut self) -> impl Iterator<Item = &mut NetRow> {
         self.by_key.values_mut().flatten().filter(|row| row.base_key.is_some())
+    }
+
+    /// Whether the row of `key` has changed.
+    pub(super) fn has_changed(&self, key: &[TupleValue]) -> bool {
+        self.is_truncated || self.by_key.contains_key(key)
+    }
+
+    /// The keys of the rows that fit `target`, as far as can be told while they lack some unchanged values.
+    pub(super) fn keys_that_only_lack_values(&self, target: &TargetTable) -> HashSet<Vec<TupleValue>> {
+        let only_lacks = |row: &NetRow| row.values.contains(&TupleValue::Unchanged) && target.may_fit(&row.values);
+        self.by_key.iter().filter(|(_, row)| row.as_ref().is_some_and(only_lacks)).map(|(key, _)| key.clone()).collect()
     }
 
     /// Adds the deletes and the upserts to `writes`.

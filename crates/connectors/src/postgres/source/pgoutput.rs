@@ -2,15 +2,16 @@
 //! version the server sends a transaction only once it has committed, and never interleaves two. This module does no
 //! I/O.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use deltaflow_catalog::UpstreamTable;
-use deltaflow_model::Result;
+use deltaflow_model::{Code, Error, Result};
 
 use super::StreamEnd;
+use super::publication::PublishedTable;
 use super::rows::{TargetTable, Tuple, TupleValue, tuple_bytes};
-use super::slot::Lsn;
+use super::slot::{AppliedCommit, Lsn};
 use crate::postgres::connection::{MessageCursor, malformed};
 
 /// A transaction that has committed upstream.
@@ -22,6 +23,9 @@ pub(super) struct UpstreamTransaction {
     pub bytes: usize,
     /// The position just after the commit.
     pub end: Lsn,
+    /// The transaction's id, as the catalog's rows have it.
+    pub id: u32,
+    pub commit: AppliedCommit,
 }
 
 /// One change to a table.
@@ -47,13 +51,22 @@ pub(super) struct TransactionAssembler {
     targets: Arc<[TargetTable]>,
     /// The index among `targets` of each table that the stream has described as the catalog has it, by upstream id.
     described: HashMap<u32, usize>,
+    /// The index among `targets` of the table that each partition belongs to, by upstream id.
+    partitions: HashMap<u32, usize>,
+    /// The index among `targets` and the upstream id of each table or partition whose updates and deletes do not say
+    /// which row here they mean.
+    unidentified: HashSet<(usize, u32)>,
     /// The transaction whose commit is yet to come.
     open: Option<UpstreamTransaction>,
 }
 
 impl TransactionAssembler {
-    pub(super) fn new(targets: Arc<[TargetTable]>) -> Self {
-        Self { targets, described: HashMap::new(), open: None }
+    /// Begins a stream. `published` has a table for each of `targets`.
+    pub(super) fn new(targets: Arc<[TargetTable]>, published: &[PublishedTable]) -> Self {
+        let tables = published.iter().enumerate();
+        let partitions =
+            tables.flat_map(|(index, it)| it.partitions.iter().map(move |&(oid, _)| (oid, index))).collect();
+        Self { targets, described: HashMap::new(), partitions, unidentified: HashSet::new(), open: None }
     }
 
     /// How much memory the open transaction takes, or `None` between transactions.
@@ -64,7 +77,10 @@ impl TransactionAssembler {
     /// Takes the next message.
     pub(super) fn step(&mut self, mut message: MessageCursor) -> Result<AssemblyStep> {
         match message.u8()? {
-            b'B' => self.open = Some(UpstreamTransaction::default()),
+            b'B' => {
+                let commit = AppliedCommit { start: Lsn(message.u64()?), time: Some(message.u64()?) };
+                self.open = Some(UpstreamTransaction { commit, id: message.u32()?, ..UpstreamTransaction::default() });
+            }
             b'C' => {
                 // The end of the commit follows its flags and its start.
                 message.bytes(1 + 8)?;
@@ -75,21 +91,35 @@ impl TransactionAssembler {
                 }));
             }
             b'R' => {
-                // A description that does not match matters only if a change follows. The server also describes the
-                // partitions of a table that it publishes as a whole.
+                // The server also describes the partitions of a table that it publishes as a whole. One that is not
+                // known has been attached since the snapshot, and may be gone again with its rows.
                 let oid = message.u32()?;
-                let index = self.targets.iter().position(|target| target.replicated.upstream.oid == oid);
-                match index {
-                    Some(index) if describes(message, &self.targets[index].replicated.upstream)? => {
-                        self.described.insert(oid, index)
-                    }
-                    _ => self.described.remove(&oid),
+                let as_table = self.targets.iter().position(|target| target.replicated.upstream.oid == oid);
+                let Some(index) = as_table.or(self.partitions.get(&oid).copied()) else {
+                    return Ok(AssemblyStep::Stop(StreamEnd::Redefined));
                 };
+                let upstream = &self.targets[index].replicated.upstream;
+                // The replica identity that counts is that of the partition, and not that of its parent.
+                let is_parent = as_table.is_some() && upstream.file.is_none();
+                if is_parent || identifies_rows(MessageCursor(message.0.clone()), upstream)? {
+                    self.unidentified.remove(&(index, oid));
+                } else {
+                    self.unidentified.insert((index, oid));
+                }
+                // A description that does not match matters only if a change follows.
+                if as_table.is_some() && describes(message, upstream)? {
+                    self.described.insert(oid, index);
+                } else {
+                    self.described.remove(&oid);
+                }
             }
-            b'I' | b'U' | b'D' => {
+            kind @ (b'I' | b'U' | b'D') => {
                 let Some(&index) = self.described.get(&message.u32()?) else {
                     return Ok(AssemblyStep::Stop(StreamEnd::Redefined));
                 };
+                if kind != b'I' && self.unidentified.iter().any(|&(table, _)| table == index) {
+                    return Err(unidentified(&self.targets[index].replicated.upstream));
+                }
                 let mut bytes = message.0.len();
                 let mut old = None;
                 let mut new = None;
@@ -142,6 +172,34 @@ fn describes(mut message: MessageCursor, table: &UpstreamTable) -> Result<bool> 
         }
     }
     Ok(true)
+}
+
+/// Whether, by the rest of a `Relation` message, an update or a delete says which row of `table` it means: by all its
+/// values, or by its key.
+fn identifies_rows(mut message: MessageCursor, table: &UpstreamTable) -> Result<bool> {
+    let _schema = message.name()?;
+    let _name = message.name()?;
+    // PostgreSQL allows no update and no delete under the identity `NOTHING`.
+    if matches!(message.u8()?, b'f' | b'n') {
+        return Ok(true);
+    }
+    let mut flagged = Vec::new();
+    for _ in 0..message.u16()? {
+        let is_flagged = message.u8()? & 1 == 1;
+        flagged.extend(is_flagged.then_some(message.name()?));
+        let _type_and_modifier = message.bytes(4 + 4)?;
+    }
+    let mut key = table.columns.iter().filter(|column| column.is_key).peekable();
+    Ok(key.peek().is_some() && key.all(|column| flagged.contains(&column.name)))
+}
+
+fn unidentified(UpstreamTable { schema, name, .. }: &UpstreamTable) -> Error {
+    let message = format!(
+        "cannot apply an update or a delete of {schema}.{name}: its replica identity, or that of a partition, is not \
+         the published table's key. Give it, or each of its partitions, REPLICA IDENTITY FULL, and run ALTER SOURCE \
+         ... RESNAPSHOT"
+    );
+    Error::new(Code::InvalidDefinition, message)
 }
 
 /// Reads one row.

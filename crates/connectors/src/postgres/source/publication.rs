@@ -10,6 +10,10 @@ use crate::postgres::literal;
 /// Describes each table of the publication `$1` as JSON. Row filters and column lists are read through `to_jsonb`,
 /// since servers before version 15 have neither. A key is used only if all its columns are published and it is checked
 /// after each row, because the stream gives rows one at a time.
+///
+/// Every change to a row of PostgreSQL's catalog gives that row a new `xmin`, so `catalog_rows` differs even after a
+/// change that has been undone. It lists the rows of the publication and its members, of the table's schema, parents,
+/// partitions and key, and of the labels and attributes of the types that users have defined for its columns.
 const TABLES_QUERY: &str = "
     SELECT jsonb_build_object(
         'oid', class.oid::bigint, 'schema', listed.schemaname, 'name', listed.tablename,
@@ -17,6 +21,32 @@ const TABLES_QUERY: &str = "
         'filter', to_jsonb(listed) -> 'rowfilter',
         'last_defaulted_column',
             (SELECT coalesce(max(attnum), 0) FROM pg_attribute WHERE attrelid = class.oid AND atthasmissing),
+        'partitions', ARRAY(
+            SELECT jsonb_build_array(part::bigint, pg_relation_filenode(part)::bigint) FROM unnest(parts) AS part
+            WHERE part <> class.oid ORDER BY part),
+        'files', ARRAY(SELECT relfilenode::bigint FROM pg_class WHERE oid = ANY (parts) ORDER BY oid),
+        'last_written_by', (
+            SELECT CASE WHEN count(DISTINCT xmin::text) = 1 THEN min(xmin::text)::bigint END FROM pg_class AS part
+            WHERE oid = ANY (parts) AND relkind <> 'p'
+            HAVING NOT bool_or(EXISTS (SELECT FROM pg_attribute WHERE attrelid = part.oid AND xmin = part.xmin))),
+        'catalog_rows', concat_ws(' ',
+            (SELECT concat_ws(' ', oid, xmin, (
+                SELECT sum(hashtextextended(concat_ws(' ', objid, xmin), 0)) FROM pg_depend
+                WHERE refclassid = 'pg_publication'::regclass AND refobjid = pg_publication.oid))
+             FROM pg_publication WHERE pubname = $1),
+            ARRAY(SELECT concat_ws(' ', objid, xmin) FROM pg_depend
+                WHERE classid = 'pg_class'::regclass AND objid = ANY (lineage)
+                  AND refclassid = 'pg_namespace'::regclass ORDER BY 1),
+            ARRAY(SELECT concat_ws(' ', inhrelid, xmin) FROM pg_inherits
+                WHERE inhrelid = ANY (parts || lineage) ORDER BY 1),
+            ARRAY(SELECT coalesce(
+                    (SELECT oid FROM pg_constraint
+                     WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u') LIMIT 1),
+                    indexrelid)
+                FROM pg_index WHERE indrelid = class.oid AND (indisprimary OR indisreplident) ORDER BY 1),
+            ARRAY(SELECT concat_ws(' ', oid, xmin) FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY 1),
+            ARRAY(SELECT concat_ws(' ', attrelid, attnum, xmin) FROM pg_attribute
+                WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types))) ORDER BY 1)),
         'columns', (
             WITH published AS (
                 SELECT * FROM pg_attribute
@@ -38,6 +68,25 @@ const TABLES_QUERY: &str = "
     FROM pg_publication_tables AS listed
     JOIN pg_namespace AS namespace ON namespace.nspname = listed.schemaname
     JOIN pg_class AS class ON class.relnamespace = namespace.oid AND class.relname = listed.tablename
+    CROSS JOIN LATERAL (
+        WITH RECURSIVE
+            below (id) AS (
+                SELECT class.oid
+                UNION SELECT unnest(ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = id))
+                FROM below WHERE class.relkind = 'p'),
+            above (id) AS (
+                SELECT class.oid
+                UNION SELECT unnest(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhrelid = id)) FROM above),
+            used (id) AS (
+                SELECT atttypid FROM pg_attribute WHERE attrelid = class.oid AND atttypid >= 16384
+                UNION SELECT unnest((
+                    SELECT ARRAY[typelem, typbasetype]
+                        || ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid)
+                        || ARRAY(SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid))
+                    FROM pg_type WHERE oid = id))
+                FROM used WHERE id >= 16384)
+        SELECT ARRAY(TABLE below) AS parts, ARRAY(TABLE above) AS lineage, ARRAY(TABLE used) AS types
+        OFFSET 0) AS related
     WHERE listed.pubname = $1
     ORDER BY class.oid";
 
@@ -49,6 +98,14 @@ pub(super) struct PublishedTable {
     /// The number of the last column that was added with a default. PostgreSQL gives such a column its value in the
     /// existing rows without writing them, so the stream never carries it.
     last_defaulted_column: i16,
+    /// The id of each partition, at any depth, with its present file, which is not subject to a transaction's snapshot.
+    pub partitions: Vec<(u32, Option<u32>)>,
+    /// The files of the table and its partitions. A statement that gives one another file may have changed its rows.
+    pub files: Vec<u32>,
+    /// The transaction that last wrote the catalog's rows for all of those files, if one did so and altered no column.
+    pub last_written_by: Option<u32>,
+    /// The versions of the catalog's rows that decide what the stream gives of this table, and in what form.
+    pub catalog_rows: String,
 }
 
 /// How a publication differs from what the source has on record.
@@ -89,12 +146,13 @@ pub(super) fn compare(state: &ReplicationState, published: &[PublishedTable]) ->
     for (known, table) in state.tables.iter().map(|table| &table.upstream).zip(published) {
         let now = &table.definition;
         let Some(added) = now.columns.strip_prefix(&known.columns[..]) else { return PublicationChange::Other };
-        if now.oid != known.oid || now.filter != known.filter {
+        if (now.oid, &now.schema, &now.name, &now.filter) != (known.oid, &known.schema, &known.name, &known.filter) {
             return PublicationChange::Other;
         }
         let Some(first_added) = added.first() else { continue };
         // A new column is null if it did not exist before, had no default, and was not filled by rewriting the table.
-        let is_null = first_added.number > known.last_column
+        // A gap in the numbers stands for a column that has come and gone, whose values the stream may yet give.
+        let is_null = added.iter().map(|column| column.number).eq(known.last_column + 1..=now.last_column)
             && table.last_defaulted_column < first_added.number
             && now.file.is_some()
             && now.file == known.file;

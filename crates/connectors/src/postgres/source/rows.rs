@@ -3,6 +3,7 @@
 //! Invariant: each row that is to be added ends up in its table or among the refused records, whatever its values, so
 //! no row can stop a source.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -46,6 +47,8 @@ pub(super) struct SourceWrites {
     pub writes: Vec<Write>,
     pub accepted: usize,
     pub refused: usize,
+    /// Whether a row that may fit needs values that only a snapshot can give.
+    pub lacks_values: bool,
     refused_table: Arc<Table>,
     now: CommitTime,
 }
@@ -68,6 +71,18 @@ impl TargetTable {
         let mut key = vec![TupleValue::Null; tuple.len()];
         self.table.key.iter().for_each(|&column| key[column] = tuple[column].clone());
         key
+    }
+
+    /// Whether the values that `tuple` has fit the table, whatever its unchanged ones are.
+    pub(super) fn may_fit(&self, tuple: &Tuple) -> bool {
+        let mut table = Table { checks: BTreeMap::new(), ..Table::clone(&self.table) };
+        for (field, value) in table.fields.iter_mut().zip(tuple) {
+            field.nullable |= *value == TupleValue::Unchanged;
+        }
+        let texts =
+            tuple.iter().map(|value| if *value == TupleValue::Unchanged { Ok(None) } else { value.text(&table) });
+        let mut decoder = TextRows::new(&table, Op::Upsert);
+        decoder.push(texts, text_bytes(tuple)).is_ok() && decoder.finish().malformed.is_empty()
     }
 
     /// Writes these `columns` of a row as a JSON object of their texts.
@@ -108,7 +123,7 @@ fn text_bytes(tuple: &Tuple) -> usize {
 
 impl SourceWrites {
     pub(super) fn new(refused_table: Arc<Table>, now: CommitTime) -> Self {
-        Self { writes: Vec::new(), accepted: 0, refused: 0, refused_table, now }
+        Self { writes: Vec::new(), accepted: 0, refused: 0, lacks_values: false, refused_table, now }
     }
 
     /// Adds deletes. One that cannot be decoded is left out, because its row was refused and so is not in the table.
@@ -145,10 +160,20 @@ impl SourceWrites {
     /// Adds a write of the rows that can be decoded, and returns the position and the fault of each other row.
     fn decode(&mut self, table: &Table, op: Op, tuples: &[&Tuple]) -> Result<Vec<(usize, Error)>> {
         let mut faults = Vec::new();
-        for piece in ranges_within(PIECE_BYTES, tuples.iter().map(|tuple| tuple_bytes(tuple))) {
+        let mut pieces = VecDeque::from_iter(ranges_within(PIECE_BYTES, tuples.iter().map(|tuple| tuple_bytes(tuple))));
+        while let Some(piece) = pieces.pop_front() {
             let mut decoder = TextRows::new(table, op);
-            for tuple in &tuples[piece.clone()] {
-                decoder.push(tuple.iter().map(|value| value.text(table)), text_bytes(tuple))?;
+            let push = |tuple: &&Tuple| decoder.push(tuple.iter().map(|value| value.text(table)), text_bytes(tuple));
+            // A piece whose values expand too far is halved, until a row that does so by itself can be refused.
+            if let Err(fault) = tuples[piece.clone()].iter().try_for_each(push) {
+                if piece.len() == 1 {
+                    faults.push((piece.start, fault));
+                } else {
+                    let middle = piece.start.midpoint(piece.end);
+                    pieces.push_front(middle..piece.end);
+                    pieces.push_front(piece.start..middle);
+                }
+                continue;
             }
             let Decoded { rows, malformed } = decoder.finish();
             faults.extend(malformed.into_iter().map(|(row, fault)| (piece.start + row as usize, bad(fault))));

@@ -24,6 +24,8 @@ const RELEASE_PAUSE: Duration = Duration::from_millis(50);
 /// How often, and how far apart, a gateway tries to drop the slot of a source that has been dropped.
 const DROP_ATTEMPTS: u32 = 60;
 const DROP_PAUSE: Duration = Duration::from_secs(10);
+/// Why a slot is lost if the server has been restored from a copy.
+pub(super) const GONE_BACK: &str = "PostgreSQL has gone back to before changes that this source has applied";
 
 /// A position in PostgreSQL's write-ahead log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +37,19 @@ pub(super) struct SlotOffsets {
     pub slot: String,
     /// The tables hold exactly the transactions that committed before this position.
     pub lsn: String,
+    /// The members of the last [`AppliedCommit`]. Release 0.1.0 wrote neither.
+    last_commit: Option<String>,
+    last_commit_time: Option<u64>,
+}
+
+/// The last transaction that has changed the tables. A server that has been restored from a copy reuses positions in
+/// its WAL, so a source shows that the history is still its own by finding this commit again.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct AppliedCommit {
+    /// Where the commit's record begins. No other transaction has been applied from there on.
+    pub start: Lsn,
+    /// When it committed, in PostgreSQL's microseconds, or `None` if there is no such transaction, as after a snapshot.
+    pub time: Option<u64>,
 }
 
 /// The state of a slot in PostgreSQL.
@@ -55,13 +70,13 @@ pub(super) fn current(state: &ReplicationState) -> String {
     format!("{}_{}", state.slot.as_deref().unwrap_or_default(), state.snapshots_begun)
 }
 
-/// Fails, with advice, if the server's settings leave the source with this `state` no way to create a slot.
-pub(super) async fn check_can_create(control: &mut PostgresConnection, state: &ReplicationState) -> Result<()> {
+/// Fails, with advice, if the server's settings leave the source no way to create a slot, once it has dropped its
+/// `own_slots`.
+pub(super) async fn check_can_create(control: &mut PostgresConnection, own_slots: usize) -> Result<()> {
     let query = format!(
         "SELECT CASE WHEN current_setting('wal_level') <> 'logical' THEN 'set wal_level = logical' \
-         WHEN count(*) >= current_setting('max_replication_slots')::int THEN 'raise max_replication_slots' END \
-         FROM pg_replication_slots WHERE slot_name <> {}",
-        literal(&current(state))
+         WHEN count(*) - {own_slots} >= current_setting('max_replication_slots')::int THEN 'raise max_replication_slots' END \
+         FROM pg_replication_slots"
     );
     let Some(advice) = control.query_value(&query).await? else { return Ok(()) };
     Err(Error::new(
@@ -93,14 +108,14 @@ pub(super) async fn take_over(control: &mut PostgresConnection, slot: &str) -> R
 }
 
 /// Fails unless a slot with this `status` can give every transaction after `lsn`. `wal_end` is where the server's WAL
-/// ends.
+/// ends. Returns the position up to which the slot has been confirmed.
 pub(super) fn check_resumable(
     source: &str,
     slot: &str,
     status: Option<SlotStatus>,
     lsn: Lsn,
     wal_end: Lsn,
-) -> Result<()> {
+) -> Result<Lsn> {
     let why = match status {
         None => "it does not exist, as happens when it is dropped or the server fails over",
         Some(SlotStatus { is_invalidated: true, .. }) => {
@@ -109,14 +124,19 @@ pub(super) fn check_resumable(
         Some(SlotStatus { confirmed, .. }) if confirmed > lsn => {
             "it has moved past changes that this source lacks, as when another client reads it or a backup is restored here"
         }
-        Some(_) if wal_end < lsn => "PostgreSQL has gone back to before changes that this source has applied",
-        Some(_) => return Ok(()),
+        Some(_) if wal_end < lsn => GONE_BACK,
+        Some(SlotStatus { confirmed, .. }) => return Ok(confirmed),
     };
+    Err(lost(source, slot, why))
+}
+
+/// The error of a `source` whose slot cannot give it the transactions that it lacks.
+pub(super) fn lost(source: &str, slot: &str, why: &str) -> Error {
     let message = format!(
         "replication slot {slot} is lost: {why}. The tables keep their last rows. To load them again, run \
          ALTER SOURCE {source} RESNAPSHOT"
     );
-    Err(Error::new(Code::HistoryGone, message))
+    Error::new(Code::HistoryGone, message)
 }
 
 /// Where the server's WAL ends.
@@ -125,13 +145,19 @@ pub(super) async fn wal_end(control: &mut PostgresConnection) -> Result<Lsn> {
     control.query_value(query).await?.ok_or_else(malformed)?.parse()
 }
 
-/// Drops the source's slots whose numbers are below `number`.
-pub(super) async fn drop_before(control: &mut PostgresConnection, state: &ReplicationState, number: u64) -> Result<()> {
-    let Some(prefix) = state.slot.as_ref().map(|prefix| format!("{prefix}_")) else { return Ok(()) };
+/// Returns the name and the number of each slot that the source has.
+pub(super) async fn list(control: &mut PostgresConnection, state: &ReplicationState) -> Result<Vec<(String, u64)>> {
+    let Some(prefix) = state.slot.as_ref().map(|prefix| format!("{prefix}_")) else { return Ok(Vec::new()) };
     let listing =
         format!("SELECT slot_name FROM pg_replication_slots WHERE starts_with(slot_name, {})", literal(&prefix));
-    for slot in control.query(&listing).await?.rows.into_iter().flatten().flatten() {
-        if slot[prefix.len()..].parse().is_ok_and(|its_number: u64| its_number < number) {
+    let names = control.query(&listing).await?.rows.into_iter().flatten().flatten();
+    Ok(names.filter_map(|slot| slot.strip_prefix(&prefix)?.parse().ok().map(|number| (slot, number))).collect())
+}
+
+/// Drops the source's slots whose numbers are below `number`.
+pub(super) async fn drop_before(control: &mut PostgresConnection, state: &ReplicationState, number: u64) -> Result<()> {
+    for (slot, its_number) in list(control, state).await? {
+        if its_number < number {
             take_over(control, &slot).await?;
             let name = literal(&slot);
             control
@@ -167,8 +193,15 @@ pub(crate) async fn release_slot(connector: Arc<Connector>) {
 
 impl SlotOffsets {
     /// Returns the JSON that records that the slot has been read up to `lsn`.
-    pub(super) fn encode(slot: &str, lsn: Lsn) -> String {
-        serde_json::to_string(&Self { slot: slot.into(), lsn: lsn.to_string() }).expect("it is plain data")
+    pub(super) fn encode(slot: &str, lsn: Lsn, last: AppliedCommit) -> String {
+        let last_commit = Some(last.start.to_string());
+        let offsets = Self { slot: slot.into(), lsn: lsn.to_string(), last_commit, last_commit_time: last.time };
+        serde_json::to_string(&offsets).expect("it is plain data")
+    }
+
+    pub(super) fn last_commit(&self) -> Result<AppliedCommit> {
+        let start = self.last_commit.as_ref().unwrap_or(&self.lsn).parse()?;
+        Ok(AppliedCommit { start, time: self.last_commit_time })
     }
 }
 

@@ -12,9 +12,10 @@ use itertools::Itertools;
 use tokio::sync::mpsc;
 
 use super::PostgresSource;
+use super::identity::UpstreamIdentity;
 use super::publication::{self, PublishedTable};
 use super::rows::{SourceWrites, TargetTable, Tuple, TupleValue, tuple_bytes};
-use super::slot::{self, Lsn, SlotOffsets};
+use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
 use crate::context::required_table;
 use crate::offsets::SourceCommitter;
 use crate::postgres::connection::{PostgresConnection, ServerMessage, malformed};
@@ -35,8 +36,11 @@ impl PostgresSource<'_> {
         // Try the server first, so that a missing right or setting does not make staging tables at every attempt.
         let mut connection = self.connect(ConnectionMode::Replication).await?;
         lock_tables(&mut connection, published).await?;
-        slot::check_can_create(control, &self.inflow(&self.context.writer.latest())?.state).await?;
-        let begun = self.create_staging_tables(published).await?;
+        let latest = self.context.writer.latest();
+        let slots = slot::list(control, &self.inflow(&latest)?.state).await?;
+        slot::check_can_create(control, slots.len()).await?;
+        let highest_slot = slots.iter().map(|(_, number)| *number).max().unwrap_or(0);
+        let begun = self.create_staging_tables(published, highest_slot).await?;
         let inflow = self.inflow(&begun)?;
         let state = &inflow.state;
         slot::drop_before(control, state, state.snapshots_begun).await?;
@@ -64,7 +68,9 @@ impl PostgresSource<'_> {
         }
         let refused = required_table(&begun.catalog, &inflow.refused)?;
         let mut committer = SourceCommitter::at(self.context, self.connector.id, &begun);
-        let offsets = SlotOffsets::encode(&slot, lsn);
+        let offsets = SlotOffsets::encode(&slot, lsn, AppliedCommit { start: lsn, time: None });
+        let identity = UpstreamIdentity::of(&slot, published).encode();
+        SourceCommitter::of_identity(self.context, self.connector.id, &begun).commit_rows(identity, Vec::new()).await?;
         committer.commit_rows(offsets.clone(), Vec::new()).await?;
 
         // Read, decode and commit at the same time. Each stage holds at most two commits' rows.

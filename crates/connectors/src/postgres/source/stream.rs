@@ -9,22 +9,23 @@
 //! Invariant: the slot is told only of LSNs that the log has made durable, even while no published table changes. A
 //! slot that is ahead of the log has therefore been read by somebody else.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BufMut;
-use deltaflow_catalog::{PostgresInflow, ReplicatedTable};
+use deltaflow_catalog::ReplicatedTable;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Result, Table};
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamTransaction};
+use super::identity::{StreamCoverage, UpstreamIdentity};
+use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamChange, UpstreamTransaction};
 use super::publication::{self, PublicationChange};
 use super::rows::{SourceWrites, TargetTable};
-use super::slot::{self, Lsn, SlotOffsets};
+use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
 use super::{PostgresSource, StreamEnd};
 use crate::context::required_table;
 use crate::offsets::{SourceCommitter, committed_offsets};
@@ -35,8 +36,13 @@ use crate::report::SourceLag;
 
 /// How often the slot is confirmed, an idle source's LSN is committed, and the lag is measured.
 const STATUS_EVERY: Duration = Duration::from_secs(1);
-/// The publication is compared with the catalog at every this many measurements of the lag.
-const DESCRIBE_EVERY: u32 = 3;
+/// How often PostgreSQL's catalog is checked while no published table changes.
+const CHECK_EVERY: Duration = Duration::from_secs(3);
+/// How long the stream is given to show that a table's new file is due to a `TRUNCATE`. It cannot if that is behind more
+/// transactions than there is room for. A new snapshot is then taken, so this limit decides only the cost.
+const TRUNCATION_WAIT: Duration = Duration::from_secs(10);
+/// A source that has been failing is taken to be catching up once it has streamed this long without an error.
+const RECOVERING_AFTER: Duration = Duration::from_secs(5);
 /// A server that has sent nothing for this long is given up. It answers at least every half of `wal_sender_timeout`,
 /// even while it decodes a long transaction, and that is a minute by default.
 const SILENCE_LIMIT: Duration = Duration::from_secs(90);
@@ -51,44 +57,72 @@ struct StreamProgress {
     bytes: usize,
 }
 
+/// Where a stream begins.
+#[derive(Clone)]
+struct ResumptionPoint {
+    head: Position,
+    slot: String,
+    /// The position that the tables are at.
+    lsn: Lsn,
+    last_commit: AppliedCommit,
+    /// The position up to which the slot has been confirmed, which is not after `lsn`.
+    confirmed: Lsn,
+}
+
+/// The transactions that have been received and not yet committed.
+struct TransactionQueue {
+    received: mpsc::UnboundedReceiver<UpstreamTransaction>,
+    waiting: VecDeque<Arc<UpstreamTransaction>>,
+    /// The id of the last transaction that has truncated each table, by the table's index.
+    truncations: HashMap<usize, u32>,
+}
+
 impl PostgresSource<'_> {
     /// Applies the slot's transactions from the LSN that the log has, until one cannot be applied.
     pub(super) async fn stream(&self, control: &mut PostgresConnection) -> Result<StreamEnd> {
         // The slot is checked before it is taken over, so that a restored copy of this cluster leaves the original
         // alone.
-        let (head, slot, lsn) = self.resumption_point(control).await?;
-        let inflow = self.inflow(&head)?;
-        slot::take_over(control, &slot).await?;
+        let start = self.resumption_point(control).await?;
+        let ResumptionPoint { head, slot, .. } = &start;
+        let inflow = self.inflow(head)?;
+        let published = publication::describe(control, &inflow.publication).await?;
+        if publication::compare(&inflow.state, &published) != PublicationChange::None {
+            return Ok(StreamEnd::Redefined);
+        }
+        slot::take_over(control, slot).await?;
         let mut connection = self.connect(ConnectionMode::Replication).await?;
         let publication = literal(&identifier(&inflow.publication));
         let options = format!("proto_version '1', publication_names {publication}");
-        connection.begin_copy(&format!("START_REPLICATION SLOT {slot} LOGICAL {lsn} ({options})")).await?;
+        let from = start.last_commit.start;
+        connection.begin_copy(&format!("START_REPLICATION SLOT {slot} LOGICAL {from} ({options})")).await?;
         // It is checked again now that nobody else can move it, because the server silently skips what has been
         // confirmed. If another instance has committed meanwhile, this one's first commit will be refused.
-        self.resumption_point(control).await?;
+        let confirmed = self.resumption_point(control).await?.confirmed;
+        let start = ResumptionPoint { confirmed, ..start.clone() };
 
         let target = |replicated: &ReplicatedTable| {
             Ok(TargetTable { table: required_table(&head.catalog, &replicated.name)?, replicated: replicated.clone() })
         };
         let targets: Arc<[TargetTable]> = inflow.state.tables.iter().map(target).collect::<Result<_>>()?;
         let refused = required_table(&head.catalog, &inflow.refused)?;
-        let committer = SourceCommitter::at(self.context, self.connector.id, &head);
 
         // Whichever part ends first stops the others at a point where no commit and no query is under way.
         let (hand_over, received) = mpsc::unbounded_channel();
-        let (publish, progress) = watch::channel(StreamProgress { lsn, bytes: 0 });
+        let (publish, progress) = watch::channel(StreamProgress { lsn: start.lsn, bytes: 0 });
         let stop = CancellationToken::new();
-        let assembler = TransactionAssembler::new(targets.clone());
+        let assembler = TransactionAssembler::new(targets.clone(), &published);
+        let queue = TransactionQueue { received, waiting: VecDeque::new(), truncations: HashMap::new() };
+        let control = Mutex::new(control);
         let (of_receiver, of_committer, of_monitor) = tokio::try_join!(
-            stopping(&stop, self.receive(connection, assembler, hand_over, progress.clone(), &stop)),
-            stopping(&stop, self.commit_received(committer, &slot, &targets, &refused, received, publish)),
-            stopping(&stop, self.monitor(control, inflow, progress, &stop)),
+            stopping(&stop, self.receive(&start, connection, assembler, hand_over, progress.clone(), &stop)),
+            stopping(&stop, self.commit_received(&start, &control, &targets, &refused, queue, publish)),
+            stopping(&stop, self.monitor(&control, progress, &stop)),
         )?;
         Ok(of_committer.or(of_receiver).or(of_monitor).expect("a part stops the others only for a reason"))
     }
 
-    /// Returns the head of the log, the source's slot, and the LSN that the tables are at. Fails if the slot is lost.
-    async fn resumption_point(&self, control: &mut PostgresConnection) -> Result<(Position, String, Lsn)> {
+    /// Returns where the log says that the stream must begin. Fails if the slot is lost.
+    async fn resumption_point(&self, control: &mut PostgresConnection) -> Result<ResumptionPoint> {
         // The slot is read before the log, so another instance cannot have confirmed it past what the log then says.
         let slot = slot::current(&self.inflow(&self.context.writer.head().await?)?.state);
         let status = slot::status(control, &slot).await?;
@@ -97,17 +131,22 @@ impl PostgresSource<'_> {
         let offsets = committed_offsets(&head, self.connector.id).and_then(|json| serde_json::from_str(json).ok());
         let is_current =
             |offsets: &SlotOffsets| state.is_loaded && offsets.slot == slot && slot::current(state) == slot;
-        let Some(SlotOffsets { lsn, .. }) = offsets.filter(is_current) else {
+        let Some(offsets) = offsets.filter(is_current) else {
             return Err(Error::new(Code::Unavailable, "another instance has begun a later snapshot"));
         };
-        let lsn: Lsn = lsn.parse()?;
-        slot::check_resumable(&self.connector.name, &slot, status, lsn, slot::wal_end(control).await?)?;
-        Ok((head, slot, lsn))
+        let lsn: Lsn = offsets.lsn.parse()?;
+        let confirmed = slot::check_resumable(&self.connector.name, &slot, status, lsn, slot::wal_end(control).await?)?;
+        Ok(ResumptionPoint { head, slot, lsn, last_commit: offsets.last_commit()?, confirmed })
     }
 
     /// Reads the stream, hands over each whole transaction, and confirms what has been committed.
+    ///
+    /// The stream begins at the last commit that was applied. Up to the position that the tables are at, it must give
+    /// that commit, unless the slot has been confirmed past it, and no other. Until it has, nothing more is confirmed,
+    /// so that every later attempt comes to the same conclusion.
     async fn receive(
         &self,
+        start: &ResumptionPoint,
         mut connection: PostgresConnection,
         mut assembler: TransactionAssembler,
         hand_over: mpsc::UnboundedSender<UpstreamTransaction>,
@@ -116,7 +155,9 @@ impl PostgresSource<'_> {
     ) -> Result<Option<StreamEnd>> {
         let mut handed_over = *progress.borrow();
         // The stream has given every transaction that committed before this position.
-        let mut reached = handed_over.lsn;
+        let mut reached = start.confirmed;
+        let mut awaits_last_commit = start.last_commit.time.is_some() && start.confirmed <= start.last_commit.start;
+        let gone_back = || slot::lost(&self.connector.name, &start.slot, slot::GONE_BACK);
         let mut heard_at = Instant::now();
         let mut status_due = interval(STATUS_EVERY);
         status_due.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -144,7 +185,7 @@ impl PostgresSource<'_> {
                         handed_over.lsn = reached;
                         _ = hand_over.send(UpstreamTransaction { end: reached, ..UpstreamTransaction::default() });
                     }
-                    let durable = progress.borrow().lsn;
+                    let durable = if reached < start.lsn { start.confirmed } else { progress.borrow().lsn };
                     connection.send_copy_data(&standby_status(durable)).await?;
                     continue;
                 }
@@ -168,7 +209,14 @@ impl PostgresSource<'_> {
                         AssemblyStep::Continue => {}
                         AssemblyStep::Stop(end) => return Ok(Some(end)),
                         AssemblyStep::Committed(transaction) => {
-                            if transaction.end <= reached {
+                            if awaits_last_commit && transaction.commit == start.last_commit {
+                                awaits_last_commit = false;
+                                continue;
+                            } else if !transaction.changes.is_empty()
+                                && (awaits_last_commit || transaction.end <= start.lsn)
+                            {
+                                return Err(gone_back());
+                            } else if transaction.end <= reached {
                                 return Err(broken(format_args!("the server went back to {}", transaction.end)));
                             }
                             reached = transaction.end;
@@ -182,26 +230,64 @@ impl PostgresSource<'_> {
                 }
                 _ => return Err(malformed()),
             }
+            if awaits_last_commit && reached > start.last_commit.start {
+                return Err(gone_back());
+            }
         }
     }
 
     /// Commits the transactions that arrive, several at a time, until the receiver has ended.
     async fn commit_received(
         &self,
-        mut committer: SourceCommitter<'_>,
-        slot: &str,
+        start: &ResumptionPoint,
+        control: &Mutex<&mut PostgresConnection>,
         targets: &Arc<[TargetTable]>,
         refused: &Arc<Table>,
-        mut received: mpsc::UnboundedReceiver<UpstreamTransaction>,
+        mut queue: TransactionQueue,
         publish: watch::Sender<StreamProgress>,
     ) -> Result<Option<StreamEnd>> {
-        let mut waiting: VecDeque<Arc<UpstreamTransaction>> = VecDeque::new();
+        let ResumptionPoint { head, slot, .. } = start;
+        let state = &self.inflow(head)?.state;
+        let mut committer = SourceCommitter::at(self.context, self.connector.id, head);
+        let mut recorder = SourceCommitter::of_identity(self.context, self.connector.id, head);
+        let mut identity = UpstreamIdentity::at(head, self.connector.id, slot);
+        let mut last_commit = start.last_commit;
+        let mut check_at = Instant::now();
         loop {
-            if waiting.is_empty() {
-                let Some(first) = received.recv().await else { return Ok(None) };
-                waiting.push_back(Arc::new(first));
+            if queue.waiting.is_empty() && !queue.receive_by(check_at).await && queue.received.is_closed() {
+                return Ok(None);
             }
-            waiting.extend(std::iter::from_fn(|| received.try_recv().ok()).map(Arc::new));
+            while let Ok(transaction) = queue.received.try_recv() {
+                queue.push(transaction);
+            }
+
+            // A check covers only the transactions that were received before it.
+            let checked = queue.waiting.len();
+            let is_due = Instant::now() >= check_at;
+            if is_due || queue.waiting.iter().any(|transaction| !transaction.changes.is_empty()) {
+                let (now, upstream) = tokio::try_join!(
+                    self.context.writer.head(),
+                    self.check_upstream(start, control, identity.as_ref(), &mut queue)
+                )?;
+                let Some(upstream) = upstream else { return Ok(Some(StreamEnd::Redefined)) };
+                let mut tables = targets.iter().map(|target| &target.table).chain([refused]);
+                if tables.any(|table| now.catalog.table(table.id) != Some(table)) {
+                    return Ok(Some(StreamEnd::AlteredHere));
+                }
+                if identity.as_ref() != Some(&upstream) {
+                    recorder.commit_rows(upstream.encode(), Vec::new()).await?;
+                    identity = Some(upstream);
+                }
+            }
+            if is_due {
+                // An instance that was overtaken during its snapshot may have created its slot since.
+                slot::drop_before(*control.lock().await, state, state.snapshots_begun).await?;
+                check_at = Instant::now() + CHECK_EVERY;
+            }
+            if checked == 0 {
+                continue;
+            }
+            let waiting = &mut queue.waiting;
 
             // Take as many as make a commit, and fewer if the rows that must be read for them are too large.
             let mut bytes = 0;
@@ -209,9 +295,10 @@ impl PostgresSource<'_> {
                 bytes += transaction.bytes;
                 bytes <= MAX_GATHERED_BYTES.min(self.max_stamp_bytes / 2)
             };
-            let mut count = waiting.iter().take_while(fits).count().max(1);
+            let mut count = waiting.range(..checked).take_while(fits).count().max(1);
             let SourceWrites { writes, accepted, refused, .. } = loop {
                 match self.writes_for(targets, refused, &waiting.make_contiguous()[..count]).await? {
+                    Some(writes) if writes.lacks_values => return Ok(Some(StreamEnd::LacksValues)),
                     Some(writes) => break writes,
                     None if count == 1 => return Ok(Some(StreamEnd::TooLarge)),
                     None => count /= 2,
@@ -219,36 +306,78 @@ impl PostgresSource<'_> {
             };
 
             let lsn = waiting[count - 1].end;
+            last_commit = waiting.range(..count).rfind(|it| !it.changes.is_empty()).map_or(last_commit, |it| it.commit);
             let bytes: usize = waiting.drain(..count).map(|transaction| transaction.bytes).sum();
-            committer.commit_rows(SlotOffsets::encode(slot, lsn), writes).await?;
+            committer.commit_rows(SlotOffsets::encode(slot, lsn, last_commit), writes).await?;
             self.context.rows.add(accepted, refused);
             publish.send_modify(|progress| *progress = StreamProgress { lsn, bytes: progress.bytes + bytes });
         }
     }
 
-    /// Reports the lag, and watches for the changes to a publication that the stream says nothing about.
+    /// Returns the identity that the published tables have now, or `None` if the stream does not lead to it from the
+    /// one that is `recorded`.
+    async fn check_upstream(
+        &self,
+        start: &ResumptionPoint,
+        control: &Mutex<&mut PostgresConnection>,
+        recorded: Option<&UpstreamIdentity>,
+        queue: &mut TransactionQueue,
+    ) -> Result<Option<UpstreamIdentity>> {
+        let inflow = self.inflow(&start.head)?;
+        let published = publication::describe(*control.lock().await, &inflow.publication).await?;
+        if publication::compare(&inflow.state, &published) != PublicationChange::None {
+            return Ok(None);
+        }
+        let coverage = |queue: &TransactionQueue| {
+            recorded.map_or(StreamCoverage::Complete, |recorded| recorded.coverage(&published, &queue.truncations))
+        };
+        if coverage(queue) == StreamCoverage::AwaitsTruncation {
+            let wal_end = slot::wal_end(*control.lock().await).await?;
+            let deadline = Instant::now() + TRUNCATION_WAIT;
+            while coverage(queue) == StreamCoverage::AwaitsTruncation
+                && queue.waiting.back().is_none_or(|last| last.end < wal_end)
+                && queue.receive_by(deadline).await
+            {}
+        }
+        Ok((coverage(queue) == StreamCoverage::Complete).then(|| UpstreamIdentity::of(&start.slot, &published)))
+    }
+
+    /// Reports the lag. A source that has been failing counts as running only once it has made progress, or has
+    /// nothing to do.
     async fn monitor(
         &self,
-        control: &mut PostgresConnection,
-        inflow: &PostgresInflow,
+        control: &Mutex<&mut PostgresConnection>,
         progress: watch::Receiver<StreamProgress>,
         stop: &CancellationToken,
     ) -> Result<Option<StreamEnd>> {
+        let began = Instant::now();
+        let first = progress.borrow().lsn;
         loop {
-            for _ in 0..DESCRIBE_EVERY {
-                let wal_end = slot::wal_end(control).await?;
-                self.reporter.behind(SourceLag::Bytes(wal_end.0.saturating_sub(progress.borrow().lsn.0)));
-                if stop.run_until_cancelled(tokio::time::sleep(STATUS_EVERY)).await.is_none() {
-                    return Ok(None);
-                }
+            let wal_end = slot::wal_end(*control.lock().await).await?;
+            let lsn = progress.borrow().lsn;
+            if self.reporter.read().error.is_none() || lsn > first || lsn >= wal_end {
+                self.reporter.behind(SourceLag::Bytes(wal_end.0.saturating_sub(lsn.0)));
+            } else if began.elapsed() > RECOVERING_AFTER {
+                self.reporter.recovering();
             }
-            // An instance that was overtaken during its snapshot may have created its slot since.
-            slot::drop_before(control, &inflow.state, inflow.state.snapshots_begun).await?;
-            let published = publication::describe(control, &inflow.publication).await?;
-            if publication::compare(&inflow.state, &published) != PublicationChange::None {
-                return Ok(Some(StreamEnd::Redefined));
+            if stop.run_until_cancelled(tokio::time::sleep(STATUS_EVERY)).await.is_none() {
+                return Ok(None);
             }
         }
+    }
+}
+
+impl TransactionQueue {
+    /// Waits for one more transaction. Returns false if the deadline has passed or the receiver has ended.
+    async fn receive_by(&mut self, deadline: Instant) -> bool {
+        let next = timeout_at(deadline, self.received.recv()).await;
+        next.ok().flatten().map(|transaction| self.push(transaction)).is_some()
+    }
+
+    fn push(&mut self, transaction: UpstreamTransaction) {
+        let truncations = transaction.changes.iter().filter(|(_, change)| matches!(change, UpstreamChange::Truncate));
+        self.truncations.extend(truncations.map(|(table, _)| (*table, transaction.id)));
+        self.waiting.push_back(Arc::new(transaction));
     }
 }
 

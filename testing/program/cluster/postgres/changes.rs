@@ -1,0 +1,205 @@
+//! What a source does when its tables change, on either side, in a way that the stream says nothing about.
+
+use serde_json::json;
+use tokio::task::block_in_place;
+
+use super::Database;
+use super::sources::slot;
+use crate::engine::{Engine, Sql};
+
+const PLAIN: &str = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1), (11, 11)";
+const PARTITIONED: &str = "
+    CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+    CREATE TABLE t_0 PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE t_1 PARTITION OF t FOR VALUES FROM (10) TO (20);
+    INSERT INTO t VALUES (1, 1), (11, 11)";
+const WHOLE: &str = "TABLE t WITH (publish_via_partition_root)";
+
+/// Starts a source of what is `published` once `schema` has been run, and waits until it streams.
+async fn replicating(schema: &str, published: &str) -> (Database, Engine) {
+    let database = Database::start().await;
+    let engine = database.engine(&[]);
+    database.connect_as("oracle").await.batch_execute("ALTER USER erp SUPERUSER").await.unwrap();
+    database.run(&format!("{schema}; CREATE PUBLICATION erp FOR {published}")).await;
+    engine.sql.run(&database.source()).await;
+    slot(&engine.sql).await;
+    (database, engine)
+}
+
+async fn pause(database: &Database, sql: &Sql) {
+    sql.run("ALTER SOURCE erp PAUSE").await;
+    database
+        .comes_to("SELECT count(*) FROM pg_stat_activity WHERE application_name ~ '^deltaflow'", &json!([["0"]]))
+        .await;
+}
+
+/// Runs each statement of each script as a transaction while the source is paused, and waits after each script until
+/// `t` is replicated.
+async fn catches_up_after(database: &Database, sql: &Sql, scripts: &[&str]) {
+    for script in scripts {
+        println!("{script}");
+        pause(database, sql).await;
+        for statement in script.split(';') {
+            database.run(statement).await;
+        }
+        sql.run("ALTER SOURCE erp RESUME").await;
+        database.is_replicated(sql, "t", "id n").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_to_the_publication_is_noticed_even_if_it_has_been_undone() {
+    let (database, engine) = replicating(PLAIN, "TABLE t").await;
+    let scripts = [
+        "ALTER PUBLICATION erp DROP TABLE t; INSERT INTO t VALUES (2); ALTER PUBLICATION erp ADD TABLE t",
+        "ALTER PUBLICATION erp SET TABLE t WHERE (id > 9); INSERT INTO t VALUES (3); ALTER PUBLICATION erp SET TABLE t",
+        "ALTER PUBLICATION erp SET (publish = 'insert'); DELETE FROM t WHERE id = 1;
+         ALTER PUBLICATION erp SET (publish = 'insert, update, delete, truncate')",
+        "ALTER PUBLICATION erp SET TABLES IN SCHEMA public; INSERT INTO t VALUES (4)",
+        "TRUNCATE t; ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (5); ALTER TABLE t SET LOGGED",
+        "CREATE SCHEMA away; ALTER TABLE t SET SCHEMA away; INSERT INTO away.t VALUES (6); ALTER TABLE away.t SET SCHEMA public",
+    ];
+    catches_up_after(&database, &engine.sql, &scripts).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_statement_that_changes_rows_without_logging_them_is_noticed() {
+    let (database, engine) = replicating(PARTITIONED, WHOLE).await;
+    let scripts = [
+        "ALTER TABLE t ALTER n TYPE int USING n * 100",
+        "TRUNCATE t_0",
+        "ALTER TABLE t DETACH PARTITION t_0; INSERT INTO t_0 VALUES (2); ALTER TABLE t ATTACH PARTITION t_0 FOR VALUES FROM (0) TO (10)",
+        "CREATE TABLE t_2 PARTITION OF t DEFAULT; INSERT INTO t VALUES (21), (12); DROP TABLE t_2",
+        "DROP TABLE t_0",
+    ];
+    catches_up_after(&database, &engine.sql, &scripts).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_label_that_is_renamed_upstream_is_renamed_in_the_rows() {
+    let schema = "CREATE TYPE state AS ENUM ('sent'); CREATE TABLE t (id int PRIMARY KEY, n state[]); INSERT INTO t VALUES (1, '{sent}')";
+    let (database, engine) = replicating(schema, "TABLE t").await;
+    catches_up_after(&database, &engine.sql, &["ALTER TYPE state RENAME VALUE 'sent' TO 'shipped'"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_follows_the_one_that_has_taken_its_name() {
+    let schema = format!("{PLAIN}; CREATE TABLE t_new (LIKE t INCLUDING ALL); INSERT INTO t_new VALUES (2, 20)");
+    let (database, engine) = replicating(&schema, "TABLE t, t_new").await;
+    catches_up_after(&database, &engine.sql, &["ALTER TABLE t RENAME TO t_old; ALTER TABLE t_new RENAME TO t"]).await;
+    database.is_replicated(&engine.sql, "t_old", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_column_that_is_not_as_new_as_it_seems_is_loaded_by_a_snapshot() {
+    let (database, engine) = replicating(PLAIN, "TABLE t").await;
+    let twice = "ALTER TABLE t ADD price int; UPDATE t SET price = 5, n = 0; ALTER TABLE t DROP price; ALTER TABLE t ADD price int";
+    catches_up_after(&database, &engine.sql, &[twice]).await;
+    database.is_replicated(&engine.sql, "t", "id price").await;
+    let listed = "ALTER PUBLICATION erp SET TABLE t (id, n, price); ALTER TABLE t ADD bay int; UPDATE t SET bay = id;
+        ALTER PUBLICATION erp SET TABLE t (id, n, price, bay)";
+    catches_up_after(&database, &engine.sql, &[listed]).await;
+    database.is_replicated(&engine.sql, "t", "id bay").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_change_is_applied_once_a_column_or_the_key_has_been_dropped() {
+    let schema = "CREATE TABLE t (id int, n int, note text); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 1, 'x')";
+    let (database, engine) = replicating(schema, "TABLE t").await;
+    database.run("ALTER TABLE t DROP note; UPDATE t SET n = 2").await;
+    engine.sql.fails_with("erp", "column \"note\" was dropped").await;
+    assert_eq!(engine.sql.rows("TABLE t").await, json!([[1, 1, "x"]]));
+
+    let (database, engine) = replicating(&format!("{PLAIN}; ALTER TABLE t REPLICA IDENTITY FULL"), "TABLE t").await;
+    database.run("ALTER TABLE t DROP CONSTRAINT t_pkey; INSERT INTO t VALUES (1, 5)").await;
+    engine.sql.fails_with("erp", "the published table has none").await;
+    assert_eq!(engine.sql.rows("TABLE t ORDER BY id").await, json!([[1, 1], [11, 11]]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_update_that_does_not_say_which_row_it_means_stops_the_source() {
+    let schema = "
+        CREATE TABLE t (id int, n int) PARTITION BY RANGE (id); ALTER TABLE t REPLICA IDENTITY FULL;
+        CREATE TABLE t_0 PARTITION OF t (PRIMARY KEY (id)) DEFAULT";
+    let (database, engine) = replicating(schema, WHOLE).await;
+    let sql = &engine.sql;
+    database.run("INSERT INTO t VALUES (1, 1)").await;
+    database.is_replicated(sql, "t", "id n").await;
+    database.run("UPDATE t SET n = 2").await;
+    sql.fails_with("erp", "cannot apply an update or a delete of public.t").await;
+    assert_eq!(sql.rows("TABLE t").await, json!([[1, 1]]));
+
+    database.run("ALTER TABLE t_0 REPLICA IDENTITY FULL").await;
+    sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    database.is_replicated(sql, "t", "id n").await;
+    database.run("UPDATE t SET n = 3").await;
+    database.is_replicated(sql, "t", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_has_been_restored_is_not_followed_however_far_it_gets() {
+    let (mut database, engine) = replicating(&format!("{PLAIN}; CREATE TABLE other (n int)"), "TABLE t").await;
+    let sql = &engine.sql;
+    pause(&database, sql).await;
+    block_in_place(|| database.server.crash_and_restart_after("cp -a data copy"));
+    sql.run("ALTER SOURCE erp RESUME").await;
+    database.run("DELETE FROM t WHERE id = 11").await;
+    database.is_replicated(sql, "t", "id n").await;
+
+    // The source never sees the server while its WAL is shorter than it was.
+    pause(&database, sql).await;
+    block_in_place(|| database.server.crash_and_restart_after("rm -r data && mv copy data"));
+    database.run("INSERT INTO other SELECT generate_series(1, 50000)").await;
+    database.run("INSERT INTO t VALUES (2, 2)").await;
+    sql.run("ALTER SOURCE erp RESUME").await;
+    sql.fails_with("erp", "PostgreSQL has gone back").await;
+    assert_eq!(sql.rows("TABLE t").await, json!([[1, 1]]));
+    sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    database.is_replicated(sql, "t", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_snapshot_drops_the_slots_that_a_restored_catalog_does_not_know() {
+    let (database, engine) = replicating(PLAIN, "TABLE t").await;
+    let later = slot(&engine.sql).await + "7";
+    database.run(&format!("SELECT pg_create_logical_replication_slot('{later}', 'pgoutput')")).await;
+    engine.sql.run("ALTER SOURCE erp RESNAPSHOT").await;
+    database.comes_to("SELECT right(slot_name, 3) FROM pg_replication_slots", &json!([["_18"]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_source_follows_what_is_altered_here() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let schema = "
+        CREATE TYPE state AS ENUM ('new', 'held'); CREATE TABLE t (id int, state state, price int);
+        ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 'new', 5); CREATE PUBLICATION erp FOR TABLE t";
+    database.run(schema).await;
+    sql.run(&format!("CREATE TYPE state AS ENUM ('new'); CREATE TABLE t (id int, state state); {}", database.source()))
+        .await;
+    let first_slot = slot(sql).await;
+
+    println!("a label that is added here is taken at once");
+    sql.run("ALTER TYPE state ADD VALUE 'held'").await;
+    database.run("UPDATE t SET state = 'held'").await;
+    database.is_replicated(sql, "t", "id state").await;
+    assert_eq!(slot(sql).await, first_slot);
+
+    println!("a column that was left out is filled in every row");
+    sql.run("ALTER TABLE t ADD price int").await;
+    database.run("ALTER TABLE t ADD note text; UPDATE t SET id = 2").await;
+    database.is_replicated(sql, "t", "id state price").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_whose_lateness_has_been_reset_takes_rows_of_any_age() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let table = "CREATE TABLE t (id int PRIMARY KEY, at timestamptz NOT NULL)";
+    database.run(&format!("{table}; INSERT INTO t VALUES (1, '2020-01-01'); CREATE PUBLICATION erp FOR TABLE t")).await;
+    sql.run(&format!("{table} WITH (event_time = 'at', lateness = '1 hour'); {}", database.source())).await;
+    sql.fails_with("erp", "limit lateness").await;
+    sql.run("ALTER TABLE t RESET (lateness)").await;
+    database.is_replicated(sql, "t", "id").await;
+    database.run("INSERT INTO t VALUES (2, '2019-01-01')").await;
+    database.is_replicated(sql, "t", "id").await;
+}
