@@ -30,6 +30,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A silent connection is probed this often. A statement may rightly take hours, so this is how a lost server is
 /// noticed.
 const PROBE_EVERY: Duration = Duration::from_secs(3);
+/// A connection is given up once the server has acknowledged nothing for this long. No probe is sent while data is
+/// unacknowledged, and the kernel's own limit is a quarter of an hour. This one is above a sink's `lock_timeout`.
+#[cfg(target_os = "linux")]
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(45);
 /// These settings make values print and parse as they do here, whatever the server's defaults are. With `row_security`
 /// off, a policy causes an error where it would have hidden rows.
 const SETTINGS: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres; SET TimeZone = 'UTC'; \
@@ -78,10 +82,7 @@ pub(super) async fn connect(
 async fn open_socket(endpoint: &ConnectorEndpoint) -> Result<Box<dyn ServerSocket>> {
     let address = &endpoint.addresses;
     let failed = |why: std::io::Error| broken(format_args!("{address}: {why}"));
-    let mut socket = TcpStream::connect(address).await.map_err(failed)?;
-    socket.set_nodelay(true).map_err(failed)?;
-    let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
-    SockRef::from(&socket).set_tcp_keepalive(&probes).map_err(failed)?;
+    let mut socket = open_tcp(address).await.map_err(failed)?;
     if !endpoint.tls {
         return Ok(Box::new(socket));
     }
@@ -96,6 +97,16 @@ async fn open_socket(endpoint: &ConnectorEndpoint) -> Result<Box<dyn ServerSocke
     let endpoint = endpoint.clone();
     let config = offload(move || tls_config(&endpoint)).await??;
     Ok(Box::new(TlsConnector::from(Arc::new(config)).connect(host, socket).await.map_err(failed)?))
+}
+
+/// Opens a TCP connection that fails if the server goes silent.
+async fn open_tcp(address: &str) -> std::io::Result<TcpStream> {
+    let socket = TcpStream::connect(address).await?;
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY))?;
+    #[cfg(target_os = "linux")]
+    SockRef::from(&socket).set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+    Ok(socket)
 }
 
 /// Makes a configuration that verifies the server's certificate and host name. It may read the system's certificates.
@@ -162,5 +173,18 @@ async fn authenticate(
         };
         written.map_err(broken)?;
         connection.send_raw(&answer).await?;
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// Dropping a connection's packets needs a firewall, so this checks only what the kernel is told.
+    #[tokio::test]
+    async fn the_kernel_gives_up_data_that_is_never_acknowledged() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = open_tcp(&listener.local_addr().unwrap().to_string()).await.unwrap();
+        assert_eq!(SockRef::from(&socket).tcp_user_timeout().unwrap(), Some(ACKNOWLEDGEMENT_TIMEOUT));
     }
 }

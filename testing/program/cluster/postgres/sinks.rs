@@ -108,3 +108,67 @@ async fn an_instance_whose_tables_another_has_claimed_writes_nothing() {
     database.run("ALTER TABLE live.deltaflow_sink_progress DROP CONSTRAINT claimed").await;
     all_are_delivered(&database, sql).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_that_only_has_the_name_of_a_sinks_table_keeps_its_rows() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    sql.run(&format!("{SCHEMA}; {}", create_sink(&database))).await;
+    all_are_delivered(&database, sql).await;
+
+    println!("under a sink that is running, and under one that comes later");
+    let replacement = "
+        ALTER TABLE live.loads RENAME TO old_loads; CREATE TABLE live.loads (LIKE live.old_loads);
+        INSERT INTO live.loads VALUES (9, 9, 9)";
+    database.run(replacement).await;
+    sql.run("DELETE FROM scans WHERE id = 2").await;
+    sql.fails_with("boards", "it has rows that no sink wrote").await;
+    sql.run(&format!("DROP SINK boards; {}", create_sink(&database))).await;
+    sql.fails_with("boards", "it has rows that no sink wrote").await;
+    assert_eq!(database.rows("TABLE live.loads").await, json!([["9", "9", "9"]]));
+    database.run("DELETE FROM live.loads").await;
+    all_are_delivered(&database, sql).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_resumes_only_into_tables_that_still_have_its_rows() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    sql.run(&format!("{SCHEMA}; {}", create_sink(&database))).await;
+    all_are_delivered(&database, sql).await;
+    for loss in
+        ["TRUNCATE live.loads", "DROP TABLE live.loads; CREATE TABLE live.loads (hub int, scans bigint, share int)"]
+    {
+        database.run(loss).await;
+        all_are_delivered(&database, sql).await;
+    }
+
+    println!("a table that a crash would empty, and a name that PostgreSQL would cut short");
+    database.run("ALTER TABLE live.loads SET UNLOGGED").await;
+    sql.fails_with("boards", "it is unlogged").await;
+    let name = "v".repeat(64);
+    let sink = format!("CREATE SINK long FROM {name} INTO POSTGRES ({})", database.options());
+    sql.run(&format!("CREATE MATERIALIZED VIEW {name} AS SELECT id FROM scans; {sink}")).await;
+    sql.fails_with("long", "only 63 bytes").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_writes_no_value_that_its_column_would_round() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    let narrow = "CREATE MATERIALIZED VIEW v AS SELECT price::numeric(12, 2), at::date FROM t";
+    let sink = format!("CREATE SINK boards FROM v INTO POSTGRES ({}, schema = 'live')", database.options());
+    sql.run("CREATE TABLE t (price numeric(12, 4), at timestamp); INSERT INTO t VALUES (1.2345, '2027-01-01 10:30')")
+        .await;
+    sql.run(&format!("{narrow}; {sink}")).await;
+    database.is_delivered(sql, "v", "price at").await;
+    sql.run("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT price, at FROM t").await;
+    for (column, ty) in [("price", "numeric(12, 4)"), ("at", "timestamp")] {
+        sql.fails_with("boards", &format!("column \"{column}\" has the type")).await;
+        database.run(&format!("ALTER TABLE live.v ALTER {column} TYPE {ty}")).await;
+    }
+    database.is_delivered(sql, "v", "price at").await;
+}

@@ -110,9 +110,13 @@ impl PostgresSink<'_> {
             return Ok(None);
         };
         let resumed = async {
-            let subscription = FeedSubscription::resume(self.feeds.clone(), complete).await?;
+            let mut subscription = FeedSubscription::resume(self.feeds.clone(), complete).await?;
+            subscription.keep_history();
             for ((feed, table), &checksum) in self.feeds.iter().zip(&self.tables).zip(&checksums) {
-                if table.checksum_of_content(&feed.read_as_of(complete).await?.rows) != checksum {
+                let rows = feed.read_as_of(complete).await?.rows;
+                if table.checksum_of_content(&rows) != checksum
+                    || !table.has_count_of(&mut self.connection, &rows).await?
+                {
                     return Ok(None);
                 }
             }
@@ -150,6 +154,7 @@ impl PostgresSink<'_> {
         self.checksums =
             self.tables.iter().zip(&contents).map(|(table, rows)| table.checksum_of_content(rows)).collect();
         self.progress.begin(&mut self.connection, time, &self.checksums).await?;
+        SinkTable::lock_all(&mut self.connection, &self.tables).await?;
         for (table, rows) in self.tables.iter().zip(&contents) {
             table.delete_all(&mut self.connection).await?;
             table.insert(&mut self.connection, rows).await?;
@@ -186,6 +191,7 @@ impl PostgresSink<'_> {
             *checksum = checksum.wrapping_add(rows.as_ref().map_or(0, RowSet::checksum));
         }
         self.progress.begin(&mut self.connection, complete, &self.checksums).await?;
+        SinkTable::lock_all(&mut self.connection, &self.tables).await?;
         for (table, rows) in self.tables.iter().zip(&changes) {
             let Some(rows) = rows else { continue };
             if !table.delete(&mut self.connection, rows).await? {

@@ -62,9 +62,11 @@ impl ProgressTable {
                 "INSERT INTO {relation} VALUES ({name}, {instance}) \
                  ON CONFLICT (table_name) DO UPDATE SET instance = {instance} RETURNING complete, checksum"
             );
-            let recorded = connection.query(&claim).await?.rows.into_iter().flatten();
-            let recorded: Option<(i64, i64)> = recorded.filter_map(|text| text?.parse().ok()).collect_tuple();
-            let (table, is_created) = SinkTable::provide(connection, schema, view, recorded.is_some()).await?;
+            let recorded = Vec::from_iter(connection.query(&claim).await?.rows.into_iter().flatten().flatten());
+            // The checksum stays while the time is null, which it is until a table with a new column has been loaded.
+            let has_written = !recorded.is_empty();
+            let recorded: Option<(i64, i64)> = recorded.iter().filter_map(|text| text.parse().ok()).collect_tuple();
+            let (table, is_created) = SinkTable::provide(connection, schema, view, has_written).await?;
             if is_created {
                 connection.query(&format!("UPDATE {relation} SET complete = NULL WHERE table_name = {name}")).await?;
             }

@@ -2,6 +2,9 @@
 //!
 //! A view need not have a key, and may hold a row many times. So a row to delete is found by all its values, through an
 //! index on their hash.
+//!
+//! Invariant: rows are deleted only from a table that was empty when a sink took it. The sink's index marks such a
+//! table, because a name says nothing: the table may have been dropped, and another made in its place.
 
 use std::sync::Arc;
 
@@ -12,11 +15,15 @@ use deltaflow_scalar::{MAX_PRECISION, text};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::postgres::connection::PostgresConnection;
+use crate::postgres::connection::{PostgresConnection, malformed};
 use crate::postgres::{identifier, literal, offload};
 
 /// Rows are sent to a `COPY` in messages of about this size.
 const COPY_MESSAGE_BYTES: usize = 256 << 10;
+/// PostgreSQL cuts a longer name short, so that two views could come to share a table.
+const MAX_NAME_BYTES: usize = 63;
+/// How the names of a sink's indexes begin.
+const INDEX_PREFIX: &str = "deltaflow_rows_";
 
 /// A table in PostgreSQL that has a column for each of a view's.
 pub(super) struct SinkTable {
@@ -25,11 +32,15 @@ pub(super) struct SinkTable {
     relation: String,
     /// The type that each of the view's columns has in the table.
     types: Vec<String>,
+    /// The file that held the table's rows when this instance began. It changes if the table is replaced, truncated or
+    /// rewritten.
+    file: String,
 }
 
 impl SinkTable {
-    /// Creates the view's table, its columns and its index where they are missing, and also returns whether the table
-    /// or a column was created. A table that exists must be empty, unless a sink `has_written` it.
+    /// Creates the view's table, its columns and its index where they are missing, and also returns whether any of
+    /// those was created. A table that exists must be empty, unless a sink `has_written` one of its name and it has a
+    /// sink's index.
     pub(super) async fn provide(
         connection: &mut PostgresConnection,
         schema: &str,
@@ -39,19 +50,34 @@ impl SinkTable {
         let relation = format!("{}.{}", identifier(schema), identifier(split_name(&view.name).1));
         let oid = format!("to_regclass({})", literal(&relation));
         let unfit = |why| Error::new(Code::InvalidDefinition, format!("cannot write to {relation}: {why}"));
-        let kind = connection.query_value(&format!("SELECT relkind FROM pg_class WHERE oid = {oid}")).await?;
+        if split_name(&view.name).1.len() > MAX_NAME_BYTES {
+            return Err(unfit("PostgreSQL allows a name only 63 bytes; give the view a shorter one"));
+        }
+        let kind = format!("SELECT concat(relkind, relpersistence) FROM pg_class WHERE oid = {oid}");
+        let kind = connection.query_value(&kind).await?;
+        let indexes = format!(
+            "SELECT relname FROM pg_index JOIN pg_class ON oid = indexrelid \
+             WHERE indrelid = {oid} AND starts_with(relname, '{INDEX_PREFIX}')"
+        );
+        let indexes = Vec::from_iter(connection.query(&indexes).await?.rows.into_iter().flatten().flatten());
+        let is_ours = has_written && !indexes.is_empty();
         match kind.as_deref() {
             None => drop(connection.query(&format!("CREATE TABLE {relation} ()")).await?),
-            Some("r") if has_written => {}
-            Some("r") => {
-                if connection.query_value(&format!("SELECT 1 FROM {relation} LIMIT 1")).await?.is_some() {
+            Some("rp") if is_ours => {}
+            Some("rp") => {
+                // The lock keeps the table empty until it has been marked.
+                let any_row = format!("LOCK {relation} IN SHARE MODE; SELECT 1 FROM {relation} LIMIT 1");
+                if connection.query_value(&any_row).await?.is_some() {
                     return Err(unfit("it has rows that no sink wrote, which would be deleted; empty it or drop it"));
                 }
+            }
+            Some("ru") => {
+                return Err(unfit("it is unlogged, so a crash would empty it; run ALTER TABLE ... SET LOGGED"));
             }
             Some(_) => return Err(unfit("it is not an ordinary table")),
         }
 
-        let mut is_created = kind.is_none();
+        let mut is_created = !is_ours;
         let mut types = Vec::new();
         for Field { name, ty, .. } in &view.fields {
             let declared = format!(
@@ -69,11 +95,17 @@ impl SinkTable {
             });
         }
 
-        let table = Self { view: view.clone(), relation, types };
+        let file =
+            connection.query_value(&format!("SELECT pg_relation_filenode({oid})")).await?.ok_or_else(malformed)?;
+        let table = Self { view: view.clone(), relation, types, file };
         let definition = format!("{} ({})", table.relation, table.hash(table.columns()));
-        let index = format!("deltaflow_rows_{:016x}", xxh3_64(definition.as_bytes()));
-        let existing = format!("SELECT to_regclass({})", literal(&format!("{}.{index}", identifier(schema))));
-        if connection.query_value(&existing).await?.is_none() {
+        let mut index = format!("{INDEX_PREFIX}{:016x}", xxh3_64(definition.as_bytes()));
+        if !indexes.iter().any(|existing| existing.starts_with(&index)) {
+            // An earlier table of this name may have been renamed, and still have an index of this name.
+            let existing = format!("SELECT to_regclass({})", literal(&format!("{}.{index}", identifier(schema))));
+            if connection.query_value(&existing).await?.is_some() {
+                index += &format!("_{}", table.file);
+            }
             connection.query(&format!("CREATE INDEX {index} ON {definition}")).await?;
         }
         Ok((table, is_created))
@@ -81,6 +113,25 @@ impl SinkTable {
 
     pub(super) fn name(&self) -> &str {
         &self.view.name
+    }
+
+    /// Locks the tables for the open transaction, and fails unless they are still those that this instance began with.
+    pub(super) async fn lock_all(connection: &mut PostgresConnection, tables: &[Self]) -> Result<()> {
+        let names = tables.iter().map(|table| format!("ONLY {}", table.relation)).join(", ");
+        let is_same = |it: &Self| format!("pg_relation_filenode({}) = {}", literal(&it.relation), it.file);
+        let check = format!("LOCK {names} IN ROW EXCLUSIVE MODE; SELECT {}", tables.iter().map(is_same).join(" AND "));
+        if connection.query_value(&check).await?.as_deref() != Some("t") {
+            return Err(Error::new(Code::Unavailable, "one of its tables has been replaced, truncated or rewritten"));
+        }
+        Ok(())
+    }
+
+    /// Whether the table has as many rows as `rows`. It does not if somebody has emptied it or added to it.
+    pub(super) async fn has_count_of(&self, connection: &mut PostgresConnection, rows: &RowSet) -> Result<bool> {
+        let stream = rows.stream();
+        let count: Diff = offload(move || stream.map(|rows| rows.diffs().iter().sum::<Diff>()).sum()).await?;
+        let held = connection.query_value(&format!("SELECT count(*) FROM ONLY {}", self.relation)).await?;
+        Ok(held == Some(count.to_string()))
     }
 
     /// The checksum of the table when it holds `rows`. It covers the columns' names and types too, and the checksum of
@@ -126,6 +177,7 @@ impl SinkTable {
 
     /// Inserts the rows that have positive diffs, each that many times.
     pub(super) async fn insert(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<()> {
+        self.check_values_fit(connection, changes).await?;
         let mut unread = SignedRows::of(changes, &self.view, 1);
         let mut next = unread.next(as_copy_lines).await?;
         if next.is_none() {
@@ -147,6 +199,33 @@ impl SinkTable {
         }
         connection.send_copy_data(&message).await?;
         connection.end_copy().await
+    }
+
+    /// Fails if a column that has another type than the view's would round or cut a value that is to be inserted.
+    async fn check_values_fit(&self, connection: &mut PostgresConnection, changes: &RowSet) -> Result<()> {
+        let columns = self.view.fields.iter().zip(&self.types).enumerate();
+        let doubtful = Vec::from_iter(columns.filter(|(_, (field, declared))| may_change_values(field.ty, declared)));
+        let mut unread = SignedRows::of(changes, &self.view, 1);
+        while !doubtful.is_empty()
+            && let Some(arrays) = unread.next(as_text_arrays).await?
+        {
+            for &(column, (Field { name, ty, .. }, declared)) in &doubtful {
+                let wanted = postgres_type(*ty);
+                let changed = format!(
+                    "SELECT 1 FROM unnest({}) AS given WHERE given::{declared}::text::{wanted} <> given::{wanted} LIMIT 1",
+                    arrays[column]
+                );
+                if connection.query_value(&changed).await?.is_some() {
+                    let message = format!(
+                        "cannot write to {}: column \"{name}\" has the type {declared}, which would change the view's \
+                         values; give it the type {wanted}, or drop the table",
+                        self.relation
+                    );
+                    return Err(Error::new(Code::InvalidDefinition, message));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The names of the view's columns in SQL.
@@ -198,15 +277,21 @@ impl SignedRows {
 /// returns how many copies go in all.
 fn as_arrays(rows: &Chunk, fields: &[Field]) -> (String, u64) {
     let copies = || rows.diffs().iter().map(|diff| diff.unsigned_abs());
-    let mut arrays = format!("'{{{}}}'::bigint[]", copies().join(","));
+    let arrays = format!("'{{{}}}'::bigint[], {}", copies().join(","), as_text_arrays(rows, fields).join(", "));
+    (arrays, copies().sum())
+}
+
+/// Writes each column as an SQL array of the texts of its values.
+fn as_text_arrays(rows: &Chunk, fields: &[Field]) -> Vec<String> {
+    let mut arrays = Vec::new();
     for (column, field) in rows.columns().iter().zip(fields) {
         let element = |value| match value {
             ValueRef::Null => "NULL".into(),
             value => format!("\"{}\"", text::to_string(value, field.ty).replace('\\', "\\\\").replace('"', "\\\"")),
         };
-        arrays += &format!(", {}::text[]", literal(&format!("{{{}}}", column.iter().map(element).join(","))));
+        arrays.push(format!("{}::text[]", literal(&format!("{{{}}}", column.iter().map(element).join(",")))));
     }
-    (arrays, copies().sum())
+    arrays
 }
 
 /// Writes each row as a line of `COPY`'s text format, with its diff.
@@ -233,6 +318,14 @@ fn as_copy_lines(rows: &Chunk, fields: &[Field]) -> Vec<(Vec<u8>, Diff)> {
         (line, rows.diffs()[row])
     };
     (0..rows.len()).map(line).collect()
+}
+
+/// Whether a column of the `declared` type might take a value of the type `ty` without an error, and yet hold another.
+fn may_change_values(ty: Type, declared: &str) -> bool {
+    // The first two of these hold any text as it is, and the others refuse what they cannot hold.
+    let is_exact = matches!(declared, "text" | "json" | "jsonb" | "uuid" | "smallint" | "integer" | "bigint");
+    let is_json = ty.element().unwrap_or(ty) == Type::Json;
+    !is_exact && !is_json && declared != postgres_type(ty)
 }
 
 /// The type that a new column gets in PostgreSQL. A computed numeric has the highest precision, and is a plain
