@@ -59,7 +59,8 @@ pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Re
         b"null" => return Ok(None),
         _ if matches!(ty, Type::Json | Type::Jsonb) => json,
         [b'[', ..] if let Some(element) = ty.element() => {
-            *unescaped = array_literal(json, element)?;
+            let mut scratch = String::new();
+            *unescaped = array_literal(json, |item| Ok(text(item, element, &mut scratch)?.map(str::to_owned)))?;
             unescaped
         }
         b"true" | b"false" if ty == Type::Bool => json,
@@ -75,15 +76,15 @@ pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Re
     Ok(Some(text))
 }
 
-/// Rewrites a JSON array as an SQL array literal. For example, `[1, null]` becomes `{"1",NULL}`.
-fn array_literal(json: &str, element: Type) -> Result<String> {
+/// Rewrites a JSON array as an SQL array literal. For example, `[1, null]` becomes `{"1",NULL}`. `text_of` gives the
+/// text of an element, or `None` for a null.
+pub(super) fn array_literal(json: &str, mut text_of: impl FnMut(&str) -> Result<Option<String>>) -> Result<String> {
     let items: Vec<&RawValue> =
         serde_json::from_str(json).map_err(|fault| Error::new(Code::InvalidText, fault.to_string()))?;
     let mut literal = String::from("{");
-    let mut unescaped = String::new();
     for (position, item) in items.into_iter().enumerate() {
         literal.extend((position > 0).then_some(','));
-        match text(item.get(), element, &mut unescaped)? {
+        match text_of(item.get())? {
             Some(item) => literal.extend(["\"", &item.replace('\\', "\\\\").replace('"', "\\\""), "\""]),
             None => literal.push_str("NULL"),
         }

@@ -7,20 +7,25 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use dashu_int::IBig;
 use deltaflow_model::{Code, Error, Result, Type, ValueRef};
-use deltaflow_scalar::check_range;
+use deltaflow_scalar::{check_range, text};
 use serde::Deserialize;
 
 use super::builder::BatchBuilder;
+use super::ndjson;
 
 /// The longest binary decimal that is read. It holds more than the thousand digits that a `numeric` may be declared
 /// with.
 const MAX_DECIMAL_BYTES: usize = 1024;
+/// The latest time of day, which is `24:00:00`.
+const DAY_MICROS: i64 = 86_400_000_000;
 
 /// A way of writing a value in JSON that differs from how a batch writes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Notation {
     /// A timestamp as a count since 1970. The field is the number of units in a second.
     Epoch(u32),
+    /// A time of day as a count since midnight. The field is the number of units in a second.
+    TimeOfDay(u32),
     /// A date as the number of days since 1970.
     Days,
     /// An interval as a number of microseconds.
@@ -38,7 +43,7 @@ pub enum Notation {
 pub struct Notations {
     declared: Vec<(String, Notation)>,
     epoch_unit: Option<u32>,
-    is_debezium: bool,
+    pub(super) is_debezium: bool,
 }
 
 impl Notations {
@@ -59,14 +64,25 @@ impl Notations {
         let declared = self.declared.iter().find(|(declared, _)| declared == name).map(|&(_, notation)| notation);
         match (declared, json.as_bytes()[0], ty) {
             (Some(Notation::Base64Decimal(_)), b'"' | b'{', _) => declared,
+            (Some(Notation::TimeOfDay(_)), b'0'..=b'9', Type::Time) => declared,
             (Some(Notation::Epoch(_)), b'-' | b'0'..=b'9', Type::Timestamp | Type::TimestampTz) => declared,
             (Some(Notation::Microseconds), b'-' | b'0'..=b'9', Type::Interval) => declared,
             (None, b'-' | b'0'..=b'9', Type::Timestamp | Type::TimestampTz) => self.epoch_unit.map(Notation::Epoch),
             (None, b'-' | b'0'..=b'9', Type::Date) if self.is_debezium => Some(Notation::Days),
             (None, b'"', Type::Json | Type::Jsonb) if self.is_debezium => Some(Notation::QuotedJson),
-            (None, b'"', Type::Bytea) if self.is_debezium => Some(Notation::Base64),
+            // Avro's bytes have become hexadecimal after `\x`, which is never Base64.
+            (None, b'"', Type::Bytea) if self.is_debezium && !json.starts_with(r#""\\x"#) => Some(Notation::Base64),
             _ => None,
         }
+    }
+
+    /// Rewrites the member `name`, a JSON array, as an SQL array literal. Its elements are in the member's notation.
+    pub(super) fn array_literal(&self, name: &str, json: &str, element: Type) -> Result<String> {
+        let mut unescaped = String::new();
+        ndjson::array_literal(json, |item| match self.of(name, item, element) {
+            Some(notation) => notation.text(item, element).map(Some),
+            None => Ok(ndjson::text(item, element, &mut unescaped)?.map(str::to_owned)),
+        })
     }
 }
 
@@ -74,27 +90,46 @@ impl Notation {
     /// Fills the column's next cell with the value that `json` stands for in this notation.
     pub(super) fn push(self, json: &str, column: usize, builder: &mut BatchBuilder<'_>) -> Result<()> {
         let ty = builder.ty(column);
-        let invalid = || Error::new(Code::InvalidText, format!("cannot read {json} as {ty}"));
-        let mut push_word =
-            |count: Option<i64>| builder.push(column, count.ok_or_else(invalid).and_then(|it| word(it, ty)));
-        let text = match self {
-            Self::Epoch(per_second) => return push_word(microseconds(json, per_second)),
-            Self::Days => return push_word(json.parse().ok()),
+        match self {
+            Self::Epoch(_) | Self::TimeOfDay(_) | Self::Days => builder.push(column, self.word(json, ty)),
             Self::Base64 => {
-                let bytes =
-                    serde_json::from_str::<String>(json).ok().and_then(|text| BASE64_STANDARD.decode(text).ok());
-                return builder.push(column, bytes.as_deref().map(ValueRef::Bytes).ok_or_else(invalid));
+                let bytes = base64(json);
+                builder.push(column, bytes.as_deref().map(ValueRef::Bytes).ok_or_else(|| invalid(json, ty)))
             }
+            _ => builder.push_text(column, self.text(json, ty).as_deref().map(Some).map_err(Error::clone)),
+        }
+    }
+
+    /// The text of the value that `json` stands for in this notation.
+    fn text(self, json: &str, ty: Type) -> Result<String> {
+        let text = match self {
+            Self::Epoch(_) | Self::TimeOfDay(_) | Self::Days => Some(text::to_string(self.word(json, ty)?, ty)),
+            Self::Base64 => base64(json).map(|bytes| text::to_string(ValueRef::Bytes(&bytes), ty)),
             Self::Microseconds => Some(format!("{json} microseconds")),
             Self::Base64Decimal(scale) => decimal(json, scale),
             Self::QuotedJson => serde_json::from_str(json).ok(),
         };
-        builder.push_text(column, text.as_deref().map(Some).ok_or_else(invalid))
+        text.ok_or_else(|| invalid(json, ty))
+    }
+
+    /// The value that `json` stands for in a notation that counts days or parts of a second.
+    fn word(self, json: &str, ty: Type) -> Result<ValueRef<'static>> {
+        let word = match self {
+            Self::Epoch(per_second) => microseconds(json, per_second),
+            Self::TimeOfDay(per_second) => microseconds(json, per_second).filter(|&micros| micros <= DAY_MICROS),
+            _ => json.parse().ok(),
+        };
+        let word = word.ok_or_else(|| invalid(json, ty))?;
+        check_range(word, ty).map(|_| ValueRef::Word(word))
     }
 }
 
-fn word(word: i64, ty: Type) -> Result<ValueRef<'static>> {
-    check_range(word, ty).map(|_| ValueRef::Word(word))
+fn invalid(json: &str, ty: Type) -> Error {
+    Error::new(Code::InvalidText, format!("cannot read {json} as {ty}"))
+}
+
+fn base64(json: &str) -> Option<Vec<u8>> {
+    BASE64_STANDARD.decode(serde_json::from_str::<String>(json).ok()?).ok()
 }
 
 fn microseconds(count: &str, per_second: u32) -> Option<i64> {

@@ -14,6 +14,18 @@ use super::quota::Quota;
 
 /// What Debezium sends for a large value that an update left alone, unless the table's replica identity is full.
 const UNAVAILABLE: &str = "\"__debezium_unavailable_value\"";
+/// The same for other types, and for the elements of arrays: as bytes in Base64, in Avro and in hexadecimal, as integers,
+/// as a UUID, and as an `hstore` in a map and in a string.
+const UNAVAILABLE_FORMS: [&str; 8] = [
+    UNAVAILABLE,
+    r#""X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==""#,
+    r#""\\x5f5f646562657a69756d5f756e617661696c61626c655f76616c7565""#,
+    r#""5f5f646562657a69756d5f756e617661696c61626c655f76616c7565""#,
+    "95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101",
+    r#""b68a35a7-17ad-35b3-af2a-ae46edb4545a""#,
+    r#"{"__debezium_unavailable_value":"__debezium_unavailable_value"}"#,
+    r#""{\"__debezium_unavailable_value\":\"__debezium_unavailable_value\"}""#,
+];
 
 /// Decodes JSON objects, one at a time, into rows of a table.
 pub struct Objects<'a> {
@@ -76,8 +88,12 @@ impl<'a> Objects<'a> {
             let json = json.get();
             let ty = self.builder.ty(column);
             match notations.of(name, json, ty) {
-                _ if json == UNAVAILABLE => self.builder.push(column, Err(unavailable()))?,
+                _ if is_unavailable(json, notations) => self.builder.push(column, Err(unavailable()))?,
                 Some(notation) => notation.push(json, column, &mut self.builder)?,
+                None if let Some(element) = ty.element().filter(|_| json.starts_with('[')) => {
+                    let literal = notations.array_literal(name, json, element);
+                    self.builder.push_text(column, literal.as_deref().map(Some).map_err(Error::clone))?;
+                }
                 None => self.builder.push_text(column, text(json, ty, &mut self.unescaped))?,
             }
         }
@@ -103,6 +119,11 @@ impl<'a> Objects<'a> {
         self.names.clone_from(&self.object.names);
         Ok(())
     }
+}
+
+fn is_unavailable(json: &str, notations: &Notations) -> bool {
+    let elements = json.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
+    json == UNAVAILABLE || notations.is_debezium && UNAVAILABLE_FORMS.contains(&elements.unwrap_or(json))
 }
 
 fn unavailable() -> Error {

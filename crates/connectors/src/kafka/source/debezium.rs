@@ -42,6 +42,8 @@ struct Schema {
     name: Option<String>,
     parameters: Option<DebeziumParameters>,
     fields: Vec<Schema>,
+    /// The schema of an array's elements.
+    items: Option<Box<Schema>>,
 }
 
 #[derive(Deserialize)]
@@ -103,11 +105,17 @@ impl<'a> DebeziumEvents<'a> {
 
 impl Schema {
     fn notation(&self) -> Option<Notation> {
+        if let Some(items) = &self.items {
+            return items.notation();
+        }
         let scale = || self.parameters.as_ref()?.scale.as_ref()?.parse().ok();
         Some(match self.name.as_ref()?.rsplit('.').next()? {
             "Timestamp" => Notation::Epoch(1_000),
             "MicroTimestamp" => Notation::Epoch(1_000_000),
             "NanoTimestamp" => Notation::Epoch(1_000_000_000),
+            "Time" => Notation::TimeOfDay(1_000),
+            "MicroTime" => Notation::TimeOfDay(1_000_000),
+            "NanoTime" => Notation::TimeOfDay(1_000_000_000),
             "MicroDuration" => Notation::Microseconds,
             "Decimal" => Notation::Base64Decimal(scale()),
             "VariableScaleDecimal" => Notation::Base64Decimal(None),

@@ -132,6 +132,46 @@ fn a_schema_says_how_to_read_times_and_decimals() {
 }
 
 #[test]
+fn a_schema_says_how_to_read_times_of_day_and_the_elements_of_arrays() {
+    let fields = json!([
+        {"field": "opens", "name": "io.debezium.time.MicroTime"},
+        {"field": "closes", "name": "io.debezium.time.Time"},
+        {"field": "stops", "items": {"name": "io.debezium.time.MicroTimestamp"}},
+        {"field": "prices", "items": {"name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}}},
+    ]);
+    // The last member is as Avro's bytes are by the time that they are decoded.
+    let after = json!({
+        "id": 1, "opens": 36_000_000_000_i64, "closes": 36_000_500, "stops": [0, null], "prices": ["z8c="], "days": [1],
+        "extras": ["3"], "blobs": ["AQI="], "blob": "\\x6162",
+    });
+    let event =
+        json!({"schema": {"fields": [{"field": "after", "fields": fields}]}, "payload": {"op": "c", "after": after}});
+    let columns = "id int PRIMARY KEY, opens time, closes time, stops timestamp[], prices numeric[], days date[], \
+        extras jsonb[], blobs bytea[], blob bytea";
+    let row = r#"[1,"10:00:00","10:00:00.5",["1970-01-01T00:00:00Z",null],["-123.45"],["1970-01-02"],[3],["\\x0102"],"\\x6162"]"#;
+    assert_eq!(decode_topic(columns, ", format = 'debezium'", &[&event.to_string()]), [format!("0 Upsert {row}")]);
+}
+
+#[test]
+fn an_event_that_leaves_out_a_large_value_of_any_type_is_refused() {
+    let placeholder = "__debezium_unavailable_value";
+    let in_base64 = "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==";
+    let cases = [
+        ("bytea", json!(in_base64)),
+        ("bytea[]", json!([in_base64])),
+        ("text[]", json!([placeholder])),
+        ("bigint[]", json!(placeholder.as_bytes())),
+        ("uuid[]", json!(["b68a35a7-17ad-35b3-af2a-ae46edb4545a"])),
+        ("jsonb", json!(json!({placeholder: placeholder}).to_string())),
+    ];
+    for (ty, value) in cases {
+        let event = json!({"op": "u", "after": {"id": 1, "large": value}}).to_string();
+        let lines = decode_topic(&format!("id int PRIMARY KEY, large {ty}"), ", format = 'debezium'", &[&event]);
+        assert!(lines[0].contains("REPLICA IDENTITY"), "{ty}: {lines:?}");
+    }
+}
+
+#[test]
 fn a_record_that_is_too_large_or_too_costly_is_refused_alone() {
     let wide = json!({"id": 1, "note": "x".repeat((1 << 20) + 1)}).to_string();
     let padded = json!({"id": 2, "ignored": "x".repeat(5 << 20)}).to_string();
