@@ -23,6 +23,8 @@ use crate::secrets::reveal;
 pub(super) const BROKER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a consumer is polled after a failure, to collect the reason for it.
 const ERROR_POLL_TIME: Duration = Duration::from_millis(100);
+/// The id that a topic has on brokers before Kafka 2.8, which have no ids.
+const NO_TOPIC_ID: &str = "AAAAAAAAAAAAAAAAAAAAAA";
 
 /// Reads the partitions that it is given, from the offsets that it is given. It joins no group and commits nothing.
 pub(super) struct Consumer {
@@ -46,6 +48,8 @@ pub(super) struct Context {
     last_error: Mutex<Option<String>>,
     /// The end offset of each partition according to the latest statistics, or a negative number if it is unknown.
     ends: Mutex<BTreeMap<usize, i64>>,
+    /// The last id that the client has found its topic to have.
+    topic_id: Mutex<Option<String>>,
 }
 
 /// Creates a producer or a consumer with the settings that all clients share, overridden by its `own` settings.
@@ -65,7 +69,8 @@ pub(super) fn connect<C: FromClientConfigAndContext<Context>>(
     config.set("bootstrap.servers", &brokers.addresses).set("security.protocol", protocol);
     config.set("client.id", "deltaflow").set("enable.metrics.push", "false").set("reconnect.backoff.max.ms", "1000");
     config.set("socket.timeout.ms", BROKER_TIMEOUT.as_millis().to_string()).set("socket.nagle.disable", "true");
-    config.set_log_level(RDKafkaLogLevel::Emerg);
+    let is_debugging = own.iter().any(|(name, _)| *name == "debug");
+    config.set_log_level(if is_debugging { RDKafkaLogLevel::Debug } else { RDKafkaLogLevel::Emerg });
     let optional = [
         ("ssl.ca.pem", &brokers.tls_authority),
         ("ssl.certificate.pem", &brokers.tls_certificate),
@@ -147,6 +152,15 @@ impl Consumer {
         self.client.context().ends.lock().clone()
     }
 
+    /// Returns the id of the topic that the last record came from, which differs for a topic that has been made again.
+    /// The consumer must have been given `debug = topic`.
+    ///
+    /// The client's safe interface has no call for the id. But the client logs each id that it learns, before it fetches
+    /// by that id, and polling delivers its log and its records in one order.
+    pub(super) fn topic_id(&self) -> Option<String> {
+        self.client.context().topic_id.lock().clone()
+    }
+
     pub(super) fn failure(&self, why: impl Display) -> Error {
         self.client.context().failure(format_args!("read topic \"{}\"", self.topic), why)
     }
@@ -176,7 +190,11 @@ impl Context {
 
 impl ClientContext for Context {
     fn log(&self, _: RDKafkaLogLevel, _: &str, line: &str) {
-        tracing::debug!("{}", self.scrubbed(line.into()));
+        let id = line.split_once(" changed id from ").and_then(|(_, ids)| ids.split_once(" to "));
+        if let Some((_, id)) = id.filter(|(_, id)| *id != NO_TOPIC_ID) {
+            *self.topic_id.lock() = Some(id.into());
+        }
+        tracing::trace!("{}", self.scrubbed(line.into()));
     }
 
     fn error(&self, error: KafkaError, reason: &str) {

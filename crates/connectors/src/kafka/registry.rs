@@ -44,7 +44,8 @@ pub(super) struct RegistryClient {
 pub(super) struct AvroTranscoder {
     registry: RegistryClient,
     runtime: Handle,
-    /// By id, each schema with the size of its text, or the reason why its records are refused.
+    /// By id, each schema with the size of its text, or the reason why it is not supported. A schema that the
+    /// registry lacks is asked for at each record, since it may have been registered meanwhile.
     schemas: HashMap<u32, Result<(AvroSchema, usize)>>,
     cached_bytes: usize,
 }
@@ -100,7 +101,11 @@ impl RegistryClient {
     /// Fetches the schema with this `id`, and returns it with the size of its text. The inner error refuses its
     /// records.
     async fn fetch(&self, id: u32) -> Result<Result<(AvroSchema, usize)>> {
-        let root: Option<RegisteredSchema> = self.ask(Method::GET, &["schemas", "ids", &id.to_string()], None).await?;
+        // A registry's ids are signed, and it answers a request for a larger number as it would a wrong URL.
+        let root: Option<RegisteredSchema> = match i32::try_from(id) {
+            Ok(id) => self.ask(Method::GET, &["schemas", "ids", &id.to_string()], None).await?,
+            Err(_) => None,
+        };
         let Some(root) = root else { return Ok(Err(bad(format!("the registry has no schema {id}")))) };
         if let Some(kind) = root.schema_type.as_ref().filter(|kind| *kind != "AVRO") {
             return Ok(Err(Error::new(
@@ -184,7 +189,10 @@ impl AvroTranscoder {
                 self.schemas.clear();
                 self.cached_bytes = 0;
             }
-            let schema = self.runtime.block_on(self.registry.fetch(id))?;
+            let schema = match self.runtime.block_on(self.registry.fetch(id))? {
+                Err(fault) if fault.code != Code::NotSupported => return Ok(Err(fault)),
+                schema => schema,
+            };
             self.cached_bytes += CACHE_ENTRY_BYTES + schema.as_ref().map_or(0, |(_, text_bytes)| *text_bytes);
             self.schemas.insert(id, schema);
         }

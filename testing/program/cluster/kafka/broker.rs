@@ -136,6 +136,16 @@ impl Broker {
         outcomes.unwrap().remove(0).unwrap();
     }
 
+    /// Deletes a topic, and makes another of the same name.
+    pub(super) async fn recreate(&self, topic: &str, partitions: i32) {
+        self.admin().delete_topics(&[topic], &patiently()).await.unwrap().remove(0).unwrap();
+        let topics = [NewTopic::new(topic, partitions, TopicReplication::Fixed(1))];
+        until("the topic is made again", async || {
+            self.admin().create_topics(&topics, &patiently()).await.ok()?.remove(0).ok()
+        })
+        .await;
+    }
+
     /// Does what its retention would.
     pub(super) async fn trim(&self, topic: &str, partitions: impl IntoIterator<Item = i32>, before: i64) {
         let mut list = TopicPartitionList::new();

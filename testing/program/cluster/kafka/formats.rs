@@ -123,6 +123,75 @@ async fn avro_and_keyed_formats_agree_with_confluents_client() {
     assert_eq!(sql.rows("SELECT count(*) FROM s_refused").await, json!([[3]]));
 }
 
+#[tokio::test]
+async fn a_record_is_refused_for_its_schema_only_while_the_registry_lacks_it() {
+    let broker = Broker::with(&["scans"]).await;
+    let registry = Registry::start(broker.ports.first + 4).await;
+    let engine = broker.engine();
+    let sql = &engine.sql;
+    let producer = broker.producer(&[]);
+    // The first record names the id that the registry will give out first, and the second one that it never can.
+    let record = b"\0\0\0\0\x01\x0e";
+    producer.send("scans", 0, "", record);
+    producer.send("scans", 0, "", b"\0\xc4\xca\x42\x38\x0e");
+    let source =
+        format!("CREATE SOURCE s INTO t FROM KAFKA ({}, avro_registry = '{}')", broker.topic("scans"), registry.url);
+    sql.run(&format!("CREATE TABLE t (id int); {source}")).await;
+    sql.comes_to("SELECT count(*) FROM s_refused", json!([[2]])).await;
+
+    let schema = json!({"type": "record", "name": "scan", "fields": [{"name": "id", "type": "int"}]});
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let request = client.post(format!("{}/subjects/scans-value/versions", registry.url));
+    let request =
+        request.header("Content-Type", "application/json").body(json!({"schema": schema.to_string()}).to_string());
+    assert_eq!(request.send().await.unwrap().text().await.unwrap(), r#"{"id":1}"#);
+    producer.send("scans", 0, "", record);
+    sql.comes_to("TABLE t", json!([[7]])).await;
+}
+
+#[tokio::test]
+async fn a_key_that_is_written_in_other_bytes_is_not_deleted() {
+    let broker = Broker::with(&["narrow", "wide", "wide_avro", "scales"]).await;
+    broker.recreate("narrow", 1).await;
+    let registry = Registry::start(broker.ports.first + 4).await;
+    let engine = broker.engine();
+    let sql = &engine.sql;
+    let avro = format!(", avro_registry = '{}'", registry.url);
+    let view = |name, key| format!("CREATE OR REPLACE MATERIALIZED VIEW {name}_view AS SELECT {key} AS id, n FROM t");
+    let copy_has =
+        async |name, n| sql.comes_to(&format!("SELECT count(*) FROM {name}_copy WHERE n = {n}"), json!([[30]])).await;
+    sql.run("CREATE TABLE t (id numeric, n int); INSERT INTO t SELECT n * 1.0, 0 FROM generate_series(1, 30) AS n")
+        .await;
+    let cases =
+        [("narrow", "id::int", &*avro), ("wide", "id::int", ""), ("wide_avro", "id::int", &avro), ("scales", "id", "")];
+    for (name, key, encoding) in cases {
+        let topic = broker.topic(name) + encoding;
+        let script = format!(
+            "{}; CREATE SINK {name} FROM {name}_view INTO KAFKA ({topic}, format = 'upsert', key = 'id');
+             CREATE TABLE {name}_copy (id numeric(10, 2) PRIMARY KEY, n int);
+             CREATE SOURCE {name}_back INTO {name}_copy FROM KAFKA ({topic})",
+            view(name, key)
+        );
+        sql.run(&script).await;
+        copy_has(name, 0).await;
+    }
+
+    println!("keys may change their type only within one partition");
+    for (name, key) in [("wide", "id::numeric(10, 2)"), ("wide_avro", "id::bigint")] {
+        sql.run(&view(name, key)).await;
+        sql.fails_with(name, "would move to other partitions").await;
+        copy_has(name, 0).await;
+    }
+    sql.run(&view("narrow", "id::bigint")).await;
+    sql.shows("narrow_back", |line| line["offsets"][0].as_u64() > Some(90)).await;
+    copy_has("narrow", 0).await;
+
+    println!("equal numerics are one key");
+    sql.run("UPDATE t SET id = id * 1.0, n = 1").await;
+    copy_has("scales", 1).await;
+    assert!(registry.confluent(&broker, "consume", "scales").await.iter().all(|record| !record[1].is_null()));
+}
+
 async fn copies_agree(sql: &Sql) {
     let expected = sql.rows("SELECT * FROM listed ORDER BY id").await;
     for (name, ..) in SINKS {

@@ -146,3 +146,32 @@ async fn after_an_outage_longer_than_the_views_history_a_sink_sends_the_differen
     assert_eq!(trimmed.content(), content);
     assert!(trimmed.resets.last() > Some(&changed_at), "what the topic had said can't be known, so it starts again");
 }
+
+#[tokio::test]
+async fn a_keyed_sink_does_not_resume_from_a_later_time_that_merely_has_its_checksum() {
+    let broker = Broker::with(&["loads"]).await;
+    broker.recreate("loads", 1).await;
+    let engine = broker.engine();
+    let sql = &engine.sql;
+    let topic = broker.topic("loads");
+    let view = |share| {
+        format!("CREATE OR REPLACE MATERIALIZED VIEW shares AS SELECT id, {share} AS share FROM parcels WHERE hub > 0")
+    };
+    let sink = format!("CREATE SINK k FROM shares INTO KAFKA ({topic}, format = 'upsert', key = 'id')");
+    sql.run(&format!("{SCHEMA}; {}", view("weight"))).await;
+    sql.has_delivered("k", sql.run(&sink).await).await;
+
+    println!("a view whose other rows are those of the topic is broken");
+    sql.run("DROP SINK k; INSERT INTO parcels VALUES (5, 7, 0)").await;
+    sql.run(&view("1 / weight")).await;
+    sql.run(&sink).await;
+    sql.fails_with("k", "a row breaks the view").await;
+
+    println!("the last record's checksum counts a row that the topic has lost");
+    broker.trim("loads", [0], 1).await;
+    sql.run("DELETE FROM parcels WHERE id = 5").await;
+    sql.shows("k", |line| line["status"] == "running").await;
+    sql.run(&format!("CREATE TABLE copied (id int PRIMARY KEY); CREATE SOURCE s INTO copied FROM KAFKA ({topic})"))
+        .await;
+    sql.comes_to("SELECT count(*) FROM copied", json!([[4]])).await;
+}

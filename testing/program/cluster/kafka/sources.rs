@@ -106,3 +106,30 @@ async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() 
     engine.sql.fails_with("s", "DELTAFLOW_HOSTS_FOR_RIGHT does not list localhost:1").await;
     engine.check_no_password_is_on_disk().await;
 }
+
+#[tokio::test]
+async fn a_source_stops_at_a_topic_that_has_been_made_again_however_long_that_is() {
+    let broker = Broker::with(&["scans"]).await;
+    let mut engine = broker.engine();
+    let produce = |count| {
+        let producer = broker.producer(&[]);
+        (0..count).for_each(|id| producer.send("scans", 0, "", json!({"id": id}).to_string()));
+        producer.flush();
+    };
+    produce(2);
+    for name in ["awake", "asleep"] {
+        let source = format!("CREATE SOURCE {name} INTO {name}_scans FROM KAFKA ({})", broker.topic("scans"));
+        engine.sql.run(&format!("CREATE TABLE {name}_scans (id int); {source}")).await;
+        engine.sql.comes_to(&format!("SELECT count(*) FROM {name}_scans"), json!([[2]])).await;
+    }
+    engine.sql.run("ALTER SOURCE asleep PAUSE").await;
+    engine.crash_and_restart().await;
+    engine.sql.shows("awake", |line| line["status"] == "running").await;
+    broker.recreate("scans", 3).await;
+    produce(5);
+    engine.sql.run("ALTER SOURCE asleep RESUME").await;
+    for name in ["awake", "asleep"] {
+        engine.sql.fails_with(name, "it is not the topic that the offsets belong to").await;
+        assert_eq!(engine.sql.rows(&format!("SELECT count(*) FROM {name}_scans")).await, json!([[2]]));
+    }
+}

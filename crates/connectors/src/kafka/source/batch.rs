@@ -29,6 +29,8 @@ pub(super) struct SourceBatch {
     pub offsets: Offsets,
     /// How many records the topic held beyond those offsets.
     pub records_behind: u64,
+    /// The id of the topic, if the brokers have given it.
+    pub topic_id: Option<String>,
 }
 
 /// Rows that are all upserts or all deletes.
@@ -65,7 +67,8 @@ type Span = Option<Range<usize>>;
 
 impl SourceBatch {
     pub(super) fn decode(records: Records, inflow: &Inflow, table: &Table, offsets: Offsets, behind: u64) -> Self {
-        let mut batch = Self { records, runs: Vec::new(), malformed: Vec::new(), offsets, records_behind: behind };
+        let mut batch =
+            Self { records, runs: Vec::new(), malformed: Vec::new(), offsets, records_behind: behind, topic_id: None };
         batch.decode_some(0..batch.records.len() as u32, inflow, table);
         batch
     }
@@ -127,13 +130,15 @@ impl Records {
         &mut self,
         record: SourceRecord<'_>,
         avro: &mut AvroTranscoder,
+        inflow: &Inflow,
         table: &Table,
     ) -> Result<()> {
         let mut transcode =
             |part: Option<&[u8]>| part.map(|part| avro.transcode(part, max_record_bytes(table))).transpose();
         let value = transcode(record.value)?.transpose();
         // Only a delete needs its key. A key that is not Avro is read as it would be beside JSON.
-        let key = transcode(record.key)?.and_then(Result::ok);
+        let may_delete = record.value.is_none() || inflow.envelope == Envelope::Debezium;
+        let key = transcode(record.key.filter(|_| may_delete))?.and_then(Result::ok);
         let spans = value.map(|value| [key.as_deref().or(record.key), value.as_deref()].map(|part| self.keep(part)));
         self.transcoded.push(spans);
         self.push(record);

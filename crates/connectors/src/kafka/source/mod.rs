@@ -24,7 +24,7 @@ use self::offsets::Offsets;
 use self::reader::TopicReader;
 use crate::context::{ConnectorContext, required_table};
 use crate::kafka::registry::{AvroTranscoder, RegistryClient};
-use crate::offsets::SourceCommitter;
+use crate::offsets::{SourceCommitter, recorded_identity};
 use crate::refused;
 use crate::report::{SourceLag, StatusReporter};
 use crate::thread::DedicatedThread;
@@ -52,13 +52,17 @@ pub(crate) async fn run(
     let tables = SourceTables::of(inflow, &head.catalog)?;
     let mut committed = Offsets::at(&head, source.id);
     let mut committer = SourceCommitter::at(context, source.id, &head);
+    let mut topic_id: Option<String> =
+        recorded_identity(&head, source.id).and_then(|it| serde_json::from_slice(it).ok());
+    let mut recorder = SourceCommitter::of_identity(context, source.id, &head);
     let open = {
         let source = source.clone();
         let inflow = inflow.clone();
         let table = tables.rows.clone();
         let from = committed.clone();
+        let topic_id = topic_id.clone();
         let avro = RegistryClient::of(&source.endpoint)?.map(AvroTranscoder::new);
-        move || TopicReader::open(&source, inflow, table, from, avro)
+        move || TopicReader::open(&source, inflow, table, from, topic_id, avro)
     };
     let reader = DedicatedThread::start("kafka", open).await?;
 
@@ -74,6 +78,10 @@ pub(crate) async fn run(
             let last = &batches[batches.len() - 1];
             let offsets = last.offsets.clone();
             let records_behind = last.records_behind;
+            if topic_id.is_none() && last.topic_id.is_some() {
+                topic_id.clone_from(&last.topic_id);
+                recorder.commit_rows(serde_json::json!(topic_id).to_string(), Vec::new()).await?;
+            }
             if committed.as_ref() != Some(&offsets) {
                 // The records may have a column that was added after they were decoded, and that the rows therefore
                 // lack.

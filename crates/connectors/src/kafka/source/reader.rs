@@ -1,7 +1,8 @@
 //! Reads every partition of a topic from given offsets on, one batch at a time.
 //!
 //! Invariant: no offset is skipped silently. The client is told never to choose an offset itself, and records that the
-//! broker deleted before they were read are reported as refused.
+//! broker deleted before they were read are reported as refused. Offsets mean something only in the topic that they
+//! were read from, so no batch is given once the topic has another id.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,12 +18,16 @@ use crate::kafka::registry::AvroTranscoder;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
 const MAX_BATCH_BYTES: usize = 2 << 20;
+/// A null takes as much memory as any short value, so small records may make wide rows. This many cells take up to
+/// 4 MiB, which bounds the batches that wait for a commit. A table of up to 50 columns is not held back by it.
+const MAX_BATCH_CELLS: usize = 250_000;
 /// How long a batch waits for more records after its first.
 const GATHER_FOR: Duration = Duration::from_millis(8);
 /// How often a quiet topic yields an empty batch, which updates the source's lag.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
-const SETTINGS: [(&str, &str); 2] = [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000")];
+const SETTINGS: [(&str, &str); 3] =
+    [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000"), ("debug", "topic")];
 
 /// Reads and decodes a source's topic. Its methods block.
 pub(super) struct TopicReader {
@@ -36,6 +41,8 @@ pub(super) struct TopicReader {
     /// The last known end offset of each partition.
     ends: Vec<i64>,
     refreshed_at: Instant,
+    /// The id of the topic that `next` belongs to, once it is known.
+    topic_id: Option<String>,
     /// Ranges of offsets that the broker deleted before they were read. The first batch reports them as refused.
     lost: Vec<(SourceRecord<'static>, Error)>,
 }
@@ -47,6 +54,7 @@ impl TopicReader {
         inflow: Inflow,
         table: Arc<Table>,
         from: Option<Offsets>,
+        topic_id: Option<String>,
         avro: Option<AvroTranscoder>,
     ) -> Result<Self> {
         let consumer = Consumer::new(source, &SETTINGS)?;
@@ -69,29 +77,45 @@ impl TopicReader {
             }
         }
         consumer.follow(next.iter().copied().enumerate())?;
-        Ok(Self { consumer, avro, inflow, table, next, ends, refreshed_at: Instant::now(), lost })
+        Ok(Self { consumer, avro, inflow, table, next, ends, refreshed_at: Instant::now(), topic_id, lost })
     }
 
     pub(super) fn next_batch(&mut self) -> Result<SourceBatch> {
-        let records = self.gather()?;
+        let records = self.gather();
+        self.check_topic_id()?;
+        let records = records?;
         if self.refreshed_at.elapsed() >= REFRESH_EVERY {
             self.refresh_partitions()?;
         }
         let behind = self.ends.iter().zip(&self.next).map(|(end, next)| (end - next).max(0) as u64).sum();
         let mut batch = SourceBatch::decode(records, &self.inflow, &self.table, Offsets(self.next.clone()), behind);
         self.lost.drain(..).for_each(|(record, why)| batch.refuse(record, why));
+        batch.topic_id = self.consumer.topic_id();
         Ok(batch)
+    }
+
+    fn check_topic_id(&mut self) -> Result<()> {
+        let Some(id) = self.consumer.topic_id() else { return Ok(()) };
+        if *self.topic_id.get_or_insert_with(|| id.clone()) != id {
+            return Err(self.consumer.failure(
+                "it is not the topic that the offsets belong to; if it was made again, drop the source and create it again",
+            ));
+        }
+        Ok(())
     }
 
     fn gather(&mut self) -> Result<Records> {
         let mut records = Records::default();
         let mut until = Instant::now() + IDLE_WAIT;
-        while records.len() < MAX_BATCH_RECORDS
+        let max_records = MAX_BATCH_RECORDS.min(MAX_BATCH_CELLS.div_ceil(self.table.fields.len().max(1)));
+        while records.len() < max_records
             && records.bytes() < MAX_BATCH_BYTES
             && let Some(wait) = until.checked_duration_since(Instant::now())
         {
             let Polled::Record(message) = self.consumer.poll(wait)? else { continue };
             if records.len() == 0 {
+                // The first record settles which topic is being read, so that a batch never has records of two.
+                self.topic_id = self.topic_id.take().or_else(|| self.consumer.topic_id());
                 until = Instant::now() + GATHER_FOR;
             }
             let partition = message.partition() as usize;
@@ -103,7 +127,7 @@ impl TopicReader {
             self.next[partition] = offset + 1;
             let record = SourceRecord { partition, offset, key: message.key(), value: message.payload() };
             match &mut self.avro {
-                Some(avro) => records.push_avro(record, avro, &self.table)?,
+                Some(avro) => records.push_avro(record, avro, &self.inflow, &self.table)?,
                 None => records.push(record),
             }
         }

@@ -122,8 +122,8 @@ impl KeyedView {
     /// Appends the changes that replace the `old` rows by those of `new` that have positive diffs, and adds their size
     /// to `bytes`.
     ///
-    /// For example, the old rows `a: 1, b: 2, c: 3` and the new rows `a: 1, b: 5, d: 6` give `b: 2 → 5`, `d: none → 6`
-    /// and `c: 3 → none`.
+    /// For example, the old rows `a: 1, b: 2, c: 3` and the new rows `a: 1, b: 5, d: 6` give `c: 3 → none`, `b: 2 → 5`
+    /// and `d: none → 6`. Deletes come first, because a consumer may take a key that goes to be equal to one that comes.
     fn pair(
         &mut self,
         mut old: KeyedRows,
@@ -132,6 +132,7 @@ impl KeyedView {
         changes: &mut Vec<KeyedChange>,
         bytes: &mut usize,
     ) -> Result<()> {
+        let first = changes.len();
         for row in self.encoder.clone().rows(new, 1) {
             let (key, row, copies) = row?;
             self.add_key(&key, copies)?;
@@ -143,12 +144,14 @@ impl KeyedView {
             }
         }
         *bytes += old.bytes;
+        let deletes = old.rows.len();
         changes.extend(old.rows.into_iter().map(|(key, row)| KeyedChange {
             time,
             key,
             before: Some(row),
             after: None,
         }));
+        changes[first..].rotate_right(deletes);
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! An encoded *row* is what an upsert's value would be. In Avro it begins with the frame of the value's schema, so the
 //! rows of two schemas never compare equal.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,8 +11,11 @@ use deltaflow_catalog::{Outflow, SinkFormat, View};
 use deltaflow_cluster::RowSet;
 use deltaflow_codec::avro::{AvroRowWriter, AvroSchema};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use deltaflow_model::{Chunk, Diff, Result};
+use deltaflow_model::{Chunk, Diff, Result, Type, ValueRef};
+use deltaflow_scalar::text;
 use serde_json::json;
+use serde_json::value::RawValue;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::difference::KeyedChange;
 use crate::kafka::registry::{RegistryClient, frame};
@@ -24,6 +28,8 @@ const MAX_DESCRIBED_KEY_BYTES: usize = 200;
 pub(super) struct KeyedEncoder {
     view: Arc<View>,
     key: Vec<usize>,
+    /// The columns of the key whose numbers are written without trailing zeros.
+    trimmed: Vec<usize>,
     format: SinkFormat,
     avro: Option<AvroFrames>,
 }
@@ -68,7 +74,13 @@ impl KeyedEncoder {
                 key_schema: AvroSchema::parse(&[key_schema.to_string()])?,
             });
         }
-        Ok(Self { view, key, format: outflow.format, avro })
+        Ok(Self { view, key, trimmed: Vec::new(), format: outflow.format, avro })
+    }
+
+    /// Has equal numerics of no declared scale, such as 1.0 and 1.00, make one key.
+    pub(super) fn with_trimmed_keys(self) -> Self {
+        let has_any_scale = |&column: &usize| self.view.fields[column].ty == Type::Numeric(None);
+        Self { trimmed: self.key.iter().copied().filter(has_any_scale).collect(), ..self }
     }
 
     /// Encodes the rows of `set` whose diffs have this `sign`, each as its key, itself and its diff.
@@ -80,7 +92,7 @@ impl KeyedEncoder {
         set.stream_leading(self.view.fields.len()).flat_map(move |rows| {
             let rows = rows.filter(|row| rows.diffs()[row].signum() == sign);
             (0..rows.len()).map(move |row| {
-                let key = self.record(&rows, row, self.key.iter().copied(), self.avro.as_ref().map(|it| &*it.key))?;
+                let key = self.encode_key(&rows, row)?;
                 let value = self.record(&rows, row, 0..rows.width(), self.avro.as_ref().map(|it| &*it.value))?;
                 Ok((key, value, rows.diffs()[row]))
             })
@@ -137,6 +149,43 @@ impl KeyedEncoder {
         String::from_utf8_lossy(&json[..json.len().min(MAX_DESCRIBED_KEY_BYTES)]).into_owned()
     }
 
+    /// A hash of the value that a consumer takes a key to be, however the key is written. It is `None` for a key of
+    /// another schema.
+    pub(super) fn hash_of_key_value(&self, key: &[u8]) -> Option<u128> {
+        let json = match &self.avro {
+            Some(avro) => avro.key_schema.to_json(key.strip_prefix(&avro.key[..])?, usize::MAX).ok()?,
+            None => key.to_vec(),
+        };
+        let members: HashMap<String, &RawValue> = serde_json::from_slice(&json).ok()?;
+        let plain = |(name, json): (String, &RawValue)| {
+            let text = serde_json::from_str(json.get()).unwrap_or_else(|_| json.get().to_owned());
+            let field = self.view.fields.iter().find(|field| field.name == name);
+            let plain = match field.map_or(Type::Numeric(None), |field| field.ty) {
+                Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_) => {
+                    without_trailing_zeros(&text).to_owned()
+                }
+                ty => text::parse(&text, ty, &mut Vec::new()).map_or(text.clone(), |value| text::to_string(value, ty)),
+            };
+            xxh3_128(format!("{name}\0{plain}").as_bytes())
+        };
+        Some(members.into_iter().map(plain).fold(0, u128::wrapping_add))
+    }
+
+    fn encode_key(&self, rows: &Chunk, row: usize) -> Result<Vec<u8>> {
+        let frame = self.avro.as_ref().map(|avro| &*avro.key);
+        if self.trimmed.is_empty() {
+            return self.record(rows, row, self.key.iter().copied(), frame);
+        }
+        let mut values = Vec::from_iter(rows.row(row).map(ValueRef::to_value));
+        for &column in self.trimmed.iter().filter(|&&column| rows.column(column).get(row) != ValueRef::Null) {
+            let ty = Type::Numeric(None);
+            let digits = text::to_string(rows.column(column).get(row), ty);
+            values[column] = text::parse(without_trailing_zeros(&digits), ty, &mut Vec::new())?.to_value();
+        }
+        let layouts = Vec::from_iter(rows.columns().iter().map(|column| column.layout()));
+        self.record(&Chunk::from_rows(&layouts, [(values, 1)]), 0, self.key.iter().copied(), frame)
+    }
+
     /// Encodes some `columns` of a row: in Avro after `frame`, or in JSON if there is none.
     fn record(
         &self,
@@ -153,4 +202,10 @@ impl KeyedEncoder {
         }
         Ok(out)
     }
+}
+
+/// Turns `1.50` into `1.5`, and `1.00` into `1`.
+fn without_trailing_zeros(number: &str) -> &str {
+    let has_decimals = number.contains('.') && !number.contains('e');
+    if has_decimals { number.trim_end_matches('0').trim_end_matches('.') } else { number }
 }

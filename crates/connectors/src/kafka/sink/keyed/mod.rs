@@ -51,7 +51,10 @@ pub(super) async fn run(
     let view = head.catalog.require_materialized_view(&outflow.view)?;
     let feed = context.replicas.while_live(context.replicas.view(view.id, head.time)).await?;
     let registry = RegistryClient::of(&connector.endpoint)?;
-    let encoder = Arc::new(KeyedEncoder::new(view.clone(), outflow, &connector.resource, registry).await?);
+    let encoder = KeyedEncoder::new(view.clone(), outflow, &connector.resource, registry).await?;
+    // A cluster that may yet go back to release 0.1.0 writes keys as that does.
+    let is_upgraded = context.writer.log().ticks.cluster_version() >= 2;
+    let encoder = Arc::new(if is_upgraded { encoder.with_trimmed_keys() } else { encoder });
     let max_bytes = context.replicas.row_store().budget_bytes() / MEMORY_FRACTION;
     let sink = connector.clone();
     let open = move || Ok((KeyedTopic::acquire(&sink, encoder.clone())?, KeyedView::new(encoder, max_bytes)));
@@ -71,7 +74,11 @@ pub(super) async fn run(
 }
 
 impl KeyedSink<'_> {
-    /// Subscribes from a time at which the view had the topic's checksum, if one is known and the view remembers it.
+    /// Subscribes from the last time that is known to have been delivered, if the view remembers that time and had the
+    /// topic's checksum then.
+    ///
+    /// No later time will do, even if its checksum fits. Once compaction has removed a partition's last tombstone, the
+    /// checksum that is left counts a row that the topic no longer has.
     async fn resume(&self) -> Result<Option<FeedSubscription>> {
         // A view that has not changed for a while has old records, but the previous instance's report has a recent
         // time.
@@ -83,21 +90,21 @@ impl KeyedSink<'_> {
                 format!("the topic has a record of time {written}, which has not come yet"),
             ));
         }
-        for time in [written.max(self.reporter.read().delivered.unwrap_or_default()), now] {
-            let resumed = async {
-                let subscription = FeedSubscription::resume(vec![self.feed.clone()], time).await?;
-                Ok((subscription, self.feed.read_as_of(time).await?))
-            };
-            let (mut subscription, content) = match self.context.replicas.while_live(resumed).await {
-                Err(error) if error.code == Code::HistoryGone => continue,
-                outcome => outcome?,
-            };
-            subscription.keep_history();
-            if self.state.call(move |(_, view)| Ok(view.reset_to(&content.rows).ok() == Some(checksum))).await? {
-                return Ok(Some(subscription));
-            }
+        let time = written.max(self.reporter.read().delivered.unwrap_or_default());
+        let resumed = async {
+            let subscription = FeedSubscription::resume(vec![self.feed.clone()], time).await?;
+            Ok((subscription, self.feed.read_as_of(time).await?))
+        };
+        let (mut subscription, content) = match self.context.replicas.while_live(resumed).await {
+            Err(error) if error.code == Code::HistoryGone => return Ok(None),
+            outcome => outcome?,
+        };
+        if content.errors.iter().any(|(copies, _)| *copies > 0) {
+            return Ok(None);
         }
-        Ok(None)
+        subscription.keep_history();
+        let fits = self.state.call(move |(_, view)| Ok(view.reset_to(&content.rows).ok() == Some(checksum))).await?;
+        Ok(fits.then_some(subscription))
     }
 
     /// Delivers the next step of the subscription in one transaction. Returns false, having sent nothing, if the view
@@ -129,7 +136,9 @@ impl KeyedSink<'_> {
         let time = subscription.position();
         let deliver = move |(topic, view): &mut (KeyedTopic, KeyedView)| {
             topic.correct_checksum(held.checksum());
-            topic.deliver(view.difference_from(held, &rows, time)?)
+            let changes = view.difference_from(held, &rows, time)?;
+            topic.check_keys_keep_their_bytes(&changes)?;
+            topic.deliver(changes)
         };
         self.state.call(deliver).await.map(|()| subscription)
     }

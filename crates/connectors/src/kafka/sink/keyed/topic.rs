@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::Connector;
 use deltaflow_model::{Code, CommitTime, Error, Result};
+use foldhash::HashSet;
 use itertools::Itertools;
 use rdkafka::Message;
 use rdkafka::message::{BorrowedMessage, Header, Headers, OwnedHeaders};
@@ -65,6 +66,22 @@ impl KeyedTopic {
     /// Takes note that the rows of the topic have been read, and have this `checksum`.
     pub(super) fn correct_checksum(&mut self, checksum: u64) {
         self.correction = self.correction.wrapping_add(checksum.wrapping_sub(self.checksum()));
+    }
+
+    /// Fails if `changes` may delete a key and add it again in other bytes, as after a change of its type. The two
+    /// records could go to different partitions, and a consumer that read the tombstone last would lose the row.
+    pub(super) fn check_keys_keep_their_bytes(&self, changes: &[KeyedChange]) -> Result<()> {
+        let deleted = changes.iter().filter(|change| change.after.is_none());
+        let deleted = HashSet::from_iter(deleted.map(|change| self.encoder.hash_of_key_value(&change.key)));
+        // A key of another schema cannot be read, so it may be any.
+        let is_deleted = |key| deleted.contains(&None) || deleted.contains(&self.encoder.hash_of_key_value(key));
+        let mut added = changes.iter().filter(|change| change.before.is_none());
+        if self.checksums.len() > 1 && !deleted.is_empty() && added.any(|change| is_deleted(&change.key)) {
+            let message = "the view's keys are no longer written as those in the topic are, and would move to other \
+                partitions; give the key its former type, or give the sink a new topic";
+            return Err(Error::new(Code::InvalidDefinition, message));
+        }
+        Ok(())
     }
 
     /// Sends `changes` in one transaction. After an error, the topic must be dropped.

@@ -1,0 +1,13 @@
+# A keyed sink delivered a view that a row had broken
+
+**How it showed.** Once the view had forgotten the time before the bad row, the sink resumed, and sent totals that left
+that row out.
+
+**Cause.** `resume` compared the checksum of the rows, and ignored the errors.
+
+**Fix.** A sink does not resume from a time at which the view has an error.
+
+**Test.** `a_keyed_sink_does_not_resume_from_a_later_time_that_merely_has_its_checksum` in
+`testing/program/cluster/kafka/sinks.rs`.
+
+**Cost.** None.
