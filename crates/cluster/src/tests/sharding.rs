@@ -110,7 +110,7 @@ async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     for answer in with_timeout(answers).await {
         assert_eq!(add(RowCounts::new(), &answer.unwrap().rows), world.loads_at(stamp));
     }
-    until(async || world.writer.head().await.unwrap().catalog.ad_hoc_queries().is_empty()).await;
+    until(async || world.head().await.catalog.ad_hoc_queries().is_empty()).await;
     assert_eq!(world.writer.latest().catalog.version(), version, "a query never makes a definition start again");
 }
 
@@ -167,7 +167,7 @@ async fn a_sliced_backfill_goes_on_through_restarts_at_any_size_and_a_query_wait
     let stamp = auditor.audit(&mut world).await;
     let answer = with_timeout(layers.owner().query(world.bind("SELECT * FROM slow WHERE hub >= 0"), stamp, None)).await;
     assert_eq!(add(RowCounts::new(), &answer.unwrap().rows), world.loads_at(stamp));
-    assert!(!world.writer.head().await.unwrap().catalog.is_backfilling(id));
+    assert!(!world.head().await.catalog.is_backfilling(id));
 }
 
 /// As with an operator that is filled at once, but here the first view is dropped between two of the operator's slices.
@@ -196,4 +196,22 @@ async fn a_replica_that_leaves_out_a_dropped_view_still_takes_the_slices_of_the_
     let second = world.view(layers.owner(), "second").await.unwrap();
     let content = with_timeout(second.read(stamp)).await.unwrap();
     assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(content.time));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_races_a_change_of_retention_starts_before_it_or_not_at_all() {
+    let world = TestWorld::new().await;
+    world.define("CREATE TABLE scans (at timestamptz NOT NULL) WITH (event_time = 'at', retention = '1 hour')").await;
+    let layers = Layers::start(&world).await;
+    for hours in 2..10 {
+        let relation = world.bind("SELECT count(*) FROM scans");
+        let bound_at = world.writer.latest().time;
+        with_timeout(layers.owner().query(relation.clone(), bound_at, None)).await.unwrap();
+        let alteration = format!("ALTER TABLE scans SET (retention = '{hours} hours')");
+        let query = with_timeout(layers.owner().query(relation, bound_at, None));
+        match tokio::join!(world.define(&alteration), query) {
+            (altered, Ok(answer)) => assert!(answer.time < altered, "the former retention was used at {}", answer.time),
+            (_, Err(refusal)) => assert_eq!(refusal.code, Code::UndefinedTable),
+        }
+    }
 }
