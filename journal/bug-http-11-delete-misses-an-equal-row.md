@@ -5,11 +5,13 @@ or a `jsonb` was written in another way than it had been inserted.
 
 **Cause.** The log and the workers match the rows of such a table by their stored bytes.
 
-**Fix.** If a batch of deletes has a value of such a type, the gateway queries the table for equal rows at the head of
-the log, and deletes them as they are stored. A row that is stored as it was sent is preferred. The query sees every
-batch that had been acknowledged, but it locks nothing: two batches that are in flight at once may choose the same copy
-of a row that is stored in two ways.
+**Fix.** If a batch of deletes has a value of such a type, the gateway queries the table for equal rows, within the
+limits of the caller's role, and deletes them as they are stored. A row that is stored as it was sent is preferred. If
+it finds any other form, the batch is guarded as a transaction is, and after a conflict it is tried again under a table
+lease. At cluster version 1 there is no guard.
 
-**Test.** `a_delete_removes_one_equal_row_however_its_values_are_written`, in `testing/program/api/ingest.rs`.
+**Test.** `a_delete_removes_one_equal_row_however_its_values_are_written` and
+`deletes_that_are_sent_at_once_remove_different_copies`, in `testing/program/api/ingest.rs`.
 
-**Cost.** Such a batch reads its table and needs the workers, as `DELETE` does. Other batches cost what they did.
+**Cost.** Such a batch reads its table and needs the workers, as `DELETE` does, and may make other writers wait. Other
+batches cost what they did.

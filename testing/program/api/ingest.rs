@@ -225,6 +225,19 @@ async fn a_delete_removes_one_equal_row_however_its_values_are_written() {
 }
 
 #[tokio::test]
+async fn deletes_that_are_sent_at_once_remove_different_copies() {
+    let engine = Engine::with("CREATE TABLE t (kg numeric); INSERT INTO t VALUES (1.5), (1.50), (1.500), (2)").await;
+    let delete = async |sequence| loop {
+        let reply = send(engine.numbered_csv("t?op=delete", "kg\n1.5", sequence)).await;
+        if reply.status != 429 {
+            break reply.expect(200);
+        }
+    };
+    futures::future::join_all([1, 2, 3].map(delete)).await;
+    assert_eq!(engine.rows("SELECT * FROM t").await, json!([["2"]]));
+}
+
+#[tokio::test]
 async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
     let data = tempfile::TempDir::new().unwrap();
     let options =

@@ -53,6 +53,18 @@ async fn a_subscription_opens_with_the_content_and_then_sends_only_what_changed(
 }
 
 #[tokio::test]
+async fn rows_that_differ_only_in_their_kind_of_null_are_one_row_in_json() {
+    let schema = "CREATE TABLE j (k int, v jsonb, a jsonb[]); CREATE MATERIALIZED VIEW v AS SELECT * FROM j";
+    let engine = Engine::with(schema).await;
+    let insert = "INSERT INTO j VALUES (1, 'null', ARRAY['null'::jsonb]), (1, NULL, ARRAY[NULL::jsonb])";
+    let inserted = engine.sql(insert).await.time();
+    let mut lines = engine.subscribe("views=v").await;
+    assert_eq!(lines.changes_through(inserted).await[0]["changes"], json!([[2, [1, null, [null]]]]));
+    let updated = engine.sql("UPDATE j SET v = NULL").await.time();
+    assert_eq!(lines.changes_through(updated).await, json!([]));
+}
+
+#[tokio::test]
 async fn a_subscriber_that_resumes_is_told_of_each_time_as_soon_as_it_has_its_changes() {
     let engine = Engine::with(SCHEMA).await;
     let before = engine.get("/v1/views/total").await.time();

@@ -1,11 +1,14 @@
 //! The simulated clients of the log. They record every response, to be checked afterwards.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_ir::{Place, Sharding};
-use deltaflow_log::{Batch, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, SequencerLink, Writer};
+use deltaflow_log::{
+    Batch, BatchFingerprint, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, SequencerLink, Writer,
+};
 use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -151,7 +154,21 @@ impl Clients {
     }
 
     async fn submit(&self, gateway: &Machine, rows: &Chunk, origin: Option<Origin>) -> Result<Receipt> {
-        let batch = Batch { table: SCANS, op: Op::Upsert, rows: rows.clone(), malformed: Vec::new(), origin };
+        // Some batches have no fingerprint, as at cluster version 1.
+        let fingerprint = origin.as_ref().filter(|origin| origin.sequence % 4 != 0).map(|origin| BatchFingerprint {
+            content: u128::from(origin.digest).to_le_bytes(),
+            table_name: NonZeroU64::MIN,
+        });
+        let batch = Batch {
+            table: SCANS,
+            decoded_by: None,
+            defaults_as_of: None,
+            op: Op::Upsert,
+            rows: rows.clone(),
+            malformed: Vec::new(),
+            origin,
+            fingerprint,
+        };
         self.call_at(gateway, async |writer| writer.submit(batch).await).await.inspect(|receipt| self.saw(receipt.time))
     }
 

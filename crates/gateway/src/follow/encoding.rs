@@ -18,6 +18,11 @@ pub(crate) trait LineEncoding: Send + Sync + 'static {
     /// Writes the line that declares `time` complete. `sealed` is in Unix milliseconds.
     fn complete(&self, time: CommitTime, sealed: Option<i64>, out: &mut Vec<u8>);
 
+    /// Whether JSON's null is written as SQL's is.
+    fn conflates_nulls(&self) -> bool {
+        false
+    }
+
     /// Writes all of one view's changes at one time, in the columns that subscribers see. If nothing changes in those,
     /// it writes nothing.
     fn changes(&self, view: &View, time: CommitTime, changes: &ChangeSet, out: &mut Vec<u8>) {

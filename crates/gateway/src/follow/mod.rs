@@ -7,6 +7,7 @@
 //! sends them.
 
 mod encoding;
+mod json_nulls;
 mod lag_tracker;
 mod long_line;
 mod succession;
@@ -18,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deltaflow_catalog::View;
-use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, Update, ViewFeed, unreadable};
+use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, RowStore, Update, ViewFeed, unreadable};
 use deltaflow_log::{Position, Watermark};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
@@ -387,13 +388,25 @@ impl ViewFollower {
         &mut self,
         view: usize,
         time: CommitTime,
-        changes: ChangeSet,
+        mut changes: ChangeSet,
         is_content: bool,
     ) -> Result<Bytes> {
         if let Some(subscription) = self.subscription.as_mut().filter(|_| changes.rows.is_large()) {
             subscription.keep_history();
         }
+        if let Some(store) = self.store_for_nulls(view) {
+            let view = self.views[view].clone();
+            let is_slow = changes.rows.is_large() || changes.rows.len() > QUICK_ROWS;
+            let merge = move || json_nulls::merged(&changes, &view.fields, &store).unwrap_or(changes);
+            changes = offload_if(is_slow, || contain(merge)).await.map_err(unreadable)?;
+        }
         self.write_some(LongLine::new(self.views[view].clone(), time, self.encoding.clone(), changes, is_content)).await
+    }
+
+    /// Where to add up the view's rows, if this encoding may write two different ones alike.
+    fn store_for_nulls(&self, view: usize) -> Option<RowStore> {
+        let holds_json = self.views[view].fields.iter().any(|field| json_nulls::holds_json(field.ty));
+        (holds_json && self.encoding.conflates_nulls()).then(|| self.gateway.replicas.row_store().clone())
     }
 
     /// Writes the next piece of `line`, and keeps the rest for later.
@@ -409,11 +422,14 @@ impl ViewFollower {
 
     /// Encodes a small update, or reuses the bytes that another subscriber has encoded for it.
     async fn update(&self, view: usize, update: Arc<Update>) -> Result<Bytes> {
+        let store = self.store_for_nulls(view);
         let view = self.views[view].clone();
         let encoding = self.encoding.clone();
         let is_slow = update.weight() > QUICK_ROWS || update.has_runs();
         let write = move || {
             let encode = |changes: &ChangeSet| {
+                let merged = store.as_ref().and_then(|store| json_nulls::merged(changes, &view.fields, store));
+                let changes = merged.as_ref().unwrap_or(changes);
                 let width = view.fields.len();
                 let mut out = Vec::with_capacity(LINE_BYTES + changes.rows.len() * (width + 1) * VALUE_BYTES);
                 encoding.changes(&view, update.time(), changes, &mut out);

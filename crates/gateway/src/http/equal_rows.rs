@@ -6,11 +6,15 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltaflow_cluster::unreadable;
 use deltaflow_ir::{JoinType, Operator, Relation};
+use deltaflow_log::{Batch, Reading, Receipt};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Chunk, ColumnBuilder, Diff, Result, Table, Type, Value, ValueRef};
+use deltaflow_model::{
+    Chunk, Code, Column, ColumnBuilder, CommitTime, Diff, Error, Field, Op, Result, Table, Type, Value, ValueRef,
+};
 use deltaflow_scalar::{Expr, Function, Map};
 
 use crate::Gateway;
@@ -20,18 +24,75 @@ use crate::read::Freshness;
 
 /// One query looks up rows of about this size, since they are constants in its plan.
 const BYTES_PER_QUERY: usize = 4 << 20;
+/// After a conflict, other writers are kept out of the table for this long, and for longer at each further attempt.
+const LEASE_MS: [Option<u64>; 5] = [None, Some(500), Some(1_000), Some(2_000), Some(3_000)];
 
-/// Replaces each of `rows` that the table lacks by an equal row that it has, if there is one.
-pub(super) async fn as_stored(gateway: &Gateway, caller: &Principal, table: &Arc<Table>, rows: Chunk) -> Result<Chunk> {
+/// Whether the batch deletes a row that `table` may hold in another form.
+pub(super) fn must_look_up(table: &Table, batch: &Batch) -> bool {
+    let may_differ = |(field, values): (&Field, &Column)| {
+        let column = Expr::Column(0, field.ty);
+        column.clone().canonical() != column && (0..batch.rows.len()).any(|row| !values.is_null(row))
+    };
+    batch.op == Op::Delete && table.key.is_empty() && table.fields.iter().zip(batch.rows.columns()).any(may_differ)
+}
+
+/// Deletes rows that equal those of the batch, as long as `authorize` allows it.
+pub(super) async fn delete(
+    gateway: &Gateway,
+    caller: &Principal,
+    table: &Arc<Table>,
+    batch: Batch,
+    authorize: impl Fn() -> Result<()>,
+) -> Result<Receipt> {
+    // A token has as few of these queries at a time as it has inputs being decoded.
+    let _permit = gateway.decoding_permit(caller).await;
+    let timeout = gateway.statement_timeout(caller, None).unwrap_or(Duration::MAX);
+    let timed_out =
+        |_| Error::new(Code::Cancelled, "finding the rows to delete took longer than the statement_timeout");
+    for lease_ms in LEASE_MS {
+        let lease = match lease_ms {
+            Some(ms) => Some(gateway.writer.lease_tables(vec![table.id], Duration::from_millis(ms)).await?),
+            None => None,
+        };
+        let head = gateway.writer.head().await?;
+        if head.catalog.table(table.id) != Some(table) {
+            return Err(Error::new(Code::Conflict, "the table was altered after the batch had been decoded"));
+        }
+        let lookup = as_stored(gateway, caller, table, batch.rows.clone(), head.time);
+        let respelled = tokio::time::timeout(timeout, lookup).await.map_err(timed_out)?.map_err(without_rows)?;
+        authorize()?;
+        // Where there was a choice among copies, another batch may have chosen the same.
+        let outcome = if respelled.is_some() || lease.is_some() {
+            let batch = Batch { rows: respelled.unwrap_or_else(|| batch.rows.clone()), ..batch.clone() };
+            gateway.writer.submit_if(batch, Reading { tables: vec![table.id], time: head.time }, lease).await
+        } else {
+            gateway.writer.submit(batch.clone()).await
+        };
+        if !outcome.as_ref().is_err_and(|error| error.code == Code::Conflict) {
+            return outcome;
+        }
+    }
+    Err(Error::new(Code::Overloaded, "others kept writing to the table while the rows to delete were looked up")
+        .with_hint("Send it again, with fewer rows or with the values written as they are stored."))
+}
+
+/// The caller may have no right to read the table, and the message of a query's error may quote a row.
+fn without_rows(error: Error) -> Error {
+    Error::new(error.code, format!("the rows to delete could not be looked up ({})", error.code.name()))
+}
+
+/// Replaces each of `rows` that the table lacks by an equal row that it has at the time `at_least` or later. Returns
+/// `None` if all the equal rows are stored as they were sent.
+async fn as_stored(
+    gateway: &Gateway,
+    caller: &Principal,
+    table: &Arc<Table>,
+    rows: Chunk,
+    at_least: CommitTime,
+) -> Result<Option<Chunk>> {
     let stored = Relation::from(Operator::Table(table.clone()));
     let keys = Vec::from_iter(stored.columns().into_iter().map(Expr::canonical));
-    let may_differ = |(at, key): (usize, &Expr)| {
-        *key != stored.column(at) && (0..rows.len()).any(|row| !rows.column(at).is_null(row))
-    };
-    if !table.key.is_empty() || !keys.iter().enumerate().any(may_differ) {
-        return Ok(rows);
-    }
-    let freshness = Freshness { at_least: gateway.writer.head().await?.time, may_be_stale: false };
+    let freshness = Freshness { at_least, may_be_stale: false };
     let rights = gateway.rights(caller)?;
 
     // Give each row its key, which equal rows share. All the rows with one key go into the same query.
@@ -66,17 +127,24 @@ fn having_keys(stored: &Relation, keys: &[Expr], wanted: Vec<Vec<Value>>) -> Rel
 }
 
 /// Gives each of the `sent` rows one copy of a row that was `found` with its key. A copy that is written as the row is
-/// comes first.
+/// comes first. Returns `None` if there are no others.
 ///
 /// For example, if 1.5 is sent three times and 1.5 and 1.50 are found, the result is 1.5, 1.50 and 1.5. The last
 /// deletes nothing.
-fn respell(sent: &Chunk, sent_keys: &Chunk, found: &[Chunk]) -> Chunk {
+fn respell(sent: &Chunk, sent_keys: &Chunk, found: &[Chunk]) -> Option<Chunk> {
     type Cells<'a> = Vec<ValueRef<'a>>;
     let width = sent.width();
     let mut copies: HashMap<Cells<'_>, HashMap<Cells<'_>, Diff>> = HashMap::new();
     for (rows, row) in found.iter().flat_map(|rows| (0..rows.len()).map(move |row| (rows, row))) {
         let equals = copies.entry(rows.row(row).skip(width).collect()).or_default();
         equals.insert(rows.row(row).take(width).collect(), rows.diffs()[row]);
+    }
+    let has_other_form = |row| {
+        let equals = copies.get(&Cells::from_iter(sent_keys.row(row)));
+        equals.is_some_and(|equals| equals.keys().any(|copy| !sent.row(row).eq(copy.iter().copied())))
+    };
+    if !(0..sent.len()).any(has_other_form) {
+        return None;
     }
     let mut builders = Vec::from_iter(sent.columns().iter().map(|it| ColumnBuilder::new(it.layout(), sent.len())));
     for row in 0..sent.len() {
@@ -94,7 +162,7 @@ fn respell(sent: &Chunk, sent_keys: &Chunk, found: &[Chunk]) -> Chunk {
         }
         builders.iter_mut().zip(chosen).for_each(|(builder, value)| builder.push(value));
     }
-    sent.with_columns(builders.into_iter().map(ColumnBuilder::finish).collect())
+    Some(sent.with_columns(builders.into_iter().map(ColumnBuilder::finish).collect()))
 }
 
 fn values(rows: &Chunk, row: usize) -> Vec<Value> {

@@ -266,7 +266,7 @@ impl Upload {
             let message = format!("table \"{name}\" is append-only, so rows can't be deleted from it");
             return Err(Error::new(Code::WrongObjectType, message).into());
         }
-        let mut batch = self.decode(gateway, caller, table.clone()).await?;
+        let batch = self.decode(gateway, caller, table.clone()).await?;
         // The right may have been revoked while the body arrived, or while it waited to be decoded.
         self.batch_headers.authorize(gateway, caller, name)?;
         // A row may look malformed only because it has a column that was added a moment ago. Such a row must not be
@@ -286,11 +286,12 @@ impl Upload {
         if is_new && self.batch_headers.op == Op::Upsert {
             gateway.intake.arrived(catalog, table.id, &batch.rows);
         }
-        if self.batch_headers.op == Op::Delete {
-            batch.rows = equal_rows::as_stored(gateway, caller, table, batch.rows).await?;
-            self.batch_headers.authorize(gateway, caller, name)?;
-        }
-        let receipt = gateway.writer.submit(batch).await?;
+        let receipt = if equal_rows::must_look_up(table, &batch) {
+            equal_rows::delete(gateway, caller, table, batch, || self.batch_headers.authorize(gateway, caller, name))
+                .await?
+        } else {
+            gateway.writer.submit(batch).await?
+        };
         if !receipt.duplicate {
             gateway.counters.rows.accepted.fetch_add(receipt.accepted as u64, Relaxed);
             gateway.counters.rows.refused.fetch_add(receipt.refused.len() as u64, Relaxed);

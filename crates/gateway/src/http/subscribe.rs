@@ -181,6 +181,10 @@ impl LineEncoding for JsonLines {
         })
     }
 
+    fn conflates_nulls(&self) -> bool {
+        true
+    }
+
     fn begin(&self, view: &View, time: CommitTime, out: &mut Vec<u8>) {
         self.begin_line(out);
         out.extend_from_slice(br#"{"view":"#);

@@ -16,7 +16,7 @@ pub(crate) fn in_doubt() -> Error {
 
 /// The batch was not applied, and may be decoded again.
 pub(crate) fn redefined() -> Error {
-    Error::new(Code::Conflict, "the batch was decoded by a definition or a time that is out of date")
+    Error::new(Code::Conflict, "the definition, the time or the rows that the batch relies on are out of date")
 }
 
 pub(crate) fn sequence_conflict() -> Error {

@@ -31,7 +31,7 @@ pub(crate) enum Request {
         writes: Vec<Write>,
         origin: Option<Origin>,
         /// What else the receipt of a batch that has an origin is made from. Such a request has at most one write.
-        sent: Option<SentBatch>,
+        sent: Option<BatchAsSent>,
         /// Whether one refused row prevents all the others from being applied.
         all_or_nothing: bool,
         guard: Option<Guard>,
@@ -57,7 +57,7 @@ pub(crate) enum Request {
 }
 
 /// What is known of a batch besides its well-formed rows.
-pub(crate) struct SentBatch {
+pub(crate) struct BatchAsSent {
     pub fingerprint: BatchFingerprint,
     /// The index in the request of each malformed row, in rising order.
     pub malformed: Vec<usize>,
@@ -255,7 +255,7 @@ impl SegmentDraft {
     }
 
     /// What the log must remember of a batch of which so many rows are `accepted`.
-    fn receipt_detail(&self, sent: &SentBatch, write: Option<&Write>, accepted: usize) -> ReceiptDetail {
+    fn receipt_detail(&self, sent: &BatchAsSent, write: Option<&Write>, accepted: usize) -> ReceiptDetail {
         let answer = write.map_or_else(BatchAnswer::default, |(id, op, rows)| {
             let cutoffs = self.cutoffs(*id);
             let expired = if *op == Op::Delete { 0 } else { cutoffs.count_expired(rows, self.judged_at.time) };

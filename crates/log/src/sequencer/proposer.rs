@@ -294,11 +294,12 @@ impl Proposer {
             let judged_at = header.judged_at;
             // The header does not say which batch is for which table, so the writer must check them all again.
             let is_redefined = header.guard().is_none() && conflicts.is_redefined(header);
+            let is_outdated = conflicts.is_outdated(header, &self.ledger.position.catalog);
             let mut passed_over = Vec::new();
             for (place, batch) in (0..).zip(header.batches()) {
                 next_order += 1;
-                if is_redefined {
-                    passed_over.push((place, PassedOver::JudgeAgain));
+                if is_outdated || is_redefined {
+                    passed_over.push((place, if is_outdated { PassedOver::Outdated } else { PassedOver::JudgeAgain }));
                     continue;
                 }
                 match &batch.record {
@@ -326,8 +327,6 @@ impl Proposer {
                     None => this_tick.record(batch, stamp, running),
                 }
             }
-            let is_outdated = conflicts.is_outdated(header, &self.ledger.position.catalog);
-            passed_over.extend(is_outdated.then_some((0, PassedOver::Outdated)));
             conflicts.record(header, !is_outdated, time);
             let has_no_record = |batch: &&BatchHeader| batch.record.is_none();
             let unlisted = header.batches().iter().filter(has_no_record).count().saturating_sub(passed_over.len());

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use super::*;
 use crate::answer::{BatchAnswer, MAX_RUN_BYTES};
 use crate::entry::{MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
-use crate::{BatchFingerprint, Receipt, Refusal};
+use crate::{BatchFingerprint, Reading, Receipt, Refusal};
 
 /// A batch whose body is always the same, and which has been decoded to one row and these `malformed` ones.
 fn decoded(producer: &str, sequence: i64, malformed: impl IntoIterator<Item = usize>) -> Batch {
@@ -68,6 +68,18 @@ async fn a_receipt_of_the_previous_release_still_recognises_its_batch() {
     let server = Server::with(scans()).await;
     let first = server.writer.submit(Batch { fingerprint: None, ..decoded("scanner", 1, [0]) }).await.unwrap();
     assert_eq!(server.writer.submit(decoded("scanner", 1, [0])).await.unwrap(), Receipt { duplicate: true, ..first });
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_whose_guard_has_a_conflict_gets_no_receipt() {
+    let server = Server::with(scans()).await;
+    let reading = Reading { tables: vec![SCANS], time: server.writer.latest().time };
+    server.writer.submit(batch(rows([(2, START)]))).await.unwrap();
+    let guarded = server.writer.submit_if(decoded("scanner", 1, []), reading, None);
+    let (guarded, copy) = tokio::join!(guarded, server.writer.submit(decoded("scanner", 1, [])));
+    assert_eq!(guarded.unwrap_err().code, Code::Conflict);
+    assert!(!copy.unwrap().duplicate);
+    assert_eq!(server.ids().await.unwrap(), [2, 1]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -29,7 +29,7 @@ use crate::link::Message;
 use crate::progress::Report;
 pub use crate::request::Divert;
 use crate::request::errors::{answer_forgotten, in_doubt, overloaded, redefined};
-use crate::request::{Request, SentBatch, interleave, table};
+use crate::request::{BatchAsSent, Request, interleave, table};
 use crate::segment::Guard;
 use crate::segment::{Origin, Write};
 use crate::tasks::{Task, spawn};
@@ -54,6 +54,7 @@ struct Shared {
 }
 
 /// Rows for one table, which are applied at one stamp.
+#[derive(Clone)]
 pub struct Batch {
     /// The table that the rows are written to.
     pub table: TableId,
@@ -121,6 +122,10 @@ impl Writer {
     /// have been applied. After any other error it has not. `Conflict` means that the definition or the time by which
     /// the batch was decoded is out of date.
     pub async fn submit(&self, batch: Batch) -> Result<Receipt> {
+        self.submit_guarded(batch, None).await
+    }
+
+    async fn submit_guarded(&self, batch: Batch, guard: Option<Guard>) -> Result<Receipt> {
         let Batch { table: id, decoded_by, defaults_as_of, op, rows, malformed, origin, fingerprint } = batch;
         let table = match &decoded_by {
             Some(table) => table.clone(),
@@ -131,7 +136,7 @@ impl Writer {
             origin: origin.map(|origin| self.with_target(origin, Some(id), op)),
             sent: fingerprint.and_then(|fingerprint| self.sent(fingerprint, &malformed)),
             all_or_nothing: false,
-            guard: None,
+            guard,
             bound_to: Vec::from_iter(decoded_by),
             defaults_as_of,
         };
@@ -248,9 +253,9 @@ impl Writer {
     }
 
     /// What a receipt's detail is made from, unless the cluster may go back to a release that cannot read that.
-    fn sent(&self, fingerprint: BatchFingerprint, malformed: &[Refusal]) -> Option<SentBatch> {
+    fn sent(&self, fingerprint: BatchFingerprint, malformed: &[Refusal]) -> Option<BatchAsSent> {
         let malformed = malformed.iter().map(|refusal| refusal.row).collect();
-        (self.0.log.ticks.cluster_version() >= 2).then_some(SentBatch { fingerprint, malformed })
+        (self.0.log.ticks.cluster_version() >= 2).then_some(BatchAsSent { fingerprint, malformed })
     }
 
     /// Leaves out of `change` what no statement asked for, and what the cluster's version cannot store.

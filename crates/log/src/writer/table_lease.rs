@@ -6,7 +6,7 @@ use std::time::Duration;
 use deltaflow_catalog::{Catalog, CatalogChange};
 use deltaflow_model::{CommitTime, Result, TableId};
 
-use super::{Writer, check_in_time};
+use super::{Batch, Receipt, Writer, check_in_time};
 use crate::Position;
 use crate::flow_control::batcher::Outcome;
 use crate::request::{Request, table};
@@ -43,6 +43,20 @@ impl Writer {
         let stamp = self.all_or_nothing(writes, Some(Guard { tables, since: time, ends })).await?;
         lease.iter_mut().for_each(|lease| lease.claim = None);
         Ok(stamp)
+    }
+
+    /// Like [`submit`](Self::submit), but fails with `Conflict` if a table has been written to since it was read.
+    pub async fn submit_if(&self, batch: Batch, reading: Reading, mut lease: Option<TableLease>) -> Result<Receipt> {
+        // A sequencer of cluster version 1 would give a receipt even to a batch whose guard has a conflict.
+        if self.0.log.ticks.cluster_version() < 2 {
+            drop(lease);
+            return self.submit(batch).await;
+        }
+        let ends = lease.as_ref().and_then(|lease| lease.claim);
+        let guard = Guard { tables: reading.tables, since: reading.time, ends };
+        let receipt = self.submit_guarded(batch, Some(guard)).await?;
+        lease.iter_mut().for_each(|lease| lease.claim = None);
+        Ok(receipt)
     }
 
     /// Applies `change` and then `writes`, or neither, and returns the position after both. `changed` is the catalog
