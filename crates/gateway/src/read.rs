@@ -136,12 +136,12 @@ impl Gateway {
         unbroken(self.replicas.while_live(self.replicas.query(relation, freshness.at_least, max_bytes)).await?)
     }
 
-    /// Whether a read may have failed only because a view was replaced after `head`, and so is worth making again.
+    /// Whether a read may have failed only because a view or a table was replaced after `head`, and so is worth making again.
     pub(crate) async fn was_overtaken(&self, head: &Position, error: &Error) -> bool {
         let is_replaced = |later: &Catalog| {
             head.catalog.materialized_views().any(|view| {
                 later.successor(&view.name, head.catalog.origin(view.id)).is_some_and(|next| next.id != view.id)
-            })
+            }) || head.catalog.tables().any(|table| later.get(&table.name).is_some_and(|next| next.id() != table.id.0))
         };
         matches!(error.code, Code::UndefinedTable | Code::ViewSuspended)
             && self.writer.head().await.is_ok_and(|later| is_replaced(&later.catalog))

@@ -123,6 +123,7 @@ codes! {
     Damaged "damaged" "XX001",
     UnknownVersion "unknown_version" "XX000",
     CheckViolation "check_violation" "23514",
+    DuplicateStatement "duplicate_prepared_statement" "42P05",
     UndefinedSchema "invalid_schema_name" "3F000",
     DuplicateSchema "duplicate_schema" "42P06",
     SessionEnded "session_ended" "57P01",

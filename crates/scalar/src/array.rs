@@ -127,7 +127,13 @@ pub(crate) fn print_text(array: &[u8], ty: Type, out: &mut Vec<u8>) {
 /// first subscript for each dimension, and then each element after its length.
 pub(crate) fn parse_binary(mut bytes: &[u8], ty: Type) -> Option<Result<Value>> {
     let number = |bytes: &mut &[u8]| take(bytes).map(i32::from_be_bytes);
-    let [dimensions, _, _] = [number(&mut bytes)?, number(&mut bytes)?, number(&mut bytes)?];
+    let [dimensions, _, oid] = [number(&mut bytes)?, number(&mut bytes)?, number(&mut bytes)?];
+    // An enum has another OID in each database, and its elements are labels, which are checked anyway.
+    let is_expected = postgres::TYPES.iter().any(|known| known.oid == oid as u32 && known.ty == element_type(ty));
+    if !is_expected && oid as u32 != postgres::about(element_type(ty)).oid && ty.enum_type().is_none() {
+        let message = format!("binary data has array element type {oid} instead of expected {}", element_type(ty));
+        return Some(Err(Error::new(Code::TypeMismatch, message)));
+    }
     let mut array = Vec::new();
     let (count, first) = if dimensions == 1 { (number(&mut bytes)?, number(&mut bytes)?) } else { (0, 1) };
     for _ in 0..count {

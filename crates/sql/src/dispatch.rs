@@ -15,7 +15,7 @@ use crate::bind::{Binder, Query, QueryParameters, Writing};
 use crate::errors::{refuse_any, unsupported};
 use crate::parse::{AccessSyntax, Subject, Syntax};
 use crate::{
-    Control, CopyIn, Description, Issue, Parsed, SelectSource, Settings, Spelling, Statement, Subscribed,
+    Control, CopyIn, Description, Invocation, Issue, Parsed, SelectSource, Settings, Spelling, Statement, Subscribed,
     WriteStatement, budget, define, live_query, names, show,
 };
 
@@ -41,22 +41,38 @@ impl Parsed {
         parameters: &[(Value, Type)],
         now: CommitTime,
     ) -> Result<Statement> {
+        Ok(self.bind_invoked(settings, catalog, parameters, Invocation::at(now))?.0)
+    }
+
+    /// Like [`Self::bind_in`], for a statement of a transaction. It also returns the full names of the tables and views
+    /// that the statement's queries mention.
+    pub fn bind_invoked(
+        &self,
+        settings: &Settings,
+        catalog: &Catalog,
+        parameters: &[(Value, Type)],
+        invocation: Invocation,
+    ) -> Result<(Statement, BTreeSet<String>)> {
         let catalog = &catalog.searching(settings.search_path());
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
         self.with_syntax(parameters.iter().map(bytes).sum(), |syntax| {
-            let statement = syntax.bind(settings, catalog, parameters, now)?;
-            match &statement {
+            let (mut statement, mentions) = syntax.bind(settings, catalog, parameters, invocation)?;
+            let fixes_now = invocation.fixes_now || matches!(statement, Statement::Write(_));
+            match &mut statement {
                 Statement::Select { source: SelectSource::Query { relation, .. }, .. }
                 | Statement::CopyOut { source: SelectSource::Query { relation, .. }, .. }
                 | Statement::Write(WriteStatement { source: SelectSource::Query { relation, .. }, .. }) => {
-                    check_cost(catalog, relation, Some(now))?;
+                    if fixes_now {
+                        *relation = with_now(relation, &timestamp(invocation.now));
+                    }
+                    check_cost(catalog, relation, Some(invocation.time))?;
                 }
                 Statement::Explain { relation, .. } => {
                     check_cost(catalog, relation, None)?;
                 }
                 _ => {}
             }
-            Ok(statement)
+            Ok((statement, mentions))
         })
     }
 
@@ -128,15 +144,16 @@ impl Syntax {
         settings: &Settings,
         catalog: &Catalog,
         parameters: &[(Value, Type)],
-        time: CommitTime,
-    ) -> Result<Statement> {
+        invocation: Invocation,
+    ) -> Result<(Statement, BTreeSet<String>)> {
         let mut binder = Binder::new(catalog, QueryParameters::Given(parameters));
         binder.settings = Some(settings);
-        let statement = self.bind_with(&mut binder, settings, parameters, time)?;
+        binder.seed.set(invocation.seed);
+        let statement = self.bind_with(&mut binder, settings, parameters, invocation)?;
         if !binder.assignments.is_empty() {
             return Err(unsupported("set_config anywhere but as a whole column of a query"));
         }
-        Ok(statement)
+        Ok((statement, binder.mentions.into_values().collect()))
     }
 
     fn bind_with(
@@ -144,10 +161,10 @@ impl Syntax {
         binder: &mut Binder<'_>,
         settings: &Settings,
         parameters: &[(Value, Type)],
-        time: CommitTime,
+        Invocation { time, now, fixes_now, .. }: Invocation,
     ) -> Result<Statement> {
         let catalog = binder.catalog;
-        let now = Expr::Literal(time.as_event_time().0.into(), Type::TimestampTz);
+        let now = timestamp(now);
         let select = |query: Query, locks, assignments| {
             let source = SelectSource::of(&query, catalog, &now)?;
             Ok(Statement::Select { source, fields: query.fields, locks, assignments })
@@ -155,11 +172,21 @@ impl Syntax {
         match self {
             Syntax::Standard(statement) => {
                 binder.now = now.clone();
-                if let Some(Writing { table, verb, relation, returning }) = binder.writing(statement)? {
-                    let source = SelectSource::unordered(&relation, &now)?;
-                    return Ok(Statement::Write(WriteStatement { table, verb, source, returning }));
+                binder.statement_time = timestamp(time);
+                if let Some(Writing { table, verb, relation, order, returning }) = binder.writing(statement)? {
+                    let source = SelectSource::of_write(&relation, order, &now)?;
+                    return Ok(Statement::Write(WriteStatement {
+                        table,
+                        verb,
+                        source,
+                        returning,
+                        locks: binder.locks,
+                    }));
                 }
                 binder.now = Expr::Now;
+                if !fixes_now || !matches!(**statement, ast::Statement::Query(_)) {
+                    binder.statement_time = Expr::Now;
+                }
                 match &**statement {
                     ast::Statement::Query(syntax) => {
                         let query = binder.query(syntax)?;
@@ -231,6 +258,18 @@ impl Syntax {
             Syntax::Session(session) => Ok(Statement::Session(session.clone())),
         }
     }
+}
+
+fn timestamp(time: CommitTime) -> Expr {
+    Expr::Literal(time.as_event_time().0.into(), Type::TimestampTz)
+}
+
+/// Puts `now` in place of each `now()` in `relation`, which includes those of the plain views that it reads.
+fn with_now(relation: &Relation, now: &Expr) -> Relation {
+    relation.rewrite(|_, mut operator| {
+        operator.exprs_mut().into_iter().for_each(|expr| expr.replace_now(now));
+        operator.into()
+    })
 }
 
 /// The number of a query's columns that are a call of `set_config` and nothing else.

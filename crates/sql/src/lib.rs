@@ -30,6 +30,6 @@ pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
 pub use parse::{Parsed, parse};
 pub use settings::{MAX_STALENESS, Settings, parse_staleness};
 pub use statement::{
-    Control, CursorCommand, CursorDeclaration, Description, Issue, SelectSource, Statement, Subscribed,
+    Control, CursorCommand, CursorDeclaration, Description, Invocation, Issue, SelectSource, Statement, Subscribed,
 };
 pub use write::{Verb, WriteEffect, WriteStatement};

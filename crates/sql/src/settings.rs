@@ -184,6 +184,19 @@ impl Settings {
         self.initial = self.changed.clone();
     }
 
+    /// Like [`Self::set`], inside a transaction block. The block keeps its modes unless they are named, even if their
+    /// defaults change or everything is reset.
+    pub fn set_in_block(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        let before = self.clone();
+        self.set(name, value)?;
+        for mode in [ISOLATION, READ_ONLY] {
+            if mode != name && self.get(mode) != before.get(mode) {
+                self.set(mode, Some(before.get(mode)?))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether transactions are serializable, and not read committed. Those that ask for repeatable reads are too.
     pub fn is_serializable(&self) -> bool {
         self.get(ISOLATION) == Ok("serializable") || self.reads_from_snapshot()

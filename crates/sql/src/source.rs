@@ -2,7 +2,7 @@
 
 use deltaflow_catalog::Catalog;
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Chunk, Result};
+use deltaflow_model::{Chunk, Result, SortKey};
 use deltaflow_scalar::{Expr, Map};
 use itertools::Itertools;
 
@@ -25,9 +25,13 @@ impl SelectSource {
         })
     }
 
-    pub(crate) fn unordered(relation: &Relation, now: &Expr) -> Result<Self> {
-        let query = || Self::Query { relation: relation.clone(), order: Vec::new() };
-        Ok(evaluate(relation, now)?.map_or_else(query, Self::Rows))
+    /// The source of a write, whose rows keep the columns that only `order` needs.
+    pub(crate) fn of_write(relation: &Relation, order: Vec<SortKey>, now: &Expr) -> Result<Self> {
+        Ok(match evaluate(relation, now)? {
+            Some(rows) if order.is_empty() => Self::Rows(rows),
+            Some(rows) => Self::Rows(rows.sort(&order)),
+            None => Self::Query { relation: relation.clone(), order },
+        })
     }
 }
 

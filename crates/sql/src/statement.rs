@@ -80,6 +80,28 @@ pub enum Statement {
     Session(Control),
 }
 
+/// What the meaning of a statement depends on, besides the catalog, the settings and the parameters. A statement that is
+/// bound again with the same invocation has the same times and the same random values.
+#[derive(Clone, Copy, Debug)]
+pub struct Invocation {
+    /// When the statement began.
+    pub time: CommitTime,
+    /// When its transaction began, which is the value of `now()` in a statement that writes, and in a query that is
+    /// answered without a dataflow.
+    pub now: CommitTime,
+    /// Whether every query takes that value too, and not the time as of which it is answered.
+    pub fixes_now: bool,
+    /// The random bits from which the statement's random values are derived.
+    pub seed: u128,
+}
+
+impl Invocation {
+    /// The invocation of a statement that is a transaction by itself.
+    pub fn at(time: CommitTime) -> Self {
+        Self { time, now: time, fixes_now: false, seed: rand::random() }
+    }
+}
+
 /// What a `SUBSCRIBE` names.
 #[derive(Debug)]
 pub enum Subscribed {

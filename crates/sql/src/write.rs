@@ -15,10 +15,12 @@ pub struct WriteStatement {
     /// The kind of change.
     pub verb: Verb,
     /// One row for each row that is added, or for a `DELETE` removed. It has the table's columns, those of `returning`,
-    /// and then any that the [`Verb`] describes.
+    /// and then any that the [`Verb`] describes or that its order needs.
     pub source: SelectSource,
     /// The columns of `RETURNING`, if the statement has that clause.
     pub returning: Option<Vec<Field>>,
+    /// Whether one of the statement's queries has `FOR UPDATE` or `FOR SHARE`.
+    pub locks: bool,
 }
 
 /// The kind of change that a [`WriteStatement`] makes.

@@ -40,6 +40,11 @@ impl TestServer {
         self.server.http
     }
 
+    /// Returns the address of the PostgreSQL protocol.
+    pub fn postgres(&self) -> SocketAddr {
+        self.server.pg
+    }
+
     /// Opens a connection by the PostgreSQL protocol.
     pub fn connect(&self) -> Result<postgres::Client> {
         let address = format!("host=127.0.0.1 port={} user=deltaflow", self.server.pg.port());

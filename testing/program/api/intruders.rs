@@ -57,6 +57,20 @@ async fn an_open_transaction_does_not_outlive_its_grant() {
 }
 
 #[tokio::test]
+async fn a_grant_on_a_name_gives_no_right_to_the_table_that_had_it_before() {
+    let depot = Depot::open().await;
+    let wall = connect(&depot, "wall", "dashboard").await;
+    let table = "CREATE TABLE t (n int); GRANT INSERT ON t TO dashboard";
+    depot.owner.sql(table).await.expect(200);
+    wall.batch_execute("BEGIN; INSERT INTO t VALUES (1)").await.unwrap();
+    let freeze = format!("ALTER TABLE t RENAME TO frozen; REVOKE ALL ON frozen FROM dashboard; {table}");
+    depot.owner.sql(&freeze).await.expect(200);
+    wall.batch_execute("COMMIT").await.unwrap();
+    assert_eq!(depot.owner.rows("TABLE frozen").await, json!([]));
+    assert_eq!(depot.owner.rows("TABLE t").await, json!([[1]]));
+}
+
+#[tokio::test]
 async fn a_refusal_does_not_name_a_table_that_is_two_views_away() {
     let depot = Depot::open().await;
     let views = "CREATE VIEW inner_view AS SELECT pay FROM wages, scans;

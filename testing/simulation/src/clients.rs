@@ -151,7 +151,8 @@ impl Clients {
     }
 
     async fn submit(&self, gateway: &Machine, rows: &Chunk, origin: Option<Origin>) -> Result<Receipt> {
-        let batch = Batch { table: SCANS, op: Op::Upsert, rows: rows.clone(), malformed: Vec::new(), origin };
+        let batch =
+            Batch { table: SCANS, decoded_by: None, op: Op::Upsert, rows: rows.clone(), malformed: Vec::new(), origin };
         self.call_at(gateway, async |writer| writer.submit(batch).await).await.inspect(|receipt| self.saw(receipt.time))
     }
 
@@ -203,7 +204,7 @@ impl Clients {
                     if one_in(2) { Some(writer.lease_tables(vec![ACCOUNTS], millis(1..1_000)).await?) } else { None };
                 let time = writer.head().await?.time;
                 sleep(millis(..any(&[5, 100, 2_000]))).await;
-                writer.transact_if(writes(time), Reading { tables: vec![ACCOUNTS], time }, turn).await
+                writer.transact_if(writes(time), Vec::new(), Some(Reading { tables: vec![ACCOUNTS], time }), turn).await
             };
             if let Ok(stamp) = self.call(write).await {
                 self.record.lock().accounts.push((id, stamp));

@@ -22,6 +22,10 @@ const FAULT_NANOS: usize = 1_000;
 /// The estimated time to compare a name with the name of one column.
 const COMPARISON_NANOS: usize = 4;
 
+/// The time that is charged for a batch's `CHECK` constraints. One row can take longer than any async thread may be held
+/// up, so this is more than [`Quota::QUICK`] has.
+const CONSTRAINT_NANOS: usize = 5_000_000;
+
 /// The most extra columns that are ignored, which bounds the time to match a header. PostgreSQL's tables have at most
 /// 1,600.
 const MAX_EXTRA_NAMES: usize = 2_000;
@@ -216,6 +220,12 @@ impl<'a> BatchBuilder<'a> {
         self.quota.spend_nanos(missing.unwrap_or(0) * FAULT_NANOS)
     }
 
+    /// Charges the quota for the constraints that [`Self::finish`] will evaluate.
+    pub(super) fn charge_for_constraints(&mut self) -> Result<()> {
+        let has_checks = self.op == Op::Upsert && !self.table.checks.is_empty();
+        self.quota.spend_nanos(if has_checks { CONSTRAINT_NANOS } else { 0 })
+    }
+
     /// Fills the column's next cells with words that are known to be in range.
     pub(super) fn push_words(&mut self, column: usize, words: Vec<i64>) {
         let cells = 0..words.len();
@@ -242,7 +252,7 @@ impl<'a> BatchBuilder<'a> {
         // A malformed row has kept its position until now, so that all columns stayed aligned.
         let mut rows = self.table.round_times(Chunk::new(columns, vec![1; self.rows]));
         if self.op == Op::Upsert {
-            rules::violations(self.table, &rows).into_iter().for_each(|(row, fault)| self.reject(row as usize, fault));
+            rules::violations(self.table, &rows).for_each(|(row, fault)| self.reject(row as usize, fault));
         }
         if !self.faults.is_empty() {
             rows = rows.filter(|row| !self.faults.contains_key(&(row as u32)));

@@ -73,6 +73,7 @@ impl BatchFormat {
         }
         builder.fill_defaults()?;
         builder.charge_for_missing_values()?;
+        builder.charge_for_constraints()?;
         Ok(builder.finish())
     }
 

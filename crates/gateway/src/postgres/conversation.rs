@@ -1,15 +1,18 @@
 //! Reads an authenticated client's messages and dispatches them, from its first query to its last.
 
+use std::time::Duration;
+
 use deltaflow_model::{Code, Error};
 use futures::SinkExt;
 use pgwire::error::PgWireResult;
+use pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_SYNC;
 use pgwire::messages::response::{EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 
 use super::connection::Connection;
 use super::portal::PortalLifetime;
 use super::rows::Formats;
-use super::socket::{Stop, error_info, receive};
+use super::socket::{Stop, error_info, fill, receive_checked};
 use crate::operations::SessionPhase;
 use crate::session::{Block, MAX_SCRIPT_BYTES};
 
@@ -32,7 +35,7 @@ impl Connection {
     async fn converse(&mut self) -> PgWireResult<()> {
         // After an error in the extended protocol, messages are ignored until the next `Sync`, as in PostgreSQL.
         let mut skipping_to_sync = false;
-        while let Some(message) = self.receive_in_time().await? {
+        while let Some((message, verdict)) = self.receive_in_time().await? {
             let ends_request = match message {
                 Frontend::Terminate(_) => break,
                 Frontend::Sync(_) => true,
@@ -40,10 +43,21 @@ impl Connection {
                 Frontend::Query(_) => true,
                 _ => false,
             };
-            let outcome = self.handle(message).await;
+            let outcome = match verdict {
+                Ok(()) => self.handle(message).await,
+                Err(error) => Err(error.into()),
+            };
+            let has_committed = std::mem::take(&mut self.session.has_committed);
             skipping_to_sync = outcome.is_err() && !ends_request;
             match outcome {
                 Ok(()) => {}
+                // An error would tell the client that nothing has changed.
+                Err(Stop::Refused(error)) if has_committed => {
+                    let ending =
+                        Error::new(Code::Unavailable, "the statement has committed, but its result cannot be sent");
+                    let ending = ending.with_detail(error.message);
+                    return Ok(self.socket.send(Backend::ErrorResponse(error_info("FATAL", ending).into())).await?);
+                }
                 Err(Stop::Refused(error)) => self.refuse(error).await?,
                 Err(Stop::Broken(error)) => return Err(error),
             }
@@ -55,8 +69,8 @@ impl Connection {
     }
 
     /// Receives the next message, or closes the connection if it has been idle for longer than its role allows.
-    async fn receive_in_time(&mut self) -> PgWireResult<Option<Frontend>> {
-        let receiving = receive(&mut self.socket, MAX_SCRIPT_BYTES);
+    async fn receive_in_time(&mut self) -> PgWireResult<Option<(Frontend, Result<(), Error>)>> {
+        let receiving = receive_checked(&mut self.socket, MAX_SCRIPT_BYTES);
         let Some(limit) = self.session.idle_timeout() else { return receiving.await };
         if let Ok(received) = tokio::time::timeout(limit, receiving).await {
             return received;
@@ -65,6 +79,16 @@ impl Connection {
         let ending = Error::new(Code::SessionEnded, format!("terminating connection due to {kind} timeout"));
         self.socket.send(Backend::ErrorResponse(error_info("FATAL", ending).into())).await?;
         Ok(None)
+    }
+
+    /// Whether the client's next message is a `Sync`. Outside a transaction block this waits for that message, since
+    /// nothing is owed to a client before it sends a `Flush` or a `Sync`.
+    pub(super) async fn is_sync_next(&mut self) -> Result<bool, Stop> {
+        if self.session.block() == Block::Outside {
+            let limit = self.session.idle_timeout().unwrap_or(Duration::MAX);
+            tokio::time::timeout(limit, fill(&mut self.socket, 1)).await.ok().transpose()?;
+        }
+        Ok(self.socket.read_buffer().first() == Some(&MESSAGE_TYPE_BYTE_SYNC))
     }
 
     async fn handle(&mut self, message: Frontend) -> Result<(), Stop> {

@@ -6,13 +6,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use deltaflow_codec::decode::QUICK_TEXT_BYTES;
-use deltaflow_model::{Code, Error, Field, Result};
+use deltaflow_model::{Code, Error, Field, Result, Type, Value};
 use pgwire::messages::PgWireBackendMessage as Backend;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
-    Bind, BindComplete, Close, CloseComplete, Describe, Execute, MESSAGE_TYPE_BYTE_SYNC, Parse, ParseComplete,
-    TARGET_TYPE_BYTE_STATEMENT,
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT,
 };
 use pgwire::messages::response::EmptyQueryResponse;
 
@@ -21,13 +21,26 @@ use super::portal::{Portal, PortalLifetime, Prepared, Stage};
 use super::rows::Formats;
 use super::socket::Stop;
 use super::{subscribe, types};
-use crate::session::{Block, StatementCall, aborted, check_name};
+use crate::Gateway;
+use crate::session::{Block, SqlSession, StatementCall, aborted, check_name};
 
 /// The most prepared statements that one connection may hold, and also the most portals.
 const MAX_NAMES: usize = 10_000;
 
 impl Connection {
     pub(super) async fn prepare(&mut self, message: Parse) -> Result<(), Stop> {
+        // A `Bind` that follows a failed `Parse` must not find the statement before it.
+        match message.name.as_deref().unwrap_or_default() {
+            "" => drop(self.statements.remove("")),
+            name if self.statements.contains_key(name) => {
+                return Err(Error::new(
+                    Code::DuplicateStatement,
+                    format!("prepared statement \"{name}\" already exists"),
+                )
+                .into());
+            }
+            _ => {}
+        }
         let declared: Vec<_> = message.type_oids.iter().map(|&oid| types::from_oid(oid)).collect::<Result<_>>()?;
         let prepared = match &self.session.parse(message.query).await?[..] {
             [] => Prepared { call: None, parameters: Vec::new(), columns: None },
@@ -61,15 +74,21 @@ impl Connection {
             return Err(Error::new(Code::BadRequest, message).into());
         }
         let formats = Formats::new(&message.parameter_format_codes, given)?;
-        let sent_bytes = message.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
-        let sent = Vec::from_iter(message.parameters.into_iter().zip(statement.parameters.iter().copied()));
-        let decode = move |mut quota| {
-            let parameters = sent.iter().enumerate().map(|(position, (bytes, ty))| {
-                Ok((types::parse(bytes.as_deref(), *ty, formats.is_binary(position), &mut quota)?, *ty))
-            });
-            parameters.collect::<Result<_>>()
-        };
-        let parameters = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
+        let mut decoded =
+            decode(&self.gateway, &self.session, &message.parameters, &statement.parameters, &formats).await;
+        // An enum may have gained the label since the statement was prepared.
+        if decoded.is_err()
+            && statement.parameters.iter().any(|ty| ty.enum_type().is_some())
+            && let Some(call) = &statement.call
+        {
+            let declared = statement.parameters.iter().map(|&ty| ty.enum_type().is_none().then_some(ty)).collect();
+            let types = self.session.describe(call.parsed.clone(), declared).await?.parameters;
+            if types.iter().map(|&ty| types::oid(ty)).eq(statement.parameters.iter().map(|&ty| types::oid(ty))) {
+                decoded = decode(&self.gateway, &self.session, &message.parameters, &types, &formats).await;
+                statement.parameters = types;
+            }
+        }
+        let parameters = decoded?;
         let call = statement.call.clone().map(|call| self.session.with_parameters(call, parameters));
         let stage = call.transpose()?.map_or(Stage::Empty, Stage::Bound);
         let columns = statement.columns.clone();
@@ -104,17 +123,11 @@ impl Connection {
             Stage::Empty => return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await,
             Stage::Done => return Err(Error::new(Code::BadRequest, "the portal has been run already").into()),
             Stage::Listing(cursor) => Some(cursor),
-            Stage::Bound(call) => {
-                // If a `Sync` is already waiting, this statement ends its request, and a write can commit before it is
-                // answered.
-                let is_last = self.socket.read_buffer().first() == Some(&MESSAGE_TYPE_BYTE_SYNC);
-                if is_last && columns.is_some() && call.parsed.writes() {
-                    // Check the result's types first, since it is too late to refuse once the statement has committed.
-                    let declared = call.parameters.iter().map(|&(_, ty)| Some(ty)).collect();
-                    let description = self.session.describe(call.parsed.clone(), declared).await?;
-                    check_unchanged(columns.as_deref(), description.fields.as_deref())?;
-                }
-                let outcome = self.run_call(&call, is_last && call.parsed.writes()).await?;
+            Stage::Bound(mut call) => {
+                // If a `Sync` follows, this statement ends its request, and a write can commit before it is answered.
+                let is_last = (call.parsed.writes() || call.parsed.fills_table()) && self.is_sync_next().await?;
+                call.described = columns.clone();
+                let outcome = self.run_call(&call, is_last).await?;
                 let fetched = self.fetched(&call).map(|(fields, _)| fields.to_vec());
                 check_unchanged(columns.as_deref(), super::statement::columns(&outcome).or(fetched).as_deref())?;
                 let cursor = self.begin_answer(outcome, formats).await?;
@@ -145,9 +158,29 @@ impl Connection {
     }
 }
 
+/// Decodes the values that a client has `sent` for parameters of these `types`.
+async fn decode(
+    gateway: &Gateway,
+    session: &SqlSession,
+    sent: &[Option<Bytes>],
+    types: &[Type],
+    formats: &Formats,
+) -> Result<Vec<(Value, Type)>> {
+    let sent_bytes = sent.iter().flatten().map(|bytes| bytes.len()).sum();
+    let sent = Vec::from_iter(sent.iter().cloned().zip(types.iter().copied()));
+    let formats = formats.clone();
+    let decode = move |mut quota| {
+        let parameters = sent.iter().enumerate().map(|(position, (bytes, ty))| {
+            Ok((types::parse(bytes.as_deref(), *ty, formats.is_binary(position), &mut quota)?, *ty))
+        });
+        parameters.collect::<Result<_>>()
+    };
+    gateway.decode(&session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await
+}
+
 /// Fails if the result's types differ from the description by which the client will decode it, as they can after a
 /// table is recreated.
-fn check_unchanged(described: Option<&[Field]>, actual: Option<&[Field]>) -> Result<()> {
+pub(crate) fn check_unchanged(described: Option<&[Field]>, actual: Option<&[Field]>) -> Result<()> {
     let oids = |fields: &[Field]| fields.iter().map(|field| types::oid(field.ty)).collect::<Vec<_>>();
     if described.map(oids) == actual.map(oids) {
         return Ok(());

@@ -19,6 +19,7 @@ mod types;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+pub(crate) use self::extended::check_unchanged;
 use self::startup::LoginService;
 pub(crate) use self::types::parse as parse_parameter;
 use crate::{Gateway, Listener};

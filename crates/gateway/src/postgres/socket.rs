@@ -7,9 +7,16 @@ use std::task::Poll;
 use deltaflow_model::{Code, Error};
 use futures::{SinkExt, StreamExt};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
+use pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_PARSE;
+use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec};
-use tokio_util::codec::Framed;
+use tokio::io::AsyncReadExt;
+use tokio_util::codec::{Decoder, Framed};
+
+/// A message begins with its type and its length, which counts itself but not the type.
+const HEADER_BYTES: usize = 5;
+const READ_BYTES: usize = 8 << 10;
 
 pub(super) type PostgresSocket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
 
@@ -31,6 +38,70 @@ pub(super) async fn receive(socket: &mut PostgresSocket, max_bytes: usize) -> Pg
     if let Some(message) = arrival.await {
         return message.transpose();
     }
+    refuse_size(socket, max_bytes).await
+}
+
+/// Like [`receive`], for a client that has logged in. The codec would quietly repair a statement's text, by replacing
+/// what is not UTF-8 and cutting it at a zero byte, so each message comes with the verdict on its bytes as they were sent.
+pub(super) async fn receive_checked(
+    socket: &mut PostgresSocket,
+    max_bytes: usize,
+) -> PgWireResult<Option<(Frontend, Result<(), Error>)>> {
+    if !fill(socket, HEADER_BYTES).await? {
+        return Ok(None);
+    }
+    let header = &socket.read_buffer()[..HEADER_BYTES];
+    let kind = header[0];
+    let bytes = 1 + u32::from_be_bytes(header[1..].try_into().expect("a length has four bytes")) as usize;
+    if bytes > max_bytes + HEADER_BYTES {
+        return refuse_size(socket, max_bytes).await;
+    } else if bytes < HEADER_BYTES || !fill(socket, bytes).await? {
+        return Ok(None);
+    }
+    let mut message = socket.read_buffer_mut().split_to(bytes);
+    let verdict = check_text(kind, &message[HEADER_BYTES..]);
+    Ok(socket.codec_mut().decode(&mut message)?.map(|message| (message, verdict)))
+}
+
+/// Waits until the client has sent `bytes` that have not been received yet. Returns false if it hangs up first.
+pub(super) async fn fill(socket: &mut PostgresSocket, bytes: usize) -> io::Result<bool> {
+    while socket.read_buffer().len() < bytes {
+        let mut piece = Vec::with_capacity((bytes - socket.read_buffer().len()).clamp(READ_BYTES, 16 * READ_BYTES));
+        if socket.get_mut().read_buf(&mut piece).await? == 0 {
+            return Ok(false);
+        }
+        socket.read_buffer_mut().extend_from_slice(&piece);
+    }
+    Ok(true)
+}
+
+/// Fails unless the strings in the `body` of a `Query` or a `Parse` are UTF-8, and end where they should.
+fn check_text(kind: u8, body: &[u8]) -> Result<(), Error> {
+    let strings = match kind {
+        MESSAGE_TYPE_BYTE_QUERY => 1,
+        MESSAGE_TYPE_BYTE_PARSE => 2,
+        _ => return Ok(()),
+    };
+    let parts = Vec::from_iter(body.splitn(strings + 1, |&byte| byte == 0));
+    let is_whole = match parts.get(strings) {
+        Some([]) => kind == MESSAGE_TYPE_BYTE_QUERY,
+        // A `Parse` ends with the number of its parameters' types, and those types.
+        Some([high, low, types @ ..]) if kind == MESSAGE_TYPE_BYTE_PARSE => {
+            types.len() == size_of::<u32>() * usize::from(u16::from_be_bytes([*high, *low]))
+        }
+        _ => false,
+    };
+    if !is_whole {
+        return Err(
+            Error::new(Code::BadRequest, "invalid message format").with_hint("A statement may have no zero byte.")
+        );
+    } else if parts[..strings].iter().any(|text| str::from_utf8(text).is_err()) {
+        return Err(Error::new(Code::InvalidArgument, "invalid byte sequence for encoding \"UTF8\""));
+    }
+    Ok(())
+}
+
+async fn refuse_size<T>(socket: &mut PostgresSocket, max_bytes: usize) -> PgWireResult<Option<T>> {
     let error = Error::new(Code::TooLarge, format!("a message is larger than {} KiB", max_bytes >> 10));
     socket.send(Backend::ErrorResponse(error_info("FATAL", error).into())).await?;
     Ok(None)

@@ -76,7 +76,7 @@ impl LoginService {
             }
         };
         listed.log_in(&caller, socket.metadata().get("application_name").map(String::as_str));
-        let mut settings = initial_settings(socket.metadata());
+        let mut settings = initial_settings(socket.metadata()).map_err(fatal)?;
         let (pid, secret) = socket.pid_and_secret_key();
         settings.process_id = pid;
         let session = SqlSession::new(self.gateway.clone(), caller, settings, listed.activity());
@@ -138,6 +138,9 @@ impl LoginService {
         socket: &mut PostgresSocket,
         message: Frontend,
     ) -> PgWireResult<()> {
+        if let Frontend::Startup(startup) = &message {
+            initial_settings(&startup.parameters.clone().into_iter().collect()).map_err(fatal)?;
+        }
         match (scram, message) {
             _ if self.tls.is_some() && !socket.is_secure() => {
                 let error = Error::new(Code::Unauthorized, "this server speaks only over TLS");
@@ -199,19 +202,43 @@ impl AuthSource for LoginClaim {
     }
 }
 
-fn initial_settings(parameters: &HashMap<String, String>) -> Settings {
+/// The settings that a client asks for when it connects. It gives them as parameters of their own, or as
+/// `options=-c name=value`, which is how a pool sets them for all its connections.
+fn initial_settings(parameters: &HashMap<String, String>) -> Result<Settings, Error> {
+    // JDBC sends its machine's time zone unasked, and goes by the one that we report.
+    let own = parameters.iter().filter(|(name, _)| !name.eq_ignore_ascii_case("timezone"));
+    let own = own.map(|(name, value)| (name.as_str(), value.as_str()));
+    let words = split_options(parameters.get("options").map_or("", String::as_str));
+    let options = words.iter().filter_map(|word| word.trim_start_matches("-c").split_once('='));
     let mut settings = Settings::default();
-    // A client gives settings as parameters of their own, or as `options=-c name=value`, which is how a pool sets
-    // them for all its connections. Drivers send some that we lack, which are no reason to refuse the client.
-    for (name, value) in parameters {
-        settings.set(&name.to_lowercase(), Some(value)).ok();
-    }
-    let options = parameters.get("options").into_iter().flat_map(|options| options.split_whitespace());
-    for (name, value) in options.filter_map(|option| option.trim_start_matches("-c").split_once('=')) {
-        settings.set(&name.trim_start_matches('-').to_lowercase(), Some(value)).ok();
+    for (name, value) in own.chain(options) {
+        let name = name.trim_start_matches('-').replace('-', "_").to_lowercase();
+        // asyncpg puts the encoding in quotes.
+        let value = if name == "client_encoding" { value.trim_matches('\'') } else { value };
+        match settings.set(&name, Some(value)) {
+            // Drivers send some that we lack, which are no reason to refuse the client.
+            Err(error) if error.code == Code::UndefinedObject => {}
+            outcome => outcome?,
+        }
     }
     settings.keep_as_initial();
-    settings
+    Ok(settings)
+}
+
+/// Splits `options` at white space. A backslash makes the next character part of its word.
+fn split_options(options: &str) -> Vec<String> {
+    let mut words = Vec::new();
+    let mut word = String::new();
+    let mut characters = options.chars();
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if character.is_whitespace() => words.push(std::mem::take(&mut word)),
+            _ => word.push(character),
+        }
+    }
+    words.push(word);
+    words
 }
 
 fn fatal(error: Error) -> PgWireError {
@@ -223,6 +250,12 @@ struct Reported;
 
 impl ServerParameterProvider for Reported {
     fn server_parameters<C: ClientInfo>(&self, client: &C) -> Option<HashMap<String, String>> {
-        Some(initial_settings(client.metadata()).reported().map(|(name, value)| (name.into(), value.into())).collect())
+        Some(
+            initial_settings(client.metadata())
+                .ok()?
+                .reported()
+                .map(|(name, value)| (name.into(), value.into()))
+                .collect(),
+        )
     }
 }

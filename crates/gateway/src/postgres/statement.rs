@@ -131,7 +131,10 @@ impl Connection {
             count += 1;
             if piece.len() >= PIECE_BYTES {
                 self.send_encoded(&std::mem::take(&mut piece)).await?;
-                self.session.interruptible(tokio::task::yield_now().map(Ok)).await?;
+                match self.session.has_committed {
+                    true => tokio::task::yield_now().await,
+                    false => self.session.interruptible(tokio::task::yield_now().map(Ok)).await?,
+                }
             }
         }
         self.socket.write_buffer_mut().extend_from_slice(&piece);

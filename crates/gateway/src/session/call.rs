@@ -2,10 +2,11 @@
 //!
 //! Invariant: a call is charged to its role's memory limit from before it is parsed until its last copy is dropped.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_model::{Type, Value};
-use deltaflow_sql::{Parsed, Settings};
+use deltaflow_model::{Field, Type, Value};
+use deltaflow_sql::{Invocation, Parsed, Settings, Statement};
 
 use super::prepared::PlanCache;
 use crate::budget::AccountCharge;
@@ -18,12 +19,22 @@ pub(crate) const MAX_SCRIPT_BYTES: usize = 16 << 20;
 pub(crate) struct StatementCall {
     pub parsed: Arc<Parsed>,
     pub parameters: Vec<(Value, Type)>,
+    /// The columns by which the client will decode the result, if it has been told them beforehand.
+    pub described: Option<Arc<[Field]>>,
     /// The plan that is kept between executions, if the statement is a prepared query.
     pub(super) plan_cache: Option<Arc<PlanCache>>,
     /// The session's settings, which are filled in when the statement starts to run.
     pub(super) settings: Settings,
     /// The charges for the call's text and parameters against its role's memory limit.
     pub(super) room: Vec<Arc<AccountCharge>>,
+}
+
+/// A call that has been bound against its transaction's catalog.
+pub(super) struct BoundCall {
+    pub statement: Statement,
+    /// The tables and views that the statement's queries mention.
+    pub mentions: BTreeSet<String>,
+    pub invocation: Invocation,
 }
 
 impl StatementCall {

@@ -4,19 +4,24 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Item};
+use deltaflow_cluster::RowSet;
 use deltaflow_codec::decode::{MAX_BYTES, variable_bytes};
 use deltaflow_log::Write;
-use deltaflow_model::{Chunk, Code, Column, Error, Op, Result, Table, ValueRef};
-use deltaflow_scalar::rules;
+use deltaflow_model::{Chunk, Code, Column, Error, Field, Op, Result, Table, ValueRef};
 
 use crate::budget::Allowance;
 
 const MAX_ROWS: usize = 1_000_000;
+/// The most that one statement's rows may take, which for an `UPDATE` are the new rows, the old ones and those returned.
+const MAX_FOUND_BYTES: usize = 4 * MAX_BYTES;
 
 /// The uncommitted row changes of one transaction, within the limits on its size.
 pub(super) struct TransactionChanges {
     /// The changes by table name, since an uncommitted table's id may still change.
     tables: BTreeMap<String, Pending>,
+    /// For each table that has been created anew with a copy of its rows, the changes other than that copy. Only these
+    /// arrive at the table, and so can be late.
+    arrivals: BTreeMap<String, Vec<Chunk>>,
     rows: usize,
     allowance: Allowance,
 }
@@ -25,23 +30,36 @@ struct Pending {
     table: Arc<Table>,
     /// The changes, in the order of their statements. A negative diff is a delete.
     chunks: Vec<Chunk>,
+    /// Whether any of the changes could differ if the transaction ran again.
+    is_computed: bool,
+}
+
+/// Where the rows of a change come from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RowOrigin {
+    /// The client has listed them.
+    Listed,
+    /// A query has computed them.
+    Computed,
 }
 
 impl TransactionChanges {
     pub(super) fn new(allowance: Allowance) -> Self {
-        Self { tables: BTreeMap::new(), rows: 0, allowance }
+        Self { tables: BTreeMap::new(), arrivals: BTreeMap::new(), rows: 0, allowance }
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.tables.is_empty()
     }
 
-    pub(super) fn touches(&self, table: &str) -> bool {
-        self.tables.contains_key(table)
+    /// Whether a query has computed any of the changes to `table`.
+    pub(super) fn is_computed(&self, table: &str) -> bool {
+        self.tables.get(table).is_some_and(|pending| pending.is_computed)
     }
 
-    /// Adds one statement's changes, after checking them against the table's rules and the transaction's limits.
-    pub(super) fn add(&mut self, table: Arc<Table>, changes: &Chunk) -> Result<()> {
+    /// Adds one statement's changes, after checking them for nulls and against the transaction's limits. The caller
+    /// has checked the table's other constraints.
+    pub(super) fn add(&mut self, table: Arc<Table>, changes: &Chunk, origin: RowOrigin) -> Result<()> {
         let mut bytes = 0_usize;
         for (row, &diff) in changes.diffs().iter().enumerate() {
             let row_bytes = changes.row(row).map(variable_bytes).sum::<usize>();
@@ -58,25 +76,44 @@ impl TransactionChanges {
         }
         self.allowance.grow(bytes)?;
         refuse_nulls(&table, changes)?;
-        if !table.checks.is_empty() {
-            let added = changes.filter(|row| changes.diffs()[row] > 0);
-            rules::violations(&table, &added).into_iter().next().map_or(Ok(()), |(_, error)| Err(error))?;
-        }
         if !changes.is_empty() {
-            let pending = self.tables.entry(table.name.clone()).or_insert(Pending { table, chunks: Vec::new() });
+            if let Some(arrivals) = self.arrivals.get_mut(&table.name) {
+                arrivals.push(changes.clone());
+            }
+            let name = table.name.clone();
+            let pending = self.tables.entry(name).or_insert(Pending { table, chunks: Vec::new(), is_computed: false });
             pending.chunks.push(changes.clone());
+            pending.is_computed |= origin == RowOrigin::Computed;
         }
+        Ok(())
+    }
+
+    /// The changes to `table` so far, apart from any copy of its rows.
+    pub(super) fn arrivals_at(&self, table: &str) -> Vec<Chunk> {
+        let all = || self.tables.get(table).map(|pending| &pending.chunks);
+        self.arrivals.get(table).or_else(all).cloned().unwrap_or_default()
+    }
+
+    /// Fills a table that has been created anew with a copy of its `rows`, which include the effect of `arrivals`.
+    pub(super) fn add_copy(&mut self, table: Arc<Table>, rows: &Chunk, arrivals: Vec<Chunk>) -> Result<()> {
+        let name = table.name.clone();
+        self.add(table, rows, RowOrigin::Computed)?;
+        self.arrivals.insert(name, arrivals);
         Ok(())
     }
 
     pub(super) fn forget(&mut self, table: &str) {
         self.tables.remove(table);
+        self.arrivals.remove(table);
     }
 
     pub(super) fn rename(&mut self, from: &str, to: &str) {
         if let Some(mut pending) = self.tables.remove(from) {
             Arc::make_mut(&mut pending.table).name = to.into();
             self.tables.insert(to.into(), pending);
+        }
+        if let Some(arrivals) = self.arrivals.remove(from) {
+            self.arrivals.insert(to.into(), arrivals);
         }
     }
 
@@ -93,27 +130,59 @@ impl TransactionChanges {
     ///
     /// For example, with the key `id`, the changes `+(1, a), -(1, a), +(1, b), -(2, c)` come to `+(1, b), -(2, c)`.
     pub(super) fn net(&self, table: &str) -> Option<Chunk> {
-        let Pending { table, chunks } = self.tables.get(table)?;
-        let all = Chunk::concat(&Vec::from_iter(chunks.iter().map(|rows| table.fit(rows.clone()))));
-        if table.key.is_empty() {
-            return Some(all.consolidate());
-        }
-        let (mut lasts, keys) = all.group(table.key.iter().copied());
-        all.positions().zip(keys).for_each(|(row, key)| lasts[key as usize] = row);
-        Some(all.gather(&lasts))
+        self.tables.get(table).map(|Pending { table, chunks, .. }| net(table, chunks))
     }
 
     /// Returns the net changes as writes to the log, with each table's deletes before its upserts.
     pub(super) fn writes(&self) -> Vec<Write> {
-        let mut writes = Vec::new();
-        for (name, Pending { table, .. }) in &self.tables {
-            let net = self.net(name).expect("it is one of ours");
-            writes.push((table.id, Op::Delete, as_deletes(table, &net.negate().listed())));
-            writes.push((table.id, Op::Upsert, net.listed()));
-        }
-        writes.retain(|(.., rows)| !rows.is_empty());
-        writes
+        self.tables.values().flat_map(|Pending { table, chunks, .. }| writes(table, chunks)).collect()
     }
+
+    /// If a table has been filled with a copy of its rows, returns what [`Self::writes`] would be without such copies.
+    pub(super) fn arrivals(&self) -> Option<Vec<Write>> {
+        let arrivals =
+            |Pending { table, chunks, .. }: &Pending| writes(table, self.arrivals.get(&table.name).unwrap_or(chunks));
+        (!self.arrivals.is_empty()).then(|| self.tables.values().flat_map(arrivals).collect())
+    }
+}
+
+fn net(table: &Table, chunks: &[Chunk]) -> Chunk {
+    let all = Chunk::concat(&Vec::from_iter(chunks.iter().map(|rows| table.fit(rows.clone()))));
+    if table.key.is_empty() {
+        return all.consolidate();
+    }
+    let (mut lasts, keys) = all.group(table.key.iter().copied());
+    all.positions().zip(keys).for_each(|(row, key)| lasts[key as usize] = row);
+    all.gather(&lasts)
+}
+
+fn writes(table: &Table, chunks: &[Chunk]) -> Vec<Write> {
+    if chunks.is_empty() {
+        return Vec::new();
+    }
+    let net = net(table, chunks);
+    let deletes = (table.id, Op::Delete, as_deletes(table, &net.negate().listed()));
+    [deletes, (table.id, Op::Upsert, net.listed())].into_iter().filter(|(.., rows)| !rows.is_empty()).collect()
+}
+
+/// Gathers the `rows` that a statement has found, of which the first `width` columns are to be written. It fails as soon
+/// as they prove too many for a transaction, since a query may find far more than fits in memory.
+pub(super) fn gather_within_limits(rows: &RowSet, width: usize) -> Result<Chunk> {
+    let mut chunks = vec![Chunk::empty(&Vec::from_iter(rows.chunk().columns().iter().map(Column::layout)))];
+    let mut count = 0;
+    let mut written_bytes = 0;
+    let mut all_bytes = 0;
+    for chunk in rows.stream() {
+        count += chunk.len();
+        written_bytes += (0..chunk.len()).flat_map(|row| chunk.row(row).take(width)).map(variable_bytes).sum::<usize>();
+        written_bytes += chunk.len() * width * size_of::<i64>();
+        all_bytes += chunk.value_bytes();
+        if count > MAX_ROWS || written_bytes > MAX_BYTES || all_bytes > MAX_FOUND_BYTES {
+            return Err(too_large());
+        }
+        chunks.push(chunk);
+    }
+    Ok(Chunk::concat(&chunks))
 }
 
 pub(crate) fn too_large() -> Error {
@@ -123,17 +192,11 @@ pub(crate) fn too_large() -> Error {
 
 /// Finds the same table in a later catalog, where it may have more columns or other limits, and its enums more labels. Rows that were
 /// checked against `table` are valid for the result.
-pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>> {
+fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>> {
     let old = table.storage();
     let is_same = |later: &&Arc<Table>| {
         let new = later.storage();
-        let has_labels =
-            table.fields.iter().zip(&later.fields).all(|(old, new)| match (old.ty.enum_type(), new.ty.enum_type()) {
-                (Some(these), Some(those)) => {
-                    these.is_part_of(those) && old.ty.element().is_some() == new.ty.element().is_some()
-                }
-                (these, those) => these == those,
-            });
+        let has_labels = table.fields.iter().zip(&later.fields).all(|(old, new)| has_labels(old, new));
         // Another table may have taken the name, and rows would go into its columns by position.
         let has_names = table.fields.iter().zip(&later.fields).all(|(old, new)| old.name == new.name);
         let Table { id, fields, partition_by, precisions, event_time, retention, revision, .. } = new.clone();
@@ -152,6 +215,26 @@ pub(super) fn find_again(table: &Table, catalog: &Catalog) -> Result<Arc<Table>>
             format!("table \"{}\" was dropped or redefined during this transaction", table.name),
         )
     })
+}
+
+/// Whether a statement that made rows for `table` would make the same rows for `later`, but for nulls in added columns.
+pub(super) fn takes_same_rows(table: &Table, later: &Table) -> bool {
+    let is_same = |(old, new): (&Field, &Field)| {
+        old.name == new.name && has_labels(old, new) && (old.ty == new.ty || old.ty.enum_type().is_some())
+    };
+    table.fields.len() <= later.fields.len()
+        && table.fields.iter().zip(&later.fields).all(is_same)
+        && (&table.defaults, &table.precisions) == (&later.defaults, &later.precisions)
+}
+
+/// Whether `new` has all the labels of `old` if that is of an enum, and is otherwise not of an enum either.
+fn has_labels(old: &Field, new: &Field) -> bool {
+    match (old.ty.enum_type(), new.ty.enum_type()) {
+        (Some(these), Some(those)) => {
+            these.is_part_of(those) && old.ty.element().is_some() == new.ty.element().is_some()
+        }
+        (these, those) => these == those,
+    }
 }
 
 /// Sets every column outside the key to null, if the table has a key. Such a delete has no event time, and so cannot be
@@ -174,4 +257,25 @@ fn refuse_nulls(table: &Table, rows: &Chunk) -> Result<()> {
     let table = &table.name;
     let message = format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
     Err(Error::new(Code::NotNull, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::{Layout, Value};
+
+    use super::*;
+
+    #[test]
+    fn gathering_stops_at_the_limits_of_a_transaction() {
+        let rows = |count: i64, bytes: usize| {
+            let row = |number| ([Value::Word(number), Value::Bytes(vec![0; bytes])], 1);
+            RowSet::from(Chunk::from_rows(&[Layout::Word, Layout::Bytes], (0..count).map(row)))
+        };
+        let gathered = |rows: &RowSet, width| gather_within_limits(rows, width).map(|rows| rows.len());
+        assert_eq!(gathered(&rows(MAX_ROWS as i64 + 1, 0), 2), Err(too_large()));
+        // Only the columns that are written count towards the transaction's size.
+        let wide = rows(65, 1 << 20);
+        assert_eq!(gathered(&wide, 2), Err(too_large()));
+        assert_eq!(gathered(&wide, 1), Ok(65));
+    }
 }

@@ -13,10 +13,12 @@ use std::time::Duration;
 use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_log::TableLease;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_sql::Statement;
+use deltaflow_sql::Invocation;
 use futures::FutureExt;
 
-use super::changes::find_again;
+use super::call::StatementCall;
+use super::changes::takes_same_rows;
+use super::digest::OutcomeDigest;
 use super::shadow_view::{ShadowViews, shadow_views_for};
 use super::state::{SqlSession, StatementOutcome};
 use super::transaction::Step;
@@ -29,7 +31,7 @@ const TABLE_LEASE_MS: [u64; 4] = [500, 1_000, 2_000, 3_000];
 
 impl SqlSession {
     /// Commits the transaction, and leaves it empty whether or not that succeeds. If the statements had to run again,
-    /// returns the new outcome of the last one that read rows.
+    /// returns the new outcome of the last one, if it has a new one.
     pub(super) async fn commit(&mut self) -> Result<Option<StatementOutcome>> {
         let definitions = self.transaction.definitions();
         let texts = definitions.iter().map(|call| &**call.parsed.excerpt());
@@ -70,7 +72,7 @@ impl SqlSession {
     /// If the transaction replaces a materialized view, creates the shadow views and waits until they have caught up.
     async fn backfill_shadow_views(&mut self) -> Result<()> {
         while self.transaction.edits().iter().any(|edit| matches!(edit, Edit::Replace(view) if view.materialized)) {
-            self.transaction.refresh().await?;
+            self.refresh().await?;
             let draft = self.transaction.catalog().clone();
             let edits = self.transaction.edits();
             let Some(views) = shadow_views_for(edits, &draft) else { break };
@@ -91,7 +93,7 @@ impl SqlSession {
 
     /// Takes a lease of `length` on the tables in the read set.
     async fn lease_tables(&self, length: Duration) -> Result<TableLease> {
-        let reading = self.transaction.read_set.reading(&self.transaction.head().catalog);
+        let reading = self.transaction.read_set.reading();
         let tables = reading.map(|reading| reading.tables).unwrap_or_default();
         // Without this check, anyone who may read a view could hold up the input of all the tables behind it.
         let rights = self.gateway.rights(&self.caller)?;
@@ -104,45 +106,88 @@ impl SqlSession {
         self.interruptible(self.gateway.writer.lease_tables(tables, length)).await
     }
 
-    /// Runs the transaction's steps again at the head of the log, and returns the outcome of the last step that reads
-    /// rows. Fails if a result that the client has already seen would differ.
+    /// Moves the transaction to the head of the log, and runs its steps again if others have redefined what they rely on.
+    pub(super) async fn refresh(&mut self) -> Result<()> {
+        if !self.transaction.refresh().await? {
+            Box::pin(self.run_again()).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs the transaction's steps again at the head of the log, and returns the new outcome of the last step, if it has
+    /// one. Fails if a result that the client has already seen would differ.
     pub(super) async fn run_again(&mut self) -> Result<Option<StatementOutcome>> {
         let steps = std::mem::take(&mut self.transaction.steps);
-        let mut last = None;
-        let shadow_views = self.transaction.shadow_views.take();
-        let statistics = self.transaction.statistics.take();
-        self.transaction.discard();
-        self.transaction.shadow_views = shadow_views;
-        self.transaction.statistics = statistics;
-        self.transaction.refresh().await?;
-        for step in steps {
-            match step {
-                Step::Define(call) => {
-                    let Statement::Define { edits, .. } = self.transaction.bind(&call).await? else {
-                        unreachable!("a definition means a definition in any catalog");
-                    };
-                    self.transaction.define(call, edits)?;
-                }
-                Step::Insert(table, rows) => {
-                    self.transaction.insert(find_again(&table, self.transaction.catalog())?, rows)?;
-                }
-                Step::Read { call, now, told } => {
-                    let statement = self.transaction.bind_at(&call, now).await?;
-                    let count = self.transaction.steps.len();
-                    let outcome = self.touch_rows(&call, statement, now, told.is_some()).await?;
-                    // Savepoints count steps, so this statement must stay exactly one step, even if it would not be
-                    // recorded now.
-                    self.transaction.steps.truncate(count);
-                    self.transaction.steps.push(Step::Read { call, now, told });
-                    if told.is_some_and(|told| told != outcome.digest()) {
-                        let detail = "Others have changed what it read, and one of its statements would now give another answer.";
-                        return Err(conflict().with_detail(detail));
-                    }
-                    last = Some(outcome);
-                }
+        // A query may change settings, which later statements may have changed again.
+        let settings = (self.settings.clone(), self.settings_on_commit.clone());
+        let outcome = loop {
+            match self.replay(&steps).await {
+                Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {}
+                outcome => break outcome,
             }
+        };
+        (self.settings, self.settings_on_commit) = settings;
+        // After a failure the transaction lacks some of its steps, so no savepoint is valid any more.
+        outcome.inspect_err(|_| self.savepoints.clear())
+    }
+
+    async fn replay(&mut self, steps: &[Step]) -> Result<Option<StatementOutcome>> {
+        self.transaction.restart();
+        self.transaction.refresh().await?;
+        let mut last = None;
+        for step in steps.iter().cloned() {
+            last = match step {
+                Step::Define(call) => {
+                    let edits = self.transaction.bind_definition(&call).await?;
+                    self.transaction.define(call.clone(), edits)?;
+                    self.transaction.note(Step::Define(call))?;
+                    None
+                }
+                Step::Insert { table, rows, unseen } => {
+                    let later = self.transaction.catalog().get(&table.name).and_then(Item::as_table);
+                    match (later.filter(|later| takes_same_rows(&table, later)).cloned(), unseen) {
+                        (Some(later), unseen) => {
+                            let rows = later.fit(rows);
+                            if later.checks != table.checks {
+                                self.check_constraints(&later, &rows).await?;
+                            }
+                            self.transaction.insert(later, rows, unseen)?;
+                            None
+                        }
+                        (None, Some(unseen)) => Some(self.repeat(unseen.0, unseen.1, None).await?),
+                        (None, None) => {
+                            let detail = format!("Others have dropped or redefined table \"{}\".", table.name);
+                            return Err(conflict().with_detail(detail));
+                        }
+                    }
+                }
+                Step::Read { call, invocation, told } => Some(self.repeat(call, invocation, told).await?),
+            };
         }
         Ok(last)
+    }
+
+    /// Runs one statement again. Fails unless its outcome has the digest that the client was `told`.
+    async fn repeat(
+        &mut self,
+        call: StatementCall,
+        invocation: Invocation,
+        told: Option<OutcomeDigest>,
+    ) -> Result<StatementOutcome> {
+        let differs = || {
+            let detail = "Others have changed what it read, and one of its statements would now give another answer.";
+            conflict().with_detail(detail)
+        };
+        let bound = self.transaction.bind_invoked(&call, invocation).await;
+        // The statement could be bound before, so it is others' definitions that stand in its way now.
+        let is_conflict = |error: &Error| told.is_some() && error.code != Code::Forbidden;
+        let bound = bound.map_err(|error| if is_conflict(&error) { differs() } else { error })?;
+        let count = self.transaction.steps.len();
+        let outcome = self.touch_rows(&call, bound, told.is_some()).await?;
+        // Savepoints count steps, so this statement must stay exactly one step, even if it would not be recorded now.
+        self.transaction.steps.truncate(count);
+        self.transaction.steps.push(Step::Read { call, invocation, told });
+        if told.is_some() && told != Some(outcome.digest().await?) { Err(differs()) } else { Ok(outcome) }
     }
 }
 

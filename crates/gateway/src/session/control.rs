@@ -13,7 +13,7 @@ impl SqlSession {
         let was_serializable = self.settings.is_serializable();
         let tag = match control {
             Control::Set { name, value, local } => {
-                self.settings.set(&name, value.as_deref())?;
+                self.set(&name, value.as_deref())?;
                 if !local {
                     self.settings_on_commit.set(&name, value.as_deref())?;
                 }
@@ -34,7 +34,7 @@ impl SqlSession {
                 return Ok(StatementOutcome::Deallocate { name, tag });
             }
             Control::Discard => {
-                self.settings.set("all", None)?;
+                self.set("all", None)?;
                 self.settings_on_commit.set("all", None)?;
                 return Ok(StatementOutcome::Deallocate { name: None, tag: "DISCARD ALL" });
             }
@@ -62,6 +62,14 @@ impl SqlSession {
             return Err(Error::new(Code::NotSupported, "the isolation level must be set before any query"));
         }
         Ok(StatementOutcome::Done(tag.into()))
+    }
+
+    fn set(&mut self, name: &str, value: Option<&str>) -> Result<()> {
+        if self.block == Block::Outside {
+            self.settings.set(name, value)
+        } else {
+            self.settings.set_in_block(name, value)
+        }
     }
 
     /// Carries out several changes to settings, in order.

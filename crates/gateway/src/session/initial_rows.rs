@@ -1,45 +1,63 @@
 //! The statements that define a table and fill it: `CREATE TABLE AS`, and an `ALTER TABLE` that adds a constraint.
 //!
-//! Each is three ordinary steps of its transaction: a query, a definition and an insert. So it is atomic, its rows are
-//! checked as any others are, and it is limited in size as any transaction is.
+//! Each is one step of its transaction, which reads as an `INSERT ... SELECT` does and runs again as a whole. So it is
+//! atomic, its rows are checked as any others are, and it is limited in size as any transaction is.
 
 use std::sync::Arc;
 
 use deltaflow_catalog::{Edit, Item};
-use deltaflow_cluster::unreadable;
-use deltaflow_model::containment::contain;
+use deltaflow_ir::Operator;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_sql::{Parsed, Statement};
+use deltaflow_sql::{Invocation, SelectSource, Statement};
 
-use super::call::StatementCall;
+use super::call::{BoundCall, StatementCall};
+use super::changes::RowOrigin;
 use super::state::{SqlSession, StatementOutcome};
-use crate::offload::offload;
 
 impl SqlSession {
-    /// Executes the definition in `call`, and inserts the rows that `query` gave just before it.
-    pub(super) async fn define_with_rows(&mut self, call: &StatementCall, query: Parsed) -> Result<StatementOutcome> {
-        let query = StatementCall { parsed: Arc::new(query), ..call.clone() };
-        let StatementOutcome::Rows(answer) = self.perform(&query, true).await? else {
-            return Err(Error::new(Code::NotSupported, "filling a table from anything but a query is not supported"));
-        };
-        // The query may have moved the transaction to a later catalog, so the definition is bound again.
-        let Statement::Define { tag, edits } = self.transaction.bind(call).await? else {
-            unreachable!("a definition means a definition in any catalog");
-        };
+    /// Makes the `edits` of the definition in `call`, and inserts the rows that its query gives just before them.
+    pub(super) async fn define_with_rows(
+        &mut self,
+        call: &StatementCall,
+        tag: &'static str,
+        edits: Vec<Edit>,
+        invocation: Invocation,
+    ) -> Result<StatementOutcome> {
         let (table, is_copy) = match edits.first() {
             Some(Edit::Create(Item::Table(table))) => (table.clone(), false),
             Some(Edit::Recreate(table)) => (table.clone(), true),
+            // `IF [NOT] EXISTS` has found nothing to do.
             _ => return Ok(StatementOutcome::Done(tag.into())),
         };
+        let query = call.parsed.initial_rows()?.expect("the statement fills a table");
+        let query = StatementCall { parsed: Arc::new(query), ..call.clone() };
+        let BoundCall { statement, mentions, .. } =
+            self.transaction.bind_invoked(&query, Invocation { fixes_now: true, ..invocation }).await?;
+        let Statement::Select { mut source, locks, .. } = statement else {
+            return Err(Error::new(Code::NotSupported, "filling a table from anything but a query is not supported"));
+        };
+        // The definition is bound again whenever the catalog changes, and must go on meaning this table.
+        mentions.iter().chain([&table.name]).for_each(|name| self.transaction.rely_on_definition(name));
+        self.note_read(&source, &mentions, locks, true);
+        if let SelectSource::View(id) = source {
+            let relation = Operator::View { id, types: self.view(id).relation.types().to_vec() }.into();
+            source = SelectSource::Query { relation, order: Vec::new() };
+        }
         let width = table.fields.len();
-        let rows = offload(move || contain(|| answer.rows.to_chunk().project(0..width))).await.map_err(unreadable)?;
+        let rows = self.rows_to_write(&source, width).await?.1.project(0..width);
         let count: i64 = rows.diffs().iter().sum();
         if is_copy && !table.key.is_empty() && rows.group(table.key.iter().copied()).0.len() as i64 != count {
             let message = format!("could not add the primary key, since rows of \"{}\" share a key", table.name);
             return Err(Error::new(Code::DuplicateKey, message));
         }
+        self.check_constraints(&table, &rows).await?;
+        let arrivals = self.transaction.changes.arrivals_at(&table.name);
         self.transaction.define(call.clone(), edits)?;
-        self.transaction.insert(table, rows)?;
-        Ok(StatementOutcome::Done(if is_copy { tag.into() } else { format!("SELECT {count}") }))
+        if is_copy {
+            self.transaction.changes.add_copy(table, &rows, arrivals)?;
+            return Ok(StatementOutcome::Done(tag.into()));
+        }
+        self.transaction.changes.add(table, &rows, RowOrigin::Computed)?;
+        Ok(StatementOutcome::Done(format!("SELECT {count}")))
     }
 }

@@ -9,6 +9,7 @@ mod call;
 mod changes;
 mod commit;
 mod control;
+mod digest;
 mod initial_rows;
 mod overlay;
 mod parse;
@@ -30,6 +31,7 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, Type, Value
 use deltaflow_sql::{Control, Description, Parsed, SelectSource, Statement, Subscribed, WriteStatement};
 use prometheus::HistogramTimer;
 
+use self::call::BoundCall;
 use self::transaction::Step;
 use crate::access::RateUnit;
 use crate::live::QueryText;
@@ -67,8 +69,10 @@ impl SqlSession {
             return Ok(outcome);
         }
         // If the commit had to run this statement again, the client gets the outcome of that run.
-        let has_read = matches!(self.transaction.steps.get(steps), Some(Step::Read { .. }));
-        let mut outcome = self.conclude().await?.filter(|_| has_read).unwrap_or(outcome);
+        let is_step = self.transaction.steps.len() > steps;
+        let commits = self.block == Block::Outside && !self.transaction.is_empty();
+        let mut outcome = self.conclude().await?.filter(|_| is_step).unwrap_or(outcome);
+        self.has_committed |= commits;
         if let StatementOutcome::Returned(answer, _) = &mut outcome {
             answer.time = answer.time.max(self.time());
         }
@@ -96,7 +100,13 @@ impl SqlSession {
 
     async fn bind_and_perform(&mut self, call: &StatementCall, is_told: bool) -> Result<StatementOutcome> {
         let call = &StatementCall { settings: self.settings.clone(), ..call.clone() };
-        match self.bind(call).await? {
+        let bound = self.bind(call).await?;
+        let is_lone_query =
+            self.block == Block::Outside && matches!(bound.statement, Statement::Select { locks: false, .. });
+        if !is_lone_query && !matches!(bound.statement, Statement::Session(_)) {
+            self.transaction.now = Some(bound.invocation.now);
+        }
+        match bound.statement {
             Statement::Define { .. }
             | Statement::Write(_)
             | Statement::CopyIn(_)
@@ -107,13 +117,7 @@ impl SqlSession {
                 Err(Error::new(Code::ReadOnly, "cannot change or lock anything in a read-only transaction"))
             }
             Statement::Session(control) => self.control(control).await,
-            Statement::Define { edits, .. }
-                if !edits.is_empty()
-                    && let Some(query) = call.parsed.initial_rows()? =>
-            {
-                Box::pin(self.define_with_rows(call, query)).await
-            }
-            Statement::Define { tag, edits } => {
+            Statement::Define { tag, edits } if !call.parsed.fills_table() => {
                 // A purge removes only committed rows, so it would neither see the transaction's other statements nor
                 // be seen by them.
                 let is_purge = edits.iter().any(|edit| matches!(edit, Edit::Purge(_)));
@@ -123,20 +127,21 @@ impl SqlSession {
                 }
                 let notices = cost_notices(&edits).await;
                 self.transaction.define(call.clone(), edits)?;
+                self.transaction.note(Step::Define(call.clone()))?;
                 self.notices.extend(notices);
                 if is_purge {
                     self.finish().await?;
                 }
                 Ok(StatementOutcome::Done(tag.into()))
             }
-            statement @ (Statement::Select { .. } | Statement::CopyOut { .. } | Statement::Write(_)) => {
-                let outcome = match self.is_in_snapshot(&statement) {
-                    true => Box::pin(self.read_snapshot(call, statement, is_told)).await,
-                    false => self.touch_rows(call, statement, self.time(), is_told).await,
+            Statement::Select { .. } | Statement::CopyOut { .. } | Statement::Write(_) | Statement::Define { .. } => {
+                let outcome = match self.is_in_snapshot(&bound.statement) {
+                    true => Box::pin(self.read_snapshot(call, bound, is_told)).await,
+                    false => self.touch_rows(call, bound, is_told).await,
                 };
                 match outcome {
                     Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {
-                        self.transaction.refresh().await?;
+                        self.refresh().await?;
                         Box::pin(self.bind_and_perform(call, is_told)).await
                     }
                     outcome => outcome,
@@ -178,16 +183,17 @@ impl SqlSession {
     }
 
     /// Adds the rows of a `COPY FROM` to the transaction.
-    pub(crate) fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
+    pub(crate) async fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
         // A `COPY` may have been kept open since before the right was revoked.
         self.gateway.rights(&self.caller)?.check(Privilege::Insert, &table.name)?;
-        self.transaction.insert(table, rows)
+        self.check_constraints(&table, &rows).await?;
+        self.transaction.insert(table, rows, None)
     }
 
     /// Returns the types of a statement's parameters and result. The protocol decides the columns of a subscription.
     pub(crate) async fn describe(&mut self, parsed: Arc<Parsed>, declared: Vec<Option<Type>>) -> Result<Description> {
         if self.block != Block::Failed {
-            self.transaction.refresh().await?;
+            self.refresh().await?;
         }
         let catalog = self.gateway.rights(&self.caller)?.visible(self.transaction.catalog());
         let settings = self.settings.clone();
@@ -201,7 +207,9 @@ impl SqlSession {
             return Ok(None);
         }
         let call = &StatementCall { parameters: types.iter().map(|&ty| (Value::Null, ty)).collect(), ..call.clone() };
-        let Statement::Subscribe { to, after, copy } = self.transaction.bind(call).await? else { return Ok(None) };
+        let Statement::Subscribe { to, after, copy } = self.transaction.bind(call, false).await?.statement else {
+            return Ok(None);
+        };
         self.subscribe(call, to, after, copy).map(Some)
     }
 
@@ -235,17 +243,23 @@ impl SqlSession {
         }
     }
 
-    /// Binds a statement against the head of the log, unless it only adds to a transaction that already has a catalog.
+    /// Binds a statement against the head of the log, unless it only adds to a transaction that already has changes.
     /// The commit detects a stale catalog, so a long run of inserts need not ask the log for each one.
-    async fn bind(&mut self, call: &StatementCall) -> Result<Statement> {
-        if self.block != Block::Outside || !self.transaction.is_empty() {
-            match self.transaction.bind(call).await {
-                ending @ Ok(Statement::Session(Control::Commit | Control::Rollback | Control::RollbackTo(_))) => {
-                    return ending;
-                }
+    async fn bind(&mut self, call: &StatementCall) -> Result<BoundCall> {
+        let is_in_block = self.block != Block::Outside;
+        if is_in_block || !self.transaction.is_empty() {
+            let held = self.transaction.bind(call, is_in_block).await;
+            let has_changes = !self.transaction.is_empty();
+            match held.as_ref().map(|bound| &bound.statement) {
+                Ok(Statement::Session(Control::Commit | Control::Rollback | Control::RollbackTo(_))) => return held,
                 _ if self.block == Block::Failed => return Err(aborted()),
-                held @ Ok(Statement::Session(_) | Statement::Define { .. }) => return held,
-                held @ Ok(Statement::Write(WriteStatement { source: SelectSource::Rows(_), .. })) => return held,
+                Ok(Statement::Session(_)) => return held,
+                Ok(Statement::Define { .. }) if has_changes && !call.parsed.fills_table() => return held,
+                Ok(Statement::Write(WriteStatement { source: SelectSource::Rows(_), .. }))
+                    if has_changes && held.as_ref().is_ok_and(|bound| bound.mentions.is_empty()) =>
+                {
+                    return held;
+                }
                 Ok(Statement::Select { locks: false, .. } | Statement::Subscribe { .. } | Statement::Verify(_)) => {
                     self.finish().await?
                 }
@@ -254,14 +268,15 @@ impl SqlSession {
         }
         // Only a query that locks nothing may be stale, and which kind a query is shows once it is bound.
         let max_staleness = self.settings.max_staleness().filter(|_| !self.settings.is_serializable());
-        if max_staleness.is_some() && call.parsed.is_query() {
+        if max_staleness.is_some() && call.parsed.is_query() && self.transaction.is_empty() {
             self.transaction.refresh_for_read(max_staleness).await?;
-            if let plain @ Ok(Statement::Select { locks: false, .. }) = self.transaction.bind(call).await {
-                return plain;
+            let bound = self.transaction.bind(call, is_in_block).await;
+            if let Ok(BoundCall { statement: Statement::Select { locks: false, .. }, .. }) = bound {
+                return bound;
             }
         }
-        self.transaction.refresh().await?;
-        self.transaction.bind(call).await
+        self.refresh().await?;
+        self.transaction.bind(call, is_in_block || self.transaction.now.is_some()).await
     }
 
     fn subscribe(

@@ -24,6 +24,7 @@ impl SqlSession {
         let call = |parsed| StatementCall {
             parsed: Arc::new(parsed),
             parameters: Vec::new(),
+            described: None,
             plan_cache: None,
             settings: Settings::default(),
             room: room.clone(),

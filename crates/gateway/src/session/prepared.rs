@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use deltaflow_ir::Relation;
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, Field, Result, SortKey};
 use deltaflow_plan::LookupPlan;
@@ -41,6 +42,8 @@ struct PreparedLookup {
     plan: Arc<LookupPlan>,
     fields: Vec<Field>,
     order: Vec<SortKey>,
+    /// Whether the query uses `now()`, which the plan takes to be the time of each execution.
+    reads_clock: bool,
 }
 
 impl SqlSession {
@@ -48,6 +51,8 @@ impl SqlSession {
     pub(super) async fn run_prepared(&mut self, call: &StatementCall) -> Result<Option<Answer>> {
         // A transaction that has changes must see them, and a serializable one must note what it reads.
         let is_plain = self.transaction.is_empty() && self.block != Block::Failed && !self.settings.is_serializable();
+        // So must one that has aimed a write at a table, even if that found no rows.
+        let is_plain = is_plain && self.transaction.steps.is_empty();
         let Some(cache) = call.plan_cache.as_ref().filter(|_| is_plain) else { return Ok(None) };
         let cached = cache.0.lock().clone();
         let kept = match cached {
@@ -66,7 +71,10 @@ impl SqlSession {
             None => Arc::new(self.plan_generically(call).await?),
         };
         *cache.0.lock() = CachedPlan::Planned(generic.clone());
-        let Some(PreparedLookup { plan, fields, order }) = &generic.lookup else { return Ok(None) };
+        let Some(PreparedLookup { plan, fields, order, reads_clock }) = &generic.lookup else { return Ok(None) };
+        if *reads_clock && self.block == Block::Open {
+            return Ok(None);
+        }
 
         self.transaction.has_read = true;
         let parameters = Vec::from_iter(call.parameters.iter().map(|(value, _)| value.clone()));
@@ -110,7 +118,10 @@ impl SqlSession {
             if !assignments.is_empty() {
                 return None;
             }
-            Some(PreparedLookup { plan: plan_lookup(&catalog, &relation, &[])?, fields, order })
+            let reads_clock =
+                |part: &Relation| part.operator().clone().exprs_mut().iter().any(|expr| expr.mentions_now());
+            let reads_clock = relation.parts().into_iter().any(reads_clock);
+            Some(PreparedLookup { plan: plan_lookup(&catalog, &relation, &[])?, fields, order, reads_clock })
         };
         let lookup = self.gateway.interpret(&self.caller, move || Ok(contain(plan).ok().flatten())).await?;
         Ok(GenericPlan { catalog_version, settings: self.settings.clone(), lookup })

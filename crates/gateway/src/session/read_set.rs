@@ -1,59 +1,83 @@
-//! A transaction's read set: the tables that must be unchanged when it commits.
+//! A transaction's read set: the tables and the definitions that must be unchanged when it commits.
 //!
 //! The set holds every table that the transaction both reads and changes, and whatever it reads `FOR UPDATE` or as
 //! `SERIALIZABLE`. Other tables are read as of each statement's start and are not checked, so that a summary of a busy
-//! table need not hold up that table's writers.
+//! table need not hold up that table's writers. To drop, empty or rename a table is to change it.
+//!
+//! Only committed tables are in the set, since nobody else can write to one that the transaction has created.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Item};
 use deltaflow_log::{Position, Reading};
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, Table, TableId};
 
-/// The tables that a transaction has read and written. They are kept by name, since an uncommitted table's id may still
-/// change.
+/// What a transaction has read and written.
 #[derive(Default)]
 pub(super) struct ReadSet {
     /// The head of the log at the first read, and the version of its catalog.
     began: Option<(CommitTime, u64)>,
     reads: usize,
     /// The tables that were read without a lock.
-    consulted: BTreeSet<String>,
-    /// The tables that statements may have changed.
-    targets: BTreeSet<String>,
-    /// The tables that were read `FOR UPDATE` or as `SERIALIZABLE`.
-    locked: BTreeSet<String>,
-    /// The committed name of each table that the transaction has renamed, by its new name.
-    committed_names: BTreeMap<String, String>,
+    consulted: BTreeMap<TableId, Arc<Table>>,
+    /// The tables that statements may have changed. They are known both by id and by name, since others may rename a
+    /// table, or put another in its place, between a read and a write.
+    target_ids: BTreeSet<TableId>,
+    target_names: BTreeSet<String>,
+    /// The tables that were read `FOR UPDATE` or as `SERIALIZABLE`, or `None` if there has been no such read.
+    locked: Option<BTreeSet<TableId>>,
+    /// What the committed catalog had under each name that the transaction relies on, when it first did so.
+    definitions: BTreeMap<String, Option<Item>>,
 }
 
 impl ReadSet {
     /// Notes a read of these tables, which begins after `head`.
-    pub(super) fn read(&mut self, head: &Position, tables: BTreeSet<String>, locks: bool) {
+    pub(super) fn read(&mut self, head: &Position, tables: Vec<Arc<Table>>, locks: bool) {
         self.began.get_or_insert((head.time, head.catalog.version()));
         self.reads += 1;
-        if locks { &mut self.locked } else { &mut self.consulted }.extend(tables);
+        if locks {
+            tables.iter().for_each(|table| self.rely_on(&table.name, &head.catalog));
+            self.locked.get_or_insert_default().extend(tables.iter().map(|table| table.id));
+        } else {
+            self.consulted.extend(tables.into_iter().map(|table| (table.id, table)));
+        }
     }
 
     /// Notes a statement that may change this table, whether or not it finds any rows.
-    pub(super) fn note_write_target(&mut self, table: &str) {
-        self.targets.insert(table.into());
-    }
-
-    /// Notes that the transaction has renamed a table or a view.
-    pub(super) fn rename(&mut self, from: &str, to: &str) {
-        for names in [&mut self.consulted, &mut self.targets, &mut self.locked] {
-            if names.remove(from) {
-                names.insert(to.into());
-            }
+    pub(super) fn note_write_target(&mut self, table: &Table) {
+        if self.target_ids.insert(table.id) {
+            self.target_names.insert(table.name.clone());
         }
-        let committed = self.committed_names.remove(from).unwrap_or_else(|| from.into());
-        self.committed_names.insert(to.into(), committed);
     }
 
-    /// Whether `table` must be unchanged at the commit.
-    pub(super) fn depends_on(&self, table: &str) -> bool {
-        self.locked.contains(table) || self.consulted.contains(table) && self.targets.contains(table)
+    /// Notes that `name` must go on meaning what it does in the `committed` catalog.
+    pub(super) fn rely_on(&mut self, name: &str, committed: &Catalog) {
+        if !self.definitions.contains_key(name) {
+            self.definitions.insert(name.into(), committed.get(name).cloned());
+        }
+    }
+
+    /// Whether the definitions that the transaction relies on are those of the `committed` catalog.
+    pub(super) fn holds_in(&self, committed: &Catalog) -> bool {
+        self.definitions.iter().all(|(name, item)| committed.get(name) == item.as_ref())
+    }
+
+    /// The definitions that the log must check at the commit.
+    pub(super) fn definitions(&self) -> Vec<Item> {
+        self.definitions.values().flatten().cloned().collect()
+    }
+
+    /// Whether any statement may have changed a committed table.
+    pub(super) fn has_targets(&self) -> bool {
+        !self.target_ids.is_empty()
+    }
+
+    /// Whether the transaction has both read `table` and aimed a write at it.
+    pub(super) fn is_read_and_changed(&self, table: &Table) -> bool {
+        let is_locked = self.locked.as_ref().is_some_and(|locked| locked.contains(&table.id));
+        (is_locked || self.consulted.contains_key(&table.id))
+            && (self.target_ids.contains(&table.id) || self.target_names.contains(&table.name))
     }
 
     /// Whether the transaction has read more than once. A single read is consistent with some moment, whatever happens
@@ -67,14 +91,11 @@ impl ReadSet {
         self.began.is_none_or(|(_, version)| version == catalog.version())
     }
 
-    /// Returns the tables that the log must check at the commit, leaving out those that `catalog` lacks, or `None` if
-    /// the transaction depends on no table.
-    pub(super) fn reading(&self, catalog: &Catalog) -> Option<Reading> {
-        let names: Vec<&String> = self.locked.union(&self.consulted).filter(|name| self.depends_on(name)).collect();
-        // A dropped table may have had the name that another was then given, so both are checked.
-        let committed = names.iter().flat_map(|&name| [name].into_iter().chain(self.committed_names.get(name)));
-        let tables = committed.filter_map(|name| catalog.get(name).and_then(Item::as_table));
-        let (time, _) = self.began.filter(|_| !names.is_empty())?;
-        Some(Reading { tables: tables.map(|table| table.id).collect(), time })
+    /// Returns the tables that the log must check at the commit, or `None` if the transaction depends on no read.
+    pub(super) fn reading(&self) -> Option<Reading> {
+        let changed = self.consulted.values().filter(|table| self.is_read_and_changed(table)).map(|table| table.id);
+        let tables = BTreeSet::from_iter(changed.chain(self.locked.iter().flatten().copied()));
+        let (time, _) = self.began.filter(|_| !tables.is_empty() || self.locked.is_some())?;
+        Some(Reading { tables: tables.into_iter().collect(), time })
     }
 }

@@ -1,35 +1,38 @@
 //! The statements that read and change rows, and what the transaction must remember of each.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use deltaflow_cluster::{Content, unreadable};
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::containment::contain;
-use deltaflow_model::{Code, CommitTime, Error, Field, Result};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, Field, Result, Table};
 use deltaflow_plan::{check_heights, check_union_branches};
-use deltaflow_sql::{SelectSource, Statement, WriteEffect, WriteStatement};
+use deltaflow_scalar::rules;
+use deltaflow_sql::{Invocation, SelectSource, Statement, WriteEffect, WriteStatement};
 
-use super::call::StatementCall;
+use super::call::{BoundCall, StatementCall};
+use super::changes::{RowOrigin, gather_within_limits};
 use super::overlay;
-use super::state::{SqlSession, StatementOutcome};
+use super::state::{Block, SqlSession, StatementOutcome};
 use super::transaction::Step;
 use crate::access::privileges;
 use crate::offload::{QUICK_ROWS, offload_if};
+use crate::postgres::check_unchanged;
 use crate::read::Answer;
 
 impl SqlSession {
-    /// Executes a `SELECT` or a write that was bound at `now`. `is_told` says whether the client sees the outcome
-    /// before the commit.
+    /// Executes a `SELECT`, a write, or a definition that fills its table. `is_told` says whether the client sees the
+    /// outcome before the commit.
     pub(super) async fn touch_rows(
         &mut self,
         call: &StatementCall,
-        statement: Statement,
-        now: CommitTime,
+        BoundCall { statement, mentions, invocation }: BoundCall,
         is_told: bool,
     ) -> Result<StatementOutcome> {
         let (outcome, matters) = match statement {
             Statement::Select { fields, source, locks, assignments } => {
-                let matters = self.note_read(&source, locks, false);
+                let matters = self.note_read(&source, &mentions, locks, false);
                 let reads_rows = !matches!(source, SelectSource::Rows(_));
                 let answer = self.read(fields, source).await?;
                 if reads_rows {
@@ -41,68 +44,117 @@ impl SqlSession {
                 (StatementOutcome::Rows(answer), matters)
             }
             Statement::CopyOut { fields, source, spelling } => {
-                let matters = self.note_read(&source, false, false);
+                let matters = self.note_read(&source, &mentions, false, false);
                 let answer = self.read(fields, source).await?;
                 self.seen = self.seen.max(answer.time);
                 (StatementOutcome::CopyOut(answer, spelling), matters)
             }
             Statement::Write(write) => {
-                self.transaction.read_set.note_write_target(&write.table.name);
-                let matters = self.note_read(&write.source, false, true);
-                (self.write(write, matters).await?, matters)
+                // It would be too late to refuse the result once the statement has committed.
+                if call.described.is_some() {
+                    check_unchanged(call.described.as_deref(), write.returning.as_deref())?;
+                }
+                self.transaction.note_write_target(&write.table.name);
+                let matters = self.note_read(&write.source, &mentions, write.locks, true);
+                let unseen = (!is_told).then(|| Box::new((call.clone(), invocation)));
+                (self.write(write, matters, unseen).await?, matters)
+            }
+            Statement::Define { tag, edits } => {
+                (Box::pin(self.define_with_rows(call, tag, edits, invocation)).await?, true)
             }
             _ => unreachable!("the statement touches no rows"),
         };
         if matters {
-            self.transaction.note(Step::Read { call: call.clone(), now, told: is_told.then(|| outcome.digest()) })?;
+            let told = if is_told { Some(outcome.digest().await?) } else { None };
+            self.transaction.note(Step::Read { call: call.clone(), invocation, told })?;
         }
         Ok(outcome)
     }
 
     /// Adds a read to the read set if it belongs there, and returns whether it must be repeated if the transaction runs
-    /// again. A plain `SELECT` must be repeated only if it may see rows that the transaction has computed, since the
-    /// client might otherwise act on rows that are never committed.
-    fn note_read(&mut self, source: &SelectSource, locks: bool, writes: bool) -> bool {
+    /// again. A plain `SELECT` is locked if it reads a table that the transaction has both read and changed. Otherwise it
+    /// is repeated only if it may see rows that the transaction has computed, since the client might act on rows that
+    /// are never committed.
+    pub(super) fn note_read(
+        &mut self,
+        source: &SelectSource,
+        mentions: &BTreeSet<String>,
+        locks: bool,
+        writes: bool,
+    ) -> bool {
         let catalog = self.transaction.catalog();
-        let locks = locks || self.settings.is_serializable();
+        let mut locks = locks || self.settings.is_serializable();
         let is_plain = !(locks || writes);
-        let tables: BTreeSet<String> = match source {
-            SelectSource::Rows(_) => return false,
-            _ if is_plain && self.transaction.is_empty() => BTreeSet::new(),
+        let names: BTreeSet<String> = match source {
+            SelectSource::Rows(_) if mentions.is_empty() => return false,
+            // A plain view may consist of constants.
+            SelectSource::Rows(_) => BTreeSet::new(),
+            _ if is_plain && self.transaction.steps.is_empty() => BTreeSet::new(),
             SelectSource::View(id) => catalog.tables_under(&self.view(*id).relation),
             SelectSource::Query { relation, .. } => catalog.tables_under(relation),
         };
         let head = self.transaction.head().clone();
         let transaction = &mut self.transaction;
         transaction.has_read = true;
-        let sees_own_rows =
-            |table: &String| transaction.read_set.depends_on(table) && transaction.changes.touches(table);
+        let tables = Vec::from_iter(names.iter().filter_map(|name| transaction.committed_table(name)));
         if is_plain {
-            return tables.iter().any(sees_own_rows);
+            locks = tables.iter().any(|table| transaction.read_set.is_read_and_changed(table));
+            if !locks {
+                return names.iter().any(|name| transaction.changes.is_computed(name));
+            }
+        }
+        if locks {
+            mentions.iter().for_each(|name| transaction.rely_on_definition(name));
         }
         transaction.read_set.read(&head, tables, locks);
         true
     }
 
-    async fn write(&mut self, write: WriteStatement, has_read: bool) -> Result<StatementOutcome> {
-        let (time, rows) = match &write.source {
-            SelectSource::Rows(rows) => (self.time(), rows.clone()),
-            SelectSource::Query { relation, .. } => {
-                // The rows are sorted, so that their order does not depend on the workers.
-                let Content { time, rows, .. } = self.query(relation).await?;
-                self.seen = self.seen.max(time);
-                let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
-                (time, offload_if(is_long, move || contain(|| rows.to_chunk().sort(&[]))).await.map_err(unreadable)?)
-            }
+    /// Returns the rows of `source`, of which the first `width` columns are to be written, and the time that they are of.
+    pub(super) async fn rows_to_write(&mut self, source: &SelectSource, width: usize) -> Result<(CommitTime, Chunk)> {
+        let (relation, order) = match source {
+            SelectSource::Rows(rows) => return Ok((self.time(), rows.clone())),
+            SelectSource::Query { relation, order } => (relation, order.clone()),
             SelectSource::View(_) => unreachable!("a write has its own columns"),
         };
+        let Content { time, rows, .. } = self.query(relation).await?;
+        self.seen = self.seen.max(time);
+        if self.settings.reads_from_snapshot() && self.block == Block::Open {
+            let catalog = self.transaction.head().catalog.clone();
+            self.transaction.snapshot.get_or_insert((time, catalog));
+        }
+        // The rows are sorted even if they have no order, so that their order does not depend on the workers.
+        let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
+        let sort = move || contain(|| gather_within_limits(&rows, width).map(|rows| rows.sort(&order)));
+        Ok((time, offload_if(is_long, sort).await.map_err(unreadable)??))
+    }
+
+    /// Fails if one of the rows that `changes` add violates a `CHECK` constraint of `table`.
+    pub(super) async fn check_constraints(&self, table: &Arc<Table>, changes: &Chunk) -> Result<()> {
+        if table.checks.is_empty() {
+            return Ok(());
+        }
+        let table = table.clone();
+        let added = changes.filter(|row| changes.diffs()[row] > 0);
+        let check = move || rules::violations(&table, &added).next().map_or(Ok(()), |(_, error)| Err(error));
+        self.interruptible(self.gateway.interpret(&self.caller, check)).await
+    }
+
+    async fn write(
+        &mut self,
+        write: WriteStatement,
+        has_read: bool,
+        unseen: Option<Box<(StatementCall, Invocation)>>,
+    ) -> Result<StatementOutcome> {
+        let (time, rows) = self.rows_to_write(&write.source, write.table.fields.len()).await?;
         let WriteEffect { changes, returned } = write.effect(&rows)?;
+        self.check_constraints(&write.table, &changes).await?;
         match has_read {
             true => {
                 self.transaction.relies_on(privileges(write.verb), &write.table);
-                self.transaction.changes.add(write.table, &changes)?;
+                self.transaction.changes.add(write.table, &changes, RowOrigin::Computed)?;
             }
-            false => self.transaction.insert(write.table, changes)?,
+            false => self.transaction.insert(write.table, changes, unseen)?,
         }
         let verb = write.verb.tag();
         Ok(match write.returning {
@@ -147,17 +199,6 @@ impl SqlSession {
             return Ok(content);
         }
         self.interruptible(self.gateway.query(relation, self.freshness(), &rights)).await
-    }
-}
-
-impl StatementOutcome {
-    /// A hash of the outcome, which is equal for two outcomes that tell the client the same.
-    pub(super) fn digest(&self) -> u64 {
-        match self {
-            Self::Done(tag) => xxhash_rust::xxh3::xxh3_64(tag.as_bytes()),
-            Self::Rows(answer) | Self::Returned(answer, _) | Self::CopyOut(answer, _) => answer.rows.checksum(),
-            _ => unreachable!("no other outcome depends on rows"),
-        }
     }
 }
 

@@ -42,8 +42,7 @@ impl SqlSession {
         self.settings_on_commit = settings_on_commit.clone();
         self.savepoints.truncate(position + 1);
         self.transaction.steps.truncate(steps);
-        // If the run fails, the transaction has lost some of its steps, and no savepoint is valid any more.
-        self.run_again().await.inspect_err(|_| self.savepoints.clear())?;
+        self.run_again().await?;
         self.block = Block::Open;
         Ok(())
     }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_catalog::Item;
+use deltaflow_catalog::{Catalog, Item};
 use deltaflow_cluster::RowSet;
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Reading;
@@ -16,7 +16,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
 use deltaflow_sql::{SelectSource, Statement};
 use foldhash::HashMap;
 
-use super::call::StatementCall;
+use super::call::{BoundCall, StatementCall};
 use super::commit::conflict;
 use super::overlay::constant_of;
 use super::state::{Block, SqlSession, StatementOutcome};
@@ -34,45 +34,46 @@ impl SqlSession {
         self.settings.reads_from_snapshot()
             && self.block == Block::Open
             && self.transaction.is_empty()
-            && !matches!(statement, Statement::Write(_))
+            && matches!(statement, Statement::Select { .. } | Statement::CopyOut { .. })
     }
 
     /// Executes a `SELECT` or a `COPY TO` as of the transaction's snapshot, which the first that reads a table takes.
     pub(super) async fn read_snapshot(
         &mut self,
         call: &StatementCall,
-        statement: Statement,
+        bound: BoundCall,
         is_told: bool,
     ) -> Result<StatementOutcome> {
-        let (Statement::Select { source, .. } | Statement::CopyOut { source, .. }) = &statement else {
+        let (Statement::Select { source, .. } | Statement::CopyOut { source, .. }) = &bound.statement else {
             unreachable!("the statement only reads");
         };
         let source = source.clone();
         let catalog = self.transaction.head().catalog.clone();
-        let names = match &source {
-            SelectSource::Rows(_) => BTreeSet::new(),
-            SelectSource::View(id) => catalog.tables_under(&self.view(*id).relation),
-            SelectSource::Query { relation, .. } => catalog.tables_under(relation),
-        };
-        let mut outcome = self.touch_rows(call, statement, self.time(), is_told).await?;
+        let items = items_behind(&catalog, &bound.mentions);
+        if let Some((_, then)) = &self.transaction.snapshot
+            && !items.iter().all(|item| then.get(item.name()).is_some_and(|earlier| means_the_same(earlier, item)))
+        {
+            return Err(changed());
+        }
+        let mut outcome = self.touch_rows(call, bound, is_told).await?;
         let (StatementOutcome::Rows(answer) | StatementOutcome::CopyOut(answer, _)) = &mut outcome else {
             unreachable!("the statement gives rows");
         };
-        if names.is_empty() {
+        if items.is_empty() {
             return Ok(outcome);
         }
-        let time = *self.transaction.snapshot.get_or_insert(answer.time);
-        if answer.time == time {
+        let (time, _) = *self.transaction.snapshot.get_or_insert((answer.time, catalog));
+        if answer.time == time || matches!(source, SelectSource::Rows(_)) {
             return Ok(outcome);
         }
-        let tables = names.iter().filter_map(|name| catalog.get(name).and_then(Item::as_table));
-        let reading = Reading { tables: tables.map(|table| table.id).collect(), time };
-        if self.gateway.writer.transact_if(Vec::new(), reading, None).await?.is_none() {
+        let tables = items.iter().filter_map(Item::as_table).map(|table| table.id).collect();
+        let reading = Some(Reading { tables, time });
+        if self.gateway.writer.transact_if(Vec::new(), items, reading, None).await?.is_none() {
             let earlier = self.read_history(answer, source, time).await;
             *answer = earlier.map_err(|error| if error.code == Code::HistoryGone { changed() } else { error })?;
             // A commit that runs the statement again must compare with the answer that the client gets.
             if let Some(Step::Read { told: Some(told), .. }) = self.transaction.steps.last_mut() {
-                *told = outcome.digest();
+                *told = outcome.digest().await?;
             }
         }
         Ok(outcome)
@@ -117,6 +118,34 @@ impl SqlSession {
         }
         Ok(constant_of(view.relation.types().to_vec(), rows.chunk()))
     }
+}
+
+/// The tables and views with these `names`, and all that those views read.
+fn items_behind(catalog: &Catalog, names: &BTreeSet<String>) -> Vec<Item> {
+    let mut seen = BTreeSet::new();
+    let mut items = Vec::new();
+    let mut unvisited = Vec::from_iter(names);
+    while let Some(name) = unvisited.pop() {
+        if let Some(item) = catalog.get(name).filter(|_| seen.insert(name)) {
+            unvisited.extend(item.as_view().into_iter().flat_map(|view| &view.dependencies));
+            items.push(item.clone());
+        }
+    }
+    items
+}
+
+/// Whether two definitions give the same rows, provided that nothing behind them has changed. A view's id says nothing
+/// about that, since it changes whenever the view is planned again.
+fn means_the_same(earlier: &Item, later: &Item) -> bool {
+    let is_same = match (earlier, later) {
+        (Item::Table(earlier), Item::Table(later)) => (earlier.id, earlier.revision) == (later.id, later.revision),
+        (Item::View(earlier), Item::View(later)) => {
+            (&earlier.sql, &earlier.dependencies, &earlier.resolution)
+                == (&later.sql, &later.dependencies, &later.resolution)
+        }
+        _ => false,
+    };
+    is_same && earlier.fields() == later.fields()
 }
 
 fn changed() -> Error {

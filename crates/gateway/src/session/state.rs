@@ -31,6 +31,9 @@ pub(crate) struct SqlSession {
     pub(super) savepoints: Vec<Savepoint>,
     /// The latest time at which the session has read rows or committed. No later read is answered at an earlier one.
     pub(super) seen: CommitTime,
+    /// Whether the last statement has committed changes, so that it must not be answered with an error. The protocol
+    /// clears this once it has answered.
+    pub has_committed: bool,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
     /// The session's entry in the gateway's list, through which its statements are shown and cancelled.
@@ -119,6 +122,7 @@ impl SqlSession {
             settings,
             savepoints: Vec::new(),
             seen: CommitTime::default(),
+            has_committed: false,
             notices: Vec::new(),
             activity,
         }

@@ -36,6 +36,7 @@ impl SqlSession {
         let audited = self.gateway.audit.definitions(&self.activity, [&**call.parsed.excerpt()]);
         let committed = self.commit_tokens(call, tokens).await;
         audited.settle(&committed);
+        self.has_committed = committed.is_ok();
         let rows = Chunk::from_rows(&[Layout::Bytes; 2], rows);
         Ok(Answer { time: committed?, fields: Issue::fields(), rows: rows.into() })
     }

@@ -7,16 +7,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit, NameEdit, Privilege};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege};
 use deltaflow_ir::Statistics;
-use deltaflow_log::{Position, Reading, TableLease, Write};
+use deltaflow_log::{Position, TableLease};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
-use deltaflow_sql::{Settings, Statement};
+use deltaflow_sql::{Invocation, Settings, Statement};
 
-use super::call::StatementCall;
-use super::changes::TransactionChanges;
+use super::call::{BoundCall, StatementCall};
+use super::changes::{RowOrigin, TransactionChanges};
+use super::digest::OutcomeDigest;
 use super::read_set::ReadSet;
 use super::shadow_view::ShadowViews;
 use crate::Gateway;
@@ -48,8 +49,11 @@ pub(super) struct Transaction {
     calls: usize,
     /// Whether any statement has asked the replicas for rows.
     pub has_read: bool,
-    /// Under `REPEATABLE READ`, the time of the first read. While nothing is changed, each later read is as of it.
-    pub snapshot: Option<CommitTime>,
+    /// The value of `now()` in all the statements, which the first of them fixes.
+    pub now: Option<CommitTime>,
+    /// Under `REPEATABLE READ`, the time of the first read and the catalog that it was bound against. While nothing is
+    /// changed, each later read is as of these.
+    pub snapshot: Option<(CommitTime, Arc<Catalog>)>,
     pub shadow_views: Option<ShadowViews>,
     /// The figures from which new views are planned. They are measured once, so that a view and its shadow view get the
     /// same plan.
@@ -57,14 +61,21 @@ pub(super) struct Transaction {
 }
 
 /// One statement, in the form that is needed to run it again.
+#[derive(Clone)]
 pub(super) enum Step {
     Define(StatementCall),
-    Insert(Arc<Table>, Chunk),
+    /// Rows that depend on nothing but their table's definition. `unseen` is their statement, if the client has not seen
+    /// its outcome, in which case its request holds it anyway.
+    Insert {
+        table: Arc<Table>,
+        rows: Chunk,
+        unseen: Option<Box<(StatementCall, Invocation)>>,
+    },
     /// A statement that has read tables. `told` is a digest of its outcome, if the client has seen that outcome.
     Read {
         call: StatementCall,
-        now: CommitTime,
-        told: Option<u64>,
+        invocation: Invocation,
+        told: Option<OutcomeDigest>,
     },
 }
 
@@ -90,6 +101,7 @@ impl Transaction {
             steps: Vec::new(),
             calls: 0,
             has_read: false,
+            now: None,
             snapshot: None,
             shadow_views: None,
             statistics: None,
@@ -121,13 +133,23 @@ impl Transaction {
         &self.edits
     }
 
-    pub(super) async fn bind(&self, call: &StatementCall) -> Result<Statement> {
-        self.bind_at(call, self.head.time).await
+    /// Binds a statement that begins now. It `is_in_block` if it may not be the transaction's only one.
+    pub(super) async fn bind(&self, call: &StatementCall, is_in_block: bool) -> Result<BoundCall> {
+        let alone = Invocation::at(self.head.time);
+        let now = self.now.unwrap_or(alone.now);
+        self.bind_invoked(call, Invocation { now, fixes_now: is_in_block, ..alone }).await
     }
 
-    /// Binds a statement with `now` as its current time. Every statement is bound here, which is why the caller's
-    /// rights are checked here.
-    pub(super) async fn bind_at(&self, call: &StatementCall, now: CommitTime) -> Result<Statement> {
+    /// Binds a statement that is known to be a definition, and returns its edits.
+    pub(super) async fn bind_definition(&self, call: &StatementCall) -> Result<Vec<Edit>> {
+        match self.bind(call, true).await?.statement {
+            Statement::Define { edits, .. } => Ok(edits),
+            _ => unreachable!("a definition means a definition in any catalog"),
+        }
+    }
+
+    /// Every statement is bound here, which is why the caller's rights are checked here.
+    pub(super) async fn bind_invoked(&self, call: &StatementCall, invocation: Invocation) -> Result<BoundCall> {
         let mut rights = self.gateway.rights(&self.caller)?;
         // A role has rights on the views that its transaction has created, before the log knows of them.
         if let Some(token) = self.caller.limited().filter(|_| !self.edits.is_empty())
@@ -140,8 +162,10 @@ impl Transaction {
         let call = StatementCall { settings: self.with_role(call.settings.clone(), &rights), ..call.clone() };
         self.gateway
             .interpret(&self.caller, move || {
-                let statement = call.parsed.bind_in(&call.settings, &catalog, &call.parameters, now)?;
-                rights.authorize(statement, call.settings.role.as_deref(), &catalog, &whole)
+                let (statement, mentions) =
+                    call.parsed.bind_invoked(&call.settings, &catalog, &call.parameters, invocation)?;
+                let statement = rights.authorize(statement, call.settings.role.as_deref(), &catalog, &whole)?;
+                Ok(BoundCall { statement, mentions, invocation })
             })
             .await
     }
@@ -157,14 +181,15 @@ impl Transaction {
         settings
     }
 
-    /// Prepares for a query that changes and locks nothing. If it may be up to `max_staleness` old, this moves only to
-    /// the latest position that the gateway knows, and otherwise to the head of the log.
+    /// Prepares an empty transaction for a query that changes and locks nothing. If it may be up to `max_staleness`
+    /// old, this moves only to the latest position that the gateway knows, and otherwise to the head of the log.
     pub(super) async fn refresh_for_read(&mut self, max_staleness: Option<Duration>) -> Result<()> {
-        let Some(max_staleness) = max_staleness.filter(|_| self.is_empty()) else { return self.refresh().await };
+        assert!(self.is_empty(), "a transaction with changes may have to run again");
+        let Some(max_staleness) = max_staleness else { return self.refresh().await.map(drop) };
         let (latest, earliest) = self.gateway.recent_head(max_staleness).await?;
         // The gateway may have yet to hear of the tick in which this session last committed.
         if latest.time < self.head.time {
-            return self.refresh().await;
+            return self.refresh().await.map(drop);
         }
         if !Arc::ptr_eq(&latest.catalog, &self.head.catalog) || self.catalog.version() != latest.catalog.version() {
             self.catalog = Catalog::clone(&latest.catalog);
@@ -174,55 +199,87 @@ impl Transaction {
         Ok(())
     }
 
-    /// Moves to the head of the log. If others have changed the catalog, the definitions are bound again.
-    pub(super) async fn refresh(&mut self) -> Result<()> {
-        self.head = self.gateway.writer.head().await?;
+    /// Moves to the head of the log. If others have changed the catalog, the definitions are bound again. Returns false,
+    /// and stays where it is, if they have changed something that the changes were made by. The steps must then run again.
+    pub(super) async fn refresh(&mut self) -> Result<bool> {
+        let head = self.gateway.writer.head().await?;
+        let is_same = head.catalog.version() == self.catalog.version();
+        if !is_same && !self.is_empty() && !self.read_set.holds_in(&head.catalog) {
+            return Ok(false);
+        }
+        self.head = head;
         self.stale_from = None;
-        if self.head.catalog.version() == self.catalog.version() {
+        if is_same {
             // Ad-hoc queries are added to the catalog and removed from it without a change of version.
             if self.definitions.is_empty() {
                 self.catalog = Catalog::clone(&self.head.catalog);
             }
-            return Ok(());
+            return Ok(true);
         }
         self.catalog = Catalog::clone(&self.head.catalog);
         self.edits = Vec::new();
         for definition in self.definitions.clone() {
-            let Statement::Define { edits, .. } = self.bind(&definition).await? else {
-                unreachable!("a definition means a definition in any catalog");
-            };
+            let edits = self.bind_definition(&definition).await?;
             self.edit(edits)?;
         }
-        self.changes.follow(&self.catalog)
+        self.changes.follow(&self.catalog).map(|()| true)
     }
 
+    /// Adds a definition. The caller records the step that it is part of.
     pub(super) fn define(&mut self, definition: StatementCall, edits: Vec<Edit>) -> Result<()> {
         for edit in &edits {
             match edit {
                 Edit::Drop(name) => self.changes.forget(name),
                 Edit::Recreate(table) => self.changes.forget(&table.name),
-                Edit::Names(NameEdit::Rename { from, to }) => {
-                    self.changes.rename(from, to);
-                    self.read_set.rename(from, to);
-                }
+                Edit::Names(NameEdit::Rename { from, to }) => self.changes.rename(from, to),
                 _ => {}
             }
         }
-        self.definitions.push(definition.clone());
-        self.note(Step::Define(definition))?;
+        self.definitions.push(definition);
         self.edit(edits)?;
         self.changes.follow(&self.catalog)
     }
 
-    /// Adds rows that depend on nothing in any table.
-    pub(super) fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
-        self.read_set.note_write_target(&table.name);
-        self.changes.add(table.clone(), &rows)?;
+    /// Adds rows that depend on nothing in any table. For `unseen`, see [`Step::Insert`].
+    pub(super) fn insert(
+        &mut self,
+        table: Arc<Table>,
+        rows: Chunk,
+        unseen: Option<Box<(StatementCall, Invocation)>>,
+    ) -> Result<()> {
+        self.note_write_target(&table.name);
+        self.changes.add(table.clone(), &rows, RowOrigin::Listed)?;
         if rows.is_empty() {
             return Ok(());
         }
         self.relies_on(&[Privilege::Insert], &table);
-        self.note(Step::Insert(table, rows))
+        self.note(Step::Insert { table, rows, unseen })
+    }
+
+    /// The committed definition of the table that the transaction knows by this name, unless it has created that table.
+    pub(super) fn committed_table(&self, name: &str) -> Option<Arc<Table>> {
+        self.head.catalog.table(self.catalog.get(name)?.as_table()?.id).cloned()
+    }
+
+    /// Notes a statement that may change the rows of the table with this name, whether or not it finds any.
+    pub(super) fn note_write_target(&mut self, name: &str) {
+        self.rely_on_definition(name);
+        if let Some(table) = self.committed_table(name) {
+            self.read_set.note_write_target(&table);
+        }
+    }
+
+    /// Notes that the steps must run again if others redefine what the transaction knows by this name.
+    pub(super) fn rely_on_definition(&mut self, name: &str) {
+        let committed = &self.head.catalog;
+        self.read_set.rely_on(name, committed);
+        // The transaction may have renamed it.
+        let committed_name = match self.catalog.get(name) {
+            Some(Item::Table(table)) => committed.table(table.id).map(|table| &table.name),
+            Some(Item::View(view)) => committed.view(view.id).map(|view| &view.name),
+            None => None,
+        };
+        committed_name.into_iter().for_each(|name| self.read_set.rely_on(name, committed));
     }
 
     /// Records that the transaction's changes require these privileges on `table`.
@@ -232,7 +289,7 @@ impl Transaction {
 
     /// Records a step, so that it can be run again.
     pub(super) fn note(&mut self, step: Step) -> Result<()> {
-        self.calls += usize::from(!matches!(step, Step::Insert(..)));
+        self.calls += usize::from(!matches!(step, Step::Insert { .. }));
         self.steps.push(step);
         if self.calls > MAX_CALLS {
             let message = format!("a transaction may hold at most {MAX_CALLS} statements other than INSERT ... VALUES");
@@ -243,14 +300,11 @@ impl Transaction {
 
     /// Tries to commit. Returns false if the transaction's reads are outdated, in which case nothing has been applied.
     pub(super) async fn commit(&mut self, mut table_lease: Option<TableLease>) -> Result<bool> {
-        if self.snapshot.is_some() && self.is_empty() {
+        if self.snapshot.is_some() && self.is_empty() && !self.read_set.has_targets() {
             return Ok(true);
         }
         for _ in 0..MAX_RACES {
-            if !self.definitions.is_empty() {
-                self.refresh().await?;
-            }
-            if self.is_outdated() {
+            if !self.definitions.is_empty() && !self.refresh().await? || self.is_outdated() {
                 return Ok(false);
             }
             // While the transaction was open, a privilege may have been revoked, or another table may have taken a
@@ -258,14 +312,16 @@ impl Transaction {
             let rights = self.gateway.rights(&self.caller)?;
             self.privileges.iter().try_for_each(|(privilege, table)| rights.check(*privilege, table))?;
             let writes = self.changes.writes();
-            // Nobody else can have written to a table that this transaction creates, so the log need not check such
-            // tables.
-            // A table that is created anew from its own rows must be checked even if it had none.
-            let recreates = self.edits.iter().any(|edit| matches!(edit, Edit::Recreate(_)));
-            let needs_check = !writes.is_empty() || recreates || self.read_set.spans_time();
-            let reading = self.read_set.reading(&self.head.catalog).filter(|_| needs_check);
+            let needs_check = !writes.is_empty() || !self.edits.is_empty() || self.read_set.spans_time();
+            let reading = self.read_set.reading().filter(|_| needs_check);
             if self.edits.is_empty() {
-                return self.commit_rows(writes, reading, table_lease).await;
+                if writes.is_empty() && reading.is_none() {
+                    return Ok(true);
+                }
+                let definitions = self.read_set.definitions();
+                let stamp = self.gateway.writer.transact_if(writes, definitions, reading, table_lease).await?;
+                self.head.time = stamp.unwrap_or(self.head.time);
+                return Ok(stamp.is_some());
             }
 
             // Definitions and rows go to the log in one request, which is applied only if the catalog's version is
@@ -276,7 +332,10 @@ impl Transaction {
             let after = if writes.is_empty() && !is_guarded {
                 writer.change_catalog(change).await?
             } else {
-                writer.transact_with_change(change, &self.catalog, writes, reading, table_lease.take()).await?
+                let arrivals = self.changes.arrivals();
+                writer
+                    .transact_with_change(change, &self.catalog, writes, arrivals, reading, table_lease.take())
+                    .await?
             };
             match after {
                 Some(after) => {
@@ -295,8 +354,26 @@ impl Transaction {
         *self = Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone());
     }
 
+    /// Empties the transaction so that its steps can run again, as the same transaction.
+    pub(super) fn restart(&mut self) {
+        let earlier =
+            std::mem::replace(self, Self::empty(self.gateway.clone(), self.caller.clone(), self.head.clone()));
+        self.now = earlier.now;
+        self.snapshot = earlier.snapshot;
+        self.shadow_views = earlier.shadow_views;
+        self.statistics = earlier.statistics;
+    }
+
     fn edit(&mut self, edits: Vec<Edit>) -> Result<()> {
-        edits.iter().try_for_each(|edit| self.catalog.edit(edit))?;
+        for edit in &edits {
+            // These take rows away from under a name, so they must not take rows that the transaction has yet to read.
+            match edit {
+                Edit::Drop(name) | Edit::Names(NameEdit::Rename { from: name, .. }) => self.note_write_target(name),
+                Edit::Recreate(table) | Edit::Revise(table) => self.note_write_target(&table.name),
+                _ => {}
+            }
+            self.catalog.edit(edit)?;
+        }
         self.edits.extend(edits);
         Ok(())
     }
@@ -304,7 +381,7 @@ impl Transaction {
     /// Whether the catalog has changed since a read that the transaction depends on, so that its names may mean other
     /// tables now.
     fn is_outdated(&self) -> bool {
-        !self.read_set.is_of(&self.catalog) && self.read_set.reading(&self.catalog).is_some()
+        !self.read_set.is_of(&self.catalog) && self.read_set.reading().is_some()
     }
 
     /// The definitions' edits, with the plans of the views that they create.
@@ -345,20 +422,5 @@ impl Transaction {
         // A bug in the planner fails only the statement.
         let plans = offload(move || contain(choose)).await;
         plans.map_err(|reason| Error::new(Code::TooComplex, format!("the view could not be planned: {reason}")))
-    }
-
-    async fn commit_rows(
-        &mut self,
-        writes: Vec<Write>,
-        reading: Option<Reading>,
-        table_lease: Option<TableLease>,
-    ) -> Result<bool> {
-        let stamp = match reading {
-            Some(reading) => self.gateway.writer.transact_if(writes, reading, table_lease).await?,
-            None if writes.is_empty() => Some(self.head.time),
-            None => Some(self.gateway.writer.transact(writes).await?),
-        };
-        self.head.time = stamp.unwrap_or(self.head.time);
-        Ok(stamp.is_some())
     }
 }

@@ -23,6 +23,8 @@ pub(crate) struct ConflictTracker {
     written: BTreeMap<TableId, CommitTime>,
     /// When the name, the columns or the rules of each table last changed.
     redefined: BTreeMap<TableId, CommitTime>,
+    /// When any table or view was last altered, replaced or dropped.
+    last_redefinition: CommitTime,
     /// The claims that have been granted, each with the time at which it expires.
     claims: Vec<(Claim, CommitTime)>,
 }
@@ -30,7 +32,7 @@ pub(crate) struct ConflictTracker {
 impl ConflictTracker {
     /// A tracker that knows nothing of the writes up to `time`.
     pub(crate) fn unknown_through(time: CommitTime) -> Self {
-        Self { forgotten_through: time, ..Self::default() }
+        Self { forgotten_through: time, last_redefinition: time, ..Self::default() }
     }
 
     /// Whether a tick at `time` must leave the segment for a later tick, because another writer has leased one of its
@@ -47,10 +49,14 @@ impl ConflictTracker {
     }
 
     /// Whether a table that the segment's guard names has been dropped, or may have been written to since it was read.
+    /// A guard does not name the definitions that its transaction relies on, so it is also outdated if any has changed
+    /// since its writer checked them.
     pub(crate) fn is_outdated(&self, header: &Header, catalog: &Catalog) -> bool {
         let Some(guard) = header.guard() else { return false };
         let last_write = |table| self.written.get(table).copied().unwrap_or(self.forgotten_through);
-        guard.tables.iter().any(|table| catalog.table(*table).is_none() || last_write(table) > guard.since)
+        // A segment with a change is admitted only to the version of the catalog that it was made for.
+        header.change().is_none() && self.last_redefinition > header.judged_at
+            || guard.tables.iter().any(|table| catalog.table(*table).is_none() || last_write(table) > guard.since)
     }
 
     /// Whether one of the segment's tables may have been redefined since its writer checked the rows against it.
@@ -63,6 +69,9 @@ impl ConflictTracker {
     pub(crate) fn record_redefinitions(&mut self, before: &Catalog, after: &Catalog, time: CommitTime) {
         let changed = after.tables().filter(|&table| before.table(table.id).is_some_and(|old| old != table));
         self.redefined.extend(changed.map(|table| (table.id, time)));
+        if before.version() != after.version() && before.items().any(|item| after.get(item.name()) != Some(item)) {
+            self.last_redefinition = time;
+        }
     }
 
     /// Records a segment that a tick at `time` admits.

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange};
+use deltaflow_catalog::{Catalog, CatalogChange, Item};
 use deltaflow_ir::Sharding;
 use deltaflow_model::{Code, Error, Result, Table, TableId};
 use itertools::Itertools;
@@ -30,8 +30,8 @@ pub(crate) enum Request {
         /// Whether one refused row prevents all the others from being applied.
         all_or_nothing: bool,
         guard: Option<Guard>,
-        /// The definitions that the rows were made by. Rows with no guard are applied only while these are in force.
-        bound_to: Vec<Arc<Table>>,
+        /// The definitions that the rows were made by. They are applied only while these are in force.
+        bound_to: Vec<Item>,
     },
     /// Rows that are applied if and only if the connector record is.
     WithRecord {
@@ -45,6 +45,8 @@ pub(crate) enum Request {
     Mixed {
         change: Arc<CatalogChange>,
         writes: Vec<Write>,
+        /// The rows that must be in time, if `writes` also has copies of rows that a table has accepted before.
+        arrivals: Option<Vec<Write>>,
         guard: Guard,
     },
 }
@@ -76,7 +78,7 @@ impl Request {
     /// Whether the request was made for definitions that this catalog no longer has.
     pub(crate) fn is_outdated(&self, catalog: &Catalog) -> bool {
         match self {
-            Self::Rows { bound_to, .. } => bound_to.iter().any(|table| catalog.table(table.id) != Some(table)),
+            Self::Rows { bound_to, .. } => bound_to.iter().any(|item| catalog.get(item.name()) != Some(item)),
             _ => self.change().is_some_and(|change| change.version != catalog.version()),
         }
     }
@@ -163,7 +165,9 @@ impl SegmentDraft {
                         sharding,
                     );
                 }
-                Request::Mixed { change, writes, guard } => return self.pack_mixed(change, writes, guard, sharding),
+                Request::Mixed { change, writes, arrivals, guard } => {
+                    return self.pack_mixed(change, writes, arrivals.as_ref().unwrap_or(writes), guard, sharding);
+                }
                 Request::Rows { writes, origin, all_or_nothing, .. } => {
                     let judged: Vec<Write> = writes.iter().map(|write| self.judge(write)).collect();
                     let rows: usize = judged.iter().map(|(.., rows)| rows.len()).sum();
@@ -197,10 +201,17 @@ impl SegmentDraft {
         Segment::new(Header { judged_at, payload }, &accepted, sharding)
     }
 
-    /// Packs a catalog change together with its rows. If any row is refused, the segment has neither. It still goes to
+    /// Packs a catalog change together with its rows. If one of the `arrivals` is refused, the segment has neither. It still goes to
     /// the sequencer, whose tick ends the guard's table lease and tells the caller the time by which the rows were
     /// judged.
-    fn pack_mixed(&self, change: &Arc<CatalogChange>, writes: &[Write], guard: &Guard, sharding: Sharding) -> Segment {
+    fn pack_mixed(
+        &self,
+        change: &Arc<CatalogChange>,
+        writes: &[Write],
+        arrivals: &[Write],
+        guard: &Guard,
+        sharding: Sharding,
+    ) -> Segment {
         let mut changed = Self { judged_at: self.judged_at.clone(), requests: Vec::new(), ..*self };
         Arc::make_mut(&mut changed.judged_at.catalog)
             .apply(change)
@@ -208,15 +219,18 @@ impl SegmentDraft {
         let judged_at = self.judged_at.time;
         let guard = guard.clone();
         let mut batch = BatchHeader { weight: 0, origin: None, record: None };
-        if writes.iter().any(|(id, _, rows)| changed.cutoffs(*id).refusals(rows).next().is_some()) {
+        if arrivals.iter().any(|(id, _, rows)| changed.cutoffs(*id).refusals(rows).next().is_some()) {
             return Segment::new(
                 Header { judged_at, payload: SegmentPayload::Guarded { tables: Vec::new(), batch, guard } },
                 &[],
                 sharding,
             );
         }
-        let accept = |(table, op, rows)| Accepted { place: 0, table: changed.table(table), op, rows };
-        let accepted: Vec<Accepted> = writes.iter().map(|write| accept(changed.judge(write))).collect();
+        let accept = |(id, op, rows): &Write| {
+            let table = changed.table(*id);
+            Accepted { place: 0, table, op: *op, rows: table.fit(rows.clone()) }
+        };
+        let accepted: Vec<Accepted> = writes.iter().map(accept).collect();
         batch.weight = weight_of(writes);
         let tables = accepted.iter().map(|write| write.table.id).dedup().collect();
         let payload = SegmentPayload::Mixed { change: change.clone(), tables, batch, guard };

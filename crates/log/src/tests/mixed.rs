@@ -48,7 +48,7 @@ impl Server {
         let change = CatalogChange { version: catalog.version(), edits };
         Arc::make_mut(&mut catalog).apply(&change)?;
         let writes = vec![(COPIES, Op::Upsert, rows([(7, at)]))];
-        Ok(self.writer.transact_with_change(change, &catalog, writes, reading, lease).await?.is_some())
+        Ok(self.writer.transact_with_change(change, &catalog, writes, None, reading, lease).await?.is_some())
     }
 
     /// Whether the table `copies` exists, and whether its row does.

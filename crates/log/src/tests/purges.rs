@@ -54,6 +54,7 @@ async fn rows_that_rest_on_a_read_from_before_a_purge_are_passed_over() {
     let time = server.writer.head().await.unwrap().time;
     server.edit(purge_ids(scans(), 0)).await;
     let writes = vec![(SCANS, Op::Upsert, rows([(1, time)]))];
-    let stamp = server.writer.transact_if(writes, Reading { tables: vec![SCANS], time }, None).await.unwrap();
+    let stamp =
+        server.writer.transact_if(writes, Vec::new(), Some(Reading { tables: vec![SCANS], time }), None).await.unwrap();
     assert_eq!(stamp, None);
 }

@@ -5,6 +5,7 @@ use deltaflow_model::Code;
 use tokio::time::sleep;
 
 use super::*;
+use crate::Reading;
 
 fn decoded(id: i64) -> Batch {
     Batch { decoded_by: Some(Arc::new(scans())), ..batch(rows([(id, START)])) }
@@ -40,4 +41,23 @@ async fn a_writer_that_has_not_heard_of_a_new_definition_applies_only_the_batche
     assert_eq!(stale.unwrap_err().code, Code::Conflict);
     assert!(first.is_ok() && second.is_ok());
     assert_eq!(server.ids().await.unwrap(), [1, 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_from_a_writer_that_has_not_heard_of_a_new_definition_is_outdated() {
+    let stores = Memory::default();
+    let server = Server::start(stores.log(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    let lagging = Writer::start(stores.distant(Duration::from_secs(1)), server.sequencer.link());
+    sleep(Duration::from_secs(8)).await;
+
+    let reading = Reading { tables: vec![SCANS], time: lagging.latest().time };
+    server.edit(rename()).await;
+    assert!(lagging.latest().catalog.get("scans").is_some(), "the writer has yet to read the change");
+    let commit = |reading| {
+        let writes = vec![(SCANS, Op::Upsert, rows([(1, START)]))];
+        lagging.transact_if(writes, vec![Item::Table(Arc::new(scans()))], reading, None)
+    };
+    assert_eq!(tokio::join!(commit(None), commit(Some(reading))), (Ok(None), Ok(None)));
+    assert!(server.ids().await.unwrap().is_empty());
 }

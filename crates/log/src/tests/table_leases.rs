@@ -15,7 +15,11 @@ impl Server {
         let time = self.writer.head().await.unwrap().time;
         sleep(2 * TICK).await;
         let writes = vec![(SCANS, Op::Upsert, rows([(id, time)]))];
-        self.writer.transact_if(writes, Reading { tables: vec![SCANS], time }, lease).await.unwrap().is_some()
+        self.writer
+            .transact_if(writes, Vec::new(), Some(Reading { tables: vec![SCANS], time }), lease)
+            .await
+            .unwrap()
+            .is_some()
     }
 
     async fn lease(&self) -> TableLease {
@@ -79,5 +83,5 @@ async fn a_new_sequencer_does_not_trust_a_table_whose_writes_were_compacted_away
     let now = server.writer.latest().time;
     drop(server);
     let server = Server::start(log, RuntimeClock::from(now));
-    assert_eq!(server.writer.transact_if(Vec::new(), reading, None).await, Ok(None));
+    assert_eq!(server.writer.transact_if(Vec::new(), Vec::new(), Some(reading), None).await, Ok(None));
 }

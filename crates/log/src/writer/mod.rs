@@ -11,7 +11,7 @@ mod table_lease;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::CatalogChange;
+use deltaflow_catalog::{CatalogChange, Item};
 use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::Expr;
@@ -123,7 +123,7 @@ impl Writer {
         let origin =
             origin.map(|origin| Origin { digest: xxh3_64_with_seed(target.as_flattened(), origin.digest), ..origin });
         let writes = vec![(id, op, rows.clone())];
-        let bound_to = Vec::from_iter(decoded_by);
+        let bound_to = Vec::from_iter(decoded_by.map(Item::Table));
         let request = Request::Rows { writes, origin, all_or_nothing: false, guard: None, bound_to };
         let Outcome::Applied { stamp, duplicate, position } = self.ask(request).await? else { return Err(redefined()) };
 
@@ -143,7 +143,7 @@ impl Writer {
 
     /// Applies every row at one stamp, or none, as SQL must: a late or early row is an error.
     pub async fn transact(&self, writes: Vec<Write>) -> Result<CommitTime> {
-        Ok(self.all_or_nothing(writes, None).await?.expect("rows with no guard are never outdated"))
+        Ok(self.all_or_nothing(writes, Vec::new(), None).await?.expect("rows with no guard are never outdated"))
     }
 
     /// Applies `change` if the catalog is still at its version, and returns the position after it. `None` means that
@@ -208,14 +208,22 @@ impl Writer {
         }
     }
 
-    /// Applies every row at one stamp, or none. Returns `None` if a table that the guard names has been written to.
-    async fn all_or_nothing(&self, writes: Vec<Write>, guard: Option<Guard>) -> Result<Option<CommitTime>> {
+    /// Applies every row at one stamp, or none. Returns `None` if a table that the guard names has been written to, or a
+    /// definition that the rows are `bound_to` has changed.
+    async fn all_or_nothing(
+        &self,
+        writes: Vec<Write>,
+        bound_to: Vec<Item>,
+        guard: Option<Guard>,
+    ) -> Result<Option<CommitTime>> {
         let mut tables = Vec::new();
         for (id, _, rows) in &writes {
-            tables.push(self.table(*id, rows).await?);
+            tables.push(match bound_to.iter().filter_map(Item::as_table).find(|table| table.id == *id) {
+                Some(table) => table.clone(),
+                None => self.table(*id, rows).await?,
+            });
         }
-        let request =
-            Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard, bound_to: Vec::new() };
+        let request = Request::Rows { writes: writes.clone(), origin: None, all_or_nothing: true, guard, bound_to };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
         check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(stamp.time))
     }

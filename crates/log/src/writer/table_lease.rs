@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange};
+use deltaflow_catalog::{Catalog, CatalogChange, Item};
 use deltaflow_model::{CommitTime, Result, TableId};
 
 use super::{Writer, check_in_time};
@@ -33,22 +33,28 @@ pub struct TableLease {
 
 impl Writer {
     /// Like [`transact`](Self::transact), but returns `None` and applies nothing if a table has been written to since
-    /// it was read. A change of sequencer may also give `None`.
+    /// it was read, or if one of the definitions that the transaction is `bound_to` is no longer in force. With a
+    /// `reading`, a change of sequencer or of another definition may also give `None`.
     pub async fn transact_if(
         &self,
         writes: Vec<Write>,
-        Reading { tables, time }: Reading,
+        bound_to: Vec<Item>,
+        reading: Option<Reading>,
         mut lease: Option<TableLease>,
     ) -> Result<Option<CommitTime>> {
         let ends = lease.as_ref().and_then(|lease| lease.claim);
-        let stamp = self.all_or_nothing(writes, Some(Guard { tables, since: time, ends })).await?;
-        lease.iter_mut().for_each(|lease| lease.claim = None);
+        let guard = reading.map(|Reading { tables, time }| Guard { tables, since: time, ends });
+        let guard = guard.or_else(|| ends.map(|_| Guard { ends, ..Guard::default() }));
+        let stamp = self.all_or_nothing(writes, bound_to, guard).await?;
+        // Rows that are outdated may not have reached the sequencer, so their lease is left to be ended when it is dropped.
+        lease.iter_mut().filter(|_| stamp.is_some()).for_each(|lease| lease.claim = None);
         Ok(stamp)
     }
 
     /// Applies `change` and then `writes`, or neither, and returns the position after both. `changed` is the catalog
     /// that the change leads to. `None` means that the catalog's version has moved on, or a table of the `reading` has
-    /// been written to.
+    /// been written to. If `writes` copy the rows of a table that `change` creates anew, `arrivals` are the writes without
+    /// those copies. Only they can be late or early.
     ///
     /// The rows' stamp is one millisecond after the change, and no writer's head is ever between the two. See
     /// `journal/definitions-and-rows-commit-together.md`.
@@ -57,19 +63,21 @@ impl Writer {
         change: CatalogChange,
         changed: &Catalog,
         writes: Vec<Write>,
+        arrivals: Option<Vec<Write>>,
         reading: Option<Reading>,
         mut lease: Option<TableLease>,
     ) -> Result<Option<Position>> {
-        let tables = writes.iter().map(|&(id, ..)| table(changed, id).cloned()).collect::<Result<Vec<_>>>()?;
+        let judged = arrivals.as_ref().unwrap_or(&writes).clone();
+        let tables = judged.iter().map(|&(id, ..)| table(changed, id).cloned()).collect::<Result<Vec<_>>>()?;
         let mut guard = Guard { ends: lease.as_ref().and_then(|lease| lease.claim), ..Guard::default() };
         if let Some(reading) = reading {
             guard.tables = reading.tables;
             guard.since = reading.time;
         }
-        let request = Request::Mixed { change: Arc::new(change), writes: writes.clone(), guard };
+        let request = Request::Mixed { change: Arc::new(change), writes, arrivals, guard };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
         lease.iter_mut().for_each(|lease| lease.claim = None);
-        check_in_time(&tables, &writes, stamp.judged_at, &position).map(|()| Some(position))
+        check_in_time(&tables, &judged, stamp.judged_at, &position).map(|()| Some(position))
     }
 
     /// Takes a lease on `tables` for at most `length`, after any earlier leases on them have ended. When this returns,
@@ -87,7 +95,7 @@ impl Drop for TableLease {
             let writer = self.writer.clone();
             let guard = Guard { ends: self.claim, ..Guard::default() };
             // If this request fails, the lease expires by itself.
-            tokio::spawn(async move { writer.all_or_nothing(Vec::new(), Some(guard)).await });
+            tokio::spawn(async move { writer.all_or_nothing(Vec::new(), Vec::new(), Some(guard)).await });
         }
     }
 }

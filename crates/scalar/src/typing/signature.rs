@@ -270,8 +270,13 @@ fn is_among(mut arguments: Vec<Expr>) -> Result<Expr> {
     let value = arguments.remove(0);
     let mut parts = 0;
     value.visit(&mut |_| parts += 1);
+    // What depends only on placeholders would be a constant if their values were known, and must be typed as one.
+    let is_constant = |item: &Expr| {
+        let has_placeholder = item.any(&|part| matches!(part, Expr::Call(Function::Parameter, ..)));
+        item.is_literal() || has_placeholder && item.columns().is_empty() && !item.mentions_now()
+    };
     let (mut listed, mut others): (Vec<Expr>, Vec<Expr>) =
-        arguments.into_iter().map(Expr::fold).partition(|item| item.is_literal() || parts > MAX_PARTS_COPIED);
+        arguments.into_iter().map(Expr::fold).partition(|item| is_constant(item) || parts > MAX_PARTS_COPIED);
     let mut terms = Vec::new();
     let common = common_type("IN", &[vec![Some(value.ty())], types_of(&listed)].concat());
     if let Ok(mut ty) = common

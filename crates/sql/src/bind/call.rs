@@ -88,7 +88,7 @@ impl Binder<'_> {
                 "gen_random_uuid" | "uuid_generate_v4" => {
                     return Ok(entropy.random_uuid(self.new_variable("?column?", false).index()));
                 }
-                "clock_timestamp" => return Ok(self.now.clone()),
+                "clock_timestamp" => return Ok(self.statement_time.clone()),
                 _ => {}
             }
         }
@@ -173,7 +173,8 @@ impl Binder<'_> {
     fn about_the_system(&self, name: &str) -> Option<Result<Expr>> {
         let text = |text: &str| Ok(Expr::Literal(text.into(), Type::Text));
         Some(match name {
-            "now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp" => Ok(self.now.clone()),
+            "now" | "current_timestamp" | "transaction_timestamp" => Ok(self.now.clone()),
+            "statement_timestamp" => Ok(self.statement_time.clone()),
             "localtimestamp" => self.now.clone().cast(Type::Timestamp, Coercion::Explicit),
             "current_date" => self.now.clone().cast(Type::Date, Coercion::Explicit),
             "version" => text(VERSION),

@@ -39,6 +39,7 @@ mod values;
 mod window;
 mod write;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_catalog::{ArchivedWindows, Catalog};
@@ -65,6 +66,10 @@ pub(crate) struct Binder<'a> {
     pub parameters: QueryParameters<'a>,
     /// The expression that `now()` binds to.
     pub now: Expr,
+    /// The expression that `statement_timestamp()` binds to.
+    pub statement_time: Expr,
+    /// The seed of the next random value.
+    pub seed: Cell<u128>,
     /// The full name of each table and view that has been mentioned, by the parts of the name that was written.
     pub mentions: BTreeMap<Vec<String>, String>,
     /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
@@ -161,6 +166,8 @@ impl<'a> Binder<'a> {
             catalog,
             parameters,
             now: Expr::Now,
+            statement_time: Expr::Now,
+            seed: Cell::default(),
             mentions: BTreeMap::new(),
             locks: false,
             settings: None,
@@ -178,6 +185,11 @@ impl<'a> Binder<'a> {
             parts_copied: 0,
             marks_rows: false,
         }
+    }
+
+    /// Returns a seed that no other value of the statement has. Random values are hashes of their seeds.
+    fn next_seed(&self) -> u128 {
+        self.seed.replace(self.seed.get().wrapping_add(1))
     }
 
     fn level(&mut self) -> &mut Level {

@@ -1,7 +1,7 @@
 //! `VALUES`, and the rows of an `INSERT`.
 
 use deltaflow_ir::{Operator, Ranking, Relation, Window};
-use deltaflow_model::{Code, Error, Field, Result, Table, Type, Value};
+use deltaflow_model::{Code, Error, Field, Result, SortKey, Table, Type, Value};
 use deltaflow_scalar::{Coercion, Expr, common_type, rules};
 use itertools::Itertools;
 use sqlparser::ast;
@@ -39,17 +39,18 @@ impl Binder<'_> {
     }
 
     /// Binds the rows of an `INSERT` into `table`. `source` provides the `targets` columns, or else the first few
-    /// columns.
+    /// columns. If it `keeps_order`, the order of the source is returned too, and its keys follow the table's columns.
     pub(super) fn inserted(
         &mut self,
         table: &Table,
         targets: Option<&[usize]>,
         source: Option<&ast::Query>,
-    ) -> Result<Relation> {
+        keeps_order: bool,
+    ) -> Result<(Relation, Vec<SortKey>)> {
         let types = || table.fields.iter().map(|field| field.ty).collect();
         let Some(source @ ast::Query { body, with, order_by, limit_clause, fetch, .. }) = source else {
             let defaults = self.assigned(table, None, Vec::new(), &Expr::bigint(0))?;
-            return self.listed(types(), vec![defaults]);
+            return Ok((self.listed(types(), vec![defaults])?, Vec::new()));
         };
         let is_bare = with.is_none() && order_by.is_none() && limit_clause.is_none() && fetch.is_none();
         if let ast::SetExpr::Values(values) = &**body
@@ -58,25 +59,37 @@ impl Binder<'_> {
             // Each value takes its column's type, whatever the other rows hold.
             return self.in_new_level(Clause::Values, |binder| {
                 binder.level().entropy =
-                    Some(Expr::Literal(Value::Bytes(rand::random::<[u8; 16]>().into()), Type::Bytea));
+                    Some(Expr::Literal(Value::Bytes(binder.next_seed().to_be_bytes().into()), Type::Bytea));
                 let rows = values.rows.iter().map(|row| {
                     let values = row.content.iter().map(|value| binder.value_or_default(value)).try_collect()?;
                     binder.assigned(table, targets, values, &Expr::bigint(0))
                 });
-                let rows = rows.try_collect()?;
-                binder.listed(types(), rows)
+                let mut rows: Vec<Vec<Expr>> = rows.try_collect()?;
+                let mut types: Vec<Type> = types();
+                let mut order = Vec::new();
+                if keeps_order && rows.len() > 1 {
+                    order.push(SortKey::ascending(types.len()));
+                    types.push(Type::Int8);
+                    rows.iter_mut().zip(0..).for_each(|(row, position)| row.push(Expr::bigint(position)));
+                }
+                Ok((binder.listed(types, rows)?, order))
             });
         }
         let query = self.query(source)?;
         let values = (0..query.fields.len()).map(|index| Some(sets::operand(&query, index))).collect();
         let width = query.relation.width();
-        let row = self.assigned(table, targets, values, &Expr::Column(width, Type::Int8))?;
+        let mut row = self.assigned(table, targets, values, &Expr::Column(width, Type::Int8))?;
+        let mut order = Vec::new();
+        for key in query.order.iter().filter(|_| keeps_order) {
+            order.push(SortKey { column: row.len(), ..*key });
+            row.push(query.relation.column(key.column));
+        }
         // The rows are numbered only if a default needs to tell them apart.
         if row.iter().any(|value| value.columns().contains(&width)) {
             let window = Window { group: Vec::new(), order: Vec::new(), ranking: Ranking::RowNumber };
-            return Ok(project(Operator::Number { input: query.relation, window }.into(), row));
+            return Ok((project(Operator::Number { input: query.relation, window }.into(), row), order));
         }
-        Ok(project(query.relation, row))
+        Ok((project(query.relation, row), order))
     }
 
     /// Binds a value, or returns `None` for the word `DEFAULT`.
@@ -103,7 +116,7 @@ impl Binder<'_> {
         let default = table
             .defaults
             .contains_key(&column)
-            .then(|| rules::default_of(table, column, &self.now, rand::random(), row_number));
+            .then(|| rules::default_of(table, column, &self.now, self.next_seed(), row_number));
         default.flatten().and_then(|value| value.cast(ty, Coercion::Implicit).ok()).unwrap_or(Expr::null(ty))
     }
 

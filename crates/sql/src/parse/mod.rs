@@ -179,6 +179,16 @@ impl Parsed {
         }
     }
 
+    /// Whether the statement has [initial rows](Self::initial_rows).
+    pub fn fills_table(&self) -> bool {
+        let Syntax::Standard(statement) = &self.syntax else { return false };
+        match &**statement {
+            ast::Statement::CreateTable(table) => table.query.is_some(),
+            ast::Statement::AlterTable(alter) => alter.operations.iter().any(crate::define::checks_rows),
+            _ => false,
+        }
+    }
+
     /// The statement as it was written, or its first few kilobytes.
     pub fn excerpt(&self) -> &Arc<str> {
         &self.excerpt

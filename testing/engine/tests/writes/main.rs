@@ -3,9 +3,14 @@
 
 mod columns;
 mod copy;
+mod definition_races;
+mod isolation;
+mod large_writes;
 mod pair;
+mod protocol;
 mod queries;
 mod races;
 mod random;
 mod rewritten;
 mod schemas;
+mod transaction_time;

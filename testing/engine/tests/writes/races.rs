@@ -5,33 +5,34 @@ use postgres::Client;
 
 use crate::pair::{Reply, ask, server};
 
-const CONFLICT: &str = "40001";
+pub(crate) const CONFLICT: &str = "40001";
 
-struct Race {
-    first: Client,
-    second: Client,
-    _server: TestServer,
+/// A server with two clients, a table `stock` of one row, and an empty table `orders`.
+pub(crate) struct Race {
+    pub first: Client,
+    pub second: Client,
+    pub server: TestServer,
 }
 
 impl Race {
-    fn new() -> Self {
+    pub(crate) fn new() -> Self {
         let server = server();
         let mut first = server.connect().unwrap();
         let second = server.connect().unwrap();
         let schema = "CREATE TABLE stock (id int PRIMARY KEY, n int); CREATE TABLE orders (n int);
                       INSERT INTO stock VALUES (1, 10)";
         first.batch_execute(schema).unwrap();
-        Self { first, second, _server: server }
+        Self { first, second, server }
     }
 
     /// What comes of committing the `open` statements after another has committed the `rival` ones.
-    fn commit(&mut self, open: &str, rival: &str) -> Result<(), String> {
+    pub(crate) fn commit(&mut self, open: &str, rival: &str) -> Result<(), String> {
         ask(&mut self.first, open).unwrap();
         ask(&mut self.second, rival).unwrap();
         ask(&mut self.first, "COMMIT").map(drop)
     }
 
-    fn holds(&mut self, table: &str, rows: &[&str]) {
+    pub(crate) fn holds(&mut self, table: &str, rows: &[&str]) {
         let expected: Reply = Ok(rows.iter().map(|&row| row.into()).chain([format!("~{}", rows.len())]).collect());
         assert_eq!(ask(&mut self.second, &format!("TABLE {table}")), expected);
     }
@@ -104,6 +105,6 @@ fn a_table_that_was_made_anew_gets_no_rows_from_the_old_one() {
     ask(&mut race.first, "INSERT INTO stock VALUES (1, 1)").unwrap();
     ask(&mut race.first, "BEGIN; UPDATE stock SET n = 0").unwrap();
     ask(&mut race.second, rival).unwrap();
-    assert!(race.commit("TABLE orders", "SELECT 1").is_err());
+    assert_eq!(ask(&mut race.first, "TABLE orders; COMMIT"), Err(CONFLICT.into()));
     race.holds("stock", &[]);
 }

@@ -152,7 +152,7 @@ fn uncommitted_rows_do_not_go_into_the_wrong_columns_of_a_table_that_takes_the_n
     ask(theirs, "CREATE TABLE t (a int, b int); CREATE TABLE next (b int, a int)").unwrap();
     ask(ours, "BEGIN; INSERT INTO t (a, b) VALUES (1, 2)").unwrap();
     ask(theirs, "ALTER TABLE t RENAME TO old; ALTER TABLE next RENAME TO t").unwrap();
-    assert_eq!(ask(ours, "SELECT a, b FROM t").unwrap_err(), "42P01");
+    assert_eq!(ask(ours, "SELECT a, b FROM t").unwrap_err(), "40001");
     ask(ours, "COMMIT").unwrap();
     assert_eq!(ask(theirs, "SELECT a, b FROM t").unwrap(), ["~0"]);
 }

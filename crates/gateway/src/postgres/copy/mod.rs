@@ -15,7 +15,7 @@ use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as
 pub(super) use self::write::copy_row;
 use super::connection::Connection;
 use super::rows::{Formats, PIECE_BYTES, message};
-use super::socket::{Stop, receive};
+use super::socket::{Stop, receive_checked};
 use crate::listing::RowListing;
 use crate::read::Answer;
 use crate::session::{MAX_SCRIPT_BYTES, too_large};
@@ -31,7 +31,11 @@ impl Connection {
         let mut lines = Vec::new();
         let mut allowance = self.gateway.allowance(&self.session.caller);
         loop {
-            match receive(&mut self.socket, MAX_SCRIPT_BYTES).await.map_err(Stop::Broken)? {
+            match receive_checked(&mut self.socket, MAX_SCRIPT_BYTES)
+                .await
+                .map_err(Stop::Broken)?
+                .map(|(message, _)| message)
+            {
                 Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MAX_BYTES => Err(too_large())?,
                 Some(Frontend::CopyData(piece)) => {
                     allowance.grow(piece.data.len())?;
@@ -51,7 +55,7 @@ impl Connection {
         let decode = move |quota| read::rows(&lines, &copy, quota);
         let rows = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
         let count = rows.len();
-        self.session.insert(table, rows)?;
+        self.session.insert(table, rows).await?;
         Ok(count)
     }
 

@@ -9,7 +9,7 @@ use crate::session::too_large;
 
 /// Decodes the data of a `COPY FROM` within `quota`. Columns that the statement does not list get their defaults.
 pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, mut quota: Quota) -> Result<Chunk> {
-    let mut lines = CopyLines { input, spelling, content: Vec::new() };
+    let mut lines = CopyLines { input, spelling, content: Vec::new(), line_ending: None };
     let mut builders = Vec::from_iter(table.layouts().into_iter().map(|layout| ColumnBuilder::new(layout, 0)));
     let mut count = 0;
     let mut scratch = Vec::new();
@@ -56,6 +56,8 @@ struct CopyLines<'a> {
     spelling: &'a Spelling,
     /// The content of the last field that was read, without its quotes and escapes.
     content: Vec<u8>,
+    /// What ended the first line, and so must end the others.
+    line_ending: Option<&'static [u8]>,
 }
 
 struct CopyField {
@@ -92,9 +94,18 @@ impl CopyLines<'_> {
             let raw = &start[..start.len() - self.input.len()];
             let field = |ends_line| CopyField { is_null: raw == self.spelling.null.as_bytes(), ends_line };
             match (self.input.split_off_first().copied(), self.spelling.quotes) {
-                (None | Some(b'\n'), _) => return Ok(field(true)),
-                (Some(b'\r'), _) => {
-                    self.input = self.input.strip_prefix(b"\n").unwrap_or(self.input);
+                (None, _) => return Ok(field(true)),
+                (Some(byte @ (b'\n' | b'\r')), _) => {
+                    let ending: &[u8] = match (byte, self.input) {
+                        (b'\n', _) => b"\n",
+                        (_, [b'\n', ..]) => b"\r\n",
+                        _ => b"\r",
+                    };
+                    if *self.line_ending.get_or_insert(ending) != ending {
+                        return Err(malformed("literal carriage return or newline found in data")
+                            .with_hint("End all lines alike, and quote or escape a line break within a value."));
+                    }
+                    self.input = &self.input[ending.len() - 1..];
                     return Ok(field(true));
                 }
                 (Some(byte), _) if byte == self.spelling.delimiter => return Ok(field(false)),

@@ -1,13 +1,14 @@
 //! Binds `INSERT` and its `ON CONFLICT` clause.
 
 use deltaflow_catalog::split_name;
-use deltaflow_ir::{JoinType, Operator, Relation};
-use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
+use deltaflow_model::{Chunk, Code, Error, Result, SortKey, Table, ValueRef};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast::{self, ConflictTarget, OnConflictAction};
 
-use super::{Target, Writing, exprs_of, one_of_each, same_key};
+use super::{Target, Writing, exprs_of, same_key};
+use crate::algebra::LogicalRows;
 use crate::algebra::decorrelate::join;
 use crate::bind::{Binder, Clause};
 use crate::errors::{syntax, unsupported};
@@ -26,11 +27,14 @@ impl Binder<'_> {
         let target = self.target(name, insert.table_alias.as_ref().map(|alias| &alias.alias))?;
         let listed = insert.columns.iter().map(|column| names::parts(column).join(".")).collect_vec();
         let columns = names::columns_of(&target.table, &listed)?;
-        let proposed = self.inserted(&target.table, (!columns.is_empty()).then_some(&columns), source)?;
+        // The order decides which of the rows with one key is kept, and shows in what is returned.
+        let keeps_order = !target.table.key.is_empty() || insert.returning.is_some();
+        let columns = (!columns.is_empty()).then_some(&columns[..]);
+        let (proposed, order) = self.inserted(&target.table, columns, source, keeps_order)?;
         let (verb, relation) = match action(&target.table, insert.on.as_ref())? {
             Some(action) => {
                 let verb = Verb::Merge { updates: *action != OnConflictAction::DoNothing };
-                (verb, self.in_new_level(Clause::From, |binder| binder.merged(&target, proposed, action))?)
+                (verb, self.in_new_level(Clause::From, |binder| binder.merged(&target, proposed, &order, action))?)
             }
             None => (Verb::Insert, proposed),
         };
@@ -38,15 +42,25 @@ impl Binder<'_> {
             let (rows, scope) = binder.rows_named(&target, &target.name, relation)?;
             let row = exprs_of(&scope.columns);
             binder.level().scope = scope;
-            binder.returning((target, verb), rows, [row, Vec::new()], insert.returning.as_deref())
+            let keys = sort_keys(&rows, &order);
+            let writing = binder.returning((target, verb), rows, [row, keys], insert.returning.as_deref())?;
+            let returned = writing.returning.as_ref().map_or(0, Vec::len);
+            let order = order.iter().map(|key| SortKey { column: key.column + returned, ..*key }).collect();
+            Ok(Writing { order, ..writing })
         })
     }
 
     /// The `proposed` rows whose keys are not in the table, and the result of `action` for the others.
-    fn merged(&mut self, target: &Target, mut proposed: Relation, action: &OnConflictAction) -> Result<Relation> {
+    fn merged(
+        &mut self,
+        target: &Target,
+        mut proposed: Relation,
+        order: &[SortKey],
+        action: &OnConflictAction,
+    ) -> Result<Relation> {
         let table = &target.table;
         if *action == OnConflictAction::DoNothing {
-            proposed = first_with_each_key(table, proposed);
+            proposed = first_with_each_key(table, proposed, order);
         }
         let (proposed, excluded) = self.rows_named(target, "excluded", proposed)?;
         let (held, mut scope) = self.rows_named(target, &target.name, Operator::Table(table.clone()).into())?;
@@ -64,7 +78,7 @@ impl Binder<'_> {
         }
         let condition = self.optional_condition(selection.as_ref(), Clause::Where)?;
         let conflicts = self.filter(meeting(JoinType::Inner), Expr::and(condition))?;
-        let updated = self.with_subqueries(conflicts, &new)?.project(new);
+        let updated = self.with_subqueries(conflicts, &new)?.project([new, sort_keys(&proposed, order)].concat());
         Ok(Operator::Union { inputs: vec![free, updated] }.into())
     }
 }
@@ -94,11 +108,20 @@ fn action<'a>(table: &Table, on: Option<&'a ast::OnInsert>) -> Result<Option<&'a
     Err(Error::new(Code::InvalidReference, message).with_hint("Name the columns of the table's primary key."))
 }
 
-/// Keeps one row for each key: the first of a `VALUES` list, or any row of a query, since those have no order.
-fn first_with_each_key(table: &Table, proposed: Relation) -> Relation {
+/// The values by which `rows` are put in `order`.
+fn sort_keys(rows: &LogicalRows, order: &[SortKey]) -> Vec<Expr> {
+    order.iter().map(|key| rows.variables[key.column].read(rows.relation.types()[key.column])).collect()
+}
+
+/// Keeps one row for each key: the first in `order`, or any row if there is no order.
+fn first_with_each_key(table: &Table, proposed: Relation, order: &[SortKey]) -> Relation {
+    let window = Window { group: table.key.clone(), order: order.to_vec(), ranking: Ranking::RowNumber };
     let Operator::Constant { types, rows } = proposed.operator() else {
-        return one_of_each(proposed, table.key.clone());
+        return Operator::Top { input: proposed, window, offset: 0, limit: Some(1) }.into();
     };
-    let firsts = rows.iter().unique_by(|&row| table.key.iter().map(|&column| &row[column]).collect_vec());
-    Operator::Constant { types: types.clone(), rows: firsts.cloned().collect() }.into()
+    let layouts = types.iter().map(|ty| ty.layout()).collect_vec();
+    let rows = Chunk::from_rows(&layouts, rows.iter().map(|row| (row, 1))).sort(order);
+    let (firsts, _) = rows.group(window.group);
+    let firsts = firsts.into_iter().map(|row| rows.row(row as usize).map(ValueRef::to_value).collect());
+    Operator::Constant { types: types.clone(), rows: firsts.collect() }.into()
 }

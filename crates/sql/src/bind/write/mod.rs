@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use deltaflow_catalog::{Purge, split_name};
 use deltaflow_ir::{Operator, Ranking, Relation, Window};
-use deltaflow_model::{Code, Error, Field, Result, Table, Type};
+use deltaflow_model::{Code, Error, Field, Result, SortKey, Table, Type};
 use deltaflow_scalar::{Comparison, Expr};
 use itertools::Itertools;
 use sqlparser::ast::{self, SetExpr};
@@ -24,6 +24,8 @@ pub(crate) struct Writing {
     pub table: Arc<Table>,
     pub verb: Verb,
     pub relation: Relation,
+    /// The order in which the rows are written and returned, which is empty if there is none.
+    pub order: Vec<SortKey>,
     pub returning: Option<Vec<Field>>,
 }
 
@@ -81,13 +83,19 @@ impl Binder<'_> {
         Ok(Target { name: alias.map_or_else(|| split_name(&table.name).1.into(), names::folded), table })
     }
 
-    /// Names the columns of `relation` as those of the target table, under the table name `name`.
+    /// Names the columns of `relation` as those of the target table, under the table name `name`. Any further columns
+    /// stay in the rows, without a name.
     fn rows_named(&mut self, target: &Target, name: &str, relation: Relation) -> Result<(LogicalRows, Scope)> {
         // Rows that are being inserted have not been checked for nulls yet.
         let is_stored = matches!(relation.operator(), Operator::Table(_));
         let field = |field: &Field| Field { nullable: field.nullable || !is_stored, ..field.clone() };
         let query = Query::unordered(relation, target.table.fields.iter().map(field).collect());
-        self.name_columns(&query, Some(name.into()), None)
+        let (mut rows, scope) = self.name_columns(&query, Some(name.into()), None)?;
+        rows.relation = query.relation;
+        while rows.variables.len() < rows.relation.width() {
+            rows.variables.push(self.new_variable("?column?", true));
+        }
+        Ok((rows, scope))
     }
 
     /// Applies the assignments of `SET` to `row`.
@@ -134,7 +142,7 @@ impl Binder<'_> {
         let returning = outputs.as_ref().map(|outputs| outputs.iter().map(field).collect());
         let returned = exprs_of(&outputs.unwrap_or_default());
         let relation = self.with_subqueries(rows, &returned)?.project([row, returned, rest].concat());
-        Ok(Writing { table, verb, relation, returning })
+        Ok(Writing { table, verb, relation, order: Vec::new(), returning })
     }
 }
 

@@ -1,0 +1,163 @@
+//! Transactions that overlap a change of a definition, or that make one while others write.
+
+use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use crate::pair::ask;
+use crate::races::{CONFLICT, Race};
+
+const ROTATION: &str = "ALTER TABLE stock RENAME TO old; CREATE TABLE stock (id int PRIMARY KEY, n int)";
+
+impl Race {
+    /// Posts a script over HTTP, and returns its answer.
+    pub(crate) fn post(&self, script: &str) -> Result<String, String> {
+        let client = reqwest::blocking::Client::builder().no_proxy().timeout(None).build().unwrap();
+        let response =
+            client.post(format!("http://{}/v1/sql", self.server.http())).body(script.to_owned()).send().unwrap();
+        if response.status().is_success() { Ok(response.text().unwrap()) } else { Err(response.text().unwrap()) }
+    }
+
+    /// Runs `act` while another client sends the `statement` for 2, 3, 4 and so on. Returns the errors that it got.
+    pub(crate) fn beside(&self, statement: impl Fn(usize) -> String + Sync, act: impl FnOnce()) -> Vec<String> {
+        let mut client = self.server.connect().unwrap();
+        let is_done = AtomicBool::new(false);
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                let numbers = (2..).take_while(|_| !is_done.load(Ordering::Relaxed));
+                numbers.filter_map(|number| ask(&mut client, &statement(number)).err()).collect()
+            });
+            let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(act));
+            is_done.store(true, Ordering::Relaxed);
+            outcome.unwrap();
+            writer.join().unwrap()
+        })
+    }
+}
+
+#[test]
+fn an_insert_sees_the_definitions_that_were_acknowledged_before_it() {
+    let mut race = Race::new();
+    ask(&mut race.first, "BEGIN").unwrap();
+    ask(&mut race.second, "ALTER TABLE stock ALTER n SET DEFAULT 7").unwrap();
+    ask(&mut race.first, "INSERT INTO stock (id) VALUES (2); COMMIT").unwrap();
+    race.holds("stock", &["1,10", "2,7"]);
+}
+
+#[test]
+fn rows_go_to_the_table_that_has_the_name_at_the_commit() {
+    let mut race = Race::new();
+    assert_eq!(race.commit("BEGIN; INSERT INTO stock VALUES (1, 0)", ROTATION), Ok(()));
+    race.holds("old", &["1,10"]);
+    race.holds("stock", &["1,0"]);
+
+    let mut copy = race.first.copy_in("COPY stock FROM STDIN").unwrap();
+    copy.write_all(b"1\t5\n").unwrap();
+    ask(&mut race.second, &format!("DROP TABLE old; {ROTATION}")).unwrap();
+    copy.finish().unwrap();
+    race.holds("old", &["1,0"]);
+    race.holds("stock", &["1,5"]);
+}
+
+#[test]
+fn rows_are_not_committed_under_other_columns_defaults_or_constraints() {
+    let swap = "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b";
+    let mut race = Race::new();
+    for (rival, code) in [
+        (swap, CONFLICT),
+        ("ALTER TABLE t ALTER b SET DEFAULT 2", CONFLICT),
+        ("ALTER TABLE t RENAME TO u", CONFLICT),
+        ("ALTER TABLE t ADD CHECK (a < 7)", "23514"),
+    ] {
+        ask(&mut race.second, "DROP TABLE IF EXISTS t, u; CREATE TABLE t (a int, b int DEFAULT 1)").unwrap();
+        assert_eq!(race.commit("BEGIN; INSERT INTO t (a) VALUES (7)", rival), Err(code.into()), "{rival}");
+    }
+}
+
+#[test]
+fn a_write_that_races_a_truncate_is_not_told_that_the_table_is_gone() {
+    let race = Race::new();
+    let write = |number| match number % 2 {
+        0 => format!("INSERT INTO stock (id) VALUES ({number})"),
+        _ => "UPDATE stock SET n = 0 WHERE id = 1".into(),
+    };
+    let errors = race.beside(write, || {
+        for round in 0..10 {
+            race.post(&format!("TRUNCATE stock; ALTER TABLE stock ALTER n SET DEFAULT {round}")).unwrap();
+            race.post("INSERT INTO orders VALUES (1)").unwrap();
+        }
+    });
+    assert_eq!(errors.iter().find(|code| *code != CONFLICT), None);
+}
+
+#[test]
+fn an_update_does_not_bring_back_rows_that_a_shorter_retention_removed() {
+    let mut race = Race::new();
+    let schema = "CREATE TABLE t (k int PRIMARY KEY, at timestamptz) WITH (event_time = 'at', retention = '1 day');
+                  INSERT INTO t VALUES (1, now() - interval '5 hours')";
+    ask(&mut race.second, schema).unwrap();
+    let rival = "ALTER TABLE t SET (retention = '1 hour')";
+    assert_eq!(race.commit("BEGIN; UPDATE t SET at = now()", rival), Err(CONFLICT.into()));
+    race.holds("t", &[]);
+}
+
+#[test]
+fn a_table_that_was_copied_is_not_emptied_of_rows_that_came_later() {
+    let swap = "ALTER TABLE stock RENAME TO old; ALTER TABLE copied RENAME TO stock; DROP TABLE old";
+    for copy in [
+        "CREATE TABLE copied (id int, n int); INSERT INTO copied SELECT * FROM stock",
+        "CREATE TABLE copied AS TABLE stock",
+    ] {
+        for removal in ["TRUNCATE stock", "DROP TABLE stock", swap] {
+            let mut race = Race::new();
+            let open = format!("BEGIN; {copy}; {removal}");
+            assert_eq!(race.commit(&open, "INSERT INTO stock VALUES (2, 0)"), Err(CONFLICT.into()), "{open}");
+            race.holds("stock", &["1,10", "2,0"]);
+        }
+    }
+}
+
+#[test]
+fn a_table_that_was_found_empty_is_not_dropped_with_a_row() {
+    let mut race = Race::new();
+    for read in
+        ["BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT count(*) FROM orders", "BEGIN; SELECT n FROM orders FOR UPDATE"]
+    {
+        let open = format!("{read}; DROP TABLE orders");
+        assert_eq!(race.commit(&open, "INSERT INTO orders VALUES (1)"), Err(CONFLICT.into()), "{read}");
+        ask(&mut race.second, "DELETE FROM orders").unwrap();
+    }
+}
+
+#[test]
+fn create_table_as_copies_the_rows_that_its_transaction_deletes() {
+    let mut race = Race::new();
+    let open = "BEGIN; CREATE TABLE copied AS TABLE stock; DELETE FROM stock";
+    assert_eq!(race.commit(open, "UPDATE stock SET n = 11"), Ok(()));
+    race.holds("copied", &["1,11"]);
+    race.holds("stock", &[]);
+}
+
+#[test]
+fn a_create_table_as_that_fails_commits_nothing_before_it() {
+    let mut race = Race::new();
+    let script = "DROP TABLE orders; CREATE TABLE orders AS SELECT 1 / (n - 10) AS n FROM stock";
+    assert_eq!(ask(&mut race.first, script), Err("22012".into()));
+    race.holds("orders", &[]);
+}
+
+#[test]
+fn create_table_if_not_exists_as_does_not_fill_a_table_that_another_created() {
+    let mut race = Race::new();
+    let create = "CREATE TABLE IF NOT EXISTS copied AS TABLE stock";
+    assert_eq!(race.commit(&format!("BEGIN; {create}"), create), Err(CONFLICT.into()));
+    race.holds("copied", &["1,10"]);
+}
+
+#[test]
+fn a_constraint_is_added_to_a_table_that_is_being_written() {
+    let mut race = Race::new();
+    assert_eq!(race.commit("BEGIN; ALTER TABLE stock ADD CHECK (n >= 0)", "INSERT INTO stock VALUES (2, 0)"), Ok(()));
+    race.holds("stock", &["1,10", "2,0"]);
+    let open = "BEGIN; ALTER TABLE stock ALTER n SET NOT NULL";
+    assert_eq!(race.commit(open, "INSERT INTO stock VALUES (3, NULL)"), Err("23502".into()));
+}

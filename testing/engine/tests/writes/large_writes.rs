@@ -1,0 +1,31 @@
+//! Writes that would take too much memory or time.
+
+use crate::pair::ask;
+use crate::races::Race;
+
+const TOO_LARGE: &str = "54000";
+
+#[test]
+fn a_row_whose_constraint_is_too_costly_is_refused() {
+    let mut race = Race::new();
+    let schema = "CREATE TABLE labels (code text, pattern text, CHECK (code NOT LIKE pattern))";
+    ask(&mut race.first, schema).unwrap();
+    let insert = "INSERT INTO labels VALUES (repeat('a', 100000), '%' || repeat('a_', 10000) || 'b%')";
+    assert_eq!(ask(&mut race.first, insert), Err(TOO_LARGE.into()));
+}
+
+#[test]
+fn a_constraint_that_takes_much_memory_is_tested_in_pieces() {
+    let mut race = Race::new();
+    ask(&mut race.first, "CREATE TABLE t (n int, width int, CHECK (lpad('', width, '0') <> '' AND 1 / n <> 2))")
+        .unwrap();
+    let insert = |first| format!("INSERT INTO t SELECT n, 30000 FROM generate_series({first}, {first} + 4999) n");
+    assert_eq!(ask(&mut race.first, &insert(1)).unwrap(), ["~5000"]);
+    assert_eq!(ask(&mut race.first, &insert(-4999)), Err("22012".into()));
+
+    // One row may not take 100 MB, since it cannot be divided.
+    let copies = ["s || s"; 50].join(", ");
+    ask(&mut race.first, &format!("CREATE TABLE u (s text, CHECK (s <> concat({copies})))")).unwrap();
+    let insert = format!("INSERT INTO u VALUES ('{}')", "x".repeat(1_000_000));
+    assert_eq!(ask(&mut race.first, &insert), Err(TOO_LARGE.into()));
+}

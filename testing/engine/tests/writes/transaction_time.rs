@@ -1,0 +1,40 @@
+//! Transactions while the clock moves.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltaflow_log::ScriptedClock;
+use deltaflow_model::CommitTime;
+use deltaflow_tests::server::TestServer;
+
+use crate::pair::ask;
+
+/// 2030-01-01 12:00 UTC.
+const NOON: CommitTime = CommitTime(1_893_499_200_000);
+
+#[test]
+fn now_is_one_time_for_a_whole_transaction() {
+    let clock = Arc::new(ScriptedClock::new(NOON));
+    let server = TestServer::start(2, clock.clone()).unwrap();
+    let mut client = server.connect().unwrap();
+    let mut other = server.connect().unwrap();
+    let schema =
+        "CREATE TABLE items (id int PRIMARY KEY, seen timestamptz); INSERT INTO items VALUES (1, '2020-01-01');
+                  CREATE VIEW stale AS SELECT id FROM items WHERE seen < now()";
+    ask(&mut client, schema).unwrap();
+    let lookup = client.prepare("SELECT now()::text FROM items WHERE id = $1").unwrap();
+    ask(&mut client, "BEGIN").unwrap();
+    let look_up = |client: &mut postgres::Client| client.query_one(&lookup, &[&1]).unwrap().get::<_, String>(0);
+    let now = look_up(&mut client);
+    clock.set(NOON.saturating_add(Duration::from_mins(1)));
+    while ask(&mut other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] != "t" {}
+    assert_eq!(look_up(&mut client), now);
+
+    ask(&mut client, "INSERT INTO items VALUES (2, now())").unwrap();
+    assert_eq!(ask(&mut client, "SELECT id FROM items WHERE seen = now()").unwrap(), ["2", "~1"]);
+    assert_eq!(ask(&mut client, "SELECT statement_timestamp() > now()").unwrap()[0], "t");
+    assert_eq!(ask(&mut client, "DELETE FROM items WHERE id IN (TABLE stale)").unwrap(), ["~1"]);
+    assert_eq!(ask(&mut client, "DELETE FROM items WHERE seen < now()").unwrap(), ["~0"]);
+    ask(&mut client, "COMMIT").unwrap();
+    assert_eq!(ask(&mut client, "SELECT seen::text FROM items WHERE seen < now()").unwrap()[0], now);
+}
