@@ -4,13 +4,15 @@ use std::fs;
 use std::io::Write;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arrow_array::{Int64Array, RecordBatch, StructArray};
+use arrow_array::{Int64Array, RecordBatch, StringArray, StructArray};
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
 use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
 use crate::client::Engine;
@@ -85,6 +87,43 @@ async fn a_table_that_is_made_again_is_loaded_again() {
             "{report}"
         );
         engine.sql("DROP TABLE t; CREATE TABLE t (n int)").await.expect(200);
+    }
+}
+
+#[tokio::test]
+async fn a_load_carries_on_after_a_constraint_or_a_column_is_added_and_starts_again_after_truncate() {
+    let engine = Engine::with("CREATE TABLE t (n int)").await;
+    let file = |last: &str| {
+        let numbers = StringArray::from_iter_values((1..30_000).map(|n| n.to_string()).chain([last.into()]));
+        let columns = [("extra", Arc::new(Int64Array::from(vec![1; 30_000])) as _), ("n", Arc::new(numbers) as _)];
+        parquet(&RecordBatch::try_from_iter(columns).unwrap())
+    };
+    for change in ["ALTER n SET NOT NULL; ALTER TABLE t ADD CHECK (n >= 0)", "ADD COLUMN extra int"] {
+        let stopped = load(&engine, "t.parquet", file("many"), &["--ignore-extra-columns"]).await;
+        assert!(stopped.contains("the first 20,000 rows are loaded"), "{stopped}");
+        engine.sql(&format!("ALTER TABLE t {change}")).await.expect(200);
+        let report = load(&engine, "t.parquet", file("0"), &["--ignore-extra-columns"]).await;
+        assert_eq!(report, "10,000 rows loaded, 20,000 loaded before, 0 refused\n", "after {change}");
+        engine.sql("TRUNCATE t").await.expect(200);
+    }
+}
+
+#[tokio::test]
+async fn a_load_that_stops_at_a_null_carries_on_once_it_is_told_how_nulls_are_written() {
+    let engine = Engine::with(SCHEMA).await;
+    let file = format!("n\n{}NA\n", "1\n".repeat(20_000));
+    assert!(load(&engine, "t.csv", &file, &[]).await.contains("the first 20,000 rows are loaded"));
+    assert_eq!(load(&engine, "t.csv", &file, &["--null=NA"]).await, "1 rows loaded, 20,000 loaded before, 0 refused\n");
+}
+
+#[tokio::test]
+async fn equal_files_in_one_folder_are_each_loaded_once() {
+    let engine = Engine::with(SCHEMA).await;
+    let folder = TempDir::new().unwrap();
+    for (count, name) in (1..).zip(["b.csv", "c.csv", "a.csv"]) {
+        fs::write(folder.path().join(name), "n\n7\n").unwrap();
+        assert!(deltaflow(&engine, &["load", "t", "."]).current_dir(&folder).output().await.unwrap().status.success());
+        assert_eq!(engine.rows("SELECT count(*) FROM t").await, json!([[count]]));
     }
 }
 
@@ -205,4 +244,46 @@ fn a_command_ends_quietly_if_nobody_reads_its_output() {
         let output = command.args(arguments).stdout(writer).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
+}
+
+#[tokio::test]
+async fn a_view_in_another_schema_is_verified() {
+    let engine = Engine::with("CREATE SCHEMA ops; CREATE MATERIALIZED VIEW ops.busy AS SELECT 1").await;
+    assert!(deltaflow(&engine, &["verify", "ops.busy"]).output().await.unwrap().status.success());
+}
+
+#[tokio::test]
+async fn a_watched_view_turns_stale_while_a_read_of_it_waits() {
+    let engine = Engine::with(SCHEMA).await;
+    // The relay passes on everything but the reads of the view after the first.
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let relay_address = relay.local_addr().unwrap().to_string();
+    let server = engine.server.http;
+    let reads = Arc::new(AtomicUsize::new(0));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = relay.accept().await {
+            let (mut from_client, mut to_client) = client.into_split();
+            let (mut from_server, mut to_server) = TcpStream::connect(server).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_client).await });
+            let reads = reads.clone();
+            tokio::spawn(async move {
+                let mut request = [0; 4096];
+                while let Ok(length @ 1..) = from_client.read(&mut request).await {
+                    if !request.starts_with(b"GET /v1/views/") || reads.fetch_add(1, Ordering::Relaxed) == 0 {
+                        to_server.write_all(&request[..length]).await.unwrap();
+                    }
+                }
+            });
+        }
+    });
+
+    // The heading is drawn only on a terminal.
+    let mut terminal = Command::new("python3");
+    terminal.args(["-c", "import pty, sys; pty.spawn(sys.argv[1:])", env!("CARGO_BIN_EXE_deltaflow")]);
+    terminal.args(["watch", "totals", "--http", &relay_address]).env_remove("DELTAFLOW_TOKEN").kill_on_drop(true);
+    let mut watch = terminal.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("kinds") {}
+    engine.csv("t", "n\n1").await.expect(200);
+    while !lines.next_line().await.unwrap().expect("it turns stale before it gives up").contains("STALE") {}
 }

@@ -151,8 +151,15 @@ impl Clients {
     }
 
     async fn submit(&self, gateway: &Machine, rows: &Chunk, origin: Option<Origin>) -> Result<Receipt> {
-        let batch =
-            Batch { table: SCANS, decoded_by: None, op: Op::Upsert, rows: rows.clone(), malformed: Vec::new(), origin };
+        let batch = Batch {
+            table: SCANS,
+            decoded_by: None,
+            fingerprint: None,
+            op: Op::Upsert,
+            rows: rows.clone(),
+            malformed: Vec::new(),
+            origin,
+        };
         self.call_at(gateway, async |writer| writer.submit(batch).await).await.inspect(|receipt| self.saw(receipt.time))
     }
 
