@@ -19,6 +19,7 @@ use crate::monitoring::ClusterMonitor;
 use crate::operations::{AuditLog, SessionRegistry};
 use crate::read::ANSWER_BUDGET_BYTES;
 use crate::recent_heads::RecentHeads;
+use crate::statement_memory::StatementMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
@@ -40,6 +41,7 @@ pub struct Parts {
     pub(crate) budget: ByteBudget,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
+    pub(crate) statement_memory: StatementMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) intake: IntakeStats,
@@ -125,6 +127,7 @@ impl Gateway {
     ) -> Self {
         Self(Arc::new(Parts {
             writer,
+            statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),
             budget: ByteBudget::new(IN_FLIGHT_BYTES),

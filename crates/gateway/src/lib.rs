@@ -33,6 +33,7 @@ mod recent_heads;
 mod replan;
 mod serve;
 mod session;
+mod statement_memory;
 mod tls;
 mod unauthenticated;
 mod verify;

@@ -19,20 +19,26 @@ pub struct TestServer {
     runtime: Runtime,
     clock: Arc<dyn Clock>,
     workers: usize,
+    memory_bytes: Option<u64>,
     folder: TempDir,
 }
 
 impl TestServer {
     /// Returns once it is ready.
     pub fn start(workers: usize, clock: Arc<dyn Clock>) -> Result<Self> {
-        Self::start_in(TempDir::new()?, workers, clock, Instant::now())
+        Self::start_in(TempDir::new()?, workers, None, clock, Instant::now())
+    }
+
+    /// Like [`Self::start`], with a budget of `memory_bytes`.
+    pub fn start_within(memory_bytes: u64, workers: usize, clock: Arc<dyn Clock>) -> Result<Self> {
+        Self::start_in(TempDir::new()?, workers, Some(memory_bytes), clock, Instant::now())
     }
 
     /// Stops it as a crash would, and starts it again on the same folder but other ports.
     pub fn restart(self) -> Result<Self> {
         drop(self.server);
         drop(self.runtime);
-        Self::start_in(self.folder, self.workers, self.clock, Instant::now() + LOCK_RELEASED_WITHIN)
+        Self::start_in(self.folder, self.workers, self.memory_bytes, self.clock, Instant::now() + LOCK_RELEASED_WITHIN)
     }
 
     /// Returns the address of the HTTP API.
@@ -51,8 +57,17 @@ impl TestServer {
         Ok(postgres::Client::connect(&address, postgres::NoTls)?)
     }
 
-    fn start_in(folder: TempDir, workers: usize, clock: Arc<dyn Clock>, deadline: Instant) -> Result<Self> {
-        let options = ServeOptions::local(folder.path().into(), workers);
+    fn start_in(
+        folder: TempDir,
+        workers: usize,
+        memory_bytes: Option<u64>,
+        clock: Arc<dyn Clock>,
+        deadline: Instant,
+    ) -> Result<Self> {
+        let mut options = ServeOptions::local(folder.path().into(), workers);
+        if let Some(bytes) = memory_bytes {
+            options.memory = Some(bytes.to_string().parse().map_err(anyhow::Error::msg)?);
+        }
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let server = runtime.block_on(async {
             loop {
@@ -63,6 +78,6 @@ impl TestServer {
                 }
             }
         })?;
-        Ok(Self { server, runtime, clock, workers, folder })
+        Ok(Self { server, runtime, clock, workers, memory_bytes, folder })
     }
 }

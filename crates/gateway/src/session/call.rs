@@ -25,7 +25,7 @@ pub(crate) struct StatementCall {
     pub(super) plan_cache: Option<Arc<PlanCache>>,
     /// The session's settings, which are filled in when the statement starts to run.
     pub(super) settings: Settings,
-    /// The charges for the call's text and parameters against its role's memory limit.
+    /// The charges for the call's text and parameters against its role's memory limit and the gateway's.
     pub(super) room: Vec<Arc<AccountCharge>>,
 }
 

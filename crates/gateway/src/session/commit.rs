@@ -51,10 +51,10 @@ impl SqlSession {
             let rows = self.transaction.changes.writes().iter().map(|(_, _, rows)| rows.len()).sum();
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
-        self.backfill_shadow_views().await?;
+        let last = self.backfill_shadow_views().await?;
         // Try without a lease first, which succeeds unless another writer has changed a table in the read set.
         if self.transaction.commit(None).await? {
-            return Ok(None);
+            return Ok(last);
         }
         // Otherwise keep other writers out of those tables, for longer at each attempt, and run the statements again.
         for length in TABLE_LEASE_MS.map(Duration::from_millis) {
@@ -70,9 +70,13 @@ impl SqlSession {
     }
 
     /// If the transaction replaces a materialized view, creates the shadow views and waits until they have caught up.
-    async fn backfill_shadow_views(&mut self) -> Result<()> {
+    /// Returns the new outcome of the last step, if that had to run again meanwhile.
+    async fn backfill_shadow_views(&mut self) -> Result<Option<StatementOutcome>> {
+        let mut last = None;
         while self.transaction.edits().iter().any(|edit| matches!(edit, Edit::Replace(view) if view.materialized)) {
-            self.refresh().await?;
+            if !self.transaction.refresh().await? {
+                last = self.run_again().await?;
+            }
             let draft = self.transaction.catalog().clone();
             let edits = self.transaction.edits();
             let Some(views) = shadow_views_for(edits, &draft) else { break };
@@ -88,7 +92,7 @@ impl SqlSession {
                 break;
             }
         }
-        Ok(())
+        Ok(last)
     }
 
     /// Takes a lease of `length` on the tables in the read set.

@@ -106,6 +106,9 @@ impl SqlSession {
         if !is_lone_query && !matches!(bound.statement, Statement::Session(_)) {
             self.transaction.now = Some(bound.invocation.now);
         }
+        if !matches!(bound.statement, Statement::Session(_)) {
+            self.gateway.statement_memory.check_room_to_keep(self.transaction.calls())?;
+        }
         match bound.statement {
             Statement::Define { .. }
             | Statement::Write(_)

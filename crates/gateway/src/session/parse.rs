@@ -1,13 +1,16 @@
-//! Parses a client's text into calls, and charges their memory to its role.
+//! Parses a client's text into calls, and charges their memory to its role and to the gateway.
 
 use std::sync::Arc;
 
+use deltaflow_codec::decode::QUICK_TEXT_BYTES;
 use deltaflow_model::{Result, Type, Value};
 use deltaflow_sql::Settings;
 
 use super::call::StatementCall;
 use super::state::SqlSession;
 use crate::budget::AccountCharge;
+use crate::offload::offload_if;
+use crate::statement_memory::estimate_bytes;
 
 /// About how many bytes of syntax tree one byte of a script becomes, if the script is dense with tokens.
 const SYNTAX_BYTES_A_BYTE: usize = 128;
@@ -18,8 +21,11 @@ const CALL_BYTES: usize = 2 << 10;
 impl SqlSession {
     /// Splits a script into its statements, none of which may have parameters.
     pub(crate) async fn parse(&self, script: String) -> Result<Vec<StatementCall>> {
-        let room = self.room_for(script.len() * SYNTAX_BYTES_A_BYTE)?;
-        let parse = move || deltaflow_sql::parse(&script).map(|statements| (statements, Vec::from_iter(room)));
+        let for_role = script.len() * SYNTAX_BYTES_A_BYTE;
+        let (for_gateway, script) =
+            offload_if(script.len() > QUICK_TEXT_BYTES, || (estimate_bytes(&script), script)).await;
+        let room = self.room_for(for_role, for_gateway)?;
+        let parse = move || deltaflow_sql::parse(&script).map(|statements| (statements, room));
         let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
         let call = |parsed| StatementCall {
             parsed: Arc::new(parsed),
@@ -39,11 +45,14 @@ impl SqlSession {
         parameters: Vec<(Value, Type)>,
     ) -> Result<StatementCall> {
         let bytes = |(value, _): &(Value, Type)| if let Value::Bytes(bytes) = value { bytes.len() } else { 0 };
-        call.room.extend(self.room_for(size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>())?);
+        let bytes = size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>();
+        call.room.extend(self.room_for(bytes, bytes)?);
         Ok(StatementCall { parameters, ..call })
     }
 
-    fn room_for(&self, bytes: usize) -> Result<Option<Arc<AccountCharge>>> {
-        Ok(self.gateway.keep(&self.caller, CALL_BYTES + bytes)?.map(Arc::new))
+    fn room_for(&self, for_role: usize, for_gateway: usize) -> Result<Vec<Arc<AccountCharge>>> {
+        let of_role = self.gateway.keep(&self.caller, CALL_BYTES + for_role)?;
+        let of_gateway = self.gateway.statement_memory.charge(CALL_BYTES + for_gateway)?;
+        Ok(of_role.into_iter().chain([of_gateway]).map(Arc::new).collect())
     }
 }

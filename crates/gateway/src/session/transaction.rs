@@ -129,6 +129,11 @@ impl Transaction {
         &self.definitions
     }
 
+    /// The number of statements whose syntax trees the transaction keeps.
+    pub(super) fn calls(&self) -> usize {
+        self.calls
+    }
+
     pub(super) fn edits(&self) -> &[Edit] {
         &self.edits
     }

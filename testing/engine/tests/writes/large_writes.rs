@@ -1,5 +1,10 @@
 //! Writes that would take too much memory or time.
 
+use std::sync::Arc;
+
+use deltaflow_log::SystemClock;
+use deltaflow_tests::server::TestServer;
+
 use crate::pair::ask;
 use crate::races::Race;
 
@@ -28,4 +33,34 @@ fn a_constraint_that_takes_much_memory_is_tested_in_pieces() {
     ask(&mut race.first, &format!("CREATE TABLE u (s text, CHECK (s <> concat({copies})))")).unwrap();
     let insert = format!("INSERT INTO u VALUES ('{}')", "x".repeat(1_000_000));
     assert_eq!(ask(&mut race.first, &insert), Err(TOO_LARGE.into()));
+}
+
+#[test]
+fn a_statement_whose_syntax_would_not_fit_in_memory_is_refused() {
+    let server = TestServer::start_within(128 << 20, 1, Arc::new(SystemClock)).unwrap();
+    let mut client = server.connect().unwrap();
+    ask(&mut client, "CREATE TABLE t (s text)").unwrap();
+    let rows = vec!["('a')"; 50_000].join(",");
+    assert_eq!(ask(&mut client, &format!("INSERT INTO t VALUES {rows}")), Err(TOO_LARGE.into()));
+    assert_eq!(
+        ask(&mut client, &format!("/* ' */ INSERT INTO t VALUES {}", rows.replace("'a'", "1"))),
+        Err(TOO_LARGE.into())
+    );
+    // Within a string, the same characters take little.
+    assert_eq!(ask(&mut client, &format!("INSERT INTO t VALUES ('{}')", rows.replace('\'', ""))).unwrap(), ["~1"]);
+}
+
+#[test]
+fn a_transaction_may_not_keep_more_statements_than_fit_in_memory() {
+    let server = TestServer::start_within(128 << 20, 1, Arc::new(SystemClock)).unwrap();
+    let mut client = server.connect().unwrap();
+    ask(&mut client, "CREATE TABLE t (id int PRIMARY KEY)").unwrap();
+    // The first is short, and the second is not.
+    for count in [350, 5_000] {
+        let delete = format!("DELETE FROM t WHERE id = 1 AND id IN ({})", vec!["1"; count].join(","));
+        ask(&mut client, "BEGIN").unwrap();
+        assert_eq!((0..200_000 / count).find_map(|_| ask(&mut client, &delete).err()), Some(TOO_LARGE.into()));
+        ask(&mut client, "ROLLBACK").unwrap();
+        ask(&mut client, &delete).unwrap();
+    }
 }
