@@ -44,7 +44,11 @@ impl SqlSession {
             source = SelectSource::Query { relation, order: Vec::new() };
         }
         let width = table.fields.len();
-        let rows = self.rows_to_write(&source, width).await?.1.project(0..width);
+        let (time, rows) = self.rows_to_write(&source, width).await?;
+        if is_copy {
+            self.transaction.head().check_archived(&table, time)?;
+        }
+        let rows = rows.project(0..width);
         let count: i64 = rows.diffs().iter().sum();
         if is_copy && !table.key.is_empty() && rows.group(table.key.iter().copied()).0.len() as i64 != count {
             let message = format!("could not add the primary key, since rows of \"{}\" share a key", table.name);

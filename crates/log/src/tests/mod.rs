@@ -7,6 +7,7 @@ mod compaction;
 mod compaction_leases;
 mod connector_records;
 mod flow_control;
+mod foreign_and_swept_blobs;
 mod local;
 mod memory;
 mod mixed;
@@ -115,6 +116,7 @@ fn batch(rows: Chunk) -> Batch {
     Batch {
         table: SCANS,
         decoded_by: None,
+        defaults_as_of: None,
         op: Op::Upsert,
         rows,
         malformed: Vec::new(),
