@@ -154,6 +154,7 @@ impl Clients {
         let batch = Batch {
             table: SCANS,
             decoded_by: None,
+            defaults_as_of: None,
             fingerprint: None,
             op: Op::Upsert,
             rows: rows.clone(),
