@@ -10,7 +10,7 @@ mod table_lease;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{CatalogChange, Edit};
+use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::Expr;
@@ -132,7 +132,7 @@ impl Writer {
             sent: fingerprint.and_then(|fingerprint| self.sent(fingerprint, &malformed)),
             all_or_nothing: false,
             guard: None,
-            bound_to: Vec::from_iter(decoded_by),
+            bound_to: Vec::from_iter(decoded_by.map(Item::Table)),
             defaults_as_of,
         };
         let Outcome::Applied { stamp, duplicate, first, position } = self.ask(request).await? else {
@@ -184,7 +184,7 @@ impl Writer {
 
     /// Applies every row at one stamp, or none, as SQL must: a late or early row is an error.
     pub async fn transact(&self, writes: Vec<Write>) -> Result<CommitTime> {
-        Ok(self.all_or_nothing(writes, None).await?.expect("rows with no guard are never outdated"))
+        Ok(self.all_or_nothing(writes, Vec::new(), None).await?.expect("rows with no guard are never outdated"))
     }
 
     /// Applies `change` if the catalog is still at its version, and returns the position after it. `None` means that
@@ -271,11 +271,20 @@ impl Writer {
         }
     }
 
-    /// Applies every row at one stamp, or none. Returns `None` if a table that the guard names has been written to.
-    async fn all_or_nothing(&self, writes: Vec<Write>, guard: Option<Guard>) -> Result<Option<CommitTime>> {
+    /// Applies every row at one stamp, or none. Returns `None` if a table that the guard names has been written to, or a
+    /// definition that the rows are `bound_to` has changed.
+    async fn all_or_nothing(
+        &self,
+        writes: Vec<Write>,
+        bound_to: Vec<Item>,
+        guard: Option<Guard>,
+    ) -> Result<Option<CommitTime>> {
         let mut tables = Vec::new();
         for (id, _, rows) in &writes {
-            tables.push(self.table(*id, rows).await?);
+            tables.push(match bound_to.iter().filter_map(Item::as_table).find(|table| table.id == *id) {
+                Some(table) => table.clone(),
+                None => self.table(*id, rows).await?,
+            });
         }
         let request = Request::Rows {
             writes: writes.clone(),
@@ -283,7 +292,7 @@ impl Writer {
             sent: None,
             all_or_nothing: true,
             guard,
-            bound_to: Vec::new(),
+            bound_to,
             defaults_as_of: None,
         };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };
