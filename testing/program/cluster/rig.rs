@@ -139,6 +139,14 @@ impl Ports {
             let ports = Self { first: sentinel + 1, _sentinel: bind(sentinel)? };
             (ports.first..sentinel + Self::COUNT).all(|port| bind(port).is_some()).then_some(ports)
         };
-        (26_000..28_000).step_by(Self::COUNT.into()).find_map(reserve).expect("some ports are free")
+        // More tests may be running than there are ranges, so a test waits for its turn.
+        let began = std::time::Instant::now();
+        loop {
+            if let Some(ports) = (26_000..28_000).step_by(Self::COUNT.into()).find_map(reserve) {
+                return ports;
+            }
+            assert!(began.elapsed() < 5 * TIMEOUT, "no ports are free");
+            std::thread::sleep(Duration::from_millis(200));
+        }
     }
 }

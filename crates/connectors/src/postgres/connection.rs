@@ -54,7 +54,7 @@ impl PostgresConnection {
 
     /// Runs one or more statements.
     pub(super) async fn query(&mut self, sql: &str) -> Result<QueryReply> {
-        self.send_query(sql).await?;
+        self.send_query(sql.as_bytes()).await?;
         self.reply().await
     }
 
@@ -64,8 +64,8 @@ impl PostgresConnection {
     }
 
     /// Runs a `COPY` or a `START_REPLICATION` until data may flow.
-    pub(super) async fn begin_copy(&mut self, sql: &str) -> Result<()> {
-        self.send_query(sql).await?;
+    pub(super) async fn begin_copy(&mut self, sql: impl AsRef<[u8]>) -> Result<()> {
+        self.send_query(sql.as_ref()).await?;
         while !matches!(self.receive().await?.tag, b'G' | b'H' | b'W') {}
         Ok(())
     }
@@ -102,8 +102,8 @@ impl PostgresConnection {
         }
     }
 
-    async fn send_query(&mut self, sql: &str) -> Result<()> {
-        self.send(b'Q', &[sql.as_bytes(), b"\0"].concat()).await
+    async fn send_query(&mut self, sql: &[u8]) -> Result<()> {
+        self.send(b'Q', &[sql, b"\0"].concat()).await
     }
 
     pub(super) async fn send(&mut self, tag: u8, body: &[u8]) -> Result<()> {
@@ -183,8 +183,13 @@ impl MessageCursor {
 
     /// Reads text that ends with a zero byte.
     pub(super) fn name(&mut self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&self.raw_name()?).into_owned())
+    }
+
+    /// Like [`Self::name`], for text in any encoding.
+    pub(super) fn raw_name(&mut self) -> Result<Bytes> {
         let length = self.0.iter().position(|&byte| byte == 0).ok_or_else(malformed)?;
-        Ok(String::from_utf8_lossy(&self.0.split_to(length + 1)[..length]).into_owned())
+        Ok(self.0.split_to(length + 1).slice(..length))
     }
 
     /// Reads text that follows its length, which is -1 for a null.

@@ -108,6 +108,7 @@ async fn no_change_is_applied_once_a_column_or_the_key_has_been_dropped() {
     database.run("ALTER TABLE t DROP note; UPDATE t SET n = 2").await;
     engine.sql.fails_with("erp", "column \"note\" was dropped").await;
     assert_eq!(engine.sql.rows("TABLE t").await, json!([[1, 1, "x"]]));
+    drop((engine, database));
 
     let (database, engine) = replicating(&format!("{PLAIN}; ALTER TABLE t REPLICA IDENTITY FULL"), "TABLE t").await;
     database.run("ALTER TABLE t DROP CONSTRAINT t_pkey; INSERT INTO t VALUES (1, 5)").await;

@@ -307,6 +307,34 @@ async fn a_row_that_comes_to_fit_arrives_with_the_large_value_that_its_update_le
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_character_that_has_no_equivalent_in_utf_8_sets_only_its_row_aside() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let administrator = database.connect_as("oracle").await;
+    for (name, word, odd) in [("win1252", "é€", "81"), ("euc_jp", "日ｱ丂", "a9a1"), ("sql_ascii", "é", "ff")] {
+        let creation = format!("CREATE DATABASE {name} OWNER erp ENCODING '{name}' TEMPLATE template0");
+        administrator.batch_execute(&creation).await.unwrap();
+        let settings = format!("host=127.0.0.1 port={} user=erp dbname={name}", database.ports.first);
+        let (client, connection) = tokio_postgres::connect(&settings, tokio_postgres::NoTls).await.unwrap();
+        tokio::spawn(connection);
+        let rows =
+            |id| format!(r"INSERT INTO {name} VALUES ({id}, convert_from('\x{odd}', '{name}')), ({id} + 1, '{word}')");
+        let schema = format!(
+            r#"CREATE TABLE {name} (id int PRIMARY KEY, "{word}" text); CREATE PUBLICATION "{word}" FOR TABLE {name}"#
+        );
+        client.batch_execute(&format!("{schema}; {}", rows(1))).await.unwrap();
+        let options =
+            format!("host = '{}', database = '{name}', username = 'erp', publication = '{word}'", database.host());
+        sql.run(&format!("CREATE SOURCE {name} FROM POSTGRES ({options})")).await;
+        let first = sql.shows(name, |line| line["status"] == "running").await;
+        client.batch_execute(&rows(3)).await.unwrap();
+        sql.comes_to(&format!("TABLE {name} ORDER BY id"), json!([[2, word], [4, word]])).await;
+        assert_eq!(sql.rows(&format!("SELECT count(*) FROM {name}_refused")).await, json!([[2]]));
+        assert_eq!(sql.shows(name, |_| true).await["offsets"]["slot"], first["offsets"]["slot"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_locked_server_is_verified_and_its_password_is_never_seen() {
     let mut database = Database::start().await;
     let engine = database.engine(&[]);

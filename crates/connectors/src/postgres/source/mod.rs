@@ -13,6 +13,7 @@
 
 mod commit;
 mod definitions;
+mod encoding;
 mod identity;
 mod net;
 mod pgoutput;
@@ -30,6 +31,7 @@ use deltaflow_log::Position;
 use deltaflow_model::{Code, Error, Result};
 use parking_lot::Mutex;
 
+use self::encoding::DatabaseEncoding;
 use self::publication::PublicationChange;
 use self::rows::TupleValue;
 pub(crate) use self::slot::release_slot;
@@ -51,6 +53,7 @@ struct PostgresSource<'a> {
     /// The settings that the instance was started with. What it records about its tables is read from the catalog.
     connector: &'a Connector,
     reporter: &'a StatusReporter,
+    encoding: DatabaseEncoding,
     /// The most memory that the changes of one commit may take.
     max_stamp_bytes: usize,
     /// The table and the key of each row for whose large values this instance has taken a snapshot. If such a row is
@@ -77,8 +80,10 @@ pub(crate) async fn run(
     reporter: &StatusReporter,
 ) -> Result<Infallible> {
     let max_stamp_bytes = (context.replicas.row_store().budget_bytes() / MEMORY_FRACTION).min(MAX_STAMP_BYTES);
-    let source = PostgresSource { context, connector, reporter, max_stamp_bytes, reloaded_rows: Mutex::default() };
-    let mut control = source.connect(ConnectionMode::Ordinary).await?;
+    let mut control = connect(connector, ConnectionMode::Ordinary, &application_name(connector)).await?;
+    let encoding = DatabaseEncoding::read(&mut control).await?;
+    let source =
+        PostgresSource { context, connector, reporter, encoding, max_stamp_bytes, reloaded_rows: Mutex::default() };
     let mut ended = None;
     loop {
         let head = context.writer.head().await?;
@@ -112,7 +117,7 @@ pub(crate) async fn run(
 
 impl PostgresSource<'_> {
     async fn connect(&self, mode: ConnectionMode) -> Result<PostgresConnection> {
-        connect(self.connector, mode, &format!("deltaflow source {}", self.connector.name)).await
+        connect(self.connector, mode, &application_name(self.connector)).await
     }
 
     /// The source's definition at `position`. It fails if the source has been dropped or altered since this instance
@@ -124,4 +129,9 @@ impl PostgresSource<'_> {
             _ => Err(Error::new(Code::Unavailable, "it has been altered")),
         }
     }
+}
+
+/// The name under which PostgreSQL lists a source's connections.
+fn application_name(source: &Connector) -> String {
+    format!("deltaflow source {}", source.name)
 }

@@ -9,6 +9,7 @@ use deltaflow_catalog::UpstreamTable;
 use deltaflow_model::{Code, Error, Result};
 
 use super::StreamEnd;
+use super::encoding::DatabaseEncoding;
 use super::publication::PublishedTable;
 use super::rows::{TargetTable, Tuple, TupleValue, tuple_bytes};
 use super::slot::{AppliedCommit, Lsn};
@@ -47,7 +48,8 @@ pub(super) enum AssemblyStep {
 }
 
 /// The state of one replication stream.
-pub(super) struct TransactionAssembler {
+pub(super) struct TransactionAssembler<'a> {
+    encoding: &'a DatabaseEncoding,
     targets: Arc<[TargetTable]>,
     /// The index among `targets` of each table that the stream has described as the catalog has it, by upstream id.
     described: HashMap<u32, usize>,
@@ -60,13 +62,17 @@ pub(super) struct TransactionAssembler {
     open: Option<UpstreamTransaction>,
 }
 
-impl TransactionAssembler {
+impl<'a> TransactionAssembler<'a> {
     /// Begins a stream. `published` has a table for each of `targets`.
-    pub(super) fn new(targets: Arc<[TargetTable]>, published: &[PublishedTable]) -> Self {
+    pub(super) fn new(
+        targets: Arc<[TargetTable]>,
+        published: &[PublishedTable],
+        encoding: &'a DatabaseEncoding,
+    ) -> Self {
         let tables = published.iter().enumerate();
         let partitions =
             tables.flat_map(|(index, it)| it.partitions.iter().map(move |&(oid, _)| (oid, index))).collect();
-        Self { targets, described: HashMap::new(), partitions, unidentified: HashSet::new(), open: None }
+        Self { encoding, targets, described: HashMap::new(), partitions, unidentified: HashSet::new(), open: None }
     }
 
     /// How much memory the open transaction takes, or `None` between transactions.
@@ -101,13 +107,13 @@ impl TransactionAssembler {
                 let upstream = &self.targets[index].replicated.upstream;
                 // The replica identity that counts is that of the partition, and not that of its parent.
                 let is_parent = as_table.is_some() && upstream.file.is_none();
-                if is_parent || identifies_rows(MessageCursor(message.0.clone()), upstream)? {
+                if is_parent || identifies_rows(MessageCursor(message.0.clone()), upstream, self.encoding)? {
                     self.unidentified.remove(&(index, oid));
                 } else {
                     self.unidentified.insert((index, oid));
                 }
                 // A description that does not match matters only if a change follows.
-                if as_table.is_some() && describes(message, upstream)? {
+                if as_table.is_some() && describes(message, upstream, self.encoding)? {
                     self.described.insert(oid, index);
                 } else {
                     self.described.remove(&oid);
@@ -125,7 +131,7 @@ impl TransactionAssembler {
                 let mut new = None;
                 while !message.0.is_empty() {
                     let row = if message.u8()? == b'N' { &mut new } else { &mut old };
-                    row.replace(tuple(&mut message, &self.targets[index])?);
+                    row.replace(tuple(&mut message, &self.targets[index], self.encoding)?);
                 }
                 bytes = bytes.max(old.iter().chain(&new).map(tuple_bytes).sum());
                 self.push(index, UpstreamChange::Row { old, new }, bytes)?;
@@ -156,7 +162,7 @@ impl TransactionAssembler {
 }
 
 /// Whether the rest of a `Relation` message describes `table`, either as it is or before it gained its last columns.
-fn describes(mut message: MessageCursor, table: &UpstreamTable) -> Result<bool> {
+fn describes(mut message: MessageCursor, table: &UpstreamTable, encoding: &DatabaseEncoding) -> Result<bool> {
     let _schema = message.name()?;
     let _name = message.name()?;
     // Under these two replica identities, the columns that are flagged are those of the key.
@@ -164,7 +170,7 @@ fn describes(mut message: MessageCursor, table: &UpstreamTable) -> Result<bool> 
     for position in 0..usize::from(message.u16()?) {
         let Some(column) = table.columns.get(position) else { return Ok(false) };
         let is_flagged = message.u8()? & 1 == 1;
-        let matches = message.name()? == column.name
+        let matches = encoding.decode(message.raw_name()?) == column.name
             && message.u32()? == column.type_oid
             && message.u32()? as i32 == column.type_modifier;
         if !matches || flags_key && is_flagged != column.is_key {
@@ -176,7 +182,7 @@ fn describes(mut message: MessageCursor, table: &UpstreamTable) -> Result<bool> 
 
 /// Whether, by the rest of a `Relation` message, an update or a delete says which row of `table` it means: by all its
 /// values, or by its key.
-fn identifies_rows(mut message: MessageCursor, table: &UpstreamTable) -> Result<bool> {
+fn identifies_rows(mut message: MessageCursor, table: &UpstreamTable, encoding: &DatabaseEncoding) -> Result<bool> {
     let _schema = message.name()?;
     let _name = message.name()?;
     // PostgreSQL allows no update and no delete under the identity `NOTHING`.
@@ -186,11 +192,11 @@ fn identifies_rows(mut message: MessageCursor, table: &UpstreamTable) -> Result<
     let mut flagged = Vec::new();
     for _ in 0..message.u16()? {
         let is_flagged = message.u8()? & 1 == 1;
-        flagged.extend(is_flagged.then_some(message.name()?));
+        flagged.extend(is_flagged.then_some(encoding.decode(message.raw_name()?)));
         let _type_and_modifier = message.bytes(4 + 4)?;
     }
     let mut key = table.columns.iter().filter(|column| column.is_key).peekable();
-    Ok(key.peek().is_some() && key.all(|column| flagged.contains(&column.name)))
+    Ok(key.peek().is_some() && key.all(|column| flagged.iter().any(|name| *name == column.name)))
 }
 
 fn unidentified(UpstreamTable { schema, name, .. }: &UpstreamTable) -> Error {
@@ -203,7 +209,7 @@ fn unidentified(UpstreamTable { schema, name, .. }: &UpstreamTable) -> Error {
 }
 
 /// Reads one row.
-fn tuple(message: &mut MessageCursor, target: &TargetTable) -> Result<Tuple> {
+fn tuple(message: &mut MessageCursor, target: &TargetTable, encoding: &DatabaseEncoding) -> Result<Tuple> {
     let count = message.u16()?;
     if usize::from(count) > target.replicated.targets.len() {
         return Err(malformed());
@@ -211,7 +217,10 @@ fn tuple(message: &mut MessageCursor, target: &TargetTable) -> Result<Tuple> {
     target.arrange((0..count).map(|_| match message.u8()? {
         b'n' => Ok(TupleValue::Null),
         b'u' => Ok(TupleValue::Unchanged),
-        b't' => message.u32().and_then(|length| message.bytes(length as usize)).map(TupleValue::Text),
+        b't' => {
+            let length = message.u32()? as usize;
+            Ok(TupleValue::Text(encoding.decode(message.bytes(length)?)))
+        }
         _ => Err(malformed()),
     }))
 }

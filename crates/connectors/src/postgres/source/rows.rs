@@ -103,7 +103,9 @@ impl TupleValue {
     fn text(&self, table: &Table) -> Result<Option<&str>> {
         match self {
             Self::Null => Ok(None),
-            Self::Text(bytes) => str::from_utf8(bytes).map(Some).map_err(|_| bad("the value is not in UTF-8")),
+            Self::Text(bytes) => str::from_utf8(bytes)
+                .map(Some)
+                .map_err(|_| bad("the value is not in UTF-8, and has no equivalent in it")),
             Self::Unchanged => {
                 Err(bad("the update leaves this value out, and the row that has it is not in the table"))
             }

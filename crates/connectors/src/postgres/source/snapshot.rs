@@ -12,6 +12,7 @@ use itertools::Itertools;
 use tokio::sync::mpsc;
 
 use super::PostgresSource;
+use super::encoding::DatabaseEncoding;
 use super::identity::UpstreamIdentity;
 use super::publication::{self, PublishedTable};
 use super::rows::{SourceWrites, TargetTable, Tuple, TupleValue, tuple_bytes};
@@ -20,7 +21,7 @@ use crate::context::required_table;
 use crate::offsets::SourceCommitter;
 use crate::postgres::connection::{PostgresConnection, ServerMessage, malformed};
 use crate::postgres::startup::ConnectionMode;
-use crate::postgres::{identifier, offload};
+use crate::postgres::{identifier, literal, offload};
 
 /// The most memory that the rows of one commit take. A commit takes about two ticks whatever its size, so this allows
 /// about half a million narrow rows a second.
@@ -79,7 +80,7 @@ impl PostgresSource<'_> {
         let commit_bytes = MAX_COMMIT_BYTES.min(self.max_stamp_bytes / 4);
         let reading = async move {
             for target in targets {
-                copy_table(&mut connection, target, commit_bytes, &hand_over_read).await?;
+                copy_table(&mut connection, &self.encoding, target, commit_bytes, &hand_over_read).await?;
             }
             connection.query("COMMIT").await
         };
@@ -125,14 +126,17 @@ fn selection(table: &UpstreamTable) -> String {
 /// Reads a table, and hands its rows over in groups of about `commit_bytes`.
 async fn copy_table(
     connection: &mut PostgresConnection,
+    encoding: &DatabaseEncoding,
     target: Arc<TargetTable>,
     commit_bytes: usize,
     hand_over: &mpsc::Sender<(Arc<TargetTable>, Vec<Tuple>)>,
 ) -> Result<()> {
-    connection.begin_copy(&format!("COPY ({}) TO STDOUT", selection(&target.replicated.upstream))).await?;
+    let rows = selection(&target.replicated.upstream);
+    connection.begin_copy(&format!("COPY ({rows}) TO STDOUT (ENCODING {})", literal(&encoding.name))).await?;
     let mut tuples = Vec::new();
     let mut bytes = 0;
     while let Some(line) = connection.receive_copy_data().await? {
+        let line = ServerMessage { body: encoding.decode(line.body), ..line };
         let tuple = target.arrange(copy_values(&line).map(Ok))?;
         bytes += line.body.len().max(tuple_bytes(&tuple));
         tuples.push(tuple);

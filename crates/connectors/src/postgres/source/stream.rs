@@ -94,7 +94,9 @@ impl PostgresSource<'_> {
         let publication = literal(&identifier(&inflow.publication));
         let options = format!("proto_version '1', publication_names {publication}");
         let from = start.last_commit.start;
-        connection.begin_copy(&format!("START_REPLICATION SLOT {slot} LOGICAL {from} ({options})")).await?;
+        connection.query(&format!("SET client_encoding = {}", literal(&self.encoding.name))).await?;
+        let command = format!("START_REPLICATION SLOT {slot} LOGICAL {from} ({options})");
+        connection.begin_copy(self.encoding.encode(&command)).await?;
         // It is checked again now that nobody else can move it, because the server silently skips what has been
         // confirmed. If another instance has committed meanwhile, this one's first commit will be refused.
         let confirmed = self.resumption_point(control).await?.confirmed;
@@ -110,7 +112,7 @@ impl PostgresSource<'_> {
         let (hand_over, received) = mpsc::unbounded_channel();
         let (publish, progress) = watch::channel(StreamProgress { lsn: start.lsn, bytes: 0 });
         let stop = CancellationToken::new();
-        let assembler = TransactionAssembler::new(targets.clone(), &published);
+        let assembler = TransactionAssembler::new(targets.clone(), &published, &self.encoding);
         let queue = TransactionQueue { received, waiting: VecDeque::new(), truncations: HashMap::new() };
         let control = Mutex::new(control);
         let (of_receiver, of_committer, of_monitor) = tokio::try_join!(
@@ -148,7 +150,7 @@ impl PostgresSource<'_> {
         &self,
         start: &ResumptionPoint,
         mut connection: PostgresConnection,
-        mut assembler: TransactionAssembler,
+        mut assembler: TransactionAssembler<'_>,
         hand_over: mpsc::UnboundedSender<UpstreamTransaction>,
         mut progress: watch::Receiver<StreamProgress>,
         stop: &CancellationToken,
