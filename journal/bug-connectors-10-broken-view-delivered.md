@@ -7,7 +7,7 @@ that row out.
 
 **Fix.** A sink does not resume from a time at which the view has an error.
 
-**Test.** `a_keyed_sink_does_not_resume_from_a_later_time_that_merely_has_its_checksum` in
+**Test.** `a_keyed_sink_does_not_resume_from_a_broken_view_whose_other_rows_are_those_of_the_topic` in
 `testing/program/cluster/kafka/sinks.rs`.
 
 **Cost.** None.

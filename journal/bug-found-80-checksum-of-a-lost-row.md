@@ -9,7 +9,7 @@ alone.
 
 **Fix.** It resumes only from the last time that it is known to have delivered, and otherwise reads the topic.
 
-**Test.** `a_keyed_sink_does_not_resume_from_a_later_time_that_merely_has_its_checksum` in
+**Test.** `a_keyed_sink_sends_a_row_that_its_topic_has_lost_though_the_last_checksum_counts_it` in
 `testing/program/cluster/kafka/sinks.rs`.
 
 **Cost.** After a long outage the topic is read even if the view has not changed.

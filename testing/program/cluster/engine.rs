@@ -40,6 +40,13 @@ impl Engine {
         self.process = serve(&self.folder, &self.sql.0.addresses()[0], &self.trusted_hosts, self.flags);
     }
 
+    /// The most memory that the process has had.
+    pub(crate) fn peak_memory_mib(&self) -> u64 {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.id().unwrap())).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+    }
+
     /// Checks that neither password is in the data or the log. What `SHOW` says is in the ticks, and the log is at its
     /// most talkative.
     pub(crate) async fn check_no_password_is_on_disk(&self) {

@@ -81,7 +81,12 @@ impl Broker {
 
     /// Starts an engine that may send its secrets to this broker.
     pub(super) fn engine(&self) -> Engine {
-        Engine::start(self.ports.first + 3, self.locked_address(), &[])
+        self.engine_with(&[])
+    }
+
+    /// The same with more `flags` for `serve`.
+    pub(super) fn engine_with(&self, flags: &'static [&'static str]) -> Engine {
+        Engine::start(self.ports.first + 3, self.locked_address(), flags)
     }
 
     /// The options that name a topic of its in SQL.

@@ -6,6 +6,7 @@ use serde_json::json;
 use super::broker::Broker;
 use super::topic::Topic;
 use super::until;
+use crate::engine::{Engine, Sql};
 use crate::rig::TIMEOUT;
 
 const SCHEMA: &str = "
@@ -147,31 +148,57 @@ async fn after_an_outage_longer_than_the_views_history_a_sink_sends_the_differen
     assert!(trimmed.resets.last() > Some(&changed_at), "what the topic had said can't be known, so it starts again");
 }
 
+/// Has the keyed sink `k` deliver the view `shares` and drops it. Then replaces the view by one of another `query`, and
+/// returns the statement that creates the sink again.
+async fn deliver_and_replace(broker: &Broker, sql: &Sql, query: &str) -> String {
+    let view = |query| format!("CREATE OR REPLACE MATERIALIZED VIEW shares AS {query}");
+    let sink =
+        format!("CREATE SINK k FROM shares INTO KAFKA ({}, format = 'upsert', key = 'id')", broker.topic("loads"));
+    sql.run(&format!("{SCHEMA}; INSERT INTO parcels VALUES (5, 7, 0)")).await;
+    sql.run(&view("SELECT id, weight AS share FROM parcels WHERE weight > 0")).await;
+    sql.has_delivered("k", sql.run(&sink).await).await;
+    sql.run("DROP SINK k").await;
+    sql.run(&view(query)).await;
+    sink
+}
+
 #[tokio::test]
-async fn a_keyed_sink_does_not_resume_from_a_later_time_that_merely_has_its_checksum() {
+async fn a_keyed_sink_does_not_resume_from_a_broken_view_whose_other_rows_are_those_of_the_topic() {
+    let broker = Broker::with(&["loads"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    sql.run(&deliver_and_replace(&broker, sql, "SELECT id, 1 / weight AS share FROM parcels").await).await;
+    sql.fails_with("k", "a row breaks the view").await;
+}
+
+#[tokio::test]
+async fn a_keyed_sink_sends_a_row_that_its_topic_has_lost_though_the_last_checksum_counts_it() {
     let broker = Broker::with(&["loads"]).await;
     broker.recreate("loads", 1).await;
-    let engine = broker.engine();
-    let sql = &engine.sql;
-    let topic = broker.topic("loads");
-    let view = |share| {
-        format!("CREATE OR REPLACE MATERIALIZED VIEW shares AS SELECT id, {share} AS share FROM parcels WHERE hub > 0")
-    };
-    let sink = format!("CREATE SINK k FROM shares INTO KAFKA ({topic}, format = 'upsert', key = 'id')");
-    sql.run(&format!("{SCHEMA}; {}", view("weight"))).await;
-    sql.has_delivered("k", sql.run(&sink).await).await;
-
-    println!("a view whose other rows are those of the topic is broken");
-    sql.run("DROP SINK k; INSERT INTO parcels VALUES (5, 7, 0)").await;
-    sql.run(&view("1 / weight")).await;
-    sql.run(&sink).await;
-    sql.fails_with("k", "a row breaks the view").await;
-
-    println!("the last record's checksum counts a row that the topic has lost");
+    let Engine { sql, .. } = &broker.engine();
+    let sink = deliver_and_replace(&broker, sql, "SELECT id, weight AS share FROM parcels WHERE id < 5").await;
     broker.trim("loads", [0], 1).await;
-    sql.run("DELETE FROM parcels WHERE id = 5").await;
-    sql.shows("k", |line| line["status"] == "running").await;
-    sql.run(&format!("CREATE TABLE copied (id int PRIMARY KEY); CREATE SOURCE s INTO copied FROM KAFKA ({topic})"))
-        .await;
+    sql.has_delivered("k", sql.run(&sink).await).await;
+    let source = format!("CREATE SOURCE s INTO copied FROM KAFKA ({})", broker.topic("loads"));
+    sql.run(&format!("CREATE TABLE copied (id int PRIMARY KEY); {source}")).await;
     sql.comes_to("SELECT count(*) FROM copied", json!([[4]])).await;
+}
+
+#[tokio::test]
+async fn a_sink_reads_back_a_topic_that_is_larger_than_its_memory() {
+    let broker = Broker::with(&["loads"]).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    let sql = &engine.sql;
+    // A long name makes the records far larger than the view's rows. They come to about 600 MB.
+    let columns = Vec::from_iter((0..100).map(|column| format!("id AS {}_{column}", "c".repeat(50)))).join(", ");
+    sql.run(&format!("CREATE TABLE t (id int); CREATE MATERIALIZED VIEW v AS SELECT {columns} FROM t")).await;
+    sql.run("INSERT INTO t SELECT generate_series(1, 100000)").await;
+    sql.has_delivered("k", sql.run(&format!("CREATE SINK k FROM v INTO KAFKA ({})", broker.topic("loads"))).await)
+        .await;
+    let before_mib = engine.peak_memory_mib();
+    let replaced =
+        sql.run(&format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT {columns} FROM t WHERE id = 1")).await;
+    sql.has_delivered("k", replaced + 1).await;
+    let peak_mib = engine.peak_memory_mib();
+    println!("the peak went from {before_mib} MiB to {peak_mib} MiB");
+    assert!(peak_mib < before_mib + 256);
 }

@@ -133,3 +133,19 @@ async fn a_source_stops_at_a_topic_that_has_been_made_again_however_long_that_is
         assert_eq!(engine.sql.rows(&format!("SELECT count(*) FROM {name}_scans")).await, json!([[2]]));
     }
 }
+
+#[tokio::test]
+async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory() {
+    let broker = Broker::with(&["events"]).await;
+    let engine = broker.engine_with(&["--memory", "512MiB"]);
+    let producer = broker.producer(&[]);
+    (0..99_000).for_each(|id| producer.send("events", 0, "", json!({"id": id % 100}).to_string()));
+    producer.flush();
+    let columns = Vec::from_iter((0..900).map(|column| format!("c{column} text"))).join(", ");
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, {columns}); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 99_000).await;
+    let peak_mib = engine.peak_memory_mib();
+    println!("the peak was {peak_mib} MiB");
+    assert!(peak_mib < 768);
+}

@@ -118,7 +118,9 @@ impl KafkaSink<'_> {
                     self.connector.name,
                     last.complete
                 );
-                replay::sum(self.connector).await?.with_checksum(last.checksum)
+                replay::sum(self.connector, self.context.replicas.row_store().clone())
+                    .await?
+                    .with_checksum(last.checksum)
             }
             None => None,
         };

@@ -1,4 +1,4 @@
-//! The format of a sink's records, and how they add up to a view. This module does no I/O.
+//! The format of a sink's records, and how they add up to a view.
 //!
 //! ```text
 //! {"reset":1000}                                                         on every partition
@@ -12,13 +12,19 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use deltaflow_catalog::View;
-use deltaflow_cluster::ChangeSet;
+use deltaflow_cluster::{ChangeSet, RowSorter, RowStore};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Result};
-use foldhash::HashMap;
+use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Layout, Result, Value, ValueRef};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The columns in which a [`TopicSum`] keeps a subject: its key and its member.
+const SUBJECT_LAYOUTS: [Layout; 2] = [Layout::Bytes; 2];
+/// A [`TopicSum`] gives its changes to its sorter in chunks of about this size.
+const SUM_CHUNK_BYTES: usize = 1 << 20;
+/// What a change takes in memory besides its bytes, until it is in a chunk.
+const CHANGE_OVERHEAD_BYTES: usize = 128;
 
 /// The records of one Kafka transaction.
 pub(super) struct SinkTransaction<Changes> {
@@ -64,11 +70,16 @@ pub(super) struct Encoder {
     key: Vec<usize>,
 }
 
-/// The sum of a topic's changes since its last reset. Its partitions may be added in any interleaving.
-#[derive(Default)]
+/// The sum of a topic's changes since its last reset. Its partitions may be added in any interleaving. It may be as
+/// large as the view, so it spills to the disk.
 pub(super) struct TopicSum {
+    store: RowStore,
     since: CommitTime,
-    copies: HashMap<RecordSubject, Diff>,
+    checksum: u64,
+    sorter: RowSorter,
+    /// The changes that are not in `sorter` yet, and their size.
+    pending: Vec<([Value; 2], Diff)>,
+    pending_bytes: usize,
 }
 
 impl Encoder {
@@ -185,9 +196,16 @@ impl ParsedRecord {
 }
 
 impl TopicSum {
+    pub(super) fn new(store: RowStore) -> Self {
+        let sorter = RowSorter::new(&store, &Chunk::empty(&SUBJECT_LAYOUTS));
+        Self { store, since: CommitTime::default(), checksum: 0, sorter, pending: Vec::new(), pending_bytes: 0 }
+    }
+
     pub(super) fn add(&mut self, record: ParsedRecord) {
         match record {
-            ParsedRecord::Reset(time) if time > self.since => *self = Self { since: time, ..Self::default() },
+            ParsedRecord::Reset(time) if time > self.since => {
+                *self = Self { since: time, ..Self::new(self.store.clone()) }
+            }
             ParsedRecord::Change(time, change) if time >= self.since => self.change(change),
             _ => {}
         }
@@ -196,24 +214,40 @@ impl TopicSum {
     /// Returns the sum if it has this checksum. It does not if records are missing, as when the topic's retention has
     /// removed them.
     pub(super) fn with_checksum(self, checksum: u64) -> Option<Self> {
-        let own =
-            self.copies.iter().fold(0, |sum: u64, (subject, &copies)| sum.wrapping_add(subject.weighted_hash(copies)));
-        (own == checksum).then_some(self)
+        (self.checksum == checksum).then_some(self)
     }
 
     /// Returns the changes that turn this sum into `content`, retractions first. For example, the sum `a × 2, b × 1`
     /// and the content `a × 1, c × 1` give `a × -1, b × -1, c × 1`.
     pub(super) fn difference(mut self, content: impl Iterator<Item = Change>) -> impl Iterator<Item = Change> {
         content.for_each(|(subject, copies)| self.change((subject, -copies)));
-        let mut changes = Vec::from_iter(self.copies.into_iter().map(|(subject, excess)| (subject, -excess)));
-        changes.sort_by_key(|&(_, diff)| diff > 0);
-        changes.into_iter()
+        self.flush();
+        let excess = self.sorter.finish();
+        let of_chunk = |rows: Chunk| {
+            (0..rows.len()).map(move |row| {
+                let [key, member] = [0, 1].map(|column| match rows.column(column).get(row) {
+                    ValueRef::Bytes(bytes) => Some(bytes.to_vec()),
+                    _ => None,
+                });
+                (RecordSubject { key, member: member.unwrap_or_default() }, -rows.diffs()[row])
+            })
+        };
+        let of_sign = |sign: Diff| excess.stream().flat_map(of_chunk).filter(move |(_, diff)| diff.signum() == sign);
+        of_sign(-1).chain(of_sign(1))
     }
 
     fn change(&mut self, (subject, diff): Change) {
-        let copies = self.copies.remove(&subject).unwrap_or(0).wrapping_add(diff);
-        if copies != 0 {
-            self.copies.insert(subject, copies);
+        self.checksum = self.checksum.wrapping_add(subject.weighted_hash(diff));
+        let RecordSubject { key, member } = subject;
+        self.pending_bytes += CHANGE_OVERHEAD_BYTES + key.as_ref().map_or(0, Vec::len) + member.len();
+        self.pending.push(([key.map_or(Value::Null, Value::Bytes), Value::Bytes(member)], diff));
+        if self.pending_bytes >= SUM_CHUNK_BYTES {
+            self.flush();
         }
+    }
+
+    fn flush(&mut self) {
+        self.pending_bytes = 0;
+        self.sorter.push(Chunk::from_rows(&SUBJECT_LAYOUTS, self.pending.drain(..)));
     }
 }

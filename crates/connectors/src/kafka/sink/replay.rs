@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Connector;
+use deltaflow_cluster::RowStore;
 use deltaflow_model::Result;
 use rdkafka::Message;
 use rdkafka::message::BorrowedMessage;
@@ -19,6 +20,9 @@ use crate::thread::DedicatedThread;
 const FIRST_LOOK_BACK: i64 = 64;
 /// How long one call reads before it returns, which bounds how long a replay goes on after it has been dropped.
 const READ_SLICE: Duration = Duration::from_millis(200);
+/// A replay fetches less ahead than the client's 64 MiB, which is outside the process's budget.
+const SETTINGS: [(&str, &str); 3] =
+    [("enable.partition.eof", "true"), ("queued.max.messages.kbytes", "8192"), ("fetch.max.bytes", "4194304")];
 
 /// One pass over some partitions of a topic, up to their ends.
 struct TopicReplay {
@@ -62,12 +66,12 @@ pub(super) fn last_of_each_partition<T>(
 }
 
 /// Reads the whole topic, and returns the sum of its changes.
-pub(super) async fn sum(sink: &Connector) -> Result<TopicSum> {
+pub(super) async fn sum(sink: &Connector, store: RowStore) -> Result<TopicSum> {
     let add = |sum: &mut TopicSum, record: &BorrowedMessage<'_>| {
         ParsedRecord::of(record.key(), record.payload()).into_iter().for_each(|parsed| sum.add(parsed));
         Ok(())
     };
-    whole_topic(sink, TopicSum::default(), add).await
+    whole_topic(sink, TopicSum::new(store), add).await
 }
 
 /// Reads the whole topic, and returns `state` after `add` has seen each record.
@@ -102,7 +106,7 @@ pub(super) fn partitions_with_open_transactions(sink: &Connector) -> Result<Vec<
 impl TopicReplay {
     /// Connects to the topic, and also returns the first offset and the end offset of each partition.
     fn open(sink: &Connector) -> Result<(Self, Vec<(i64, i64)>)> {
-        let consumer = Consumer::new(sink, &[("enable.partition.eof", "true")])?;
+        let consumer = Consumer::new(sink, &SETTINGS)?;
         // A mark of ours behind an open transaction would be invisible, and its changes would be sent again.
         if !partitions_with_open_transactions(sink)?.is_empty() {
             return Err(consumer.failure("another producer has a transaction open on it"));

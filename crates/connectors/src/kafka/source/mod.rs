@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use deltaflow_catalog::{Catalog, Connector, Inflow};
 use deltaflow_log::{Divert, Write};
 use deltaflow_model::{Code, Error, Result, Table};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use self::batch::SourceBatch;
 use self::offsets::Offsets;
@@ -33,6 +33,9 @@ use crate::thread::DedicatedThread;
 /// what was read meanwhile, up to this limit and [`MAX_BYTES_PER_COMMIT`].
 const MAX_BATCHES_PER_COMMIT: usize = 20;
 const MAX_BYTES_PER_COMMIT: usize = 64 << 20;
+/// The batches that wait for a commit may take this fraction of the process's memory. Committing and applying them
+/// takes several times as much again.
+const MEMORY_FRACTION: usize = 32;
 
 /// The tables that a source writes: one for its rows and one for the records that it refuses.
 #[derive(Clone, PartialEq)]
@@ -67,14 +70,21 @@ pub(crate) async fn run(
     let reader = DedicatedThread::start("kafka", open).await?;
 
     let (hand_over, mut read) = mpsc::channel(MAX_BATCHES_PER_COMMIT);
+    let max_bytes = (context.replicas.row_store().budget_bytes() / MEMORY_FRACTION).min(MAX_BYTES_PER_COMMIT);
+    let room = Semaphore::new(max_bytes);
+    let room_for = |batch: &SourceBatch| batch.bytes().min(max_bytes);
     let reading = async {
         loop {
-            _ = hand_over.send(reader.call(TopicReader::next_batch).await?).await;
+            let batch = reader.call(TopicReader::next_batch).await?;
+            room.acquire_many(room_for(&batch) as u32).await.expect("it is never closed").forget();
+            _ = hand_over.send(batch).await;
         }
     };
     let committing = async {
         loop {
-            let batches = gather(&mut read).await;
+            let mut batches = Vec::new();
+            read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
+            room.add_permits(batches.iter().map(room_for).sum());
             let last = &batches[batches.len() - 1];
             let offsets = last.offsets.clone();
             let records_behind = last.records_behind;
@@ -98,18 +108,6 @@ pub(crate) async fn run(
         failure = reading => failure,
         failure = committing => failure,
     }
-}
-
-/// Waits for one batch, and adds those that are ready, up to the limits of a commit.
-async fn gather(read: &mut mpsc::Receiver<SourceBatch>) -> Vec<SourceBatch> {
-    let mut batches = vec![read.recv().await.expect("the sender lives")];
-    while batches.len() < MAX_BATCHES_PER_COMMIT
-        && batches.iter().map(SourceBatch::bytes).sum::<usize>() < MAX_BYTES_PER_COMMIT
-        && let Ok(batch) = read.try_recv()
-    {
-        batches.push(batch);
-    }
-    batches
 }
 
 /// Commits the rows and the refused records of `batches` together with `offsets`.
