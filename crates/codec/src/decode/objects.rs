@@ -89,6 +89,7 @@ impl<'a> Objects<'a> {
             let ty = self.builder.ty(column);
             match notations.of(name, json, ty) {
                 _ if is_unavailable(json, notations) => self.builder.push(column, Err(unavailable()))?,
+                _ if let Err(fault) = self.builder.check_json_length(json) => self.builder.push(column, Err(fault))?,
                 Some(notation) => notation.push(json, column, &mut self.builder)?,
                 None if let Some(element) = ty.element().filter(|_| json.starts_with('[')) => {
                     let literal = notations.array_literal(name, json, element);
