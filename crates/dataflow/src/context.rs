@@ -19,6 +19,8 @@ pub(crate) struct EngineContext {
     pub(crate) threads: usize,
     /// See [`Shape::slice_work`](crate::Shape::slice_work).
     pub(crate) slice_work: Duration,
+    /// See [`Shape::scramble_seed`](crate::Shape::scramble_seed).
+    pub(crate) scramble_seed: Option<u64>,
     pub(crate) stopping: AtomicBool,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) working_memory: Arc<WorkingMemory>,

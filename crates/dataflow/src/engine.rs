@@ -69,6 +69,8 @@ pub struct Shape {
     pub crash_record: Option<Arc<CrashRecord>>,
     /// The time that a worker should spend on one slice of all the backfills together. A checkpoint waits that long.
     pub slice_work: Duration,
+    /// Tests set this to have every time reach each operator in small pieces, in an order that follows from the seed.
+    pub scramble_seed: Option<u64>,
 }
 
 impl Shape {
@@ -82,6 +84,7 @@ impl Shape {
             peers: vec![None],
             crash_record: None,
             slice_work: Duration::ZERO,
+            scramble_seed: None,
         }
     }
 }
@@ -104,6 +107,7 @@ impl Engine {
             place: shape.place,
             threads: shape.threads,
             slice_work: shape.slice_work,
+            scramble_seed: shape.scramble_seed,
             stopping: false.into(),
             memory: Arc::clone(&shape.memory),
             working_memory: WorkingMemory::new(&shape.memory),

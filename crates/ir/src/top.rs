@@ -37,7 +37,7 @@ pub enum Ranking {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Losers {
     /// No loser is stored. Input rows are never retracted, or are retracted in order from the worst, or are the output
-    /// of such a `Top` on each worker.
+    /// of such a `Top` on each worker and are [never split](Top::among_winners).
     Forgotten,
     /// Rows are retracted only when they expire, so a loser is stored only if it expires after the rows that beat it.
     Outlasting(Expiry),
@@ -57,8 +57,12 @@ pub struct Expiry {
 impl Top {
     /// The second phase of a two-phase top-k, which chooses among the outputs of several operators like this one. Its
     /// input rows are also retracted when they are beaten, so it cannot prune them by their expiry.
+    ///
+    /// Nor can it forget losers if only some copies of a row may fit. When a better row displaces one of two copies, the
+    /// addition pushes one out, and a retraction that comes in a later step would take the other.
     pub fn among_winners(&self) -> Self {
-        let losers = if let Losers::Outlasting(_) = self.losers { Losers::Kept } else { self.losers };
+        let splits_copies = self.ranking == Ranking::RowNumber && self.limit > 1;
+        let losers = if self.losers == Losers::Forgotten && !splits_copies { Losers::Forgotten } else { Losers::Kept };
         Self { losers, ..self.clone() }
     }
 

@@ -7,16 +7,14 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use deltaflow_model::Diff;
-
 use super::format::{Groups, RunFormat};
 
 impl RunFormat {
-    /// If this format keeps only candidates, returns the ascending positions of the rows of `groups` whose diffs have
-    /// this `sign`, and which are not outlasted by k such rows that sort before them.
+    /// If this format keeps only candidates, returns the ascending positions of the additions in `groups` that are
+    /// not outlasted by k additions that sort before them.
     ///
     /// For example, with k = 1 and rows that expire, in sort order, at 5, 3, 9 and 9, the first and third are kept.
-    pub(crate) fn candidates_among(&self, groups: &Groups, sign: Diff) -> Option<Vec<u32>> {
+    pub(crate) fn candidates_among(&self, groups: &Groups) -> Option<Vec<u32>> {
         let (places, expiry) = self.candidates_for.zip(self.expiry)?;
         let times = groups.rows.column(expiry.column).words();
         let diffs = groups.rows.diffs();
@@ -25,7 +23,7 @@ impl RunFormat {
         // The heap holds the k latest expiries among the rows kept so far, with the earliest of them on top.
         for group in 0..groups.len() {
             longest_lived.clear();
-            for row in groups.rows_of(group).filter(|&row| diffs[row].signum() == sign) {
+            for row in groups.rows_of(group).filter(|&row| diffs[row] > 0) {
                 let expires_at = expiry.of(times[row]);
                 let is_full = longest_lived.len() as u64 == places;
                 let is_outlasted = is_full && longest_lived.peek().is_some_and(|&Reverse(time)| time >= expires_at);

@@ -76,6 +76,17 @@ impl RunFormat {
         }
     }
 
+    /// The same format, for another arrangement whose runs are to be read together with this one's.
+    pub(crate) fn alike(&self) -> Self {
+        Self {
+            layouts: self.layouts.clone(),
+            key: self.key.clone(),
+            order: self.order.clone(),
+            write_lead: WriteLead::default(),
+            ..*self
+        }
+    }
+
     /// Declares that the arrangement never has two rows under one key.
     pub(crate) fn unique(self) -> Self {
         Self { is_unique: true, ..self }

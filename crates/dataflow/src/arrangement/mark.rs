@@ -23,6 +23,11 @@ impl RowMark {
         Self { rank, values: values.collect() }
     }
 
+    /// The same as [`of_row`](Self::of_row), for a `row` that has the key of this mark.
+    pub(crate) fn of_same_key(&self, format: &RunFormat, rows: &Chunk, row: usize, terms: usize) -> Self {
+        Self::of_row(format, self.rank, rows, row, terms)
+    }
+
     /// The mark of the rows that are due at `time` in a [schedule](RunFormat::schedule).
     pub(crate) fn of_time(time: CommitTime) -> Self {
         Self { rank: time.0.try_into().unwrap_or(KeyRank::MAX), values: Vec::new() }

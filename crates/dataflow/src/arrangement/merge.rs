@@ -100,7 +100,7 @@ impl Merge {
             merged.push_rows(&self.format, &piece.gather(&staying));
         } else if self.format.candidates_for.is_some() {
             let rows = self.format.sort(&unmerged.next().expect("some rows are left"));
-            let candidates = self.format.candidates_among(&self.format.groups(rows.clone()), 1);
+            let candidates = self.format.candidates_among(&self.format.groups(rows.clone()));
             merged.push_rows(&self.format, &rows.gather(&candidates.expect("the format keeps candidates")));
         } else if let Some(page) = unmerged.pass_until_page(4 * PAGE_ROWS) {
             // Where rows arrive nearly in order, as serial numbers and due times do, whole pages are reused unchanged.

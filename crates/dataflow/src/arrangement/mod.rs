@@ -43,6 +43,7 @@ use std::sync::Arc;
 use deltaflow_model::{Chunk, CommitTime};
 
 use self::cache::{Cache, CachedRows};
+pub(crate) use self::cursor::MergeCursor;
 pub use self::directory::{Membership, RunDirectory, StripeVersion};
 pub(crate) use self::disk::Spilled;
 pub use self::disk::{Lease, PageFile};

@@ -58,6 +58,23 @@ impl Snapshot {
         Self { expired_before: self.expired_before.max(time.next()), ..self }
     }
 
+    /// This snapshot with the changes that `later` holds, which has the same format.
+    pub(crate) fn followed_by(mut self, later: Self) -> Self {
+        self.runs.extend(later.runs);
+        self
+    }
+
+    /// Whether the snapshot would hide a `row` of `rows`, because it has expired.
+    pub(crate) fn hides(&self, rows: &Chunk, row: usize) -> bool {
+        self.format.expiry.is_some_and(|it| it.of(rows.column(it.column).words()[row]) < self.expired_before)
+    }
+
+    /// How much a cursor should take from each run for pieces of about this `weight`. Runs differ in length and seldom
+    /// all overlap, so a piece is far less than the sum of their limits.
+    pub(crate) fn weight_per_run(&self, weight: usize) -> usize {
+        weight.div_ceil(self.runs.len().max(1).isqrt())
+    }
+
     pub(crate) fn format(&self) -> &Arc<RunFormat> {
         &self.format
     }
@@ -359,7 +376,7 @@ fn find_rows_on_disk(groups: &Groups, hits: &mut [Hit<'_>]) {
 
 impl Found {
     /// Keeps the rows for whose positions `keep` holds.
-    fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
+    pub(crate) fn filter(&self, keep: impl Fn(usize) -> bool) -> Self {
         self.gather(&self.rows.positions().filter(|&row| keep(row as usize)).collect_vec())
     }
 

@@ -17,10 +17,11 @@ use deltaflow_ir::{Band, BandEdge};
 use deltaflow_model::{Chunk, Column, CommitTime, Diff, Value, diffs};
 use itertools::Itertools;
 
+use super::departures::{ChangingKeys, Departures};
 use super::join::by_key;
 use super::{Intake, PhysicalOperator, Pieces};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{ArrangementReader, Found, Groups, RowCut, RowMark, RunFormat, Snapshot};
+use crate::arrangement::{ArrangementReader, Found, Groups, MemoryBudget, RowCut, RowMark, RunFormat, Snapshot};
 
 /// A key with at most this many stored updates is read whole, in one lookup with others. Searching one key's rows costs
 /// as much as reading dozens of them.
@@ -33,9 +34,10 @@ const INTERVALS_PER_SEARCH: usize = 16;
 const KEYS_AT_ONCE: usize = 256;
 
 pub(super) struct BandJoinOperator {
-    pub(super) points: ArrangementReader,
-    pub(super) intervals: ArrangementReader,
-    pub(super) band: Band,
+    points: ArrangementReader,
+    intervals: ArrangementReader,
+    band: Band,
+    departures: Departures,
 }
 
 /// A place in the order of points, between two values.
@@ -65,28 +67,55 @@ struct MatchedPoints {
     copies: Diff,
 }
 
-impl PhysicalOperator for BandJoinOperator {
-    /// As in any join, the output is `Δpoints ⋈ intervals as they are now` plus `points as they were ⋈ Δintervals`.
-    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+impl BandJoinOperator {
+    pub(super) fn new(
+        points: ArrangementReader,
+        intervals: ArrangementReader,
+        band: Band,
+        memory: &Arc<MemoryBudget>,
+    ) -> Self {
+        Self { points, intervals, band, departures: Departures::new(memory) }
+    }
+
+    /// Joins one part of the `changes` at `time`. The points are the left input of the rule in [`Departures`].
+    fn take_part(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>, is_last: bool) -> Pieces {
         let [points, intervals]: [Vec<Chunk>; 2] = changes.try_into().expect("a band join has two inputs");
+        // An interval's retraction and its replacement may come in different chunks, and must meet to cancel.
+        let intervals = (!intervals.is_empty()).then(|| self.intervals.format().sort(&Chunk::concat(&intervals)));
+        let keys = if is_last { ChangingKeys::of(&intervals) } else { ChangingKeys::Any };
+        let points_before = self.points.before(time);
+        let stored_intervals = [time, time.next()].map(|time| self.intervals.before(time));
+
+        let format = self.points.format();
+        let mut work = Vec::new();
+        for rows in points {
+            let divided = self.departures.divide(format.as_sorted(rows), &points_before, &keys);
+            let divided = divided.into_iter().zip(stored_intervals.clone());
+            work.extend(divided.filter_map(|(changes, stored)| Some((format.groups(changes?), stored))));
+        }
         let band = self.band;
-        let mut pieces: Vec<Pieces> = Vec::with_capacity(2);
-        if !points.is_empty() {
-            let format = Arc::clone(self.points.format());
-            let stored = self.intervals.before(time.next());
-            let groups = points.into_iter().map(move |rows| format.groups(format.as_sorted(rows)));
-            pieces.push(Box::new(groups.flat_map(move |changes| points_changed(changes, stored.clone(), band))));
-        }
-        if !intervals.is_empty() {
-            // An interval's retraction and its replacement may come in different chunks, and must meet to cancel.
-            let changes = by_key(self.intervals.format(), &Chunk::concat(&intervals));
-            pieces.push(intervals_changed(changes, self.points.before(time), band));
-        }
-        Box::new(pieces.into_iter().flatten())
+        let of_points = work.into_iter().flat_map(move |(changes, stored)| points_changed(changes, stored, band));
+
+        let staying = self.departures.staying(points_before);
+        let of_intervals =
+            intervals.map(|changes| intervals_changed(self.intervals.format().groups(changes), staying, band));
+        Box::new(of_points.chain(of_intervals.into_iter().flatten()))
+    }
+}
+
+impl PhysicalOperator for BandJoinOperator {
+    fn stage(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        Box::new(self.take_part(time, changes, false).chain(self.departures.merging()))
+    }
+
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        let pieces = self.take_part(time, changes, true);
+        self.departures.clear();
+        pieces
     }
 
     fn intake(&self) -> Intake {
-        Intake::InOrder
+        Intake::ByInput
     }
 
     fn release_inputs(&mut self) {

@@ -1,7 +1,7 @@
 //! Joins two arrangements, and keeps no state of its own.
 //!
-//! At each time the output changes by `Δleft ⋈ right as it is now` plus `left as it was ⋈ Δright`, which counts each
-//! pair once. However many rows a change matches, they are found and emitted one piece at a time.
+//! At each time it emits only pairs that exist before or after that time (`departures`). However many rows a change
+//! matches, they are found and emitted one piece at a time.
 //!
 //! Columns that no consumer reads are left blank, and a row that changes only in those columns is not looked up at all.
 
@@ -13,15 +13,19 @@ use std::sync::Arc;
 use deltaflow_ir::JoinKind;
 use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, Layout, RowOrder, ValueRef, diffs};
 
+use super::departures::{ChangingKeys, Departures};
 use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, one};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{ArrangementReader, Found, Groups, Picks, RunFormat, Snapshot, Sorted};
+use crate::arrangement::{ArrangementReader, Found, Groups, MemoryBudget, Picks, RunFormat, Snapshot, Sorted};
 
 pub(super) struct JoinOperator {
     left: ArrangementReader,
     right: ArrangementReader,
     kind: JoinKind,
     read: ColumnsRead,
+    departures: Departures,
+    /// How many chunks of changes the right input has had at the current time.
+    right_chunks: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -35,8 +39,49 @@ pub(super) enum JoinInput {
 pub(super) struct ColumnsRead([Rc<[usize]>; 2]);
 
 impl JoinOperator {
-    pub(super) fn new(left: ArrangementReader, right: ArrangementReader, kind: JoinKind) -> Self {
-        Self { read: ColumnsRead::all([left.format(), right.format()]), left, right, kind }
+    pub(super) fn new(
+        left: ArrangementReader,
+        right: ArrangementReader,
+        kind: JoinKind,
+        memory: &Arc<MemoryBudget>,
+    ) -> Self {
+        let read = ColumnsRead::all([left.format(), right.format()]);
+        Self { left, right, kind, read, departures: Departures::new(memory), right_chunks: 0 }
+    }
+
+    /// Joins one part of the `changes` at `time`.
+    fn take_part(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>, is_last: bool) -> Pieces {
+        let [left, right]: [Vec<Chunk>; 2] = changes.try_into().expect("a join has two inputs");
+        // A node that a join can read emits its changes exactly as it inserts them, so they are already sorted.
+        let seen = |format: &RunFormat, side: JoinInput, chunks: Vec<Chunk>| {
+            let read = &self.read.0[side as usize];
+            Vec::from_iter(chunks.into_iter().map(|rows| without_unseen(format.as_sorted(rows), read)))
+        };
+        let left = seen(self.left.format(), JoinInput::Left, left);
+        let right = seen(self.right.format(), JoinInput::Right, right);
+        let left_before = self.left.before(time);
+        let right_rows = [time, time.next()].map(|time| self.right.before(time));
+        let keys = if is_last { ChangingKeys::of(&right) } else { ChangingKeys::Any };
+
+        let mut left_work = Vec::new();
+        for changes in left {
+            let divided = self.departures.divide(changes, &left_before, &keys).into_iter().zip(right_rows.clone());
+            left_work.extend(divided.filter_map(|(changes, right)| Some((self.left.format().groups(changes?), right))));
+        }
+        let kind = self.kind;
+        let read = self.read.clone();
+        let of_left =
+            left_work.into_iter().flat_map(move |(changes, right)| left_changed(changes, right, kind, read.clone()));
+
+        self.right_chunks += right.len();
+        let is_divided = !is_last || self.right_chunks > 1;
+        let staying = self.departures.staying(left_before);
+        let read = self.read.clone();
+        let of_right = right.into_iter().flat_map(move |changes| {
+            let changes = right_rows[0].format().groups(changes);
+            right_changed(changes, staying.clone(), kind, read.clone(), is_divided.then_some(&right_rows))
+        });
+        Box::new(of_left.chain(of_right))
     }
 }
 
@@ -47,27 +92,15 @@ impl ColumnsRead {
 }
 
 impl PhysicalOperator for JoinOperator {
+    fn stage(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        Box::new(self.take_part(time, changes, false).chain(self.departures.merging()))
+    }
+
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let [left, right]: [Vec<Chunk>; 2] = changes.try_into().expect("a join has two inputs");
-        let mut pieces: Vec<Pieces> = Vec::with_capacity(2);
-        for (side, changes) in [(JoinInput::Left, left), (JoinInput::Right, right)] {
-            let (format, other) = match side {
-                _ if changes.is_empty() => continue,
-                JoinInput::Left => (Arc::clone(self.left.format()), self.right.before(time.next())),
-                JoinInput::Right => (Arc::clone(self.right.format()), self.left.before(time)),
-            };
-            let kind = self.kind;
-            let read = self.read.clone();
-            pieces.push(Box::new(changes.into_iter().flat_map(move |rows| {
-                // A node that a join can read emits its changes exactly as it inserts them, so they are already sorted.
-                let changes = format.groups(without_unseen(format.as_sorted(rows), &read.0[side as usize]));
-                match side {
-                    JoinInput::Left => left_changed(changes, other.clone(), kind, read.clone()),
-                    JoinInput::Right => right_changed(changes, other.clone(), kind, read.clone()),
-                }
-            })));
-        }
-        Box::new(pieces.into_iter().flatten())
+        let pieces = self.take_part(time, changes, true);
+        self.departures.clear();
+        self.right_chunks = 0;
+        pieces
     }
 
     fn note_columns_read(&mut self, columns: &BTreeSet<usize>) {
@@ -79,7 +112,7 @@ impl PhysicalOperator for JoinOperator {
     }
 
     fn intake(&self) -> Intake {
-        Intake::InOrder
+        Intake::ByInput
     }
 
     fn release_inputs(&mut self) {
@@ -165,15 +198,23 @@ fn padded(rows: &Chunk, layouts: &[Layout]) -> Chunk {
     rows.with_columns(rows.columns().iter().chain(nulls).cloned().collect())
 }
 
-/// The output changes that `changes` to the right input cause.
-fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: ColumnsRead) -> Pieces {
+/// The output changes that `changes` to the right input cause. If that input has other changes at the same time, `right`
+/// is its rows before and after them all.
+fn right_changed(
+    changes: Groups,
+    left: Snapshot,
+    kind: JoinKind,
+    read: ColumnsRead,
+    right: Option<&[Snapshot; 2]>,
+) -> Pieces {
     match kind {
         JoinKind::Inner => pair_up(changes, JoinInput::Right, left, read),
-        JoinKind::Semi => newly_matched(&changes, left, 1, &read),
-        JoinKind::Anti => newly_matched(&changes, left, -1, &read),
+        JoinKind::Semi => newly_matched(&changes, left, 1, &read, right),
+        JoinKind::Anti => newly_matched(&changes, left, -1, &read, right),
         JoinKind::Left => {
             let layouts = changes.rows.layouts();
-            let unmatched = newly_matched(&changes, left.clone(), -1, &read).map(move |rows| padded(&rows, &layouts));
+            let unmatched =
+                newly_matched(&changes, left.clone(), -1, &read, right).map(move |rows| padded(&rows, &layouts));
             Box::new(pair_up(changes, JoinInput::Right, left, read).chain(unmatched))
         }
     }
@@ -181,10 +222,19 @@ fn right_changed(changes: Groups, left: Snapshot, kind: JoinKind, read: ColumnsR
 
 /// The `left` rows whose key `changes` add to the right input, with this `sign`, and those whose key they remove, with
 /// the opposite one.
-fn newly_matched(changes: &Groups, left: Snapshot, sign: Diff, read: &ColumnsRead) -> Pieces {
-    // Only whether a key is there matters, so a row that replaces another changes nothing.
+fn newly_matched(
+    changes: &Groups,
+    left: Snapshot,
+    sign: Diff,
+    read: &ColumnsRead,
+    right: Option<&[Snapshot; 2]>,
+) -> Pieces {
+    // Only whether a key is there matters, so a row that replaces another changes nothing, even if the two come in
+    // different chunks.
+    let counts = right.map(|right| right.each_ref().map(|rows| rows.count(changes)));
+    let may_flip = |&group: &usize| counts.as_ref().is_none_or(|[before, after]| before[group] != after[group]);
     let mut flips = Picks::with_capacity(changes.len());
-    for rows in (0..changes.len()).map(|group| changes.rows_of(group)) {
+    for rows in (0..changes.len()).filter(may_flip).map(|group| changes.rows_of(group)) {
         flips.push(rows.start, sign * diffs::sum(&changes.rows.diffs()[rows]));
     }
     let keys = flips.gather(&changes.rows.project(changes.key.clone()));

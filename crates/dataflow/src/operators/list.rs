@@ -8,7 +8,7 @@ use deltaflow_model::{Chunk, Column, CommitTime, Layout, Value, ValueRef};
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
 use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, working_bytes};
-use super::{Intake, PhysicalOperator, Pieces, first_input};
+use super::{Intake, PhysicalOperator, Pieces, first_input, one};
 use crate::arrangement::{Arrangement, Groups, RunFormat};
 
 pub(super) struct ListOperator {
@@ -60,7 +60,7 @@ impl PhysicalOperator for ListOperator {
             let format = Arc::clone(state.entries.format());
             let purpose = "the entries of one group of string_agg, array_agg or jsonb_agg";
             workspace.in_batches(&format, by_key(&format, &keys), purpose, move |changed, allowance| {
-                state.rebuild(time, changed, allowance)
+                state.rebuild(time, changed, allowance).map(one)
             })
         })))
     }
@@ -79,7 +79,9 @@ impl ListState {
         allowance: &mut PieceAllowance<'_>,
     ) -> Result<Chunk, BatchTooLarge> {
         let old = allowance.lookup(&self.lists.latest(), changed)?.rows;
+        // In a backfill, an entry may be retracted before the slice that adds it has come.
         let found = allowance.lookup(&self.entries.latest(), changed)?;
+        let found = found.filter(|row| found.rows.diffs()[row] > 0);
 
         let last = old.width() - 1;
         let diffs = found.rows.diffs();

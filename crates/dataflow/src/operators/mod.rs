@@ -10,9 +10,11 @@
 mod arrange;
 mod band_join;
 mod clock;
+mod departures;
 mod distinct;
 mod join;
 mod list;
+mod net_output;
 mod number;
 mod once;
 mod percentiles;
@@ -41,6 +43,7 @@ use deltaflow_ir::{Graph, Node, NodeId};
 use deltaflow_model::{Chunk, CommitTime};
 use itertools::{Either, Itertools};
 
+use self::net_output::NetOutput;
 pub(crate) use self::once::evaluate_once;
 pub(crate) use self::retraction_gate::{GateOrders, RetractionGate};
 pub(crate) use self::scan_progress::ScanProgress;
@@ -61,8 +64,8 @@ pub(crate) trait PhysicalOperator {
     /// Takes in some of the `changes` to each input at `time`. Its state is up to date once the output has been read.
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces;
 
-    /// Takes the place of [`step`](Self::step) for all but the last part of a time, if the operator asks for
-    /// [whole times](Intake::WholeTimes).
+    /// Takes the place of [`step`](Self::step) for all but the last part of a time, so that the operator can put work or
+    /// output off until it has seen the whole. See [`Intake`] for when it is called.
     fn stage(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         self.step(time, changes)
     }
@@ -96,10 +99,6 @@ pub(crate) trait PhysicalOperator {
     /// Declares that from the next step on, only these output columns are read. The others may then hold anything.
     fn note_columns_read(&mut self, _columns: &BTreeSet<usize>) {}
 
-    /// Declares that the input's first rows come in slices, so that a row may be retracted before it has been added.
-    /// This is called before [`preparation`](Self::preparation).
-    fn note_sliced_backfill(&mut self) {}
-
     /// The measurements that a table's operator keeps. Other operators have none.
     fn table_sketch(&self) -> Option<SharedSketch> {
         None
@@ -111,13 +110,17 @@ pub(crate) trait PhysicalOperator {
 pub(crate) enum Intake {
     /// A step may have any part of any time's changes.
     AsItComes,
-    /// Times in order, beginning before they are complete. Retractions come after the additions that they undo.
+    /// Times in order, beginning before they are complete. Retractions come after the additions that they undo. The
+    /// operator is told which part is the last only if its output at that time is read.
     InParts,
-    /// Like [`InParts`](Self::InParts), but only once a time is complete, and the operator is told which part is the
+    /// Like [`InParts`](Self::InParts), but only once a time is complete, and the operator is always told which part is the
     /// last. This is for operators that would redo much of their work for each part.
     WholeTimes,
     /// Times in order, once they are complete. Chunks come as they were sent, in the order in which they were.
     InOrder,
+    /// Times in order, once they are complete. All the changes to the first input come before any to the second, and
+    /// the operator is told which part is the last.
+    ByInput,
 }
 
 /// The formats of the arrangements that a node keeps. If a join can read the node, the first one holds its output.
@@ -155,6 +158,7 @@ pub(crate) fn build<'a>(
     arrangements: impl Fn(NodeId) -> &'a [Arrangement],
 ) -> Box<dyn PhysicalOperator> {
     let own = arrangements(id);
+    let net = |operator| Box::new(NetOutput::new(operator, own[0].format(), &workspace));
     match graph.node(id) {
         Node::Table(table) => Box::new(table::TableOperator::new(table, own, now)),
         Node::Temporal { .. } => Box::new(temporal::TemporalOperator::new(&own[0], now)),
@@ -164,24 +168,24 @@ pub(crate) fn build<'a>(
         Node::Clock { grain_ms, .. } => Box::new(clock::ClockOperator::new(&own[0], *grain_ms, now)),
         Node::Arrange { .. } => Box::new(arrange::ArrangeOperator(own[0].clone())),
         Node::Distinct { .. } => Box::new(distinct::DistinctOperator(sum::SumOperator(own[0].clone()))),
-        Node::Sum { .. } => Box::new(sum::SumOperator(own[0].clone())),
+        Node::Sum { .. } => net(Box::new(sum::SumOperator(own[0].clone()))),
         Node::List { .. } => Box::new(list::ListOperator::new(own, workspace)),
-        Node::Top { input, top } => Box::new(top::TopOperator::new(top, &input.route, own, workspace)),
+        Node::Top { input, top } => net(Box::new(top::TopOperator::new(top, &input.route, own, workspace.clone()))),
         Node::Number { order, ranking, .. } => {
-            Box::new(number::NumberOperator::new(&own[0], order, *ranking, workspace))
+            net(Box::new(number::NumberOperator::new(&own[0], order, *ranking, workspace.clone())))
         }
         Node::Window { framing, .. } => Box::new(window::WindowOperator::new(framing, &own[0], workspace)),
         Node::Series { count, .. } => Box::new(series::SeriesOperator(*count)),
         Node::Recursion { recursion, .. } => Box::new(recursion::RecursionOperator::new(recursion, own, workspace)),
         Node::Join { left, right, kind } => {
             let [left, right] = [left, right].map(|&side| arrangements(side)[0].reader(now));
-            Box::new(join::JoinOperator::new(left, right, *kind))
+            Box::new(join::JoinOperator::new(left, right, *kind, workspace.budget()))
         }
         Node::BandJoin { points, intervals, band } => {
             let [points, intervals] = [points, intervals].map(|&side| arrangements(side)[0].reader(now));
-            Box::new(band_join::BandJoinOperator { points, intervals, band: *band })
+            Box::new(band_join::BandJoinOperator::new(points, intervals, *band, workspace.budget()))
         }
-        Node::Percentiles { percentiles, .. } => Box::new(percentiles::PercentilesOperator::new(percentiles, own)),
+        Node::Percentiles { percentiles, .. } => net(Box::new(percentiles::PercentilesOperator::new(percentiles, own))),
         node @ (Node::Constant { .. }
         | Node::Map { .. }
         | Node::Failures { .. }

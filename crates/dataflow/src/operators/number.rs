@@ -8,7 +8,7 @@ use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
 
 use super::ranking::PlaceCounter;
 use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
-use super::{PhysicalOperator, Pieces, first_input};
+use super::{PhysicalOperator, Pieces, first_input, one};
 use crate::arrangement::{Arrangement, Groups, RunFormat};
 
 #[derive(Clone)]
@@ -27,8 +27,9 @@ impl PhysicalOperator for NumberOperator {
         let changes = format.groups(format.sort(&first_input(&changes)));
         let operator = self.clone();
         let purpose = "the rows of one ranked group, with repeated rows listed separately,";
-        self.workspace
-            .in_batches(format, changes, purpose, move |changes, allowance| operator.renumber(time, changes, allowance))
+        self.workspace.in_batches(format, changes, purpose, move |changes, allowance| {
+            operator.renumber(time, changes, allowance).map(one)
+        })
     }
 }
 

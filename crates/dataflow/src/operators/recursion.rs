@@ -192,7 +192,7 @@ impl RecursionOperator {
         let recursion = self.clone();
         let purpose = "the derivations of one row of a recursive query";
         let outputs = self.workspace.in_batches(self.ledger.format(), rows, purpose, move |rows, allowance| {
-            recursion.decide(time, depth, rows, allowance)
+            recursion.decide(time, depth, rows, allowance).map(super::one)
         });
         let recursion = self.clone();
         Box::new(outputs.flat_map(move |output| {

@@ -46,6 +46,10 @@ impl SortBuffer {
         self.recent_weight
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.recent.is_empty() && self.spilled.is_none()
+    }
+
     /// Whether the changes will come back in several pieces.
     pub(super) fn has_spilled(&self) -> bool {
         self.spilled.is_some()
@@ -84,11 +88,11 @@ impl SortBuffer {
             return one(Chunk::concat(&std::mem::take(&mut self.recent)));
         };
         let mut cursor = spill.changes.latest().scan();
-        let runs = spill.changes.latest().runs.len().max(1);
+        let weight = spill.changes.latest().weight_per_run(spill.workspace.piece_weight());
         Box::new(std::iter::from_fn(move || {
             // The closure owns all of the spill, so that its bytes are counted until the last piece has been read.
-            let spill = &spill;
-            cursor.next_piece(spill.workspace.piece_weight().div_ceil(runs.isqrt()))
+            let _spill = &spill;
+            cursor.next_piece(weight)
         }))
     }
 }

@@ -4,6 +4,10 @@
 //! winners and its changes, unless winners have left and their places must be filled from the losers. The losers are
 //! stored in order, so filling reads on from the last old winner. Every row before that one is a winner or has been
 //! deleted, so the deleted rows that have not been compacted yet are never read again.
+//!
+//! Where ties share a place, a group may have any number of winners. A large one is revised in pieces (`ties`).
+
+mod ties;
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -13,9 +17,10 @@ use deltaflow_ir::{self as ir};
 use deltaflow_ir::{Losers, Ranking, Route};
 use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs};
 
+use self::ties::TieSweep;
 use super::ranking::PlaceCounter;
-use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
-use super::{PhysicalOperator, Pieces, Preparation, first_input};
+use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, working_bytes};
+use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot};
 
@@ -30,8 +35,8 @@ pub(super) struct TopOperator {
     winners: Arrangement,
     /// The winners, and the losers that may win later. It is `None` if no loser ever can.
     retained: Option<Arrangement>,
-    /// The signs of the changes that are [pruned](prune) from each batch before it is routed.
-    pruned_signs: &'static [Diff],
+    /// Whether each batch is [pruned](prune) before it is routed.
+    prunes: bool,
     workspace: Workspace,
 }
 
@@ -53,46 +58,43 @@ impl PhysicalOperator for TopOperator {
         let changes = format.groups(format.sort(&first_input(&changes)));
         // Record the changes for later refills. They are deferred, since most steps never read them.
         if let Some(retained) = &self.retained {
-            let candidates = retained.format().candidates_among(&changes, 1);
+            let candidates = retained.format().candidates_among(&changes);
             retained.defer(time, candidates.map_or_else(|| changes.rows.clone(), |rows| changes.rows.gather(&rows)));
         }
         self.winners.complete_before(time);
         let top = self.clone();
         let purpose = "the first rows of one group, which LIMIT or a bound on a rank keeps,";
-        self.workspace
-            .in_batches(format, changes, purpose, move |changes, allowance| top.revise(time, changes, allowance))
+        self.workspace.in_batches(format, changes, purpose, move |changes, allowance| {
+            if top.ranking == Ranking::RowNumber || changes.len() > 1 {
+                return top.revise(time, changes, allowance).map(one);
+            }
+            Ok(match top.revise(time, changes, &mut top.workspace.small_allowance(purpose)) {
+                Ok(output) => one(output),
+                Err(BatchTooLarge) => Box::new(TieSweep::new(&top, time, changes)),
+            })
+        })
     }
 
     fn preparation(&self) -> Preparation {
-        if let signs @ [_, ..] = self.pruned_signs {
+        if self.prunes {
             let format = Arc::clone(self.retained.as_ref().unwrap_or(&self.winners).format());
             let limit = self.limit as usize;
-            return Box::new(move |rows| prune(&format, limit, signs, rows));
+            return Box::new(move |rows| prune(&format, limit, rows));
         }
         // A row is often replaced by one that differs only in columns that have been projected away. Consolidating
         // cancels the two before they are routed and sorted.
         let cancels = self.retained.as_ref().is_some_and(|retained| retained.format().candidates_for.is_none());
         Box::new(move |rows| if cancels { rows.consolidate() } else { rows })
     }
-
-    /// A retraction is pruned on the strength of better rows that leave with it. In a backfill those may not have been
-    /// added yet, and may cancel out when they are, so the row could be a winner and would then stay one for ever.
-    fn note_sliced_backfill(&mut self) {
-        if !self.pruned_signs.is_empty() {
-            self.pruned_signs = &[1];
-        }
-    }
 }
 
-/// Drops from the large groups of a batch the changes that cannot affect the first `limit` rows, given that rows leave
-/// only by expiring. `format` is that of the retained rows, or of the winners if no loser is kept. Only changes with
-/// one of these `signs` are dropped.
+/// Drops from the large groups of a batch the additions that cannot affect the first `limit` rows, given that rows leave
+/// only by expiring. `format` is that of the retained rows, or of the winners if no loser is kept.
 ///
-/// A change is dropped if `limit` others of its sign sort before it and last as long, since its row is then never a
-/// winner. Sorting before it is not enough even for a retraction: a refill passes over rows that have expired, and in a
-/// leap of the clock their retractions may come later. Which rows are dropped depends on how the batch was divided, but
-/// the winners do not.
-fn prune(format: &RunFormat, limit: usize, signs: &[Diff], rows: Chunk) -> Chunk {
+/// An addition is dropped if `limit` others sort before it and last as long, since its row is then never a winner. Which
+/// rows are dropped depends on how the batch was divided, but the winners do not. A retraction is never dropped. The
+/// retractions that sort before it may cancel with additions in another batch, and so prove nothing about its row.
+fn prune(format: &RunFormat, limit: usize, rows: Chunk) -> Chunk {
     /// The rows that are kept are sorted twice, so a group is pruned only if it has this many for each place.
     const MIN_ROWS_PER_PLACE: usize = 8;
     let (firsts, groups) = rows.group(format.key.iter().copied());
@@ -106,15 +108,10 @@ fn prune(format: &RunFormat, limit: usize, signs: &[Diff], rows: Chunk) -> Chunk
     let large = format.groups(format.sort(&rows.filter(|row| is_large(sizes[groups[row] as usize]))));
 
     let diffs = large.rows.diffs();
-    let first_of_each = |sign: Diff| {
-        let of_group = move |rows: Range<usize>| rows.filter(move |&row| diffs[row].signum() == sign).take(limit);
-        (0..large.len()).map(|group| large.rows_of(group)).flat_map(of_group).map(|row| row as u32)
-    };
-    let kept = [1, -1].map(|sign| match signs.contains(&sign) {
-        true => format.candidates_among(&large, sign).unwrap_or_else(|| first_of_each(sign).collect()),
-        false => large.rows.positions().filter(|&row| diffs[row as usize].signum() == sign).collect(),
-    });
-    Chunk::concat(&[small, large.rows.gather(&kept.concat())])
+    let first_additions = |group| large.rows_of(group).filter(|&row| diffs[row] > 0).take(limit).map(|row| row as u32);
+    let additions = format.candidates_among(&large);
+    let additions = additions.unwrap_or_else(|| (0..large.len()).flat_map(first_additions).collect());
+    Chunk::concat(&[small, large.rows.gather(&additions), large.rows.filter(|row| diffs[row] < 0)])
 }
 
 impl TopOperator {
@@ -132,7 +129,7 @@ impl TopOperator {
             deciding_terms: arrangements[0].format().order.iter().take_while(decides).count(),
             winners: arrangements[0].clone(),
             retained: arrangements.get(1).cloned(),
-            pruned_signs: if prunes { &[1, -1] } else { &[] },
+            prunes,
             workspace,
         }
     }
@@ -329,22 +326,29 @@ impl<'a> WinnerSelection<'a> {
 
         let first = RowMark::of_row(format, changes.ranks[group], self.rows, horizon, self.top.deciding_terms);
         let mut rest = retained.between(&first, &retained.mark_of(changes, group));
-        // Read ever larger pieces until the places are full or the group ends.
+        // Read ever larger pieces until the places are full or the group ends. Only the winners so far are kept and
+        // charged, so reading ahead never fails a view.
         let mut read_weight = 4;
+        let mut charged_bytes = 0;
         loop {
             let more = rest.next_piece(read_weight);
-            more.iter().try_for_each(|rows| allowance.take_rows(rows))?;
             let exhausted = more.is_none();
-            known = format.sort(&Chunk::concat(&[known].into_iter().chain(more).collect::<Vec<_>>())).rows;
+            let rows = format.sort(&Chunk::concat(&[known].into_iter().chain(more).collect::<Vec<_>>())).rows;
+            // A loser that an earlier refill passed over, since it had expired, comes as a retraction alone.
+            let rows = rows.filter(|row| rows.diffs()[row] > 0);
 
-            let mut winners = Picks::with_capacity(known.len());
-            let places = WinnerSelection::new(self.top, &known).settle(0..0, 0..known.len(), None, &mut winners);
+            let mut winners = Picks::with_capacity(rows.len());
+            let places = WinnerSelection::new(self.top, &rows).settle(0..0, 0..rows.len(), None, &mut winners);
+            known = winners.gather(&rows);
+            let bytes = working_bytes(known.len() * known.fixed_row_bytes(), known.long_string_bytes());
+            allowance.take(bytes.saturating_sub(std::mem::replace(&mut charged_bytes, bytes)))?;
             // Where ties share a place, only a row that lost proves that no more ties follow.
-            let no_more_ties = self.top.ranking == Ranking::RowNumber || winners.len() < known.len();
+            let no_more_ties = self.top.ranking == Ranking::RowNumber || known.len() < rows.len();
             if exhausted || places.next_untied() > self.top.limit && no_more_ties {
-                return Ok(winners.gather(&known));
+                return Ok(known);
             }
-            read_weight = (4 * read_weight).min(PIECE_WEIGHT.max(known.weight()));
+            let most_weight = PIECE_WEIGHT.max(known.weight());
+            read_weight = (4 * read_weight).min(retained.weight_per_run(most_weight));
         }
     }
 }
@@ -357,7 +361,7 @@ mod tests {
 
     /// Prunes for a top 2 a batch in which group 0 gains the values from 100 and loses those from 200, and group 1
     /// gains three. Returns the values that are left. Only 110 and 210 expire later than the rest.
-    fn pruned(losers: Losers, signs: &[Diff]) -> Vec<i64> {
+    fn pruned(losers: Losers) -> Vec<i64> {
         let values = Vec::from_iter((100..120).rev().chain(200..220).chain(1..4));
         let column = |of: fn(i64) -> i64| Vec::from_iter(values.iter().copied().map(of));
         let groups = column(|value| i64::from(value < 100));
@@ -372,14 +376,14 @@ mod tests {
             losers,
             expiry: None,
         };
-        prune(formats(&rows.layouts(), &top).last().unwrap(), 2, signs, rows).column(1).words().to_vec()
+        prune(formats(&rows.layouts(), &top).last().unwrap(), 2, rows).column(1).words().to_vec()
     }
 
     #[test]
-    fn a_large_group_keeps_only_the_changes_that_can_affect_its_winners() {
-        assert_eq!(pruned(Losers::Forgotten, &[1, -1]), [1, 2, 3, 100, 101, 200, 201]);
+    fn a_large_group_keeps_only_its_retractions_and_the_additions_that_can_win() {
+        let with_retractions = |additions: &[i64]| Vec::from_iter(additions.iter().copied().chain(200..220));
+        assert_eq!(pruned(Losers::Forgotten), with_retractions(&[1, 2, 3, 100, 101]));
         let expiry = ir::Expiry { column: 2, retention: Duration::from_secs(1) };
-        assert_eq!(pruned(Losers::Outlasting(expiry), &[1, -1]), [1, 2, 3, 100, 101, 110, 200, 201, 210]);
-        assert_eq!(pruned(Losers::Forgotten, &[1]), Vec::from_iter((1..4).chain(100..102).chain(200..220)));
+        assert_eq!(pruned(Losers::Outlasting(expiry)), with_retractions(&[1, 2, 3, 100, 101, 110]));
     }
 }

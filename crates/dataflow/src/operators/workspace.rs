@@ -178,18 +178,18 @@ impl Workspace {
     /// Applies `work` lazily to batches of the groups of `changes`, in order, halving each batch that is too large.
     ///
     /// `work` must change no state until it has taken all that it needs from its allowance, since it may be called
-    /// again for the same groups.
+    /// again for the same groups. The pieces that it returns are all drawn before it is given the next batch.
     pub(super) fn in_batches(
         &self,
         format: &Arc<RunFormat>,
         changes: Groups,
         purpose: &'static str,
-        mut work: impl FnMut(&Groups, &mut PieceAllowance<'_>) -> Result<Chunk, BatchTooLarge> + 'static,
+        mut work: impl FnMut(&Groups, &mut PieceAllowance<'_>) -> Result<Pieces, BatchTooLarge> + 'static,
     ) -> Pieces {
         let workspace = self.clone();
         let format = Arc::clone(format);
         let mut waiting = vec![changes];
-        in_bounded_pieces(std::iter::from_fn(move || {
+        let outputs = std::iter::from_fn(move || {
             loop {
                 let batch = waiting.pop()?;
                 let mut allowance = PieceAllowance { is_divisible: batch.len() > 1, ..workspace.allowance(purpose) };
@@ -198,7 +198,8 @@ impl Workspace {
                 }
                 waiting.extend(halves(&format, &batch));
             }
-        }))
+        });
+        in_bounded_pieces(outputs.flatten())
     }
 }
 

@@ -15,7 +15,7 @@ use deltaflow_model::{Chunk, CommitTime};
 
 use super::outlet::ReaderDemand;
 use super::queue::{InputQueue, PartSize};
-use super::{Meter, Outlet, Subscription};
+use super::{Meter, Outlet, Scrambler, Subscription};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::Arrangement;
 use crate::buffer::BufferPool;
@@ -45,6 +45,8 @@ pub(crate) struct Harness {
     pub(super) outlet: Rc<Outlet>,
     pub(super) meter: Rc<Meter>,
     counts_updates: bool,
+    /// The operator may begin on a time that is not complete once more than this weight of it has arrived.
+    early_weight: usize,
 }
 
 /// One stream into an operator.
@@ -66,6 +68,7 @@ pub(super) struct TimeSlice<'a> {
     pub(super) slice: Duration,
     pub(super) pool: &'a Arc<BufferPool>,
     pub(super) recorder: &'a StepRecorder,
+    pub(super) scrambler: Option<&'a Scrambler>,
 }
 
 impl Inlet {
@@ -94,6 +97,7 @@ impl Harness {
             outlet: Rc::default(),
             meter,
             counts_updates: true,
+            early_weight: 2 * PART_WEIGHT,
         }
     }
 
@@ -143,8 +147,15 @@ impl Harness {
 
     fn work_and_advance(&mut self, turn: TimeSlice<'_>) -> Duration {
         let queued_before = self.queue.bytes();
+        let scrambler = turn.scrambler.filter(|_| self.operator.intake() != Intake::InOrder);
+        if scrambler.is_some() {
+            self.early_weight = Scrambler::EARLY_WEIGHT;
+        }
         for (index, inlet) in self.inlets.iter().enumerate() {
-            inlet.subscription.drain(|time, changes| self.queue.push(time, index, changes));
+            inlet.subscription.drain(|time, changes| match scrambler {
+                None => self.queue.push(time, index, changes),
+                Some(scrambler) => self.queue.push_scrambled(time, index, &changes.read(), scrambler, turn.pool),
+            });
         }
 
         // Most turns only pass a frontier on, which takes less time than it does to read the clock.
@@ -157,7 +168,8 @@ impl Harness {
             let began = *began.get_or_insert_with(Instant::now);
             if !self.state.iter().any(Arrangement::help_to_merge) {
                 if let Some(time) = self.next_step(turn.now) {
-                    self.step(time, turn.pool);
+                    let weight = scrambler.map_or(PART_WEIGHT, |it| it.part_weight(self.queue.earliest_weight()));
+                    self.step(time, weight, turn.pool);
                 }
                 self.emit(began + turn.slice, turn.pool);
             }
@@ -178,19 +190,21 @@ impl Harness {
     fn next_step(&self, now: CommitTime) -> Option<CommitTime> {
         let time = self.queue.earliest().filter(|&time| time <= now)?;
         let frontier = self.input_frontier();
-        let has_a_part = || time <= frontier && self.queue.earliest_weight() > 2 * PART_WEIGHT;
+        let has_a_part = || time <= frontier && self.queue.earliest_weight() > self.early_weight;
         let can_begin = match self.operator.intake() {
             Intake::AsItComes => self.emitting.last().is_none_or(|&(later, _)| time < later),
             _ if !self.emitting.is_empty() => false,
             Intake::InParts => time < frontier || has_a_part(),
             // A backfill may be a whole table, and its order does not matter, so it may begin before it is complete.
-            Intake::InOrder | Intake::WholeTimes => time < frontier || time == self.opening && has_a_part(),
+            Intake::InOrder | Intake::ByInput | Intake::WholeTimes => {
+                time < frontier || time == self.opening && has_a_part()
+            }
         };
         can_begin.then_some(time)
     }
 
-    /// Hands the operator the next part of the changes at `time`.
-    fn step(&mut self, time: CommitTime, pool: &Arc<BufferPool>) {
+    /// Hands the operator the next part of the changes at `time`, which has about this `weight`.
+    fn step(&mut self, time: CommitTime, weight: usize, pool: &Arc<BufferPool>) {
         let intake = self.operator.intake();
         let is_complete = time < self.input_frontier();
         let additions_first = matches!(intake, Intake::InParts | Intake::WholeTimes);
@@ -198,15 +212,22 @@ impl Harness {
             Some(prepare) => prepare(rows),
             None => rows,
         };
-        let part = self.queue.take_part(PartSize { weight: PART_WEIGHT, additions_first, is_complete }, prepare, pool);
+        if intake == Intake::ByInput {
+            self.queue.sort_earliest_by_inlet();
+        }
+        let part = self.queue.take_part(PartSize { weight, additions_first, is_complete }, prepare, pool);
 
-        let mut is_staged = intake == Intake::WholeTimes && self.queue.earliest() == Some(time);
-        if intake == Intake::WholeTimes && !is_staged && !is_complete {
+        let is_told_of_last_part = match intake {
+            Intake::AsItComes | Intake::InOrder => false,
+            Intake::InParts => !self.discards(time) && self.outlet.is_read_at(time),
+            Intake::WholeTimes | Intake::ByInput => true,
+        };
+        if is_told_of_last_part && !is_complete && self.queue.earliest() != Some(time) {
             // Nothing more may come at this time, and the operator must still be given a last part.
             let (inlet, rows) = &part[0];
-            self.queue.push(time, *inlet, pool.hold(Chunk::empty(&rows.layouts())));
-            is_staged = true;
+            self.queue.set_aside(time, *inlet, pool.hold(Chunk::empty(&rows.layouts())));
         }
+        let is_staged = is_told_of_last_part && self.queue.earliest() == Some(time);
 
         let mut changes = vec![Vec::new(); self.ports];
         for (inlet, rows) in part {
@@ -225,6 +246,8 @@ impl Harness {
         let time = *time;
         let mut gathered = Vec::new();
         let mut weight = 0;
+        // A join takes each chunk for sorted, which two pieces together need not be.
+        let may_join_pieces = !self.state.first().is_some_and(Arrangement::is_read);
         for drawn in 1.. {
             let Some(piece) = pieces.next() else {
                 self.emitting.pop();
@@ -232,7 +255,8 @@ impl Harness {
             };
             weight += piece.heap_weight().max(piece.weight());
             gathered.extend(Some(piece).filter(|piece| !piece.is_empty()));
-            if weight >= MIN_OUTPUT_WEIGHT || drawn > 1 && Instant::now() > deadline {
+            let is_enough = weight >= MIN_OUTPUT_WEIGHT || !may_join_pieces && !gathered.is_empty();
+            if is_enough || drawn > 1 && Instant::now() > deadline {
                 break;
             }
         }

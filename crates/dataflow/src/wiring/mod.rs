@@ -33,6 +33,7 @@ mod multiplexer;
 mod outlet;
 mod queue;
 mod scheduler;
+mod scrambler;
 
 use std::cell::{Cell, OnceCell};
 use std::time::Duration;
@@ -48,6 +49,7 @@ pub(crate) use self::harness::{Harness, Inlet};
 pub(crate) use self::multiplexer::Multiplexer;
 pub(crate) use self::outlet::{Outlet, Subscription};
 pub(crate) use self::scheduler::{Running, Scheduler};
+pub(crate) use self::scrambler::Scrambler;
 
 /// The work done for one operator on one worker.
 #[derive(Default)]

@@ -85,6 +85,11 @@ impl Outlet {
         latest.unwrap_or(CommitTime::END)
     }
 
+    /// Whether any reader takes the changes at `time`.
+    pub(super) fn is_read_at(&self, time: CommitTime) -> bool {
+        self.subscriptions.borrow().iter().filter_map(Weak::upgrade).any(|subscription| subscription.from <= time)
+    }
+
     /// The changes at `from` and later, none of which may have been sent yet.
     pub(crate) fn subscribe(&self, from: CommitTime) -> Rc<Subscription> {
         let from = if self.frontier() == CommitTime::END { CommitTime::END } else { from };

@@ -16,6 +16,7 @@ use std::sync::Arc;
 
 use deltaflow_model::{Chunk, CommitTime};
 
+use super::Scrambler;
 use crate::buffer::{Buffer, BufferPool};
 
 /// An operator's input, by time.
@@ -51,6 +52,37 @@ impl InputQueue {
         self.bytes += buffer.bytes();
         pending.arrived_weight += buffer.weight();
         pending.arrived.push_back((inlet, buffer));
+    }
+
+    /// Adds prepared changes that are not taken until `time` is complete.
+    pub(super) fn set_aside(&mut self, time: CommitTime, inlet: usize, buffer: Arc<Buffer>) {
+        self.bytes += buffer.bytes();
+        self.times.entry(time).or_default().retractions.push_back((inlet, buffer));
+    }
+
+    /// Puts the changes of the earliest time in the order of their inlets.
+    pub(super) fn sort_earliest_by_inlet(&mut self) {
+        if let Some(pending) = self.times.values_mut().next() {
+            pending.arrived.make_contiguous().sort_by_key(|&(inlet, _)| inlet);
+        }
+    }
+
+    /// Adds `rows` in pieces, each at a random place among the changes that have arrived at `time`.
+    pub(super) fn push_scrambled(
+        &mut self,
+        time: CommitTime,
+        inlet: usize,
+        rows: &Chunk,
+        scrambler: &Scrambler,
+        pool: &Arc<BufferPool>,
+    ) {
+        let others = self.times.get(&time).map_or(0, |pending| pending.arrived.len());
+        for piece in scrambler.cut(rows, others) {
+            self.push(time, inlet, pool.hold(piece));
+            let arrived = &mut self.times.get_mut(&time).expect("a piece was just added").arrived;
+            let last = arrived.len() - 1;
+            arrived.swap(last, scrambler.place_among(last));
+        }
     }
 
     /// The size that the changes would have in memory.

@@ -20,7 +20,7 @@ use deltaflow_model::CommitTime;
 
 use super::fair_queue::{FairQueue, FairTurn, QueuePlace, is_costly};
 use super::harness::TimeSlice;
-use super::{Harness, Meter, Outlet};
+use super::{Harness, Meter, Outlet, Scrambler};
 use crate::buffer::BufferPool;
 use crate::crash_record::StepRecorder;
 use crate::operators::PhysicalOperator;
@@ -53,6 +53,7 @@ pub(crate) struct Scheduler {
     last_tick: (CommitTime, Instant),
     pool: Arc<BufferPool>,
     pub(crate) recorder: StepRecorder,
+    scrambler: Option<Scrambler>,
 }
 
 /// Keeps an operator running. Dropping it frees the operator's state at once.
@@ -81,7 +82,7 @@ pub(super) struct ScheduledTask {
 struct Wakeup(u64, Weak<ScheduledTask>);
 
 impl Scheduler {
-    pub(crate) fn new(pool: Arc<BufferPool>, recorder: StepRecorder) -> Self {
+    pub(crate) fn new(pool: Arc<BufferPool>, recorder: StepRecorder, scrambler: Option<Scrambler>) -> Self {
         Self {
             woken: Rc::default(),
             backlogged: Vec::new(),
@@ -90,6 +91,7 @@ impl Scheduler {
             last_tick: (CommitTime::default(), Instant::now()),
             pool,
             recorder,
+            scrambler,
         }
     }
 
@@ -172,7 +174,8 @@ impl Scheduler {
     /// Gives `task` a turn, keeps the list of backlogged tasks true, and returns the time that the turn took.
     fn run(&mut self, task: &Rc<ScheduledTask>, now: CommitTime, slice: Duration) -> Duration {
         let mut harness = task.harness.borrow_mut();
-        let worked = harness.work(TimeSlice { now, slice, pool: &self.pool, recorder: &self.recorder });
+        let scrambler = self.scrambler.as_ref();
+        let worked = harness.work(TimeSlice { now, slice, pool: &self.pool, recorder: &self.recorder, scrambler });
         if !worked.is_zero() {
             task.longest_turn.update(|longest| worked.max(longest / 2));
         }

@@ -96,13 +96,10 @@ impl Worker {
         let build = || operators::build(&self.graph, id, now, workspace, arrangements_of);
         // A node that cannot be built is still wired up, since every worker must open the same exchanges. It never
         // runs.
-        let mut operator = contain(build).unwrap_or_else(|reason| {
+        let operator = contain(build).unwrap_or_else(|reason| {
             meter.failure.get_or_init(|| reason);
             Box::new(Unbuilt)
         });
-        if self.sliced.contains_key(&id) {
-            operator.note_sliced_backfill();
-        }
 
         self.export(id, &*operator, opening);
         let sent = Rc::new(Outlet::default());

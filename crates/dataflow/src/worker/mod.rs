@@ -47,7 +47,7 @@ use crate::crash_record::StepRecorder;
 use crate::operators::{ScanProgress, WorkingMemory};
 use crate::shard_exchange::Arrival;
 use crate::tick_gaps::TickGaps;
-use crate::wiring::{Multiplexer, Network, Outlet, Running, Scheduler};
+use crate::wiring::{Multiplexer, Network, Outlet, Running, Scheduler, Scrambler};
 use crate::{
     EngineReport, MemoryBudget, Opening, RescalingState, Run, SavedBackfills, TableSketches, TraceId, WorkerState,
 };
@@ -198,6 +198,8 @@ impl Worker {
     fn new(index: usize, network: &mut Network, context: &EngineContext, state: WorkerState) -> Self {
         let pool = BufferPool::for_worker(&context.memory, context.threads);
         let gaps = TickGaps::default();
+        let recorder = StepRecorder::new(context.crash_record.clone(), index % context.threads);
+        let scrambler = context.scramble_seed.map(|seed| Scrambler::new(seed.wrapping_add(index as u64)));
         Self {
             index,
             multiplexer: Multiplexer::new(index, network.channel(), &pool),
@@ -229,7 +231,7 @@ impl Worker {
             scan_progress: Rc::default(),
             backfills: Vec::new(),
             events: Rc::new(RefCell::new(SinkOutbox::new(index, pool.queue_bytes(), gaps))),
-            scheduler: Scheduler::new(pool, StepRecorder::new(context.crash_record.clone(), index % context.threads)),
+            scheduler: Scheduler::new(pool, recorder, scrambler),
             costs: ViewCosts::new(),
             retired_updates: 0,
         }

@@ -77,11 +77,17 @@ fn is_staging(graph: &Graph, node: NodeId) -> bool {
     graph.node(node).inputs().into_iter().any(|input| staging_node(graph, input).is_some_and(|it| it.id() == node))
 }
 
-/// Whether a node's state is the sum of what each change would make of it alone, so that their order does not matter.
+/// Whether a node's state follows from the sum of its changes, even while that is negative, so that their order does not
+/// matter.
 fn only_adds_up(node: &Node) -> bool {
     matches!(
         node,
-        Node::Arrange { .. } | Node::Sum { .. } | Node::Distinct { .. } | Node::Temporal { .. } | Node::Clock { .. }
+        Node::Arrange { .. }
+            | Node::Sum { .. }
+            | Node::Distinct { .. }
+            | Node::List { .. }
+            | Node::Temporal { .. }
+            | Node::Clock { .. }
     )
 }
 

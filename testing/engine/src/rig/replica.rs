@@ -29,6 +29,8 @@ pub struct Size {
     pub threads: usize,
     /// The memory budget of all the processes together. State beyond it spills to disk.
     pub memory_bytes: usize,
+    /// If this is set, every time reaches each operator in small pieces, in an order that follows from it.
+    pub scramble_seed: Option<u64>,
 }
 
 pub(super) struct Replica {
@@ -57,7 +59,7 @@ pub(super) struct Checkpoint {
 impl Size {
     /// Returns the size of a replica that has one process with this many worker threads.
     pub fn one_process(threads: usize) -> Self {
-        Self { processes: 1, threads, memory_bytes: usize::MAX }
+        Self { processes: 1, threads, memory_bytes: usize::MAX, scramble_seed: None }
     }
 
     /// Returns the number of worker threads in all the processes.
@@ -75,7 +77,7 @@ impl Replica {
         name: usize,
         reports: &mpsc::Sender<(usize, EngineReport)>,
     ) -> Self {
-        let Size { processes, threads, memory_bytes } = size;
+        let Size { processes, threads, memory_bytes, scramble_seed } = size;
         let memory = MemoryBudget::new(memory_bytes, std::env::temp_dir());
         let saved = from.iter().flat_map(|checkpoint| checkpoint.states.values());
         let saved = saved.map(|state| through_bytes(state.clone(), &memory)).collect_vec();
@@ -88,7 +90,8 @@ impl Replica {
                     WorkerState::rescale(own.collect(), workers, threads)
                 }
             };
-            let shape = Shape { place, memory: Arc::clone(&memory), process, peers, ..Shape::alone(threads) };
+            let memory = Arc::clone(&memory);
+            let shape = Shape { place, memory, process, peers, scramble_seed, ..Shape::alone(threads) };
             let reports = reports.clone();
             Engine::start(shape, states, move |report| drop(reports.send((name, report))))
         };

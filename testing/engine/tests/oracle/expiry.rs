@@ -101,7 +101,7 @@ fn random_row(dice: &Dice, now: CommitTime) -> Vec<Option<String>> {
     numbers.into_iter().chain([String::from_utf8(at).expect("a timestamp is ASCII")]).map(Some).collect()
 }
 
-fn table(name: &str, key_width: usize, retention_seconds: Option<u64>) -> Step {
+pub(crate) fn table(name: &str, key_width: usize, retention_seconds: Option<u64>) -> Step {
     let key = if key_width > 0 { ", PRIMARY KEY (id)" } else { "" };
     let retention = retention_seconds.map(|seconds| format!(", retention = '{seconds} seconds'")).unwrap_or_default();
     Step::CreateTable(TableDefinition {
@@ -114,6 +114,6 @@ fn table(name: &str, key_width: usize, retention_seconds: Option<u64>) -> Step {
     })
 }
 
-fn query(name: String, sql: &str) -> OracleQuery {
+pub(crate) fn query(name: String, sql: &str) -> OracleQuery {
     OracleQuery { name, sql: sql.into(), in_postgres: sql.into(), kinds: Vec::new(), comparison: Comparison::Rows }
 }

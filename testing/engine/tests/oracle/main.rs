@@ -4,7 +4,8 @@
 //! seed ─▶ script ─┬─▶ PostgreSQL, after every tick ───────────────────────┐
 //!                 ├─▶ one worker, a step at a time ───────────────────────┼─▶ compare
 //!                 ├─▶ several, in a hurry, with slices and crashes ───────┤
-//!                 └─▶ the same, divided among several shards and their replicas ──┘
+//!                 ├─▶ the same, divided among shards and their replicas ──┤
+//!                 └─▶ either, with each time cut up and shuffled ─────────┘
 //! ```
 //! `DELTAFLOW_SEEDS=100..5000` runs other seeds. Given just one, a failing script is shortened before it is printed.
 
@@ -14,6 +15,7 @@ mod expected;
 mod expiry;
 mod generate;
 mod live;
+mod pieces;
 mod script;
 mod suites;
 
@@ -121,6 +123,9 @@ fn hold_engines_to(expected: &Expected, seed: u64) -> Result<(), String> {
     for (shards, root_shards) in [(&[vec![actual::any_size(&dice)]][..], 0), (&shards, root_shards)] {
         run(shards, root_shards, Some(&dice), Some(&calm))?;
     }
+    let (shards, root_shards) = dice.pick(&[(vec![vec![actual::any_size(&dice)]], 0), (shards, root_shards)]);
+    let scrambled = |sizes: &Vec<Size>| sizes.iter().map(|&size| Size { scramble_seed: Some(seed), ..size }).collect();
+    run(&shards.iter().map(scrambled).collect_vec(), root_shards, Some(&dice), Some(&calm))?;
     Ok(())
 }
 

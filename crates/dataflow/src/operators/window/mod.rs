@@ -20,6 +20,7 @@ mod folds;
 mod stretch;
 #[cfg(test)]
 mod tests;
+mod widening;
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -30,6 +31,7 @@ use deltaflow_ir::{Edge, Fold, Framed, Framing};
 use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
 
 use self::stretch::Stretch;
+use self::widening::Widening;
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
 use super::workspace::{BatchTooLarge, Offloaded, PieceAllowance, Workspace, halves};
@@ -320,14 +322,27 @@ impl Windows {
         let width = self.input.layouts.len();
         let changes = group.changes.clone();
         let first = RowMark::of_row(&self.input, group.key.ranks[0], &changes, 0, width);
+        let mut widening = Widening::after(group.wanted_weight);
         if self.framing.calls.iter().any(needs_whole_group) {
             group.reach = [usize::MAX; 2];
+            widening = Widening::after(usize::MAX);
         }
         // Read around the first change, and read further on whichever side proves too short.
         loop {
             allowance.taken_bytes = 0;
             let (pieces, is_truncated) = state.around(&key, &first, group.reach);
+            let mut room = widening.max_weight(group.reach);
+            let mut has_overshot = false;
+            let pieces = pieces.take_while(|piece| {
+                has_overshot = piece.weight() > room;
+                room = room.saturating_sub(piece.weight());
+                !has_overshot
+            });
             let old = allowance.gather(state.format(), pieces)?;
+            if has_overshot {
+                widening.back_off(&mut group.reach);
+                continue;
+            }
             let has_end = |side: usize| old.column(width + 1).words().iter().any(|bits| bits & IS_END[side] != 0);
             let is_truncated = [0, 1].map(|side| is_truncated[side] && !has_end(side));
             let order = RowOrder::new(&changes, &old, &self.input.order);
@@ -344,11 +359,7 @@ impl Windows {
             };
             match outcome {
                 Ok(revision) => return Ok(revision),
-                // A short read costs little more than its searches, so it grows faster than a long one.
-                Err(side) if old.len() < self.workspace.piece_weight() => {
-                    group.reach[side] = group.reach[side].saturating_mul(4)
-                }
-                Err(side) => group.reach[side] = group.reach[side].saturating_mul(2),
+                Err(side) => widening.widen(&mut group.reach, side, old.weight(), self.workspace.piece_weight()),
             }
         }
     }
