@@ -1,6 +1,6 @@
 # A flood of resends made a tick that etcd would refuse
 
-**How it showed.** With 36,000 resends at once, the sequencer proposed one tick of several megabytes. etcd refuses a
+**How it showed.** With 36,000 resends at once, the sequencer proposed a tick of 1.7 MB. etcd refuses a
 request of over 1.5 MiB, so a cluster's log would have stood still for as long as producers resent.
 
 **Cause.** A tick lists every batch that it passes over, and duplicates use none of the budget for admission. Connector

@@ -1,11 +1,14 @@
 //! The simulated clients of the log. They record every response, to be checked afterwards.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_ir::{Place, Sharding};
-use deltaflow_log::{Batch, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, SequencerLink, Writer};
+use deltaflow_log::{
+    Batch, BatchFingerprint, Log, Origin, PlainTables, Position, Progress, Reading, Receipt, SequencerLink, Writer,
+};
 use deltaflow_model::{Chunk, Code, CommitTime, Field, Layout, Op, Result, Table, TableId, Type, Value};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -151,15 +154,20 @@ impl Clients {
     }
 
     async fn submit(&self, gateway: &Machine, rows: &Chunk, origin: Option<Origin>) -> Result<Receipt> {
+        // Some batches have no fingerprint, as at cluster version 1.
+        let fingerprint = origin.as_ref().filter(|origin| origin.sequence % 4 != 0).map(|origin| BatchFingerprint {
+            content: u128::from(origin.digest).to_le_bytes(),
+            table_name: NonZeroU64::MIN,
+        });
         let batch = Batch {
             table: SCANS,
             decoded_by: None,
             defaults_as_of: None,
-            fingerprint: None,
             op: Op::Upsert,
             rows: rows.clone(),
             malformed: Vec::new(),
             origin,
+            fingerprint,
         };
         self.call_at(gateway, async |writer| writer.submit(batch).await).await.inspect(|receipt| self.saw(receipt.time))
     }
@@ -212,7 +220,7 @@ impl Clients {
                     if one_in(2) { Some(writer.lease_tables(vec![ACCOUNTS], millis(1..1_000)).await?) } else { None };
                 let time = writer.head().await?.time;
                 sleep(millis(..any(&[5, 100, 2_000]))).await;
-                writer.transact_if(writes(time), Vec::new(), Some(Reading { tables: vec![ACCOUNTS], time }), turn).await
+                writer.transact_if(writes(time), Reading { tables: vec![ACCOUNTS], time }, turn).await
             };
             if let Ok(stamp) = self.call(write).await {
                 self.record.lock().accounts.push((id, stamp));
