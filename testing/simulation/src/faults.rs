@@ -172,6 +172,27 @@ impl Striker {
         }
     }
 
+    /// Has one host lag, and then rolls back the disk of a second while the third is away. Chance alone seldom does that.
+    pub(crate) async fn outvote_a_host(self: &Arc<Self>) {
+        let mut stores = self.cluster.those(Role::Store)[..3].to_vec();
+        fastrand::shuffle(&mut stores);
+        let forgetful = &stores[0];
+        let lagging = self.cluster.on_host_of(&stores[1]);
+        let knowing = self.cluster.on_host_of(&stores[2]);
+        let lag = millis(100..1_500);
+        self.split(|machine| lagging.iter().any(|node| node.name == machine.name), lag + millis(1..50));
+        let disk = forgetful.disk.durable();
+        let keys = self.cluster.etcd.keys.lock().clone();
+        sleep(lag).await;
+
+        tracing::info!("FAULT: the host of {} forgets, and that of {} goes away", forgetful.name, stores[2].name);
+        self.state.lock().backups.insert(forgetful.name.clone(), disk);
+        self.state.lock().etcd_backup = keys;
+        self.spoil_disk(Fault::OldHostDisk, forgetful, millis(..300));
+        let away = millis(300..4_000);
+        knowing.iter().for_each(|node| self.stop(node, Machine::cut_power, away));
+    }
+
     /// Stops injecting faults, and waits until every machine has been started.
     pub(crate) async fn relent(&self) {
         self.state.lock().fuse = None;

@@ -81,11 +81,14 @@ async fn strike_freely(striker: &Arc<Striker>, clients: &Clients, length: Durati
     let mut kinds: Vec<Fault> = (0..fastrand::usize(2..9)).map(|_| any(&all)).collect();
     if share_hosts {
         kinds.truncate(2);
-        kinds.push(Fault::OldHostDisk);
         kinds.extend((0..3).map(|_| any(&Fault::OF_HOSTS)));
     }
     let longest_gap_ms = length.as_millis() as u64 / any(&[5, 20, 60]);
     clients.cluster.history.0.lock().ambushes = any(&[0.0, 0.1, 0.3]);
+    if share_hosts && fastrand::bool() {
+        sleep(millis(300..1_000)).await;
+        striker.outvote_a_host().await;
+    }
     while Instant::now() < clients.until {
         sleep(millis(..=longest_gap_ms)).await;
         let fault = any(&kinds);

@@ -22,6 +22,9 @@ pub use self::ticks::TicksWithLayout;
 use crate::Witnesses;
 use crate::blobs::COPIES;
 
+/// The first cluster version whose releases count a witness together with its successor.
+const JOINT_QUORUM_SINCE_VERSION: u32 = 2;
+
 /// What all the nodes of a cluster must agree on. Most fields have the names of the configuration file's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterLayout {
@@ -57,8 +60,10 @@ pub struct ClusterLayout {
 pub struct LayoutLineage {
     /// The hash of the cluster's layout of version 0, in every later one.
     origin: Option<u64>,
-    /// The witness that is being replaced. For one tick, neither the old nor the new one counts.
+    /// The witness that is being replaced. For one tick, neither the old nor the new one counts by itself.
     vacant_witness: Option<usize>,
+    /// The address of the old witness during that tick. It and the new one count as one witness, where they agree.
+    former_witness: Option<String>,
 }
 
 impl ClusterLayout {
@@ -138,9 +143,14 @@ impl ClusterLayout {
         self.member_stores().filter(|&store| Some(store) != self.retiring_store)
     }
 
-    /// The address of the witness with this number, unless it is being replaced.
-    pub(crate) fn witness(&self, number: usize) -> Option<&str> {
-        (self.lineage.vacant_witness != Some(number)).then_some(&self.witnesses[number])
+    /// The addresses of the witnesses that must agree in order to count as the one with this number. While that is being
+    /// replaced, they are the old and the new one, or in a cluster of version 1 there are none.
+    pub(crate) fn witnesses_at(&self, number: usize) -> Vec<&str> {
+        match &self.lineage.former_witness {
+            _ if self.lineage.vacant_witness != Some(number) => vec![&self.witnesses[number]],
+            Some(former) => vec![former, &self.witnesses[number]],
+            None => Vec::new(),
+        }
     }
 
     /// The number of the witness that is being replaced.
@@ -151,16 +161,19 @@ impl ClusterLayout {
     /// The layout of the tick after one that stands with this layout, or `None` if it is the same.
     ///
     /// A witness is replaced in two steps, so that a quorum of each layout overlaps every quorum of the next. For
-    /// example, to go from the witnesses A, B and C to D, B and C, one tick must stand on B and C alone. Otherwise D and
-    /// B could commit ticks while A and C told a reader that there were none.
+    /// example, to go from the witnesses A, B and C to D, B and C, one tick must stand on B and C, or on one of those
+    /// with both A and D. Otherwise D and B could commit ticks while A and C told a reader that there were none.
     fn step_towards(&self, proposal: Option<&Self>) -> Option<Self> {
         let origin = Some(self.origin());
         if self.lineage.vacant_witness.is_some() {
-            return Some(Self { lineage: LayoutLineage { origin, vacant_witness: None }, ..self.clone() });
+            return Some(Self { lineage: LayoutLineage { origin, ..LayoutLineage::default() }, ..self.clone() });
         }
         let proposal = proposal.filter(|proposal| self.check_successor(proposal).is_ok())?;
+        let vacant_witness = self.replaced_witness(proposal);
+        let former = vacant_witness.filter(|_| self.cluster_version >= JOINT_QUORUM_SINCE_VERSION);
+        let former_witness = former.map(|number| self.witnesses[number].clone());
         Some(Self {
-            lineage: LayoutLineage { origin, vacant_witness: self.replaced_witness(proposal) },
+            lineage: LayoutLineage { origin, vacant_witness, former_witness },
             cluster_version: self.cluster_version.max(proposal.cluster_version),
             ..proposal.clone()
         })

@@ -70,13 +70,13 @@ async fn a_witness_is_replaced_only_after_a_tick_has_stood_on_the_other_two() {
     for index in 0..4 {
         sequencer.append(index, "tick".into()).await.unwrap();
         let stated = ClusterLayout::of_tick(&ticks.0.lock()[index as usize]).unwrap();
-        first_witnesses.push(stated.witness(0).map(String::from));
+        first_witnesses.push(stated.witnesses_at(0).join(" and "));
         // A witness may tell of a layout before its tick stands, and that must not lead to the next step.
         current.adopt(&stated);
         assert_eq!(*sequencer.next_layout(), stated);
         sequencer.read(index).await.unwrap();
     }
-    assert_eq!(first_witnesses, [Some("a:1".into()), None, Some("d:1".into()), Some("d:1".into())]);
+    assert_eq!(first_witnesses, ["a:1", "a:1 and d:1", "d:1", "d:1"]);
 
     // A node whose configuration is out of date follows the log, and still belongs to the cluster.
     let (reader, followed) = node(&ticks, first_layout());

@@ -13,7 +13,7 @@ use deltaflow_wire::Format;
 use deltaflow_wire::release::CLUSTER_VERSION;
 use parking_lot::Mutex;
 
-use super::{ClusterLayout, CurrentLayout};
+use super::{ClusterLayout, CurrentLayout, JOINT_QUORUM_SINCE_VERSION};
 use crate::ticks::chain::{self, CHAINED_SINCE_VERSION, ChainLink};
 use crate::{Stores, Witnesses};
 
@@ -89,6 +89,9 @@ async fn check_ready(
     current.check_successor(next)?;
     if let Some(replaced) = current.replaced_witness(next) {
         witnesses.check_others(replaced).await?;
+        if current.cluster_version >= JOINT_QUORUM_SINCE_VERSION {
+            witnesses.check_caught_up(&next.witnesses[replaced]).await?;
+        }
     }
     if !current.active_stores().eq(next.active_stores()) {
         stores.check_reachable(next).await?;

@@ -47,8 +47,11 @@ impl Ticks {
     /// Proposes `ours` at `index`, and returns the tick that stands there, which differs if another sequencer came
     /// first. Returns `None` if that tick has been trimmed.
     async fn settle(&self, index: TickIndex, ours: &Bytes) -> Result<Option<Bytes>> {
-        // Once a witness's place is vacant, nobody asks that witness. So it must not have the only other copy of a tick.
-        if let Some(vacant) = ClusterLayout::of_tick(ours).and_then(|layout| layout.vacant_witness()) {
+        // Nobody catches up from a witness whose place is vacant. So when its place falls vacant, it must not have the only
+        // other copy of a tick.
+        if let Some(vacant) = ClusterLayout::of_tick(ours).and_then(|layout| layout.vacant_witness())
+            && self.witnesses.layout().get().vacant_witness().is_none()
+        {
             self.witnesses.await_others(vacant, index - 1).await?;
         }
         let mut head = index;

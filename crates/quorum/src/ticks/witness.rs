@@ -3,11 +3,12 @@
 //! Invariant: after a start, a witness's head does not count, and it accepts no offer, until it has everything that both
 //! its peers have. Any tick that it once helped to commit is with one of them, so it recovers that tick. etcd cannot
 //! stand in for a peer, since a member on the witness's own machine may have forgotten the same ticks. It does so only
-//! for a peer that an operator has declared lost. A witness that takes another's place catches up in the same way.
+//! for a peer that an operator has declared lost.
 //!
 //! A witness whose peers both hold another history stops, and leaves its ledger as it is.
 //!
-//! Every store runs a witness, which is idle unless the layout names it.
+//! Every store runs a witness, which is idle unless the layout names it. One that has learned from a quorum, since its
+//! start, that it is idle has nothing to recover. So it can take another's place although a third is down.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -151,8 +152,8 @@ impl Witness {
                     biased;
                     _ = layouts.wait_for(|layout| self.number_in(layout) != number) => {}
                     () = self.keep_up(), if number.is_some() => {}
+                    () = self.confirm_idle(), if number.is_none() => {}
                 }
-                self.has_caught_up.send_replace(false);
             }
         };
         tokio::select! {
@@ -160,6 +161,16 @@ impl Witness {
             _ = self.diverged.wait() => {}
             _ = async { tokio::join!(serving, while_named) } => {}
         }
+    }
+
+    /// Counts this witness as having caught up once two others confirm a layout that does not name it. It never returns.
+    async fn confirm_idle(&self) {
+        while !*self.has_caught_up.borrow() {
+            if self.witnesses.head().await.is_ok() && self.number().is_none() {
+                self.has_caught_up.send_replace(true);
+            }
+        }
+        std::future::pending().await
     }
 
     async fn keep_up(&self) {
@@ -437,7 +448,10 @@ impl Witness {
     }
 
     fn number_in(&self, layout: &ClusterLayout) -> Option<usize> {
-        layout.witnesses.iter().position(|address| *address == self.address)
+        let is_ours = |&number: &usize| {
+            layout.witnesses[number] == self.address || layout.witnesses_at(number).contains(&self.address.as_str())
+        };
+        (0..Witnesses::COUNT).find(is_ours)
     }
 
     /// The numbers of the other two witnesses. There are none unless the layout names this one.

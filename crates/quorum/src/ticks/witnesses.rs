@@ -41,12 +41,17 @@ impl Witnesses {
     /// Fails unless both witnesses other than `replaced` have caught up, so that ticks can stand without it.
     pub(crate) async fn check_others(&self, replaced: usize) -> Result<()> {
         for witness in (0..Self::COUNT).filter(|&witness| witness != replaced) {
-            if !self.ask(witness, &WitnessRequest::Status).await.is_some_and(|status| status.has_caught_up) {
-                let address = &self.layout().get().witnesses[witness];
-                return Err(unavailable(format!("the witness at {address} is down or has not caught up")));
-            }
+            self.check_caught_up(&self.layout().get().witnesses[witness]).await?;
         }
         Ok(())
+    }
+
+    /// Fails unless the witness at `address` has caught up. One that the layout does not name has nothing to copy.
+    pub(crate) async fn check_caught_up(&self, address: &str) -> Result<()> {
+        match self.ask_at(address, &WitnessRequest::Status).await {
+            Some(status) if status.has_caught_up => Ok(()),
+            _ => Err(unavailable(format!("the witness at {address} is down or has not caught up"))),
+        }
     }
 
     /// Waits until both witnesses other than `replaced` hold the tick at `index`.
@@ -119,7 +124,7 @@ impl Witnesses {
     /// copies the tick from the others.
     pub(super) fn offer(&self, index: TickIndex, tick: Bytes) {
         let layout = self.layout().get();
-        for address in (0..Self::COUNT).filter_map(|witness| layout.witness(witness)) {
+        for address in (0..Self::COUNT).flat_map(|witness| layout.witnesses_at(witness)) {
             let client = self.0.to(address, address);
             let request = WitnessRequest::Offer(index, tick.clone());
             tokio::spawn(async move { timeout(CALL_TIMEOUT, client.call(&request)).await });
@@ -138,7 +143,9 @@ impl Witnesses {
     /// Asks the witness that has this number in the current layout, and adopts the layout that it knows of.
     pub(super) async fn ask(&self, witness: usize, request: &WitnessRequest) -> Option<WitnessStatus> {
         let layout = self.layout().get();
-        self.ask_at(layout.witness(witness)?, request).await
+        let statuses = join_all(layout.witnesses_at(witness).into_iter().map(|address| self.ask_at(address, request)));
+        let statuses: Vec<WitnessStatus> = statuses.await.into_iter().collect::<Option<_>>()?;
+        statuses.into_iter().reduce(joint_status)
     }
 
     /// Like [`ask`](Self::ask), for the witness at `address`, whether or not it counts towards a quorum.
@@ -194,6 +201,18 @@ impl Witnesses {
             }
         };
         (0..Self::COUNT).map(insist).collect::<FuturesUnordered<_>>()
+    }
+}
+
+/// The status of a witness that is being replaced and of its successor, taken as one.
+fn joint_status(old: WitnessStatus, mut new: WitnessStatus) -> WitnessStatus {
+    new.ticks.truncate(common_prefix(&old.ticks, &new.ticks));
+    WitnessStatus {
+        first: old.first.max(new.first),
+        head: old.head.max(new.head),
+        has_caught_up: old.has_caught_up && new.has_caught_up,
+        clock: old.clock.min(new.clock),
+        ..new
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use deltaflow_log::{Appended, TickIndex, TickStore};
 use deltaflow_model::Code;
 use deltaflow_quorum::etcd::{Etcd, Member, MemberAddress, check_installed};
-use deltaflow_quorum::{ClusterLayout, CurrentLayout, Ticks, TicksWithLayout, Witness, Witnesses};
+use deltaflow_quorum::{ClusterLayout, CurrentLayout, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -24,21 +24,21 @@ struct Rig {
     running: [Option<(Arc<Witness>, Running)>; 3],
     etcd: Etcd,
     witnesses: Witnesses,
-    ticks: Box<dyn TickStore>,
+    ticks: Arc<dyn TickStore>,
     folder: TempDir,
 }
 
 impl Rig {
     async fn new() -> Self {
-        Self::with(|ticks, _| Box::new(ticks)).await
+        Self::with(|ticks, _| Arc::new(ticks)).await
     }
 
     /// A rig whose ticks are stored as a cluster's are, with a layout and a link to the tick before.
     async fn chained() -> Self {
-        Self::with(|ticks, layout| Box::new(TicksWithLayout::new(ticks, layout))).await
+        Self::with(|ticks, layout| Arc::new(TicksWithLayout::new(ticks, layout))).await
     }
 
-    async fn with(wrap: fn(Ticks, &CurrentLayout) -> Box<dyn TickStore>) -> Self {
+    async fn with(wrap: fn(Ticks, &CurrentLayout) -> Arc<dyn TickStore>) -> Self {
         check_installed().unwrap();
         let members = [(); 3].map(|()| reserve_addresses()).map(|[client, peer]| MemberAddress { client, peer });
         let etcd = Etcd::new(&members.each_ref().map(|member| format!("http://{}", member.client)), "test");
@@ -406,4 +406,35 @@ async fn a_witness_does_not_catch_up_from_a_peer_that_has_been_replaced() {
         reason => Err(reason),
     })
     .await;
+}
+
+#[tokio::test]
+async fn the_log_goes_on_if_a_witness_dies_while_another_is_being_replaced() {
+    let mut rig = Rig::new().await;
+    let stores = ["a:1", "b:1", "c:1"].map(String::from).to_vec();
+    let first = ClusterLayout { stores, witnesses: rig.witness_addresses.clone(), ..ClusterLayout::default() };
+    let [address] = reserve_addresses();
+    let mut second = ClusterLayout { version: 1, ..first.clone() };
+    second.witnesses[0] = address.clone();
+
+    let layout = CurrentLayout::new(first, ClusterId::named("test"));
+    let witnesses = Witnesses::connect(&layout);
+    let clock = Arc::new(deltaflow_log::SystemClock);
+    let successor = Witness::open(&rig.path("witness", 3), address.clone(), witnesses.clone(), rig.etcd.clone(), clock);
+    let _running = Running::on(&address, |listener, cluster| successor.unwrap().run(listener, cluster));
+    let ticks = Arc::new(TicksWithLayout::new(Ticks::new(rig.etcd.clone(), witnesses.clone()), &layout));
+    rig.ticks = ticks.clone();
+    rig.append_all(0..10).await;
+    rig.assert_holds(0..10).await;
+    let stores = Stores::connect(&layout);
+    eventually(|| ticks.propose(&second, &witnesses, &stores)).await;
+    rig.append_all(10..11).await;
+
+    // The tick that began the change must be read without the dead witness, and the next ends the change.
+    rig.running[2] = None;
+    tokio::time::timeout(std::time::Duration::from_secs(120), rig.ticks.read(10)).await.expect("it stands").unwrap();
+    rig.append_all(11..20).await;
+    rig.running[0] = None;
+    rig.append_all(20..30).await;
+    rig.assert_holds(0..30).await;
 }
