@@ -21,7 +21,7 @@ use crate::entry::{CompactionState, TickEntry};
 use crate::segment::{self, Header};
 use crate::{BlobName, BlobStore, Position, TickIndex, TickStore};
 
-const RETRY_AFTER: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// How often a reader that cannot get a blob checks whether the log still has a use for it.
 const CHECK_START_EVERY: Duration = Duration::from_secs(1);
 

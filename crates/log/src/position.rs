@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{Archive, Catalog, CatalogChange, ConnectorId};
-use deltaflow_model::{CommitTime, EventTime, Table};
+use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
 use crate::segment::Write;
-use crate::{ConnectorRecordId, ConnectorRecords, TickIndex};
+use crate::{ConnectorRecordId, ConnectorRecords, TickIndex, ViewNames};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
 const MAX_GAP: Duration = Duration::from_millis(250);
@@ -27,6 +27,8 @@ pub struct Position {
     pub catalog: Arc<Catalog>,
     /// The connector records after the last tick.
     pub connector_records: ConnectorRecords,
+    /// When views took their names and when they were lost, if any has done either.
+    pub view_names: Option<Arc<ViewNames>>,
 }
 
 impl Position {
@@ -37,6 +39,24 @@ impl Position {
                 EventTime(String::from_utf8_lossy(&record.note).parse().expect("an archive's offset is a number"))
             }
             None => archive.first_window(&self.catalog),
+        }
+    }
+
+    /// Fails if an archive may still need rows of `table` that have expired at `time`, which is no earlier than this
+    /// position. An archive never goes back, so a copy of the rows that the table has at `time` is otherwise all it needs.
+    pub fn check_archived(&self, table: &Table, time: CommitTime) -> Result<()> {
+        let mut archives = self.catalog.archives().filter(|(_, archive)| archive.windows.tables.contains(&table.name));
+        // The caller's transaction may have altered the retention, so the committed one is looked at too.
+        let deadline =
+            |archive: &Archive, next| archive.windows.deadline(&self.catalog, next).min(table.expires_at(next));
+        match archives.find(|(sink, archive)| deadline(archive, self.next_window(sink.id, archive)) <= time) {
+            Some((sink, _)) => {
+                let message = format!("cannot alter \"{}\" while sink \"{}\" is behind", table.name, sink.name);
+                Err(Error::new(Code::DependentObjects, message)
+                    .with_detail("The sink has yet to archive rows that have expired, and they would be lost.")
+                    .with_hint("Let the sink catch up first."))
+            }
+            None => Ok(()),
         }
     }
 
@@ -66,10 +86,14 @@ impl Position {
         self.time = entry.time;
         entry.connector_records.iter().for_each(|record| self.connector_records.put_record(record, self.running));
         if let Some(change) = change {
+            let before = self.catalog.clone();
             let catalog = Arc::make_mut(&mut self.catalog);
             catalog.apply(change).expect("a change is tried before it is admitted");
             catalog.record_commit_time(entry.time);
             self.connector_records.forget_orphans(&self.catalog);
+            if self.catalog.version() != before.version() {
+                self.note_view_names(&before, change);
+            }
         }
     }
 }

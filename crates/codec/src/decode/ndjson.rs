@@ -8,7 +8,7 @@ use serde::de::{Error as _, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::builder::BatchBuilder;
+use super::builder::{BatchBuilder, excerpt};
 
 /// An object is not read beyond this many members, each of which takes 40 bytes. It is several times the number of
 /// columns that a table may have, since a Kafka record may have members that fill no column.
@@ -37,7 +37,10 @@ pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
         }
         for (&column, json) in order.columns.iter().zip(&object.values) {
             if let Some(column) = column {
-                builder.push_text(column, text(json.get(), builder.ty(column), &mut unescaped))?;
+                let json = json.get();
+                let text =
+                    builder.check_json_length(json).and_then(|()| text(json, builder.ty(column), &mut unescaped));
+                builder.push_text(column, text)?;
             }
         }
     }
@@ -59,7 +62,8 @@ pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Re
         b"null" => return Ok(None),
         _ if matches!(ty, Type::Json | Type::Jsonb) => json,
         [b'[', ..] if let Some(element) = ty.element() => {
-            *unescaped = array_literal(json, element)?;
+            let mut scratch = String::new();
+            *unescaped = array_literal(json, |item| Ok(text(item, element, &mut scratch)?.map(str::to_owned)))?;
             unescaped
         }
         b"true" | b"false" if ty == Type::Bool => json,
@@ -70,20 +74,20 @@ pub(super) fn text<'a>(json: &'a str, ty: Type, unescaped: &'a mut String) -> Re
                 serde_json::from_str(json).map_err(|fault| Error::new(Code::InvalidText, fault.to_string()))?;
             unescaped
         }
-        _ => return Err(Error::new(Code::TypeMismatch, format!("expected {ty}, but found {json}"))),
+        _ => return Err(Error::new(Code::TypeMismatch, format!("expected {ty}, but found {}", excerpt(json)))),
     };
     Ok(Some(text))
 }
 
-/// Rewrites a JSON array as an SQL array literal. For example, `[1, null]` becomes `{"1",NULL}`.
-fn array_literal(json: &str, element: Type) -> Result<String> {
+/// Rewrites a JSON array as an SQL array literal. For example, `[1, null]` becomes `{"1",NULL}`. `text_of` gives the
+/// text of an element, or `None` for a null.
+pub(super) fn array_literal(json: &str, mut text_of: impl FnMut(&str) -> Result<Option<String>>) -> Result<String> {
     let items: Vec<&RawValue> =
         serde_json::from_str(json).map_err(|fault| Error::new(Code::InvalidText, fault.to_string()))?;
     let mut literal = String::from("{");
-    let mut unescaped = String::new();
     for (position, item) in items.into_iter().enumerate() {
         literal.extend((position > 0).then_some(','));
-        match text(item.get(), element, &mut unescaped)? {
+        match text_of(item.get())? {
             Some(item) => literal.extend(["\"", &item.replace('\\', "\\\\").replace('"', "\\\""), "\""]),
             None => literal.push_str("NULL"),
         }

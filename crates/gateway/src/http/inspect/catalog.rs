@@ -36,13 +36,25 @@ fn definition(item: &Item, catalog: &Catalog) -> Value {
     let name = item.name();
     let columns = Vec::from_iter(item.fields().iter().map(column));
     let view = match item {
-        Item::Table(table) => return json!({ "id": table.id, "name": name, "kind": "table", "columns": columns }),
+        Item::Table(table) => {
+            let origin = catalog.table_origin(table.id);
+            return json!({ "id": table.id, "origin": origin, "name": name, "kind": "table", "columns": columns });
+        }
         Item::View(view) => view,
     };
     let order = Vec::from_iter(view.order.iter().take_while(|key| key.column < columns.len()));
     let kind = if view.materialized { "materialized view" } else { "view" };
     let reads = Vec::from_iter(view.dependencies.iter().filter(|name| catalog.get(name).is_some()));
-    json!({ "id": view.id, "name": name, "kind": kind, "columns": columns, "sql": view.sql, "order": order, "reads": reads })
+    json!({
+        "id": view.id,
+        "name": name,
+        "kind": kind,
+        "columns": columns,
+        "sql": view.sql,
+        "has_hidden_order": order.len() < view.order.len(),
+        "order": order,
+        "reads": reads,
+    })
 }
 
 fn plan(catalog: &Catalog, sharding: Sharding) -> Value {

@@ -4,9 +4,10 @@
 use std::sync::Arc;
 
 use deltaflow_cluster::{RowSet, Update};
+use deltaflow_ir::digest;
 use deltaflow_model::{Code, CommitTime, Diff, Error, Result};
 use foldhash::{HashMap, HashSet};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::format::KeyedEncoder;
 
@@ -111,7 +112,7 @@ impl KeyedView {
             let mut retracted = KeyedRows::new(self.max_bytes);
             for row in self.encoder.rows(&change_set.rows, -1) {
                 let (key, row, _) = row?;
-                self.key_hashes.remove(&xxh3_128(&key));
+                self.key_hashes.remove(&digest(&key));
                 retracted.set(key, Some(row))?;
             }
             self.pair(retracted, &change_set.rows, update.time(), &mut changes, &mut bytes)?;
@@ -122,8 +123,8 @@ impl KeyedView {
     /// Appends the changes that replace the `old` rows by those of `new` that have positive diffs, and adds their size
     /// to `bytes`.
     ///
-    /// For example, the old rows `a: 1, b: 2, c: 3` and the new rows `a: 1, b: 5, d: 6` give `b: 2 → 5`, `d: none → 6`
-    /// and `c: 3 → none`.
+    /// For example, the old rows `a: 1, b: 2, c: 3` and the new rows `a: 1, b: 5, d: 6` give `c: 3 → none`, `b: 2 → 5`
+    /// and `d: none → 6`. Deletes come first, because a consumer may take a key that goes to be equal to one that comes.
     fn pair(
         &mut self,
         mut old: KeyedRows,
@@ -132,6 +133,7 @@ impl KeyedView {
         changes: &mut Vec<KeyedChange>,
         bytes: &mut usize,
     ) -> Result<()> {
+        let first = changes.len();
         for row in self.encoder.clone().rows(new, 1) {
             let (key, row, copies) = row?;
             self.add_key(&key, copies)?;
@@ -143,17 +145,19 @@ impl KeyedView {
             }
         }
         *bytes += old.bytes;
+        let deletes = old.rows.len();
         changes.extend(old.rows.into_iter().map(|(key, row)| KeyedChange {
             time,
             key,
             before: Some(row),
             after: None,
         }));
+        changes[first..].rotate_right(deletes);
         Ok(())
     }
 
     fn add_key(&mut self, key: &[u8], copies: Diff) -> Result<()> {
-        if copies > 1 || !self.key_hashes.insert(xxh3_128(key)) {
+        if copies > 1 || !self.key_hashes.insert(digest(key)) {
             let message =
                 format!("nothing is sent while the view has two rows with the key {}", self.encoder.describe_key(key));
             return Err(Error::new(Code::DuplicateKey, message));
