@@ -106,7 +106,16 @@ impl ArchiveStep<'_> {
             return Ok(None);
         }
         let replicas = &self.context.replicas;
-        match replicas.while_live(async { replicas.view(view.id, *head_time).await?.read_as_of(time).await }).await {
+        let read = async {
+            let feed = replicas.view(view.id, *head_time).await?;
+            // A table that gets a constraint is empty for a millisecond, which is the first of its views' history and is
+            // never the head. So an earlier time will do only if the history goes back further.
+            if time < *head_time {
+                feed.read_as_of(time.saturating_sub(Duration::from_millis(1))).await?;
+            }
+            feed.read_as_of(time).await
+        };
+        match replicas.while_live(read).await {
             Err(error) if error.code == Code::HistoryGone => Ok(None),
             content => Ok(Some((content?, until))),
         }

@@ -83,3 +83,8 @@ at 14:01
 ---
 14:01 late +1 (10:00, 1)
 14:01 matched +1 (10:00, 1)
+
+# A constraint leaves the windows as they are.
+ALTER TABLE clicks ADD CHECK (at > '2020-01-01')
+---
+ok

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::client::Engine;
+use crate::client::{Engine, NOON};
 use crate::live::skip;
 
 #[tokio::test]
@@ -64,6 +64,30 @@ async fn paused_archive(retention: &str) -> Engine {
     engine
 }
 
+async fn session(engine: &Engine) -> tokio_postgres::Client {
+    let options = format!("host={} port={} user=test", engine.server.pg.ip(), engine.server.pg.port());
+    let (session, connection) = tokio_postgres::connect(&options, tokio_postgres::NoTls).await.unwrap();
+    tokio::spawn(connection);
+    session
+}
+
+#[tokio::test]
+async fn a_constraint_that_commits_as_a_window_begins_to_expire_loses_no_window() {
+    let engine = paused_archive("5 minutes").await;
+    let session = session(&engine).await;
+    skip(&engine, &engine, 150).await;
+    session.batch_execute("BEGIN; ALTER TABLE t ADD CHECK (id > 0)").await.unwrap();
+
+    // The next window is that of 11:58. Unless another tick comes first, the table is made anew in the last millisecond
+    // in which that is whole, and gets its rows in the one after.
+    let time = NOON.saturating_add(Duration::from_millis(180_000 - 2));
+    engine.clock.set(time);
+    while engine.sql("SELECT count(*) FROM t").await.time() < time.0 {}
+    session.batch_execute("COMMIT").await.unwrap();
+    engine.sql("ALTER SINK a RESUME").await.expect(200);
+    assert_eq!(once_caught_up(&engine, "SELECT sum(n)::int FROM a").await, json!([[2]]));
+}
+
 #[tokio::test]
 async fn a_constraint_is_not_added_until_an_archive_has_the_windows_that_have_expired() {
     let engine = paused_archive("5 minutes").await;
@@ -115,10 +139,7 @@ async fn windows_that_a_former_retention_expired_are_an_error_and_not_a_gap() {
 async fn windows_that_expire_before_a_longer_retention_commits_are_an_error_and_not_a_gap() {
     let engine = paused_archive("1 hour").await;
     engine.sql("ALTER TABLE t SET (retention = '5 minutes')").await.expect(200);
-    let address = engine.server.pg;
-    let options = format!("host={} port={} user=test", address.ip(), address.port());
-    let (session, connection) = tokio_postgres::connect(&options, tokio_postgres::NoTls).await.unwrap();
-    tokio::spawn(connection);
+    let session = session(&engine).await;
     session.batch_execute("BEGIN; ALTER TABLE t SET (retention = '1 hour')").await.unwrap();
     skip(&engine, &engine, 600).await;
     session.batch_execute("COMMIT").await.unwrap();
