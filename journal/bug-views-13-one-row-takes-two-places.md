@@ -14,5 +14,5 @@ early follow the same order. All of this is done while planning, so it holds for
 oracle (`testing/engine/tests/oracle/generate/ties.rs`).
 
 **Cost.** A ranking also stores the unread columns that come before a column that is read, and works when they change. A view may pick other
-rows among ties than it did. An unread column that can fail is computed to break ties where it cannot be postponed: inside a `UNION ALL`, an
-aggregate, an as-of join or the padded side of an outer join.
+rows among ties than it did. An unread column that cannot be postponed, as in a `UNION ALL` or an aggregate, is computed to break ties, and
+counts as null where it fails (`crates/plan/src/lower/unread.rs`).

@@ -144,7 +144,8 @@ impl Catalog {
     }
 
     /// Gives the columns of this type its new version. The queries of views keep the old one, since their plans never
-    /// change, and since they can compare and print the new values all the same.
+    /// change, and since they can compare and print the new values all the same. The statement replaces the views that
+    /// need the new labels.
     fn define_type(&mut self, definition: &'static EnumType) {
         // A live query was bound with the old labels, and its subscribers print its rows by them.
         if definition.id() < self.next_id {

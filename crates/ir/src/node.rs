@@ -207,6 +207,9 @@ pub struct Recursion {
     pub step: Map,
     /// Whether a row counts once for each path to it (`UNION ALL`), rather than once in total (`UNION`).
     pub all: bool,
+    /// How many of a row's last columns do not tell it from other rows. Of the rows that differ only in those, `UNION`
+    /// keeps one that is reached in the fewest steps.
+    pub payload: usize,
 }
 
 /// The input of a stateful node. These inputs are the only points at which rows move between workers.

@@ -5,13 +5,14 @@
 //! See `journal/plans-follow-from-the-catalog.md`.
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use deltaflow_catalog::{Catalog, Edit, View};
 use deltaflow_ir::Relation;
 use deltaflow_ir::{Choice, Parameters, QueryTemplate, SharedThresholds, SharingCandidates, Statistics};
 use deltaflow_model::ViewId;
+use itertools::Itertools;
 
 use crate::Planner;
 use crate::lower::{LoweringContext, Sharing, SharingDemand, lower};
@@ -31,6 +32,8 @@ const TO_SEPARATE: Margin = Margin { factor: 10.0, saving: 10_000.0 };
 struct NewView {
     id: ViewId,
     relation: Relation,
+    /// The prepared query before any rewriting for `thresholds`.
+    original: Relation,
     template: QueryTemplate,
     /// The thresholds that the query has been rewritten to share.
     thresholds: Option<SharedThresholds>,
@@ -91,14 +94,30 @@ fn choose(
     }
 
     // Lower each plan again, this time to decide what it shares. The shared nodes that one plan builds are free for those that follow.
-    let decide = |(plan, choice): (ParameterizedPlan, Choice)| {
+    let by_id = BTreeMap::from_iter(views.iter().map(|view| (view.id, view)));
+    let mut choices = Vec::new();
+    let mut plans = VecDeque::from(plans);
+    while let Some((plan, choice)) = plans.pop_front() {
         let context = planner.context(Sharing::By(&demand), places_per_query, &choice.statistics);
         let lowered = lower(&plan.relation, context);
+
+        // Views that could harm each other get plans of their own.
+        let instances = Vec::from_iter(choice.views().map(|id| by_id[&id]));
+        let queries = Vec::from_iter(instances.iter().map(|view| &view.original).unique());
+        if plan.relation != *queries[0] && !planner.isolates(&lowered, plan.instances[0].len(), &queries, context) {
+            for view in instances {
+                let alone = NewView::prepared(view.id, view.original.clone());
+                let (plan, own) = parameterize(&[&alone], Parameters::default()).expect("it has no parameters");
+                let candidates = lower(&plan.relation, LoweringContext { is_survey: true, ..context }).candidates;
+                plans.push_back((plan, Choice { candidates, statistics: choice.statistics.clone(), ..own }));
+            }
+            continue;
+        }
         let shared = lowered.whole_nodes();
         demand.fulfil(&shared);
-        Choice { shared, windows: windows_of(&lowered.graph, lowered.root), places_per_query, ..choice }
-    };
-    let mut choices: Vec<Choice> = plans.into_iter().map(decide).collect();
+        let windows = windows_of(&lowered.graph, lowered.root, &planner.nodes_read_by(&plan.relation));
+        choices.push(Choice { shared, windows, places_per_query, ..choice });
+    }
     let older = catalog.choices().flat_map(|choice| &choice.windows);
     choose_schedules(older, choices.iter_mut().flat_map(|choice| &mut choice.windows).collect());
     choices
@@ -169,7 +188,7 @@ fn share_thresholds(catalog: &Catalog, views: Vec<NewView>) -> Vec<NewView> {
         .as_ref()
         .and_then(|thresholds| with_thresholds(&view.relation, thresholds))
     {
-        Some(relation) => NewView { id: view.id, template: template_of(&relation), relation, thresholds },
+        Some(relation) => NewView { template: template_of(&relation), relation, thresholds, ..view },
         None => view,
     };
     views.into_iter().zip(chosen).map(rewrite).collect()
@@ -223,7 +242,10 @@ fn parameterize(views: &[&NewView], parameters: Parameters) -> Option<(Parameter
 
 impl NewView {
     fn new(view: &Arc<View>) -> Self {
-        let relation = prepare(&view.relation, None);
-        Self { id: view.id, template: template_of(&relation), relation, thresholds: None }
+        Self::prepared(view.id, prepare(&view.relation, None))
+    }
+
+    fn prepared(id: ViewId, relation: Relation) -> Self {
+        Self { id, template: template_of(&relation), original: relation.clone(), relation, thresholds: None }
     }
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use deltaflow_ir::{Graph, Relation, Selection};
 use deltaflow_model::{Layout, Type, Value};
-use deltaflow_scalar::{Comparison, Expr, Function, Map};
+use deltaflow_scalar::{Comparison, Expr, Function, Map, TextFunction};
 
 /// The terms of an `AND` of `predicates`, in a form and an order that do not depend on how they were written.
 pub(crate) fn conjuncts(predicates: impl IntoIterator<Item = Expr>) -> Vec<Expr> {
@@ -75,6 +76,12 @@ pub(crate) fn opaque_columns(layouts: &[Layout]) -> Vec<Expr> {
     layouts.iter().enumerate().map(|(index, layout)| Expr::Column(index, ty(layout))).collect()
 }
 
+/// The filter that keeps the `rows` of one view, which are those of its node that begin with its parameter values.
+pub(crate) fn instance_filter(graph: &Graph, rows: &Selection) -> Vec<Expr> {
+    let is_ours = |(key, value): (Expr, &Value)| Expr::Literal(value.clone(), key.ty()).compare(Comparison::Eq, key);
+    conjuncts(opaque_columns(graph.layouts(rows.node)).into_iter().zip(&rows.instance).map(is_ours))
+}
+
 /// The two sides of `=` or of `IS NOT DISTINCT FROM`, and whether null matches null.
 pub(crate) fn as_equality(predicate: &Expr) -> Option<(&Expr, &Expr, bool)> {
     match predicate {
@@ -96,6 +103,29 @@ pub(crate) fn case(condition: Expr, then: Expr, otherwise: Expr) -> Expr {
 /// Calls a function that is known to take these arguments.
 pub(crate) fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
     Expr::call(name, arguments.into()).expect("the planner's own calls are well typed")
+}
+
+/// Whether any expression in `relation` or below it can fail.
+pub(crate) fn can_fail(relation: &Relation) -> bool {
+    relation.parts().into_iter().any(|part| part.operator().exprs().into_iter().any(Expr::can_fail))
+}
+
+/// Whether `expr` is a call that matches a regular expression, which for one long text may exceed a view's budget.
+pub(crate) fn matches_pattern(expr: &Expr) -> bool {
+    use TextFunction::*;
+    let Expr::Call(Function::Text(function), ..) = expr else { return false };
+    matches!(
+        function,
+        Matches
+            | MatchesAnyCase
+            | Matched
+            | RegexpReplace
+            | RegexpMatch
+            | RegexpSubstr
+            | RegexpCount
+            | RegexpSplit
+            | RegexpInstr
+    )
 }
 
 /// Whether no row can pass this term of a filter.

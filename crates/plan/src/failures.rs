@@ -8,10 +8,10 @@
 
 use std::collections::BTreeSet;
 
-use deltaflow_ir::{Band, Graph, JoinKind, Node, NodeId, Route, RoutedInput};
+use deltaflow_ir::{Band, Graph, JoinKind, Node, NodeId, Route, RoutedInput, ViewPlan};
 use deltaflow_scalar::{Expr, Map};
 
-use crate::exprs::{as_column, inline, opaque_columns};
+use crate::exprs::{as_column, inline, instance_filter, opaque_columns};
 
 /// A node of errors, and the numbers of the parameters whose values its rows begin with.
 pub(crate) type Source = (NodeId, Vec<usize>);
@@ -19,8 +19,23 @@ pub(crate) type Source = (NodeId, Vec<usize>);
 /// The parameters that a node's row determines, each with the expression that computes it from the row.
 type Blame = Vec<(usize, Expr)>;
 
+/// The node through which a query must read an instance of a parameterized plan that can fail. It has that instance's
+/// rows alone. The plan's root cannot stand for the view, since the query may compute the same node for other values.
+pub(crate) fn own_rows(graph: &Graph, plan: &ViewPlan) -> Option<Node> {
+    let input = plan.rows.node;
+    (!plan.rows.instance.is_empty() && !plan.errors.is_empty()).then(|| Node::Map {
+        input,
+        map: Map { filter: instance_filter(graph, &plan.rows), project: opaque_columns(graph.layouts(input)) },
+    })
+}
+
+/// The nodes whose errors are exactly those of the views with these `plans`, which are in `graph`.
+pub(crate) fn ends(graph: &Graph, plans: &[&ViewPlan]) -> BTreeSet<NodeId> {
+    plans.iter().map(|plan| own_rows(graph, plan).map_or(plan.rows.node, |own| own.id())).collect()
+}
+
 /// Adds to `graph` the error nodes for everything below `root`, whose first `parameters` columns identify an instance.
-/// The search stops at `ends`, which are the roots of other views and have error nodes already.
+/// The search stops at `ends`, which stand for other views and have error nodes already.
 pub(crate) fn sources(graph: &mut Graph, root: NodeId, parameters: usize, ends: &BTreeSet<NodeId>) -> BTreeSet<Source> {
     let blame: Blame = opaque_columns(&graph.layouts(root)[..parameters]).into_iter().enumerate().collect();
     let mut stack = vec![(root, blame)];

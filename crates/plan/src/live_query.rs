@@ -12,19 +12,19 @@ use crate::exprs::opaque_columns;
 use crate::failures;
 
 /// Returns `plan` with its own errors as rows, in the form that [`deltaflow_catalog::LiveQuery`] describes. The errors
-/// of the views that it `reads` stay errors, since they break those views as a whole.
+/// of the views that it `reads` stay errors, since they break those views as a whole. `ends` are their [`failures::ends`].
 pub(crate) fn with_errors_as_rows(
     graph: &mut Graph,
     plan: &ViewPlan,
     parameters: usize,
     reads: &[&ViewPlan],
+    ends: &BTreeSet<NodeId>,
 ) -> ViewPlan {
     assert!(plan.rows.instance.is_empty(), "a live query is never an instance of a parameterized plan");
     let root = plan.rows.node;
     let layouts = graph.layouts(root).to_vec();
-    let ends = reads.iter().map(|plan| plan.rows.node).collect();
     let mut inputs = vec![root];
-    for (errors, blamed) in failures::sources(graph, root, parameters, &ends) {
+    for (errors, blamed) in failures::sources(graph, root, parameters, ends) {
         inputs.push(as_rows(graph, errors, &blamed, &layouts));
     }
     let node = if inputs.len() == 1 { root } else { graph.add(Node::Union(inputs)) };

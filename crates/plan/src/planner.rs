@@ -202,7 +202,8 @@ impl Planner {
             };
             if let Some(query) = catalog.live_queries().get(&id) {
                 let reads = Vec::from_iter(query.view.relation.views().map(|view| &self.plans[&view]));
-                plans[0] = with_errors_as_rows(&mut graph, &plans[0], query.parameters().len(), &reads);
+                let ends = failures::ends(&self.graph, &reads);
+                plans[0] = with_errors_as_rows(&mut graph, &plans[0], query.parameters().len(), &reads, &ends);
             }
             self.graph.import(&graph, plans[0].nodes());
             self.plans
@@ -227,6 +228,11 @@ impl Planner {
         }
     }
 
+    /// All the nodes of the views that `relation` reads.
+    pub(crate) fn nodes_read_by(&self, relation: &Relation) -> BTreeSet<NodeId> {
+        self.graph.reachable(relation.views().map(|view| self.plans[&view].rows.node)).into_iter().collect()
+    }
+
     /// Plans a prepared query by itself, without sharing and without statistics.
     pub(crate) fn plan_unshared(&self, relation: Relation) -> (Graph, Vec<ViewPlan>) {
         let nothing_shared = BTreeSet::new();
@@ -242,14 +248,15 @@ impl Planner {
         context: LoweringContext<'_>,
     ) -> (Graph, Vec<ViewPlan>) {
         let Lowered { mut graph, root, .. } = lower(&parameterized.relation, context);
-        let root = share_schedules(&mut graph, root, &parameterized.windows);
+        let root =
+            share_schedules(&mut graph, root, &parameterized.windows, &self.nodes_read_by(&parameterized.relation));
 
         // A view fails when a view that it reads does, so it takes over the error nodes of those views and adds its
         // own.
         let read: Vec<&ViewPlan> = parameterized.relation.views().map(|view| &self.plans[&view]).collect();
         let inherited: BTreeSet<&Selection> = read.iter().flat_map(|plan| &plan.errors).collect();
         graph.import(&self.graph, inherited.iter().map(|errors| errors.node));
-        let ends = read.iter().map(|plan| plan.rows.node).collect();
+        let ends = failures::ends(&self.graph, &read);
         let sources = failures::sources(&mut graph, root, parameterized.instances[0].len(), &ends);
 
         // The instances have the same nodes, and select from them by their own parameter values.

@@ -1,7 +1,7 @@
 //! Rewrites a bound query into the form that the rest of the planner expects.
 //!
 //! Afterwards constants are folded, comparisons are solved for `now()`, an inner join's condition is a filter above
-//! it, a column that can fail is computed after its `LIMIT`, and a [`Operator::Number`] whose ranks are only wanted up
+//! it, a costly select list is computed after its `LIMIT`, and a [`Operator::Number`] whose ranks are only wanted up
 //! to some bound reads a [`Operator::Top`].
 
 use deltaflow_ir::{JoinType, Operator, Relation};

@@ -3,12 +3,13 @@
 //! Invariant: ties are broken by all the columns of the ranking's input, from left to right, whichever of them a reader
 //! wants. The choice among ties then depends on the rows alone, so every copy of a ranking and every plan makes the same.
 //!
-//! A column that can fail or that reads `now()` must not be computed just to break ties. [`postpone_columns`] therefore
+//! A column that can fail, reads `now()` or is costly must not be computed just to break ties. [`postpone_columns`]
 //! moves it above the ranking, and the values that it is computed from break ties in its place.
 
 use std::collections::{BTreeSet, HashMap};
 
 use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
+use deltaflow_model::Type;
 use deltaflow_scalar::Expr;
 
 use crate::exprs::{as_column, inline, intern};
@@ -24,11 +25,11 @@ struct PostponedColumns {
     columns: Vec<Expr>,
 }
 
-/// The parts of a query that have a column which can fail or reads `now()`, each with those columns computed last.
+/// The parts of a query that have a column which [`is_postponed`], each with those columns computed last.
 #[derive(Default)]
 struct Postponer(HashMap<Relation, PostponedColumns>);
 
-/// Computes each column that can fail or reads `now()` after the rankings that only pass it along. It must be called
+/// Computes each column that [`is_postponed`] after the rankings that only pass it along. It must be called
 /// before `now()` is replaced, so that a query breaks ties in the same way as a view.
 ///
 /// `SELECT id, now() - at ... ORDER BY score LIMIT 10` then ranks `(id, at, score)`, and subtracts for ten rows.
@@ -161,8 +162,10 @@ impl Postponer {
     }
 }
 
+/// Whether `expr` is computed after a ranking. What is taken out of a `jsonb` is not, as the whole would have to be stored.
 fn is_postponed(expr: &Expr) -> bool {
-    expr.can_fail() || expr.mentions_now()
+    let reads_json = || expr.any(&|part| matches!(part, Expr::Column(_, Type::Json | Type::Jsonb)));
+    expr.can_fail() || expr.mentions_now() || expr.is_costly() && !reads_json()
 }
 
 /// Moves the largest parts of `expr` that need not be postponed to `stored`, and makes `expr` read them there.

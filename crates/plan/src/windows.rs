@@ -7,7 +7,7 @@
 //! Invariant: once a view has recorded a choice for a window, later views make the same one, so that the nodes above
 //! the window stay shared.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use deltaflow_ir::{Graph, Node, NodeId, WindowChoice};
 use deltaflow_scalar::{Expr, Map};
@@ -29,14 +29,14 @@ struct SlidingWindow<'a> {
     length_micros: i64,
 }
 
-/// The sliding windows at or below `root`, each with its own schedule.
-pub(crate) fn windows_of(graph: &Graph, root: NodeId) -> BTreeMap<NodeId, WindowChoice> {
+/// The sliding windows at or below `root`, each with its own schedule, apart from the `foreign` nodes of other views.
+pub(crate) fn windows_of(graph: &Graph, root: NodeId, foreign: &BTreeSet<NodeId>) -> BTreeMap<NodeId, WindowChoice> {
     let choice = |id| {
         let window = SlidingWindow::of(graph, id)?;
         let family = window.dated(window.length_micros.rem_euclid(MICROS_PER_TICK)).id();
         Some((id, WindowChoice { family, schedule_micros: window.length_micros }))
     };
-    graph.reachable([root]).into_iter().filter_map(choice).collect()
+    graph.reachable([root]).into_iter().filter(|id| !foreign.contains(id)).filter_map(choice).collect()
 }
 
 /// Gives each of the `new` windows the schedule of the longest in its family, unless it is among the `older` ones.
@@ -55,15 +55,21 @@ pub(crate) fn choose_schedules<'a>(
     }
 }
 
-/// Replaces each window below `root` that is to read another's schedule, and returns the new root.
-pub(crate) fn share_schedules(graph: &mut Graph, root: NodeId, choices: &BTreeMap<NodeId, WindowChoice>) -> NodeId {
+/// Replaces each window below `root` that is to read another's schedule, and returns the new root. The `foreign`
+/// nodes belong to other views, whose plans must not change.
+pub(crate) fn share_schedules(
+    graph: &mut Graph,
+    root: NodeId,
+    choices: &BTreeMap<NodeId, WindowChoice>,
+    foreign: &BTreeSet<NodeId>,
+) -> NodeId {
     if choices.is_empty() {
         return root;
     }
     let mut replaced: HashMap<NodeId, NodeId> = HashMap::new();
     for id in graph.reachable([root]) {
         let node = graph.node(id).with_inputs(|input| replaced[&input]);
-        let longer = choices.get(&id).and_then(|choice| {
+        let longer = choices.get(&id).filter(|_| !foreign.contains(&id)).and_then(|choice| {
             let window = SlidingWindow::of(graph, id)?;
             let sooner_micros =
                 choice.schedule_micros.checked_sub(window.length_micros).filter(|&micros| micros > 0)?;

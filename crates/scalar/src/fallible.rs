@@ -7,18 +7,30 @@
 use deltaflow_model::{Layout, Type, Value};
 
 use crate::calendar::{self, Unit};
+use crate::expr::VISIT_UNITS;
 use crate::numeric::{Numeric, scale_of, whole_digits_of};
 use crate::types::{TypeFamily, is_subtype, range};
 use crate::zones::Zone;
 use crate::{
     ArrayFunction, BytesFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction,
-    TimeFunction, eval,
+    TimeFunction, eval, work,
 };
 
 impl Expr {
     /// Whether the expression might fail for some row.
     pub fn can_fail(&self) -> bool {
-        self.any(&|part| matches!(part, Self::Call(function, arguments, ty) if !is_total(*function, arguments, *ty)))
+        work::spend(VISIT_UNITS);
+        match self {
+            Self::Call(Function::OrNull, ..) => false,
+            Self::Call(function, arguments, ty) if !is_total(*function, arguments, *ty) => true,
+            _ => self.children().any(Self::can_fail),
+        }
+    }
+
+    /// The same value, or null for a row on which the expression fails.
+    pub fn or_null(self) -> Self {
+        let ty = self.ty();
+        if self.can_fail() { Self::Call(Function::OrNull, vec![self], ty) } else { self }
     }
 }
 
@@ -27,7 +39,7 @@ fn is_total(function: Function, arguments: &[Expr], ty: Type) -> bool {
     use Function::*;
     match function {
         Not | IsNull | Compare(_) | Same | In | NullIf | Greatest | Least | Canonical | LengthClass => true,
-        Parameter | Relabel => true,
+        Parameter | Relabel | OrNull => true,
         FitLength | Raise(_) | Record => false,
         Cast => is_total_cast(&arguments[0], ty),
         Add | Subtract | Multiply | Divide | Modulo | Negate => is_total_arithmetic(function, arguments, ty),

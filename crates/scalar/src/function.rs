@@ -74,6 +74,8 @@ pub enum Function {
     Record,
     /// See [`Expr::relabel`](crate::Expr::relabel).
     Relabel,
+    /// See [`Expr::or_null`](crate::Expr::or_null).
+    OrNull,
 }
 
 /// The functions of arrays, which have one dimension.

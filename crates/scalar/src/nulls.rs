@@ -36,7 +36,10 @@ impl Expr {
                 arguments,
                 _,
             ) => nullable(&arguments[0]),
-            Self::Call(Function::NullIf | Function::Parameter | Function::Time(TimeFunction::ToChar), ..)
+            Self::Call(
+                Function::NullIf | Function::OrNull | Function::Parameter | Function::Time(TimeFunction::ToChar),
+                ..,
+            )
             | Self::Call(Function::Sum(SumFunction::ExactNumeric | SumFunction::Mean), ..) => true,
             _ => self.children().any(nullable),
         }

@@ -103,3 +103,19 @@ SELECT next FROM (SELECT DISTINCT ON (score) s.* FROM shares s JOIN kinds ON tru
 ---
 next integer
 (2)
+
+# Where such a column cannot wait until after the ranking, it counts as null if it fails.
+SELECT id FROM (SELECT 100 / (id - 1), id FROM players UNION ALL SELECT 0, id FROM kinds LIMIT 4) u ORDER BY 1
+
+SELECT n FROM (SELECT sum(100 / (id - 1)), max(id) AS n, name FROM players GROUP BY name ORDER BY count(*) LIMIT 1) a
+
+SELECT id FROM (
+  SELECT share, k.id FROM kinds k LEFT JOIN (SELECT 100 / (id - 1) AS share, id FROM players) p USING (id) LIMIT 1
+) j
+
+SELECT fee FROM invoices i, LATERAL (
+  SELECT 100 / (rate - 1), fee FROM tariffs t WHERE t.hub = i.hub AND t.since <= i.day ORDER BY since DESC LIMIT 1
+) t WHERE id = 1
+
+# A reader that wants the column gets its error.
+SELECT * FROM (SELECT 100 / (id - 1), id FROM players UNION ALL SELECT 0, id FROM kinds LIMIT 5) u

@@ -9,9 +9,19 @@ INSERT INTO hubs VALUES ('Auckland', 'Pacific/Auckland'), ('Honolulu', 'Pacific/
 EXPLAIN today
 ---
 Rows
-  Map (name, in_zone(now, zone)::date AS in_zone_now)
-    [1] Clock into (now), updating every row every 900 s
-      Table hubs
+  Union
+    Map (name, in_zone(now, zone)::date AS in_zone_now)
+      [1] Clock into (now), updating every row every 900 s
+        Map (name, zone) where NOT coalesce(or_null(0 <> relabel(in_zone(timestamptz '2020-01-01 00:00:00+00', zone)) % 900000000), false)
+          Table hubs
+    Map (name, in_zone(now, zone)::date AS in_zone_now)
+      [2] Clock into (now), updating every row every 60 s
+        Map (name, zone) where coalesce(or_null(0 <> relabel(in_zone(timestamptz '2020-01-01 00:00:00+00', zone)) % 900000000), false)
+          Table hubs
+Errors
+  Arrange by ()
+    Failures of (in_zone(now, zone)::date)
+      [2]
 Errors
   Arrange by ()
     Failures of (in_zone(now, zone)::date)

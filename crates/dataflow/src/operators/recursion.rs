@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir as ir;
-use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, Type, ValueRef};
+use deltaflow_model::{Chunk, Code, Column, CommitTime, Diff, Error, Layout, RowOrder, Type, ValueRef};
 use deltaflow_scalar::{Expr, Map, PreparedMap};
 
 use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
@@ -40,6 +40,8 @@ pub(super) struct RecursionOperator {
     width: usize,
     /// Whether the recursion is a `UNION ALL`.
     all: bool,
+    /// See [`ir::Recursion::payload`].
+    payload: usize,
     /// Maps a row and its depth to a row of `reached`.
     keying: Rc<PreparedMap>,
     /// Maps a row, an edge and the row's depth to the next row, followed by that same depth.
@@ -75,7 +77,7 @@ pub(super) fn formats(input: &[Layout], recursion: &ir::Recursion) -> Vec<RunFor
         |parts: &[&[Layout]], key: std::ops::Range<usize>| RunFormat::new(&parts.concat(), &Vec::from_iter(key), &[]);
     vec![
         format(&[row, &[Layout::Word, Layout::Bytes]], 0..width).seldom_read(),
-        format(&[row, &[Layout::Word; 2]], 0..width + usize::from(recursion.all)),
+        format(&[row, &[Layout::Word; 2]], 0..width - recursion.payload + usize::from(recursion.all)),
         format(&[row, &[Layout::Word], &edge[..keys]], width + 1..width + 1 + keys),
         format(&[edge], 0..keys),
     ]
@@ -144,6 +146,7 @@ impl RecursionOperator {
         Self {
             width,
             all: recursion.all,
+            payload: recursion.payload,
             keying: keying.prepare().into(),
             step: step.prepare().into(),
             output,
@@ -232,20 +235,31 @@ impl RecursionOperator {
         let mut errors = Picks::with_capacity(0);
         let mut deeper = Vec::new();
         // Compare the copies that each row should have at this depth with those that were emitted.
-        for (row, entries) in found.by_group(rows.len()).enumerate() {
-            let entry = |tally| entries.clone().find(|&entry| (depths[entry], tallies[entry]) == (depth, tally));
-            let [ways, old_copies, old_errors] =
-                TALLIES.map(|tally| entry(tally).map_or(0, |entry| found.rows.diffs()[entry]));
-            let due = if all { ways } else { Diff::from(ways > 0 && depths[entries.start] == depth) };
-            let is_endless = due > MAX_WAYS || due > 0 && depth > MAX_STEPS;
-            let change = [if is_endless { 0 } else { due } - old_copies, Diff::from(is_endless) - old_errors];
-            copies.push(row, change[0]);
-            errors.push(row, change[1]);
+        let same_row = RowOrder::by_columns(&found.rows, &found.rows, width - self.payload..width);
+        for entries in found.by_group(rows.len()) {
+            // A group has the rows that differ only in their payload. The first at the least depth is reached.
+            let mut is_reached = entries.clone().any(|entry| depths[entry] < depth);
+            let mut has_changed = false;
+            let mut here = entries.clone().filter(|&entry| depths[entry] == depth).peekable();
+            while let Some(&row) = here.peek() {
+                let mut counts = [0; TALLIES.len()];
+                while let Some(entry) = here.next_if(|&entry| same_row.equal(row, entry)) {
+                    counts[tallies[entry] as usize] = found.rows.diffs()[entry];
+                }
+                let [ways, old_copies, old_errors] = counts;
+                let due = if all { ways } else { Diff::from(ways > 0 && !is_reached) };
+                let is_endless = due > MAX_WAYS || due > 0 && depth > MAX_STEPS;
+                let change = [if is_endless { 0 } else { due } - old_copies, Diff::from(is_endless) - old_errors];
+                copies.push(row, change[0]);
+                errors.push(row, change[1]);
+                is_reached |= ways > 0;
+                has_changed |= change != [0; 2];
+            }
             // A change here may make a deeper derivation of the same row the least, or stop it from being the least.
-            deeper.extend(entries.filter(|&entry| change != [0; 2] && depths[entry] > depth).map(|entry| entry as u32));
+            deeper.extend(entries.filter(|&entry| has_changed && depths[entry] > depth).map(|entry| entry as u32));
         }
-        // Record what is emitted. A row is its whole key, so each group has one.
-        let [copies, errors] = [copies, errors].map(|picks| picks.gather(&rows.rows.project(0..width)));
+        // Record what is emitted.
+        let [copies, errors] = [copies, errors].map(|picks| picks.gather(&found.rows.project(0..width)));
         ledger.apply(time, &Chunk::concat(&[tally(&copies, depth, TALLIES[1]), tally(&errors, depth, TALLIES[2])]));
         drop(self.put_off_by_depth(&Chunk::new(found.rows.gather_columns(&deeper), vec![1; deeper.len()]), 0, false));
 

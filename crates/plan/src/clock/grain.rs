@@ -4,10 +4,11 @@
 //! expression's *grain*: rows need to be evaluated again only when a new hour begins.
 
 use deltaflow_model::Type;
-use deltaflow_scalar::{Expr, Function, TimeFunction, Unit, text};
+use deltaflow_scalar::{Comparison, Expr, Function, TimeFunction, Unit, text};
 
-use super::micros::{DAY, months_and_micros};
+use super::micros::{DAY, instant, months_and_micros};
 use super::solve::turning_points;
+use crate::exprs::{call, intern};
 
 /// One millisecond, the resolution of `now()`. All the lengths here are in microseconds.
 const TICK: i64 = 1000;
@@ -17,10 +18,32 @@ const QUARTER_HOUR: i64 = 15 * MINUTE;
 const HOUR: i64 = 60 * MINUTE;
 
 /// Replaces `now()` with `clock` in each part of `exprs` that has no known turning points. Returns the grain, in
-/// milliseconds, to which `clock` must give the time.
-pub(crate) fn read_clock<'a>(exprs: impl Iterator<Item = &'a mut Expr>, clock: &Expr) -> u64 {
+/// milliseconds, to which `clock` must give the time. `has_odd_zone` says whether the rows pass [`is_in_odd_zone`].
+pub(crate) fn read_clock<'a>(exprs: impl Iterator<Item = &'a mut Expr>, clock: &Expr, has_odd_zone: bool) -> u64 {
     let micros = exprs.map(|expr| replace(expr, clock)).fold(0, gcd);
+    let micros = if has_odd_zone { gcd(micros, MINUTE) } else { micros };
     (if micros % TICK == 0 { micros / TICK } else { 1 }).unsigned_abs()
+}
+
+/// The condition that `exprs` read `now()` in a zone that is not a whole number of quarter hours from UTC. Only an
+/// offset such as `+00:07` can be that, and every offset is a whole number of minutes.
+pub(crate) fn is_in_odd_zone<'a>(exprs: impl Iterator<Item = &'a Expr>) -> Expr {
+    /// The start of 2020, by when every named zone had given up its odd offset.
+    const RECENT: i64 = 1_577_836_800 * SECOND;
+    let mut tests = Vec::new();
+    let mut note = |part: &Expr| {
+        if let Expr::Call(Function::Time(TimeFunction::InZone | TimeFunction::TruncInZone(_)), operands, _) = part
+            && let [Expr::Now, zone] = &operands[..]
+            && !zone.mentions_now()
+        {
+            let local =
+                Expr::Call(Function::Time(TimeFunction::InZone), vec![instant(RECENT), zone.clone()], Type::Timestamp);
+            let excess = call("%", [local.relabel(Type::Int8), Expr::bigint(QUARTER_HOUR)]);
+            intern(&mut tests, excess.compare(Comparison::Ne, Expr::bigint(0)).or_null().test_true());
+        }
+    };
+    exprs.for_each(|expr| expr.visit(&mut note));
+    Expr::or(tests).fold()
 }
 
 /// Does the replacement in one expression. Returns the grain in microseconds, or zero if nothing was replaced.
@@ -67,7 +90,7 @@ fn grain_of(expr: &Expr) -> Option<i64> {
 fn offset(instant: &Expr) -> Option<i64> {
     match instant {
         Expr::Now => Some(0),
-        // Every current time zone is a whole number of quarter hours from UTC, and changes only on a quarter hour.
+        // Every named time zone is a whole number of quarter hours from UTC, and changes only on a quarter hour.
         Expr::Call(Function::Time(TimeFunction::InZone), operands, _)
             if operands[0] == Expr::Now && !operands[1].mentions_now() =>
         {

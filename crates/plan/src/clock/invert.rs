@@ -8,9 +8,11 @@
 //! count of microseconds for an interval, and a numeric for a number.
 
 use deltaflow_model::{Type, Value};
-use deltaflow_scalar::{Coercion, Comparison, Expr, Function, MathFunction, TimeFunction, Unit};
+use deltaflow_scalar::{Comparison, Expr, Function, MathFunction, TimeFunction, Unit};
 
-use super::micros::{DAY, as_span, as_timestamp, instant, months_and_micros, negate, shift, shift_by, times};
+use super::micros::{
+    DAY, as_numeric, as_span, as_timestamp, instant, months_and_micros, negate, number, shift, shift_by, times, whole,
+};
 use crate::exprs::{call, case};
 
 /// The instants at which `moving >= value` can change its result.
@@ -60,7 +62,7 @@ impl TurningPoints {
             (Domain::Instant, Domain::Instant, ..) => Self::of_instant(*function, operands, *ty, value),
             (Domain::Span, Domain::Instant, Function::Subtract, [end, start]) => Self::of_difference(end, start, value),
             (Domain::Number, Domain::Instant, Function::Subtract, [end, start]) => {
-                Self::of_difference(end, start, times(whole(value), DAY))
+                Self::of_difference(end, start, whole(times(call("ceil", [value]), DAY)))
             }
             (Domain::Number, domain, Function::Time(TimeFunction::Extract(Unit::Epoch)), [inner]) => {
                 let micros = whole(times(value, 1_000_000));
@@ -188,11 +190,6 @@ fn least_that_rounds_to(integer: Expr) -> Expr {
     case(call(">", [integer, number("0")]), half_below.clone(), Domain::Number.next(half_below))
 }
 
-/// The least bigint that is not below a numeric.
-fn whole(value: Expr) -> Expr {
-    call("ceil", [value]).cast(Type::Int8, Coercion::Explicit).expect("it is a number").fold()
-}
-
 /// Whether a cast between these types of number never rounds.
 fn keeps_decimals(from: Type, to: Type) -> bool {
     let scale = |ty| if let Type::Numeric(fixed) = ty { fixed.map_or(u16::MAX, |(_, scale)| scale) } else { 0 };
@@ -202,12 +199,4 @@ fn keeps_decimals(from: Type, to: Type) -> bool {
 fn is_positive(constant: &Expr) -> bool {
     let is_literal = matches!(constant, Expr::Literal(Value::Word(_) | Value::Bytes(_), _));
     is_literal && call(">", [constant.clone(), number("0")]).fold() == Expr::boolean(true)
-}
-
-fn as_numeric(value: Expr) -> Expr {
-    value.cast(Type::Numeric(None), Coercion::Implicit).expect("it is a number").fold()
-}
-
-fn number(text: &str) -> Expr {
-    Expr::parse(text, Type::Numeric(None)).expect("the planner's own numbers are well formed")
 }

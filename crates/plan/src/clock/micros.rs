@@ -38,8 +38,28 @@ pub(super) fn as_timestamp(value: Expr) -> Expr {
 
 /// An interval's length in microseconds. As in PostgreSQL's comparisons, a month counts as 30 days.
 pub(super) fn as_span(interval: Expr) -> Expr {
-    let (months, rest) = months_and_micros(interval);
-    call("+", [times(months, 30 * DAY), rest]).fold()
+    let [months, days, micros] = interval.split_interval().map(as_numeric);
+    whole(call("+", [call("+", [times(months, 30 * DAY), times(days, DAY)]), micros]))
+}
+
+/// The least bigint that is not below a numeric count of microseconds. A count that is longer than any span between
+/// `now()` and a timestamp is cut down to one that is still that long.
+pub(super) fn whole(micros: Expr) -> Expr {
+    const LIMIT: i64 = 9_000_000_000_000_000_000;
+    let exact = call("ceil", [micros.clone()]).cast(Type::Int8, Coercion::Explicit).expect("it is a number").fold();
+    if !exact.can_fail() {
+        return exact;
+    }
+    let beyond = |comparison, limit| (call(comparison, [micros.clone(), Expr::bigint(limit)]), Expr::bigint(limit));
+    Expr::Case(vec![beyond(">", LIMIT), beyond("<", -LIMIT)], Box::new(exact)).fold()
+}
+
+pub(super) fn as_numeric(value: Expr) -> Expr {
+    value.cast(Type::Numeric(None), Coercion::Implicit).expect("it is a number").fold()
+}
+
+pub(super) fn number(text: &str) -> Expr {
+    Expr::parse(text, Type::Numeric(None)).expect("the planner's own numbers are well formed")
 }
 
 /// Splits an interval into its months and the rest, in microseconds.

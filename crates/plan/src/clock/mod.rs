@@ -9,6 +9,6 @@ mod invert;
 mod micros;
 mod solve;
 
-pub(crate) use self::grain::read_clock;
+pub(crate) use self::grain::{is_in_odd_zone, read_clock};
 pub(crate) use self::micros::{instant, offset_from_column, split_offset};
 pub(crate) use self::solve::{Bound, solve_for_now, turning_points};

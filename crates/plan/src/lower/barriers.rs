@@ -7,9 +7,10 @@
 use std::collections::{HashMap, HashSet};
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_scalar::Expr;
+use deltaflow_scalar::{Expr, Map};
 
 use crate::clock::turning_points;
+use crate::exprs::inline;
 
 /// A part with several readers becomes a barrier if it has more operators than this.
 const MAX_OPERATORS: usize = 64;
@@ -23,25 +24,35 @@ struct Bulk {
     terms: Vec<usize>,
 }
 
-/// Returns the barriers among the parts of `root`.
-pub(super) fn find(root: &Relation) -> HashSet<Relation> {
+/// Returns the barriers among the parts of `root`, and those of them that are barriers only because they use `now()`.
+pub(super) fn find(root: &Relation) -> [HashSet<Relation>; 2] {
     let parts = root.parts();
     let mut readers: HashMap<&Relation, usize> = HashMap::new();
     for input in parts.iter().flat_map(|part| part.operator().inputs()) {
         *readers.entry(input).or_default() += 1;
     }
     let mut barriers = HashSet::new();
+    let mut for_now = HashSet::new();
     let mut bulks = HashMap::new();
     for part in parts {
         let mut bulk = Bulk::of(part, &bulks);
         let is_copied = readers.get(part).is_some_and(|&count| count > 1) && bulk.operators > MAX_OPERATORS;
-        if is_copied || bulk.terms.iter().any(|&terms| terms > MAX_TERMS) || projects_now(part) {
+        if is_copied || bulk.terms.iter().any(|&terms| terms > MAX_TERMS) {
             barriers.insert(part.clone());
             bulk = Bulk { operators: 1, terms: vec![1; part.width()] };
+        } else if projects_now(part) {
+            barriers.insert(part.clone());
+            for_now.insert(part.clone());
         }
         bulks.insert(part, bulk);
     }
-    barriers
+    [barriers, for_now]
+}
+
+/// Whether inlining these `definitions` leaves every part of `request` solvable for `now()` that was so before.
+pub(super) fn stays_solvable(request: &Map, definitions: &[Expr]) -> bool {
+    let stays = |expr: &Expr| turning_points(expr).is_none() || turning_points(&inline(expr, definitions)).is_some();
+    request.filter.iter().chain(&request.project).all(stays)
 }
 
 /// Whether `part` is a projection that uses `now()` in a solvable way. Inlining it might put `now()` on both sides of a

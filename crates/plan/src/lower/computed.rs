@@ -4,7 +4,7 @@
 //! value to the rows, and it is built by the rule of `sharing.rs`. See `journal/shared-expressions-and-thresholds.md`.
 //!
 //! Invariant: only an expression that cannot fail is shared, because the shared node computes it for every row. Of an
-//! expression that can fail, the parts that cannot are shared.
+//! expression that can fail, the parts that cannot are shared. A regular expression is shared only by queries that match it against every row.
 
 use deltaflow_ir::{Node, NodeId};
 use deltaflow_model::Type;
@@ -12,7 +12,7 @@ use deltaflow_scalar::{Expr, Map};
 
 use super::context::Lowering;
 use super::stream::Stream;
-use crate::exprs::{intern, opaque_columns, selectivity};
+use crate::exprs::{intern, matches_pattern, opaque_columns, selectivity};
 
 /// The most subexpressions of one `Map` that are considered. Each is copied and hashed, and they may contain each other.
 const MAX_CANDIDATES: usize = 16;
@@ -25,6 +25,9 @@ impl Lowering<'_> {
     pub(super) fn with_shared_expressions(&mut self, stream: &Stream) -> Option<Stream> {
         let mut candidates = Vec::new();
         stream.map.filter.iter().chain(&stream.map.project).for_each(|expr| find_candidates(expr, &mut candidates));
+        // A pattern is matched only against the rows that the query itself would match it against.
+        let is_filtered = |expr: &Expr| stream.map.filter.iter().any(|term| !term.any(&|part| part == expr));
+        candidates.retain(|expr| !(expr.any(&matches_pattern) && is_filtered(expr)));
         if candidates.is_empty()
             || matches!(self.graph.node(stream.node), Node::OnWorker { .. } | Node::Constant { .. })
         {

@@ -35,6 +35,8 @@ pub(super) struct Lowering<'a> {
     pub(super) facts: HashMap<NodeId, Facts>,
     /// The parts of the query that no request is pushed into. See `barriers.rs`.
     pub(super) barriers: HashSet<Relation>,
+    /// The barriers into which a request is pushed all the same, if it stays solvable for `now()`.
+    pub(super) barriers_for_now: HashSet<Relation>,
     pub(super) lowered_barriers: HashMap<Relation, Stream>,
     /// The inputs of joins that have been lowered on trial, for their facts. See `dimensions/find.rs`.
     pub(super) probes: HashMap<Relation, Stream>,

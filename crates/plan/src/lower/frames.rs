@@ -5,9 +5,9 @@ use deltaflow_model::{SortKey, Type};
 use deltaflow_scalar::{Expr, Map};
 
 use super::context::Lowering;
-use super::request::{Needed, columns_read, take_filters};
+use super::request::{Needed, columns_read, guards, take_filters};
 use super::stream::Stream;
-use crate::exprs::intern;
+use crate::exprs::{can_fail, intern};
 use crate::ties::tie_breakers;
 
 impl Lowering<'_> {
@@ -20,13 +20,17 @@ impl Lowering<'_> {
         }
         let calls = wanted.iter().map(|column| framing.calls[column - input.width()]).collect();
         let mut framing = Framing { calls, ..framing.clone() };
+        columns.extend(framing.columns());
+
+        // Add the columns that break ties.
+        let read = columns.clone();
         if let Some(ties) = as_of_ties(input, &framing) {
+            columns.extend(ties.iter().map(|key| key.column));
             framing.order.extend(ties);
         } else if framing.tells_ties_apart() {
-            columns.extend(framing.columns());
-            columns.extend(tie_breakers(input, &framing.keys(), &columns));
+            columns.extend(tie_breakers(input, &framing.keys(), &read));
         }
-        columns.extend(framing.columns());
+        let input = &if columns == read { input.clone() } else { self.without_unread_failures(input, &read) };
 
         // A filter on the partition's columns removes whole partitions, so it can be pushed down.
         let filter = take_filters(&mut request, |column| framing.group.contains(&column));
@@ -49,6 +53,10 @@ impl Lowering<'_> {
     }
 
     pub(super) fn lower_series(&mut self, input: &Relation, count: usize, mut request: Map) -> Stream {
+        if request.filter.iter().any(Expr::can_fail) && can_fail(input) {
+            let own = request.filter.iter().filter(|term| term.columns().iter().all(|&at| at < input.width()));
+            request.filter.extend(guards(&Vec::from_iter(own.cloned())));
+        }
         let filter = take_filters(&mut request, |column| column < input.width());
         let mut needed = Needed::new(columns_read(&request).range(..input.width()).copied().chain([count]).collect());
         let rows = self.lower(input, needed.request(input, filter));

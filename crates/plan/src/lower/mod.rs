@@ -28,12 +28,13 @@ mod sharing;
 mod stream;
 mod time;
 mod top;
+mod unread;
 
 use std::collections::{BTreeSet, HashMap};
 
 use deltaflow_ir::{Graph, JoinType, Node, NodeId, Operator, Relation, SharingCandidates};
-use deltaflow_model::{Type, Value, ViewId};
-use deltaflow_scalar::{Comparison, Expr, Map};
+use deltaflow_model::{Type, ViewId};
+use deltaflow_scalar::{Expr, Map};
 
 pub use self::aggregate::aggregate_over_frame;
 use self::context::Lowering;
@@ -43,7 +44,9 @@ use self::dimensions::Reader;
 pub(crate) use self::join::is_unique_on;
 use self::request::everything;
 use self::stream::Stream;
-use crate::exprs::{conjuncts, inline_map, is_never_true, opaque_columns};
+use crate::exprs::{conjuncts, inline_map, instance_filter, is_never_true};
+use crate::facts::Facts;
+use crate::failures;
 
 /// The result of lowering one query.
 pub(crate) struct Lowered {
@@ -51,6 +54,8 @@ pub(crate) struct Lowered {
     pub(crate) graph: Graph,
     /// The node whose rows are the query's result.
     pub(crate) root: NodeId,
+    /// What is known of each node of `graph`.
+    pub(crate) facts: HashMap<NodeId, Facts>,
     /// The whole nodes that the query could share.
     pub(crate) candidates: SharingCandidates,
     /// For each node that appends a shared expression, the candidate that stands for it.
@@ -60,11 +65,13 @@ pub(crate) struct Lowered {
 /// Plans a relation that has been [prepared](crate::prepare).
 pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowered {
     let relation = &join::regroup_joins(relation);
+    let [barriers, barriers_for_now] = barriers::find(relation);
     let mut lowering = Lowering {
         context,
         graph: Graph::default(),
         facts: HashMap::new(),
-        barriers: barriers::find(relation),
+        barriers,
+        barriers_for_now,
         lowered_barriers: HashMap::new(),
         probes: HashMap::new(),
         assigned_workers: HashMap::new(),
@@ -76,6 +83,7 @@ pub(crate) fn lower(relation: &Relation, context: LoweringContext<'_>) -> Lowere
     Lowered {
         graph: lowering.graph,
         root,
+        facts: lowering.facts,
         candidates: lowering.candidates,
         shared_expressions: lowering.shared_expressions,
     }
@@ -87,7 +95,9 @@ impl Lowering<'_> {
         if request.filter.iter().any(is_never_true) {
             return self.constant(&request.project.iter().map(Expr::ty).collect::<Vec<_>>(), Vec::new());
         }
-        if !self.barriers.contains(relation) {
+        let may_pass = self.barriers_for_now.contains(relation)
+            && matches!(relation.operator(), Operator::Project { exprs, .. } if barriers::stays_solvable(&request, exprs));
+        if may_pass || !self.barriers.contains(relation) {
             return self.lower_operator(relation, request);
         }
 
@@ -148,17 +158,16 @@ impl Lowering<'_> {
     /// Reads a materialized view from its existing nodes, without planning the view again.
     fn view(&mut self, id: ViewId, types: &[Type]) -> Stream {
         let LoweringContext { graph, views, .. } = self.context;
-        let rows = &views[&id].rows;
+        let plan = &views[&id];
+        let rows = &plan.rows;
         for node in graph.reachable([rows.node]) {
             self.add(graph.node(node).clone());
         }
-
-        // The view's rows are those that begin with its parameter values.
-        let instance = opaque_columns(graph.layouts(rows.node)).into_iter().zip(&rows.instance);
-        let is_ours =
-            |(key, value): (Expr, &Value)| Expr::Literal(value.clone(), key.ty()).compare(Comparison::Eq, key);
         let project = types.iter().zip(rows.instance.len()..).map(|(&ty, column)| Expr::Column(column, ty)).collect();
-        Stream { node: rows.node, map: Map { filter: conjuncts(instance.map(is_ours)), project } }
+        match failures::own_rows(graph, plan) {
+            Some(own) => Stream { node: self.add(own), map: Map { filter: Vec::new(), project } },
+            None => Stream { node: rows.node, map: Map { filter: instance_filter(graph, rows), project } },
+        }
     }
 }
 

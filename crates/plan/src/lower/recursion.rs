@@ -6,14 +6,31 @@ use deltaflow_scalar::{Expr, Map};
 
 use super::context::Lowering;
 use super::join::{Key, take_right_terms};
-use super::request::{columns_read, everything};
+use super::request::columns_read;
 use super::stream::Stream;
-use crate::exprs::conjuncts;
+use crate::exprs::{conjuncts, inline};
 
 impl Lowering<'_> {
     /// Lowers a recursion whose `step` reads a row followed by an edge.
     pub(super) fn recursion(&mut self, seed: &Relation, edges: &Relation, mut step: Map, all: bool) -> Stream {
-        let width = seed.width();
+        // `UNION` compares canonical values, such as 1 for both 1.0 and 1.00. The values themselves follow those.
+        let own = seed.columns();
+        let is_payload = |column: &usize| !all && own[*column].clone().canonical() != own[*column];
+        let payload = Vec::from_iter((0..own.len()).filter(is_payload));
+        let mut stored = own.clone();
+        for &column in &payload {
+            stored[column] = own[column].clone().canonical();
+            stored.push(own[column].clone());
+        }
+        let width = stored.len();
+        let position = |column: usize| match payload.binary_search(&column) {
+            Ok(at) => own.len() + at,
+            Err(_) if column < own.len() => column,
+            Err(_) => column + payload.len(),
+        };
+        step.project = stored.iter().map(|expr| inline(expr, &step.project)).collect();
+        step.filter.iter_mut().chain(&mut step.project).for_each(|expr| *expr = expr.clone().remap(position));
+        let types = Vec::from_iter(stored.iter().map(Expr::ty));
 
         // Split the condition into a filter on the edges, the keys that find a row's edges, and the rest.
         let mut terms = conjuncts(step.filter);
@@ -31,7 +48,7 @@ impl Lowering<'_> {
         step.filter.iter_mut().chain(&mut step.project).for_each(|expr| *expr = expr.clone().remap(moved));
 
         // The node has one input, so seeds and edges are padded to the same columns, tagged, and united.
-        let seeds = self.lower(seed, everything(seed));
+        let seeds = self.lower(seed, Map { filter: Vec::new(), project: stored });
         let edges = self.lower(edges, Map { filter: conjuncts(filter), project });
         let nulls = |side: &Stream| side.types().into_iter().map(Expr::null).collect::<Vec<_>>();
         let both = vec![
@@ -40,11 +57,11 @@ impl Lowering<'_> {
         ];
         let both = self.union(both);
         let input = RoutedInput { node: self.materialize(&both), route: Route::Hash(Vec::new()) };
-        let mut rows =
-            Stream::of(self.add(Node::Recursion { input, recursion: Recursion { key, step, all } }), seed.types());
+        let recursion = Recursion { key, step, all, payload: payload.len() };
+        let mut rows = Stream::of(self.add(Node::Recursion { input, recursion }), &types);
 
         // Leave out the rows that report failed steps.
         rows.map.filter.push(Expr::Column(width, Type::Int8).test_null());
-        rows
+        rows.select((0..own.len()).map(position))
     }
 }

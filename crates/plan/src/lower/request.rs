@@ -53,3 +53,10 @@ pub(super) fn take_filters(request: &mut Map, may_read: impl Fn(usize) -> bool) 
 pub(super) fn columns_read(map: &Map) -> BTreeSet<usize> {
     columns_of(map.filter.iter().chain(&map.project))
 }
+
+/// For each term of `filter` that can fail, a term that cannot, and that rejects the rows which that term rejects
+/// without failing. It can be pushed down, to keep those rows from a join's key or a series' count that can fail.
+pub(super) fn guards(filter: &[Expr]) -> Vec<Expr> {
+    let guard = |term: &Expr| Expr::Coalesce(vec![term.clone().test_true().or_null(), Expr::boolean(true)]);
+    filter.iter().filter(|term| term.can_fail() && !term.mentions_now()).map(guard).collect()
+}

@@ -10,9 +10,9 @@ use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
 
 use super::context::Lowering;
-use super::request::{Needed, columns_read};
+use super::request::{Needed, columns_read, guards};
 use super::stream::Stream;
-use crate::clock::{Bound, instant, offset_from_column, read_clock, turning_points};
+use crate::clock::{Bound, instant, is_in_odd_zone, offset_from_column, read_clock, turning_points};
 use crate::exprs::{call, case, inline, intern, opaque_columns};
 
 impl Lowering<'_> {
@@ -31,13 +31,25 @@ impl Lowering<'_> {
             (true, false) => self.apply(rows, request),
             (true, true) => match request.filter.iter().chain(&request.project).map(turning_points).collect() {
                 Some::<Vec<_>>(points) => self.apply_by_stretches(rows, &request, points.concat()),
-                None => self.apply_by_clock(rows, &request),
+                None => {
+                    // Only the rows in odd zones need a clock that moves every minute.
+                    let is_odd = is_in_odd_zone(request.filter.iter().chain(&request.project));
+                    let branches = [(!is_odd.clone(), false), (is_odd, true)].map(|(test, has_odd_zone)| {
+                        let rows = self.filter(rows.clone(), vec![test]);
+                        self.apply_by_clock(rows, &request, has_odd_zone)
+                    });
+                    self.union(branches.into())
+                }
             },
             (false, _) => {
                 // Append each row's lifetime, filter by it, and apply the rest of the request afterwards.
+                // A bound that fails leaves its end open, and is computed again afterwards to report its error.
+                let tests = bounds.iter().map(|bound| !bound.at().clone().test_null());
+                let (unsure, filter): (Vec<_>, Vec<_>) = tests.partition(Expr::can_fail);
+                let filter = [filter, guards(&unsure)].concat();
+                request.filter.extend(unsure);
                 let (kept, request) = split_off_sure_columns(&rows, request);
                 let project = kept.into_iter().chain(lifetime(&bounds)).collect();
-                let filter = bounds.iter().map(|bound| !bound.at().clone().test_null()).collect();
                 let dated = self.apply(rows, Map { filter, project });
                 let living = self.temporal_filter(&dated);
                 self.apply(living, request)
@@ -90,12 +102,16 @@ impl Lowering<'_> {
     }
 
     /// Applies `request` by appending a clock column, which stands for `now()`.
-    fn apply_by_clock(&mut self, rows: Stream, request: &Map) -> Stream {
+    fn apply_by_clock(&mut self, rows: Stream, request: &Map, has_odd_zone: bool) -> Stream {
+        if self.is_empty(&rows) {
+            return self.constant(&Vec::from_iter(request.project.iter().map(Expr::ty)), Vec::new());
+        }
         let needed = Needed::new(columns_read(request));
         let rows = self.settle(&rows.select(needed.0.iter().copied()));
         let mut request = needed.relocate_map(request);
         let clock = |column| Expr::Column(column, Type::TimestampTz);
-        let grain_ms = read_clock(request.filter.iter_mut().chain(&mut request.project), &clock(rows.width()));
+        let grain_ms =
+            read_clock(request.filter.iter_mut().chain(&mut request.project), &clock(rows.width()), has_odd_zone);
         let mut timed = rows.on(self.add(Node::Clock { input: rows.node, grain_ms }));
         timed.map.project.push(clock(self.graph.layouts(rows.node).len()));
         self.apply(timed, request)
@@ -154,10 +170,15 @@ fn split_off_sure_columns(rows: &Stream, request: Map) -> (Vec<Expr>, Map) {
 
 /// The latest start and the earliest end among `bounds`.
 fn lifetime(bounds: &[Bound]) -> [Expr; 2] {
-    let ends = |is_start: bool| {
-        bounds.iter().filter(move |bound| matches!(bound, Bound::From(_)) == is_start).map(|bound| bound.at().clone())
+    let end = |is_start: bool, function: &str, open: i64| {
+        let own = bounds.iter().filter(|bound| matches!(bound, Bound::From(_)) == is_start);
+        let at = |bound: &Bound| match bound.at() {
+            at if at.can_fail() => Expr::Coalesce(vec![at.clone().or_null(), Expr::Literal(open.into(), at.ty())]),
+            at => at.clone(),
+        };
+        extreme(function, own.map(at), open)
     };
-    [extreme("greatest", ends(true), i64::MIN), extreme("least", ends(false), i64::MAX)]
+    [end(true, "greatest", i64::MIN), end(false, "least", i64::MAX)]
 }
 
 /// The start and the end of the stretch that begins at `points[at]`. It ends at the earliest point that is later.
@@ -168,9 +189,9 @@ fn stretch(points: &[Expr], at: usize) -> [Expr; 2] {
     [from.clone(), extreme("least", points.iter().filter(|point| *point != from).map(if_later), i64::MAX)]
 }
 
-/// Moves a point that is null or before the epoch to the epoch. A comparison never changes at such a point.
+/// Moves a point that fails, is null or is before the epoch to the epoch. A comparison never changes at such a point.
 fn within_time(point: Expr) -> Expr {
-    call("greatest", [point, instant(0)])
+    call("greatest", [point.or_null(), instant(0)])
 }
 
 fn extreme(function: &str, instants: impl Iterator<Item = Expr>, if_none: i64) -> Expr {

@@ -95,10 +95,12 @@ impl Lowering<'_> {
             filter = take_filters(&mut request, |column| window.group.contains(&column));
         }
 
-        if window.ranking == Ranking::RowNumber {
-            columns.extend(tie_breakers(input, &window.keys(), &columns));
-        }
         columns.remove(&input.width());
+        let read = columns.clone();
+        if window.ranking == Ranking::RowNumber {
+            columns.extend(tie_breakers(input, &window.keys(), &read));
+        }
+        let input = &if columns == read { input.clone() } else { self.without_unread_failures(input, &read) };
         let mut needed = Needed::new(columns);
         let window = moved(window, |column| needed.position(column));
         let reader = last_rank.map_or(Reader::Rows, |rank| Reader::Top(&window, rank));

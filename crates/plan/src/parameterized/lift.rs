@@ -13,7 +13,7 @@ use deltaflow_model::Value;
 use deltaflow_scalar::{Comparison, Expr};
 
 use super::site::{Site, as_site};
-use crate::exprs::{as_equality, same};
+use crate::exprs::{as_equality, can_fail, same};
 
 /// The rewritten form of one part of the query.
 #[derive(Clone)]
@@ -228,9 +228,4 @@ impl Lifted {
 fn rotate(relation: Relation, count: usize) -> Relation {
     let width = relation.width();
     relation.select((count..width).chain(0..count))
-}
-
-/// Whether any expression in `relation` or below it can fail.
-pub(super) fn can_fail(relation: &Relation) -> bool {
-    relation.parts().into_iter().any(|part| part.operator().clone().exprs_mut().into_iter().any(|expr| expr.can_fail()))
 }

@@ -17,8 +17,8 @@ use deltaflow_model::{Type, Value};
 use deltaflow_scalar::{Coercion, Comparison, Expr, Function};
 use itertools::Itertools;
 
-use super::lift::can_fail;
 use super::{MIN_INSTANCES, template_of};
+use crate::exprs::can_fail;
 
 /// The most thresholds of one query that are considered. Each costs a rewrite of the whole query.
 const MAX_SITES: usize = 8;

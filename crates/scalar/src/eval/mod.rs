@@ -172,6 +172,10 @@ impl<'a> Rows<'a> {
             }
             Expr::Literal(value, ty) => Column::from_values(ty.layout(), [value.as_ref()]).into(),
             Expr::Now => panic!("now() reached evaluation without being planned away"),
+            Expr::Call(Function::OrNull, arguments, _) => {
+                let Evaluated { column, failures } = spread(&arguments[0]);
+                Evaluated::from(column).failing(failures).column.into()
+            }
             Expr::Call(function, arguments, ty) => return self.call(*function, arguments, *ty),
             Expr::And(terms) => logic::connect(false, terms.iter().map(spread), self.len()),
             Expr::Or(terms) => logic::connect(true, terms.iter().map(spread), self.len()),
@@ -250,7 +254,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         }),
         Function::Cast => cast::cast(call),
         Function::FitLength => cast::fit_length(call),
-        Function::Relabel => call.unchanged(),
+        Function::Relabel | Function::OrNull => call.unchanged(),
         Function::Record => call.leniently(|row| {
             crate::record::of((0..call.columns.len()).map(|field| (call.reader(field).read(row), call.type_of(field))))
         }),

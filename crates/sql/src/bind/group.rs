@@ -25,19 +25,21 @@ impl Binder<'_> {
     pub(super) fn group(
         &mut self,
         input: LogicalRows,
-        Grouping { keys, mut sets }: Grouping,
+        Grouping { keys, mut sets, constants }: Grouping,
         later: Vec<&mut Expr>,
     ) -> Result<LogicalRows> {
         let mut name = |key: Expr| match Variable::of(&key).filter(|&variable| input.has(variable)) {
             Some(variable) => (key, variable),
+            None if let Some(constant) = constants.iter().find(|(known, _)| *known == key) => constant.clone(),
             None => {
                 let nullable = self.nullable(&key);
                 (key, self.new_variable("?column?", nullable))
             }
         };
         let mut keys: Keys = keys.into_iter().map(&mut name).collect();
+        let varying: Keys = keys.iter().filter(|key| !constants.contains(key)).cloned().collect();
         for expr in later {
-            self.read_keys(expr, &keys);
+            self.read_keys(expr, &varying);
             for variable in self.variables_behind(expr) {
                 if input.has(variable) && keys.iter().all(|(_, key)| *key != variable) {
                     let in_every_set = (0..keys.len()).filter(|key| sets.iter().all(|set| set.contains(key)));
@@ -98,9 +100,12 @@ impl Binder<'_> {
             }
             _ => output_by_position(item, outputs, "GROUP BY")?,
         };
-        let Some(ScopeColumn { expr, .. }) = output else {
-            return self.in_clause(Clause::GroupBy, |binder| binder.expr(item));
+        let Some(output @ ScopeColumn { expr, .. }) = output else {
+            let key = self.in_clause(Clause::GroupBy, |binder| binder.expr(item))?;
+            self.level().grouped_outputs.extend(outputs.iter().position(|output| output.expr == key));
+            return Ok(key);
         };
+        self.level().grouped_outputs.extend(outputs.iter().position(|other| std::ptr::eq(other, output)));
         let read = self.variables_behind(expr);
         let level = self.level();
         if level.aggregates_any(&read) {

@@ -14,7 +14,7 @@ use sqlparser::ast;
 use super::Binder;
 use super::call::{Arguments, arguments};
 use super::scope::ScopeColumn;
-use crate::algebra::position_or_push;
+use crate::algebra::{Variable, position_or_push};
 use crate::errors::{too_complex, unsupported};
 use crate::names;
 
@@ -28,6 +28,8 @@ pub(super) type KeySet = BTreeSet<usize>;
 pub(super) struct Grouping {
     pub keys: Vec<Expr>,
     pub sets: Vec<KeySet>,
+    /// The keys of grouping sets that read no column, each with the variable by which the outputs read it.
+    pub constants: Vec<(Expr, Variable)>,
 }
 
 /// An item of `GROUP BY`.
@@ -43,7 +45,7 @@ enum GroupItem<'s> {
 
 impl Default for Grouping {
     fn default() -> Self {
-        Self { keys: Vec::new(), sets: vec![KeySet::new()] }
+        Self { keys: Vec::new(), sets: vec![KeySet::new()], constants: Vec::new() }
     }
 }
 
@@ -55,12 +57,16 @@ pub(super) fn has_sets(clause: &ast::GroupByExpr) -> bool {
 
 impl Binder<'_> {
     /// Binds `GROUP BY`, or returns `None` if the query has no such clause.
-    pub(super) fn group_by(&mut self, clause: &ast::GroupByExpr, outputs: &[ScopeColumn]) -> Result<Option<Grouping>> {
+    pub(super) fn group_by(
+        &mut self,
+        clause: &ast::GroupByExpr,
+        outputs: &mut [ScopeColumn],
+    ) -> Result<Option<Grouping>> {
         let items = match clause {
             ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
             other => return Err(unsupported(other)),
         };
-        let Grouping { mut keys, mut sets } = Grouping::default();
+        let Grouping { mut keys, mut sets, mut constants } = Grouping::default();
         for item in items {
             let more = self.sets_of(item, &mut keys, outputs)?;
             check_count(sets.len() * more.len())?;
@@ -70,7 +76,20 @@ impl Binder<'_> {
         if items.iter().any(|item| matches!(GroupItem::of(item), Ok(GroupItem::Distinct))) {
             sets = sets.into_iter().unique().collect();
         }
-        Ok((!items.is_empty()).then_some(Grouping { keys, sets }))
+
+        // A constant key is null in a total only in the outputs that name it, and not wherever that constant is written.
+        for key in keys.iter().filter(|_| has_sets(clause)) {
+            if self.variables_behind(key).is_empty() && !key.mentions_now() {
+                let variable = self.new_variable("?column?", true);
+                for &at in &self.level().grouped_outputs {
+                    if outputs[at].expr == *key {
+                        outputs[at].expr = variable.read(key.ty());
+                    }
+                }
+                constants.push((key.clone(), variable));
+            }
+        }
+        Ok((!items.is_empty()).then_some(Grouping { keys, sets, constants }))
     }
 
     /// Binds `grouping(a, b)`, which has a bit for each argument that is set if the row's grouping set lacks it.

@@ -115,6 +115,10 @@ struct Level {
     aggregates: Vec<(Variable, Aggregate)>,
     /// The calls of `grouping`, each with its arguments.
     groupings: Vec<(Variable, Vec<Expr>)>,
+    /// Whether the query has grouping sets, so that any expression may turn out to be a key that is null.
+    has_sets: bool,
+    /// The positions of the outputs that `GROUP BY` names.
+    grouped_outputs: Vec<usize>,
     windows: Vec<WindowCall>,
     /// If the select list has set-returning functions: the variable that numbers their rows from 0, and the row count
     /// of each.

@@ -7,7 +7,7 @@ use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 use super::sets::{operand, with_copies};
 use super::{Binder, Clause, Query};
 use crate::algebra::decorrelate::recursion;
-use crate::algebra::{LogicalRows, equality, free_variables};
+use crate::algebra::{LogicalRows, free_variables};
 use crate::errors::syntax;
 use deltaflow_scalar::postgres::unconstrained;
 
@@ -43,7 +43,6 @@ impl Binder<'_> {
             let seed = LogicalRows { relation: binder.conformed(&first, &fields)?, variables };
             let step = binder.conformed(&step, &fields)?;
             let reached = recursion(&seed, &if all { step } else { with_copies(step) }, all)?;
-            let reached = if all || equality::is_plain(&reached) { reached } else { equality::distinct(reached) };
             Ok(Query::unordered(reached, fields))
         })
     }

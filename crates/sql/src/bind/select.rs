@@ -92,11 +92,12 @@ impl Binder<'_> {
         if has_sets(&select.group_by) {
             refuse_any(&[(self.levels.len() == 1 && self.emits_final, "EMIT FINAL with grouping sets")])?;
             rows.variables.iter().for_each(|&variable| self.facts(variable).nullable = true);
+            self.level().has_sets = true;
         }
 
         // Bind every clause first. That collects the query's aggregates, window functions and set-returning functions.
-        let outputs = self.outputs(&select.projection)?;
-        let keys = self.group_by(&select.group_by, &outputs)?;
+        let mut outputs = self.outputs(&select.projection)?;
+        let keys = self.group_by(&select.group_by, &mut outputs)?;
         let mut having = self.optional_condition(select.having.as_ref(), Clause::Having)?;
         let order = self.order_by(order_by, &outputs)?;
         let distinct = self.distinct(select.distinct.as_ref(), &outputs)?;

@@ -76,7 +76,9 @@ impl Binder<'_> {
         let test = self.compare_rows(value, how, row)?;
         // Testing each side for null separately avoids a cross join.
         let sides = if let Expr::Call(Function::Compare(_), sides, _) = &test { sides } else { &vec![test.clone()] };
-        let doubts: Vec<Expr> = sides.iter().filter(|side| self.nullable(side)).cloned().map(Expr::test_null).collect();
+        let has_sets = self.levels.iter().any(|level| level.has_sets);
+        let doubts: Vec<Expr> =
+            sides.iter().filter(|side| has_sets || self.nullable(side)).cloned().map(Expr::test_null).collect();
         let mut exists = |condition: Expr| self.any_exist(candidates.clone().filter(condition).relation);
         let found = exists(test.clone());
         let unknown = doubts.into_iter().map(|doubt| Expr::and([exists(doubt), Expr::null(Type::Bool)]));

@@ -9,6 +9,7 @@ use deltaflow_scalar::postgres::TYPES;
 use sqlparser::ast::ObjectName;
 
 use super::drop::drop_all;
+use super::replace::redefine_enum;
 use super::time_limits::alter_limits;
 use super::{check_not_system, invalid};
 use crate::errors::{refuse_any, syntax};
@@ -29,7 +30,7 @@ pub(crate) fn object(catalog: &Catalog, syntax: &ObjectSyntax, now: CommitTime) 
         ObjectSyntax::AddLabel { name, label, if_not_exists, neighbour } => {
             let old = types::enum_named(catalog, name)?;
             let is_needed = !(*if_not_exists && old.value(label).is_some());
-            ("ALTER TYPE", one(is_needed.then(|| add_label(old, label, neighbour.as_ref())).transpose()?))
+            ("ALTER TYPE", if is_needed { add_label(catalog, old, label, neighbour.as_ref())? } else { Vec::new() })
         }
         ObjectSyntax::DropTypes(DropList { names, if_exists, .. }) => {
             let found =
@@ -129,7 +130,7 @@ fn create_enum(catalog: &Catalog, name: &ObjectName, labels: &[String]) -> Resul
     EnumType::define(catalog.next_id(), &name, labels).map(NameEdit::DefineType)
 }
 
-fn add_label(old: &EnumType, label: &str, neighbour: Option<&(String, bool)>) -> Result<NameEdit> {
+fn add_label(catalog: &Catalog, old: &EnumType, label: &str, neighbour: Option<&(String, bool)>) -> Result<Vec<Edit>> {
     let position = match neighbour {
         None => old.labels().len(),
         Some((other, is_after)) => {
@@ -137,7 +138,7 @@ fn add_label(old: &EnumType, label: &str, neighbour: Option<&(String, bool)>) ->
             old.labels().position(|known| known == other).ok_or_else(missing)? + usize::from(*is_after)
         }
     };
-    old.with_label(position, label).map(NameEdit::DefineType)
+    redefine_enum(catalog, old.with_label(position, label)?)
 }
 
 /// Drops a type that no column has. A column cannot be dropped, so `CASCADE` makes no difference.

@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit, Item, View};
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_catalog::{Catalog, Edit, Item, NameEdit, View};
+use deltaflow_model::{Code, EnumType, Error, Result};
+use deltaflow_scalar::{Expr, Function};
 use sqlparser::ast::{CreateView, Ident, ViewColumnDef};
 
 use super::archive::check_replacement;
@@ -50,6 +51,34 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
         edits.push(Edit::Replace(Arc::new(view)));
     }
     Ok(edits)
+}
+
+/// The edits that give an enum type a new `definition`, and that replace each view whose query has the old labels in it.
+pub(super) fn redefine_enum(catalog: &Catalog, definition: &'static EnumType) -> Result<Vec<Edit>> {
+    let mut draft = catalog.clone();
+    let mut edits = vec![Edit::Names(NameEdit::DefineType(definition))];
+    draft.edit(&edits[0])?;
+    let views = catalog.items().filter_map(Item::as_view).filter(|view| !view.is_shadow());
+    for old in views.filter(|view| lists_labels(view, definition)) {
+        // It may have been replaced already, as the dependent of an earlier one.
+        let Some(old) = draft.get(&old.name).and_then(Item::as_view).filter(|now| now.id == old.id) else { continue };
+        let bind = |syntax, is_final| bind_again(old, syntax, is_final, &draft, &draft);
+        for edit in replace(&draft, with_view_syntax(&old.sql, old.materialized, bind)?)? {
+            draft.edit(&edit)?;
+            edits.push(edit);
+        }
+    }
+    Ok(edits)
+}
+
+/// Whether the view's query parses text as this enum, as a cast and `array_agg` do, or may call a function such as
+/// `enum_range`. Such a call is bound as a constant, so only the view's text shows it.
+fn lists_labels(view: &View, definition: &EnumType) -> bool {
+    let is_it = |expr: &Expr| expr.ty().enum_type().is_some_and(|known| known.id() == definition.id());
+    let parses = |expr: &Expr| matches!(expr, Expr::Call(Function::Cast, from, _) if is_it(expr) && from[0].ty().enum_type().is_none());
+    let sql = view.sql.to_lowercase();
+    ["enum_range", "enum_first", "enum_last"].iter().any(|function| sql.contains(function))
+        || view.relation.parts().into_iter().flat_map(|part| part.operator().exprs()).any(|expr| expr.any(&parses))
 }
 
 /// Binds a dependent view against the catalog `after` the replacement. A view's text lacks its list of column names, so

@@ -2,6 +2,7 @@
 
 mod database;
 mod growth;
+mod isolation;
 mod replanning;
 mod standing;
 mod stories;

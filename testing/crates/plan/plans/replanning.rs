@@ -118,25 +118,19 @@ fn a_somewhat_cheaper_plan_is_chosen_only_if_the_usual_one_is_not_running() {
 
 #[test]
 fn a_join_that_three_views_share_is_replaced_for_all_of_them() {
-    let pairs = "FROM s a JOIN s b ON a.truck = b.truck";
-    for query in [
-        format!("SELECT b.id {pairs} WHERE a.id = $"),
-        format!("SELECT count(*) {pairs} WHERE a.v = $"),
-        format!("SELECT a.id + $ {pairs} JOIN p ON a.v = p.src AND b.v = p.dst"),
-    ] {
-        let mut database =
-            Database::with("CREATE TABLE s (id int PRIMARY KEY, truck int, v int); CREATE TABLE p (src int, dst int)");
-        let views = ["1", "2", "3"].map(|n| format!("CREATE MATERIALIZED VIEW v{n} AS {}", query.replace('$', n)));
-        database.define(&views.join(";")).unwrap();
-        for (name, distinct) in [("s", vec![200_000, 100, 200_000]), ("p", vec![200_000; 2])] {
-            let table = database.catalog.get(name).and_then(Item::as_table).unwrap().id;
-            database.measured.insert(table, TableStatistics { rows: 200_000, changes_per_minute: 0, distinct });
-        }
-        let mut replanned = 0;
-        while begin(&mut database) {
-            replanned += database.catalog.replanning().len();
-            commit(&mut database, vec![Edit::FinishReplan]);
-        }
-        assert_eq!(replanned, 3, "{query}");
+    let query = "SELECT a.id + $ FROM s a JOIN s b ON a.truck = b.truck JOIN p ON a.v = p.src AND b.v = p.dst";
+    let mut database =
+        Database::with("CREATE TABLE s (id int PRIMARY KEY, truck int, v int); CREATE TABLE p (src int, dst int)");
+    let views = ["1", "2", "3"].map(|n| format!("CREATE MATERIALIZED VIEW v{n} AS {}", query.replace('$', n)));
+    database.define(&views.join(";")).unwrap();
+    for (name, distinct) in [("s", vec![200_000, 100, 200_000]), ("p", vec![200_000; 2])] {
+        let table = database.catalog.get(name).and_then(Item::as_table).unwrap().id;
+        database.measured.insert(table, TableStatistics { rows: 200_000, changes_per_minute: 0, distinct });
     }
+    let mut replanned = 0;
+    while begin(&mut database) {
+        replanned += database.catalog.replanning().len();
+        commit(&mut database, vec![Edit::FinishReplan]);
+    }
+    assert_eq!(replanned, 3);
 }

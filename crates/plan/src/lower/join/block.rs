@@ -10,9 +10,9 @@ use deltaflow_scalar::{Comparison, Expr, Map, work};
 
 use super::band::ConditionalJoin;
 use super::key::Key;
-use crate::exprs::{as_equality, columns_of, conjuncts, inline, inline_map};
+use crate::exprs::{as_equality, can_fail, columns_of, conjuncts, inline, inline_map};
 use crate::lower::context::Lowering;
-use crate::lower::request::{Needed, columns_read, take_filters};
+use crate::lower::request::{Needed, columns_read, guards, take_filters};
 use crate::lower::stream::Stream;
 
 /// A multi-way join that is being lowered.
@@ -76,7 +76,8 @@ impl Lowering<'_> {
         let mut parts = Vec::new();
         for (input, first) in flat.inputs {
             let own = first..first + input.width();
-            let filter = take_filters(&mut pending, |column| own.contains(&column));
+            let mut filter = take_filters(&mut pending, |column| own.contains(&column));
+            filter.extend(guards_of_side(&input, first, &pending.filter));
             let filter = filter.into_iter().map(|term| term.remap(|column| column - first)).collect();
             parts.push(self.part(&input, first, filter, &pending));
         }
@@ -148,6 +149,16 @@ impl Lowering<'_> {
         flat.filter.push(inline(filter, &columns).fold());
         columns
     }
+}
+
+/// The [`guards`] for those of `terms` that read only `side`, whose columns are numbered from `first`. There are none
+/// unless something else can fail before the join has removed any rows, such as its key.
+pub(super) fn guards_of_side(side: &Relation, first: usize, terms: &[Expr]) -> Vec<Expr> {
+    let is_own = |column: &usize| (first..first + side.width()).contains(column);
+    let fallible = terms.iter().filter(|term| term.can_fail()).cloned();
+    let (own, others): (Vec<Expr>, Vec<Expr>) = fallible.partition(|term| term.columns().iter().all(is_own));
+    let is_needed = !own.is_empty() && (columns_of(&others).iter().any(is_own) || can_fail(side));
+    if is_needed { guards(&own) } else { Vec::new() }
 }
 
 /// Adds the equalities with constants that `filter` implies. From `a = b` and `a = 7` it follows that `b = 7`, which

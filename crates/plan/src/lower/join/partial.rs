@@ -10,7 +10,7 @@ use deltaflow_ir::{JoinKind, JoinType, Operator, Relation};
 use deltaflow_scalar::{Expr, Map};
 
 use super::band::ConditionalJoin;
-use super::block::{JoinBlock, JoinStep};
+use super::block::{JoinBlock, JoinStep, guards_of_side};
 use super::key::{Key, take_left_terms, take_right_terms};
 use crate::exprs::{as_equality, columns_of, conjuncts, is_never_true, same, simplify};
 use crate::lower::context::Lowering;
@@ -53,6 +53,11 @@ impl Lowering<'_> {
         if kind != JoinType::Full {
             left_filter.extend(request.filter.extract_if(.., |term| can_sink(term, split)));
             right_filter = take_right_terms(&mut terms, split);
+            right_filter.extend(guards_of_side(right, split, &terms).into_iter().map(|it| it.remap(|at| at - split)));
+            // The terms of the condition that read only the left side remove no row, unless it is a semi join.
+            let removes = |term: &&Expr| kind == JoinType::Semi || term.columns().iter().any(|&at| at >= split);
+            let both = Vec::from_iter(terms.iter().filter(removes).chain(&request.filter).cloned());
+            left_filter.extend(guards_of_side(left, 0, &both));
         }
         if kind == JoinType::Semi {
             left_filter.extend(take_left_terms(&mut terms, split));

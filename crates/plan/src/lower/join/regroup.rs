@@ -29,7 +29,8 @@ pub(in crate::lower) fn regroup_joins(relation: &Relation) -> Relation {
     if !relation.parts().iter().any(is_attachment) {
         return relation.clone();
     }
-    Regrouping { barriers: barriers::find(relation), done: HashMap::new() }.regroup(relation)
+    let [barriers, _] = barriers::find(relation);
+    Regrouping { barriers, done: HashMap::new() }.regroup(relation)
 }
 
 /// The state of one pass over a query.

@@ -1,0 +1,83 @@
+CREATE TABLE notes (id int, kind text, body text, written timestamptz, rate int);
+INSERT INTO notes VALUES (1, 'due', '2027-01-01 09:30', '08:00', 5), (2, 'note', 'hello', '08:00', 0)
+---
+ok
+
+# OR, CASE and WHERE guard what is compared with now().
+CREATE MATERIALIZED VIEW open AS SELECT id FROM notes WHERE kind <> 'due' OR body::timestamptz > now();
+CREATE MATERIALIZED VIEW states AS
+SELECT id, CASE WHEN kind <> 'due' THEN 'n/a' WHEN body::timestamptz < now() THEN 'late' ELSE 'open' END AS state FROM notes;
+CREATE MATERIALIZED VIEW rated AS SELECT id FROM notes WHERE rate * 2 > 0 AND written + interval '1 hour' / rate < now()
+---
+09:00 open +1 (1)
+09:00 open +1 (2)
+09:00 rated +1 (1)
+09:00 states +1 (1, open)
+09:00 states +1 (2, n/a)
+
+# A row that nothing guards is an error, until another bound removes it.
+CREATE MATERIALIZED VIEW recent AS
+SELECT id FROM notes WHERE written > now() - interval '80 minutes' AND body::timestamptz > now()
+---
+09:00 recent +1 (1)
+09:00 recent +1 error: invalid input syntax for type timestamp with time zone: "hello"
+
+at 09:25
+---
+09:25 recent -1 (1)
+09:25 recent -1 error: invalid input syntax for type timestamp with time zone: "hello"
+
+at 09:35
+---
+09:35 open -1 (1)
+09:35 states -1 (1, open)
+09:35 states +1 (1, late)
+
+# A column that is compared with now() does not make a view compute the other columns, or the other rows.
+CREATE VIEW aged AS SELECT id, rate, 10 / rate AS share, written < now() AS is_old FROM notes;
+CREATE MATERIALIZED VIEW shares AS SELECT id, share FROM aged WHERE rate > 0;
+CREATE MATERIALIZED VIEW old AS SELECT id FROM aged WHERE is_old
+---
+09:35 old +1 (1)
+09:35 old +1 (2)
+09:35 shares +1 (1, 2)
+
+# A bound may be further away than any timestamp.
+CREATE TABLE tokens (expires bigint, days int, span interval);
+INSERT INTO tokens VALUES (9223372036854775807, 2147483647, '1000000 years'), (-9223372036854775808, -2147483648, '-1000000 years');
+CREATE MATERIALIZED VIEW by_epoch AS SELECT expires FROM tokens WHERE expires > extract(epoch FROM now());
+CREATE MATERIALIZED VIEW by_days AS SELECT days FROM tokens WHERE current_date - date '2020-01-01' < days;
+CREATE MATERIALIZED VIEW by_span AS SELECT span FROM tokens WHERE now() - timestamptz '2020-01-01' < span
+---
+09:35 by_days +1 (2147483647)
+09:35 by_epoch +1 (9223372036854775807)
+09:35 by_span +1 (1000000 years)
+
+# A condition that can fail guards a join's key, a join's bound and the length of a series.
+CREATE TABLE events (version text, owner text, n int); CREATE TABLE users (id int PRIMARY KEY, name text);
+INSERT INTO events VALUES ('2', '2', 50), ('1', 'bob', 0); INSERT INTO users VALUES (1, 'a'), (2, 'b');
+SELECT name FROM events JOIN users ON id = owner::int WHERE version::int = 2
+---
+name text
+(b)
+
+SELECT name FROM events LEFT JOIN users ON id = owner::int WHERE version::int = 2
+---
+name text
+(b)
+
+SELECT name FROM users LEFT JOIN events ON id = owner::int AND version::int = 2 ORDER BY 1
+---
+name text
+(a)
+(b)
+
+SELECT name FROM events JOIN users ON id < 100 / n WHERE version::int = 2
+---
+name text
+(a)
+
+SELECT count(*) FROM events, generate_series(1, 100 / n) WHERE version::int = 2
+---
+count bigint
+(2)
