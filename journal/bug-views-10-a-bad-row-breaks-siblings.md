@@ -6,6 +6,7 @@
 
 **Fix.** When a plan is chosen, each error node that cannot name all the parameters must also be in the plan that each view would have
 alone. Otherwise the views get plans of their own (`crates/plan/src/isolation.rs`).
+The same check is made of the choices that release 0.1.0 recorded.
 
 **Test.** "A row that no view selects breaks none of them" in `testing/engine/stories/shared_errors.story`.
 

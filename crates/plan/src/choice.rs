@@ -12,7 +12,6 @@ use deltaflow_catalog::{Catalog, Edit, View};
 use deltaflow_ir::Relation;
 use deltaflow_ir::{Choice, Parameters, QueryTemplate, SharedThresholds, SharingCandidates, Statistics};
 use deltaflow_model::ViewId;
-use itertools::Itertools;
 
 use crate::Planner;
 use crate::lower::{LoweringContext, Sharing, SharingDemand, lower};
@@ -103,8 +102,13 @@ fn choose(
 
         // Views that could harm each other get plans of their own.
         let instances = Vec::from_iter(choice.views().map(|id| by_id[&id]));
-        let queries = Vec::from_iter(instances.iter().map(|view| &view.original).unique());
-        if plan.relation != *queries[0] && !planner.isolates(&lowered, plan.instances[0].len(), &queries, context) {
+        let shared = lowered.whole_nodes();
+        let is_harmful = plan.relation != instances[0].original && {
+            let hazards = planner.hazards(&lowered, plan.instances[0].len(), &instances[0].original);
+            let recorded = LoweringContext { sharing: Sharing::These(&shared), ..context };
+            !instances.iter().all(|view| planner.has_alone(&view.original, &hazards, recorded))
+        };
+        if is_harmful {
             for view in instances {
                 let alone = NewView::prepared(view.id, view.original.clone());
                 let (plan, own) = parameterize(&[&alone], Parameters::default()).expect("it has no parameters");
@@ -113,7 +117,6 @@ fn choose(
             }
             continue;
         }
-        let shared = lowered.whole_nodes();
         demand.fulfil(&shared);
         let windows = windows_of(&lowered.graph, lowered.root, &planner.nodes_read_by(&plan.relation));
         choices.push(Choice { shared, windows, places_per_query, ..choice });

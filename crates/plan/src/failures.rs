@@ -29,11 +29,6 @@ pub(crate) fn own_rows(graph: &Graph, plan: &ViewPlan) -> Option<Node> {
     })
 }
 
-/// The nodes whose errors are exactly those of the views with these `plans`, which are in `graph`.
-pub(crate) fn ends(graph: &Graph, plans: &[&ViewPlan]) -> BTreeSet<NodeId> {
-    plans.iter().map(|plan| own_rows(graph, plan).map_or(plan.rows.node, |own| own.id())).collect()
-}
-
 /// Adds to `graph` the error nodes for everything below `root`, whose first `parameters` columns identify an instance.
 /// The search stops at `ends`, which stand for other views and have error nodes already.
 pub(crate) fn sources(graph: &mut Graph, root: NodeId, parameters: usize, ends: &BTreeSet<NodeId>) -> BTreeSet<Source> {

@@ -19,32 +19,24 @@ use crate::lower::{Lowered, LoweringContext, lower};
 const MAX_SHARED_LIMIT: u64 = 10_000;
 
 impl Planner {
-    /// Whether views with the prepared `queries` can safely be served by `shared`, which has so many `parameters`.
-    pub(crate) fn isolates(
-        &self,
-        shared: &Lowered,
-        parameters: usize,
-        queries: &[&Relation],
-        context: LoweringContext<'_>,
-    ) -> bool {
+    /// The hazards of `shared`, which has so many `parameters`. `query` is the prepared query of one of its views.
+    pub(crate) fn hazards(&self, shared: &Lowered, parameters: usize, query: &Relation) -> BTreeSet<NodeId> {
         // A series that the query does not have copies a partial result for a few shared bounds.
-        let has_series = queries[0].parts().into_iter().any(|part| matches!(part.operator(), Operator::Series { .. }));
-        let foreign = self.nodes_read_by(queries[0]);
+        let has_series = query.parts().into_iter().any(|part| matches!(part.operator(), Operator::Series { .. }));
+        let foreign = self.nodes_read_by(query);
         let own = shared.graph.reachable([shared.root]).into_iter().filter(|id| !foreign.contains(id));
-        let mut hazards = BTreeSet::from_iter(own.filter(|&id| is_unbounded(shared, id, has_series)));
+        let errors = failures::sources(&mut shared.graph.clone(), shared.root, parameters, &self.ends_of(query));
+        let unblamed = errors.into_iter().filter(|(_, blamed)| blamed.len() < parameters).map(|(node, _)| node);
+        own.filter(|&id| is_unbounded(shared, id, has_series)).chain(unblamed).collect()
+    }
 
-        let read = Vec::from_iter(queries[0].views().filter_map(|view| self.plan(view)));
-        let ends = failures::ends(self.graph(), &read);
-        let errors = failures::sources(&mut shared.graph.clone(), shared.root, parameters, &ends);
-        let unblamed = errors.into_iter().filter(|(_, blamed)| blamed.len() < parameters);
-        hazards.extend(unblamed.map(|(node, _)| node));
-
-        hazards.is_empty()
-            || queries.iter().all(|query| {
-                let Lowered { mut graph, root, .. } = lower(query, context);
-                let errors = failures::sources(&mut graph, root, 0, &ends).into_iter().map(|(node, _)| node);
-                hazards.is_subset(&graph.reachable([root]).into_iter().chain(errors).collect())
-            })
+    /// Whether a prepared `query` would have all these `hazards` if it were planned alone.
+    pub(crate) fn has_alone(&self, query: &Relation, hazards: &BTreeSet<NodeId>, context: LoweringContext<'_>) -> bool {
+        hazards.is_empty() || {
+            let Lowered { mut graph, root, .. } = lower(query, context);
+            let errors = failures::sources(&mut graph, root, 0, &self.ends_of(query)).into_iter().map(|(node, _)| node);
+            hazards.is_subset(&graph.reachable([root]).into_iter().chain(errors).collect())
+        }
     }
 }
 

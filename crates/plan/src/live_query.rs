@@ -12,7 +12,7 @@ use crate::exprs::opaque_columns;
 use crate::failures;
 
 /// Returns `plan` with its own errors as rows, in the form that [`deltaflow_catalog::LiveQuery`] describes. The errors
-/// of the views that it `reads` stay errors, since they break those views as a whole. `ends` are their [`failures::ends`].
+/// of the views that it `reads` stay errors, since they break those views as a whole. The search for errors stops at their `ends`.
 pub(crate) fn with_errors_as_rows(
     graph: &mut Graph,
     plan: &ViewPlan,

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow_ipc::writer::StreamWriter;
+use deltaflow::serve::{ServeOptions, Server};
+use deltaflow_log::ScriptedClock;
 use serde_json::{Value, json};
 
-use crate::client::{Engine, NOON, send};
+use crate::client::{Client, Engine, NOON, send};
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 const SCHEMA: &str = "CREATE TABLE hubs (id int PRIMARY KEY, name text NOT NULL);
@@ -138,4 +140,110 @@ async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
     drop(stalled);
     while engine.csv("hubs", &large).await.status == 429 {}
     assert_eq!(engine.rows("SELECT * FROM names").await, json!([["Leeds"]]));
+}
+
+#[tokio::test]
+async fn no_batch_is_refused_for_good_while_its_table_is_made_again_and_again() {
+    let engine = Engine::with(SCHEMA).await;
+    let produce = async || loop {
+        let reply = engine.csv("hubs", "id,name\n1,Leeds").await;
+        if reply.status != 503 {
+            reply.expect(200);
+        }
+    };
+    let truncate = async {
+        for _ in 0..30 {
+            engine.sql("TRUNCATE hubs").await.expect(200);
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all([produce(), produce(), produce(), produce()]) => {}
+        () = truncate => {}
+    }
+}
+
+#[tokio::test]
+async fn a_resend_gets_the_first_answer_whatever_has_become_of_its_table() {
+    let engine = Engine::with("CREATE TYPE state AS ENUM ('new')").await;
+    let cases = [
+        ("ALTER TABLE t DROP CONSTRAINT positive", "t"),
+        ("ALTER TYPE state ADD VALUE 'held'", "t"),
+        ("ALTER TABLE t ADD CHECK (n < 9)", "t"),
+        ("ALTER TABLE t ADD PRIMARY KEY (n)", "t"),
+        ("ALTER TABLE t ALTER required DROP DEFAULT", "t"),
+        ("ALTER TABLE t RENAME n TO m", "t"),
+        ("TRUNCATE t", "t"),
+        ("DROP TABLE t", "t"),
+        ("ALTER TABLE t RENAME TO u; CREATE TABLE t (n int, s text)", "t"),
+        ("ALTER TABLE t ALTER n SET NOT NULL; ALTER TABLE t RENAME TO u", "u"),
+    ];
+    for (sequence, (change, name)) in (0..).zip(cases) {
+        let create = "DROP TABLE IF EXISTS t, u;
+            CREATE TABLE t (n int CONSTRAINT positive CHECK (n > 0), s state, required int NOT NULL DEFAULT 1)";
+        engine.sql(create).await.expect(200);
+        let answer = async |name| {
+            let batch = engine.numbered_csv(&format!("{name}?on_error=skip"), "n,s\n1,new\n-2,new\n3,held", sequence);
+            let receipt = send(batch).await.expect(207);
+            let duplicate = receipt["duplicate"] == true;
+            (json!([receipt["time"], receipt["order"], receipt["accepted"], refusals(&receipt["refused"])]), duplicate)
+        };
+        let (first, _) = answer("t").await;
+        engine.sql(change).await.expect(200);
+        assert_eq!(answer(name).await, (first, true), "after {change}");
+    }
+}
+
+#[tokio::test]
+async fn the_same_bytes_with_other_options_or_for_another_table_are_other_content() {
+    let engine = Engine::with("CREATE TABLE t (n int, note text); CREATE TABLE u (n int, note text)").await;
+    let body = "n,note\n1,NA";
+    send(engine.numbered_csv("t", body, 1)).await.expect(200);
+    for target in ["t?null=NA", "t?extra_columns=ignore", "t?op=delete", "u"] {
+        send(engine.numbered_csv(target, body, 1)).await.fails(409, "sequence_conflict");
+    }
+}
+
+#[tokio::test]
+async fn a_default_time_is_the_time_of_the_log_even_just_after_it_has_leapt() {
+    let schema = "CREATE TABLE t (n int, at timestamptz DEFAULT now()) WITH (event_time = 'at', lateness = '1 hour')";
+    let engine = Engine::with(schema).await;
+    for day in 0..3 {
+        engine.clock.set(NOON.saturating_add(Duration::from_hours(24 * day)));
+        engine.csv("t", "n\n1").await.expect(200);
+    }
+    assert_eq!(engine.rows("SELECT count(DISTINCT at::date) FROM t").await, json!([[3]]));
+}
+
+#[tokio::test]
+async fn a_delete_removes_one_equal_row_however_its_values_are_written() {
+    let engine = Engine::with("CREATE TABLE t (id int, kg numeric, wait interval, note jsonb)").await;
+    let stored = "id,kg,wait,note\n1,1.50,1 day,2.0\n1,1.500,1 day,2.0\n2,1.50,,\n2,1.5,,\n3,7,,\n,7.0,,\n,7.0,,";
+    engine.csv("t", stored).await.expect(200);
+    let deleted = "id,kg,wait,note\n1,1.5,24 hours,2\n1,1.5,24 hours,2\n1,1.5,24 hours,2\n2,1.5,,\n3,8,,\n,7,,";
+    assert_eq!(engine.csv("t?op=delete", deleted).await.expect(200)["accepted"], 6);
+    assert_eq!(engine.rows("SELECT id, kg FROM t ORDER BY id").await, json!([[2, "1.50"], [3, "7"], [null, "7.0"]]));
+}
+
+#[tokio::test]
+async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
+    let data = tempfile::TempDir::new().unwrap();
+    let options =
+        ServeOptions { memory: Some("256MiB".parse().unwrap()), ..ServeOptions::local(data.path().into(), 1) };
+    let server = Server::start(&options, Arc::new(ScriptedClock::new(NOON))).unwrap();
+    server.ready().await.unwrap();
+    let client = Client::new(server.http);
+    let columns = String::from_iter((0..150).map(|column| format!(", c{column} text")));
+    client.sql(&format!("CREATE TABLE t (id bigint{columns})")).await.expect(200);
+    let body = |rows| format!("id,c0\n{}", "1,a text that makes the body long enough\n".repeat(rows));
+    client.csv("t", &body(20_000)).await.fails(413, "too_large");
+    client.csv("t", &body(5_000)).await.expect(200);
+}
+
+#[tokio::test]
+async fn a_read_that_must_include_a_batch_is_not_answered_as_of_an_earlier_time() {
+    let engine = Engine::with("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT n FROM t").await;
+    let early = engine.get("/v1/views/v").await.time();
+    let stamp = engine.csv("t", "n\n1").await.time();
+    engine.get(&format!("/v1/views/v?not_before={stamp}&as_of={early}")).await.fails(400, "bad_request");
+    engine.get(&format!("/v1/views/v?not_before={stamp}&as_of={stamp}")).await.expect(200);
 }

@@ -80,14 +80,18 @@ pub(super) async fn table(
     let _timer = gateway.monitor.latencies.reads.start_timer();
     let Path(name) = name?;
     let options = ReadOptions::parse(options?, false)?;
-    let (head, freshness, rights) = options.position(&gateway, &caller).await?;
-    rights.check(Privilege::Select, &name)?;
-    let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
-    let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
-    let query = PageQuery::of_table(table, &options.request)?;
-    let read = gateway.read_page_of_table(&caller, &head, query, freshness);
-    let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await?;
-    options.respond(&gateway, &caller, page).await
+    loop {
+        let (head, freshness, rights) = options.position(&gateway, &caller).await?;
+        rights.check(Privilege::Select, &name)?;
+        let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
+        let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
+        let query = PageQuery::of_table(table, &options.request)?;
+        let read = gateway.read_page_of_table(&caller, &head, query, freshness);
+        match gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await {
+            Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            page => return options.respond(&gateway, &caller, page?).await,
+        }
+    }
 }
 
 impl ReadOptions {
@@ -124,6 +128,12 @@ impl ReadOptions {
                     options.request.filters.push((column.into(), value));
                 }
             }
+        }
+        if let Some(as_of) = options.as_of.filter(|&as_of| as_of < options.not_before) {
+            let message = format!("as_of is {as_of}, but the read must not be earlier than {}", options.not_before);
+            return Err(
+                Error::new(Code::BadRequest, message).with_hint("Give a later as_of, or leave one of them out.")
+            );
         }
         Ok(options)
     }

@@ -3,6 +3,7 @@
 mod database;
 mod growth;
 mod isolation;
+mod releases;
 mod replanning;
 mod standing;
 mod stories;
