@@ -20,6 +20,7 @@ use crate::monitoring::ClusterMonitor;
 use crate::operations::{AuditLog, SessionRegistry};
 use crate::read::ANSWER_BUDGET_BYTES;
 use crate::recent_heads::RecentHeads;
+use crate::statement_memory::StatementMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
@@ -42,6 +43,7 @@ pub struct Parts {
     pub(crate) decoding_room: DecodingRoom,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
+    pub(crate) statement_memory: StatementMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) intake: IntakeStats,
@@ -127,6 +129,7 @@ impl Gateway {
     ) -> Self {
         Self(Arc::new(Parts {
             writer,
+            statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),
