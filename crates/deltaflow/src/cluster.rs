@@ -22,6 +22,9 @@ pub enum ClusterCommand {
         /// The secret that clients must present. Without one, whoever can connect may do anything.
         #[arg(long, env = "DELTAFLOW_TOKEN", hide_env_values = true, value_parser = NonEmptyStringValueParser::new())]
         token: Option<String>,
+        /// A file that holds the token.
+        #[arg(long, env = "DELTAFLOW_TOKEN_FILE", value_name = "FILE", conflicts_with = "token")]
+        token_file: Option<PathBuf>,
     },
     /// Starts one node if it isn't running, and waits until the cluster could lose another.
     Start {
@@ -117,7 +120,8 @@ pub enum ClusterCommand {
 pub async fn run(command: ClusterCommand) -> anyhow::Result<()> {
     crate::process::keep_files_private();
     match command {
-        ClusterCommand::Up { dir, shape, token } => {
+        ClusterCommand::Up { dir, shape, token, token_file } => {
+            let token = crate::token::given_or_read(token, token_file.as_deref())?;
             let cluster = LocalCluster::open_or_create(&dir, &shape)?;
             cluster.check_layout().await?;
             cluster.start(&cluster.names(), token.as_deref())?;

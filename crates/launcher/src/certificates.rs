@@ -28,8 +28,9 @@ use rustls::pki_types::pem::PemObject;
 use rustls::server::ParsedCertificate;
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
-use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::der::oid::db::rfc5280::ID_KP_CLIENT_AUTH;
 use x509_cert::ext::pkix::name::GeneralName;
+use x509_cert::ext::pkix::{ExtendedKeyUsage, SubjectAltName};
 
 use crate::security::is_loopback;
 
@@ -151,7 +152,7 @@ impl Certificates<'_> {
             if let Some(validity) = validity_for(&old).filter(|_| is_ours)
                 && let Some(names) = names_in(&old)
             {
-                self.draft(SECRET, &self.sign(&file, names, validity)?)?.persist(&file)?;
+                self.draft(SECRET, &self.sign(&file, names, validity, is_for_a_member(&old))?)?.persist(&file)?;
                 renewed.push(file);
             }
         }
@@ -162,18 +163,19 @@ impl Certificates<'_> {
         if file.try_exists()? {
             return Ok(());
         }
-        self.create(file, SECRET, &self.sign(file, names, validity)?)
+        self.create(file, SECRET, &self.sign(file, names, validity, true)?)
     }
 
-    /// Makes the content of `file`: a certificate for these `names`, and its new key.
-    fn sign(&self, file: &Path, names: Vec<String>, validity: Duration) -> Result<String> {
+    /// Makes the content of `file`: a certificate for these `names`, and its new key. Only if it `may_call` nodes
+    /// does the certificate make its holder a member of the cluster, and the one for clients never does.
+    fn sign(&self, file: &Path, names: Vec<String>, validity: Duration, may_call: bool) -> Result<String> {
         let signer = self.read(&self.authority_key()).with_context(|| format!("cannot make {}", file.display()))?;
         let issuer = Issuer::new(authority(), KeyPair::from_pem(&signer)?);
         let mut certificate = CertificateParams::new(names.clone())?;
         certificate.distinguished_name.push(DnType::CommonName, &names[0]);
         certificate.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         certificate.extended_key_usages =
-            if file == self.pem(CLIENTS) { vec![ServerAuth] } else { vec![ServerAuth, ClientAuth] };
+            if may_call && file != self.pem(CLIENTS) { vec![ServerAuth, ClientAuth] } else { vec![ServerAuth] };
         set_validity(&mut certificate, validity);
         certificate.use_authority_key_identifier_extension = true;
         let key = new_key()?;
@@ -239,6 +241,12 @@ fn parse(pem: &[u8]) -> Vec<Certificate> {
         .collect()
 }
 
+/// Whether a certificate allows client authentication, which nodes ask of their callers.
+fn is_for_a_member(certificate: &Certificate) -> bool {
+    let uses = certificate.tbs_certificate().get_extension::<ExtendedKeyUsage>();
+    matches!(uses, Ok(Some((_, ExtendedKeyUsage(uses)))) if uses.contains(&ID_KP_CLIENT_AUTH))
+}
+
 /// The host names and addresses for which a certificate is valid, if it has any.
 fn names_in(certificate: &Certificate) -> Option<Vec<String>> {
     let (_, SubjectAltName(names)) = certificate.tbs_certificate().get_extension().ok()??;
@@ -260,4 +268,22 @@ fn new_key() -> Result<KeyPair> {
 
 fn bare(host: &str) -> &str {
     host.trim_matches(['[', ']'])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn renewal_does_not_make_a_member_of_a_copy_of_the_certificate_for_clients() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let certificates = Certificates(folder.path());
+        certificates.create_authority().unwrap();
+        certificates.certify_host("127.0.0.1", USUAL_VALIDITY).unwrap();
+        certificates.certify_for_clients(&["flow.example.com".into()], USUAL_VALIDITY).unwrap();
+        fs::copy(certificates.pem(CLIENTS), certificates.pem("proxy")).unwrap();
+        assert_eq!(certificates.renew_all(USUAL_VALIDITY).unwrap().len(), 3);
+        let is_member = |name| is_for_a_member(&parse(&fs::read(certificates.pem(name)).unwrap())[0]);
+        assert_eq!(["127.0.0.1", CLIENTS, "proxy"].map(is_member), [true, false, false]);
+    }
 }

@@ -121,3 +121,17 @@ async fn is_heard(address: &str, identity: Option<&Path>) -> bool {
     call.args(identity.iter().flat_map(|file| ["-cert".as_ref(), file.as_os_str()]));
     !call.output().await.unwrap().stdout.is_empty()
 }
+
+#[tokio::test]
+async fn a_cluster_keeps_the_token_that_it_was_given_in_a_file() {
+    let folder = TempDir::new().unwrap();
+    let file = folder.path().join("token");
+    std::fs::write(&file, "sesame\n").unwrap();
+    let cluster = Cluster::up("--nodes 12", &[("DELTAFLOW_TOKEN_FILE", file.display().to_string())]).await;
+    assert_eq!(cluster.listing().token.as_deref(), Some("sesame"));
+    std::fs::remove_file(file).unwrap();
+    cluster.kill(&["gateway-0"]).await;
+    cluster.start("gateway-0").await;
+    let catalog = format!("http://{}/v1/catalog", cluster.listing().http[0]);
+    assert_eq!(Client::builder().no_proxy().build().unwrap().get(catalog).send().await.unwrap().status(), 401);
+}

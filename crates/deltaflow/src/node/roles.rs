@@ -76,10 +76,11 @@ impl NodeProcess {
     pub(super) async fn become_etcd(self, refound: bool) -> Result<()> {
         etcd::check_installed()?;
         // If this member is running already, find that out before taking its place and its disk.
-        drop(listen(self.listen_address.first()).await?);
+        let interface = listen(self.listen_address.first()).await?.local_addr()?.ip();
         let member = Member {
             members: self.etcd_members().await?.iter().map(Address::as_etcd_member).collect(),
             number: self.name.number,
+            interface,
             folder: self.data.join("etcd"),
             cluster_name: self.cluster_config.name.clone(),
             tls: self.cluster_config.security.certificates().map(|certificates| MemberTls {

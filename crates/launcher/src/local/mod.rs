@@ -335,6 +335,10 @@ impl LocalCluster {
             .env(LAUNCHED_FROM_VARIABLE, &self.folder);
         let token = listing.token.as_deref().filter(|_| name.role == NodeRole::Gateway);
         command.env_remove("DELTAFLOW_TOKEN").envs(token.map(|token| ("DELTAFLOW_TOKEN", token)));
+        // A cluster that release 0.1.0 started with this variable has no recorded token, and must not lose the file's.
+        if listing.token.is_some() {
+            command.env_remove("DELTAFLOW_TOKEN_FILE");
+        }
         // Only gateways run connectors, so no other node is given their secrets.
         for (variable, _) in std::env::vars_os().filter(|_| name.role != NodeRole::Gateway) {
             if variable.as_encoded_bytes().starts_with(b"DELTAFLOW_SECRET_") {

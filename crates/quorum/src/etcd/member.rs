@@ -8,6 +8,7 @@
 //! Members that start together are staggered, so that only two start from their disks. Their leader then has the longer
 //! log of the two. A third member with an even longer log would permanently refuse to follow it.
 
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -55,6 +56,8 @@ pub struct Member {
     pub members: Vec<MemberAddress>,
     /// This member's index in `members`.
     pub number: usize,
+    /// The address of the interface on which this member listens.
+    pub interface: IpAddr,
     /// The data folder, which is deleted whenever the member rejoins.
     pub folder: PathBuf,
     /// The DeltaFlow cluster's name, which is used as etcd's cluster token.
@@ -195,9 +198,9 @@ impl Member {
             self.members.iter().enumerate().map(|(number, member)| format!("etcd-{number}=https://{}", member.peer));
         let mut command = Command::new(PROGRAM);
         command.arg(format!("--name={}", self.name())).arg("--data-dir").arg(&self.folder).args([
-            format!("--listen-client-urls={}", client_url(&listen_address(&own.client))),
+            format!("--listen-client-urls={}", client_url(&self.listen_address(&own.client))),
             format!("--advertise-client-urls={}", client_url(&own.client)),
-            format!("--listen-peer-urls=https://{}", listen_address(&own.peer)),
+            format!("--listen-peer-urls=https://{}", self.listen_address(&own.peer)),
             format!("--initial-advertise-peer-urls={}", self.peer_url()),
             format!("--initial-cluster={}", members.format(",")),
             format!("--initial-cluster-state={cluster_state}"),
@@ -223,6 +226,12 @@ impl Member {
         self.members.iter().enumerate().filter(|(number, _)| *number != self.number).map(|(_, member)| member)
     }
 
+    /// Where to listen for connections to `address`. etcd listens only on a numeric address.
+    fn listen_address(&self, address: &str) -> String {
+        let port = address.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+        SocketAddr::new(self.interface, port.expect("a member's address has a port")).to_string()
+    }
+
     fn peer_url(&self) -> String {
         format!("https://{}", self.members[self.number].peer)
     }
@@ -232,10 +241,18 @@ fn client_url(address: &str) -> String {
     format!("{}://{address}", if deltaflow_wire::tls::caller_config().is_some() { "https" } else { "http" })
 }
 
-/// etcd listens only on a numeric address.
-fn listen_address(address: &str) -> String {
-    match address.rsplit_once(':') {
-        Some((_name, port)) if address.parse::<std::net::SocketAddr>().is_err() => format!("0.0.0.0:{port}"),
-        _ => address.into(),
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_is_known_by_a_name_listens_only_on_its_own_interface() {
+        let members = vec![MemberAddress { client: "localhost:7100".into(), peer: "localhost:7101".into() }];
+        let interface = IpAddr::from([127, 0, 0, 1]);
+        let member =
+            Member { members, number: 0, interface, folder: "etcd".into(), cluster_name: "test".into(), tls: None };
+        let command = member.command("new");
+        let flags = command.get_args().filter_map(|flag| flag.to_str()?.strip_prefix("--listen-"));
+        assert_eq!(Vec::from_iter(flags), ["client-urls=http://127.0.0.1:7100", "peer-urls=https://127.0.0.1:7101"]);
     }
 }

@@ -60,7 +60,8 @@ impl Rig {
         let prepare = async |&number: &usize| {
             let members = self.members.clone();
             let folder = self.path("etcd", number);
-            Member { members, number, folder, cluster_name: "test".into(), tls: None }
+            let interface = members[number].client.parse::<std::net::SocketAddr>().unwrap().ip();
+            Member { members, number, interface, folder, cluster_name: "test".into(), tls: None }
                 .prepare(&self.witnesses, refound)
                 .await
         };
