@@ -201,3 +201,18 @@ async fn a_role_with_a_view_limit_changes_its_own_views_and_nothing_else() {
     depot.owner.sql("DROP MATERIALIZED VIEW report").await.expect(200);
     analyst.sql(&format!("DROP MATERIALIZED VIEW busy CASCADE; {busy}")).await.expect(200);
 }
+
+#[tokio::test]
+async fn a_flood_of_refusals_hides_no_other_clients() {
+    let depot = Depot::open().await;
+    let wall = depot.client("wall", "dashboard").await;
+    depot.issue("truck", "scanner").await;
+    for number in 0..10_001 {
+        wall.get(&format!("/v1/views/v{number}")).await.fails(403, "forbidden");
+    }
+    depot.engine.bearing("truck~guess").get("/v1/catalog").await.fails(401, "unauthorized");
+    let log = listed(&depot.owner, "SHOW AUDIT LOG OF REFUSALS LIMIT 1000").await;
+    assert!(log.iter().any(|it| it["token"] == "truck" && it["detail"].to_string().contains("wrong")));
+    let of_wall = log.iter().filter(|it| it["token"] == "wall" && it["address"] == "127.0.0.1");
+    assert_eq!(of_wall.map(|it| it["count"].as_u64().unwrap()).sum::<u64>(), 10_001);
+}

@@ -21,9 +21,13 @@ use super::wall_clock_ms;
 use crate::access::{Principal, secret};
 
 const COUNT_REPEATS_FOR: Duration = Duration::from_mins(1);
-/// How many different logins, and how many different refusals, are recorded in that time. It lets a large fleet connect
-/// at once. The rest are counted in one record.
-const MAX_DISTINCT_EVENTS: usize = 10_000;
+/// How many different logins, and how many different refusals, are recorded in that time for one token at one address.
+/// The rest are counted in one record, which still names that token and that address.
+const MAX_EVENTS_OF_A_CLIENT: usize = 100;
+/// Once there are this many different events, each further client has only that one record.
+const MAX_DETAILED_EVENTS: usize = 10_000;
+/// Beyond this many, the rest are counted by token alone. It lets a large fleet connect at once, and bounds the memory.
+const MAX_DISTINCT_EVENTS: usize = 100_000;
 const SUCCEEDED: &str = "ok";
 
 /// A gateway's audit log.
@@ -36,8 +40,14 @@ pub(crate) struct AuditLog {
     pub refusal_count: AtomicU64,
 }
 
-/// The events of this minute, each with the number of its repeats that have yet to be recorded.
-type RecentEvents = HashMap<AuditEvent, u64>;
+/// The events of this minute.
+#[derive(Default)]
+struct RecentEvents {
+    /// Each event, with the number of its repeats that have yet to be recorded.
+    repeats: HashMap<AuditEvent, u64>,
+    /// The number of different events for each token and address.
+    by_client: HashMap<(Option<String>, Option<String>), usize>,
+}
 
 /// One line of the audit log.
 #[derive(Serialize, Deserialize)]
@@ -137,29 +147,37 @@ impl AuditLog {
             tokio::time::sleep(COUNT_REPEATS_FOR).await;
             for recent in [&self.logins, &self.refusals] {
                 let ended = std::mem::take(&mut *recent.lock());
-                ended.into_iter().for_each(|(event, repeats)| self.record(event, repeats));
+                ended.repeats.into_iter().for_each(|(event, repeats)| self.record(event, repeats));
             }
         }
     }
 
     fn record_repeats(&self) {
         for recent in [&self.logins, &self.refusals] {
-            for (event, repeats) in recent.lock().iter_mut().filter(|(_, repeats)| **repeats > 0) {
+            for (event, repeats) in recent.lock().repeats.iter_mut().filter(|(_, repeats)| **repeats > 0) {
                 self.record(event.clone(), std::mem::take(repeats));
             }
         }
     }
 
     fn record_unless_repeated(&self, recent: &Mutex<RecentEvents>, mut event: AuditEvent) {
-        let mut recent = recent.lock();
-        if recent.len() >= MAX_DISTINCT_EVENTS && !recent.contains_key(&event) {
-            let detail = Some("too many to record one by one".into());
-            event = AuditEvent { token: None, address: None, protocol: None, detail, ..event };
+        let RecentEvents { repeats, by_client } = &mut *recent.lock();
+        let client = (event.token.clone(), event.address.clone());
+        let has_room = repeats.len() < MAX_DETAILED_EVENTS
+            && by_client.get(&client).is_none_or(|&events| events < MAX_EVENTS_OF_A_CLIENT);
+        if !has_room && !repeats.contains_key(&event) {
+            event.detail = event.detail.map(|_| "too many to record one by one".into());
+            if repeats.len() >= MAX_DISTINCT_EVENTS && !repeats.contains_key(&event) {
+                event.address = None;
+            }
         }
-        match recent.get_mut(&event) {
+        match repeats.get_mut(&event) {
             Some(repeats) => *repeats += 1,
             None => {
-                recent.insert(event.clone(), 0);
+                if has_room {
+                    *by_client.entry(client).or_default() += 1;
+                }
+                repeats.insert(event.clone(), 0);
                 self.record(event, 1);
             }
         }

@@ -16,10 +16,8 @@ use super::audit::{AuditEvent, AuditRecord};
 
 /// A file of this size replaces the previous one, and a new file is begun. It holds about 200,000 logins.
 const ROTATE_AT_BYTES: u64 = 32 << 20;
-/// How much of a file's end is read for each record that is asked for. Few records are longer.
-const READ_BYTES_PER_RECORD: u64 = 16 << 10;
-/// The most that is read of one file, so that a listing fits in a message between gateways.
-const MAX_READ_BYTES: u64 = 8 << 20;
+/// How much of a file's end is read at first for each record that is asked for. Most records are shorter.
+const READ_BYTES_PER_RECORD: u64 = 1 << 10;
 
 /// A handle to the thread that owns the files. The thread ends once this is dropped and all records are written.
 pub(super) struct AuditFiles(mpsc::Sender<AuditFileJob>);
@@ -100,14 +98,18 @@ fn append(folder: &Path, kind: &str, text: &[u8]) -> io::Result<()> {
 
 /// The latest records of one kind, newest first. Whatever is not a whole record is skipped.
 fn latest(folder: &Path, kind: &str, limit: usize) -> Vec<AuditRecord> {
-    let tail_bytes = (limit as u64 * READ_BYTES_PER_RECORD).min(MAX_READ_BYTES);
     let mut records = Vec::new();
     for path in paths(folder, kind) {
-        let Ok((text, is_whole)) = tail(&path, tail_bytes) else { continue };
-        let parsed = text.rsplit(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
-        records.extend(parsed.take(limit - records.len()));
-        if !is_whole || records.len() == limit {
-            break;
+        let wanted = limit - records.len();
+        let mut tail_bytes = wanted as u64 * READ_BYTES_PER_RECORD;
+        while let Ok((text, is_whole)) = tail(&path, tail_bytes) {
+            let parsed = text.rsplit(|&byte| byte == b'\n').filter_map(|line| serde_json::from_slice(line).ok());
+            let found: Vec<AuditRecord> = parsed.take(wanted).collect();
+            if is_whole || found.len() == wanted {
+                records.extend(found);
+                break;
+            }
+            tail_bytes *= 4;
         }
     }
     records
@@ -126,4 +128,23 @@ fn tail(path: &Path, bytes: u64) -> io::Result<(Vec<u8>, bool)> {
 /// The current file of a kind of record, and the previous one.
 fn paths(folder: &Path, kind: &str) -> [PathBuf; 2] {
     [folder.join(format!("{kind}.jsonl")), folder.join(format!("{kind}.previous.jsonl"))]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_records_push_no_earlier_ones_out_of_a_listing() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let line = |time_ms| {
+            let record = serde_json::json!({"time_ms": time_ms, "gateway": "g", "kind": "definition", "outcome": "ok", "detail": "x".repeat(40_000), "count": 1});
+            format!("{record}\n")
+        };
+        append(folder.path(), "definition", String::from_iter((0..300).map(line)).as_bytes()).unwrap();
+        for (limit, listed) in [(1, 1), (10, 10), (10_000, 300)] {
+            let times = Vec::from_iter(latest(folder.path(), "definition", limit).iter().map(|record| record.time_ms));
+            assert_eq!(times, Vec::from_iter((300 - listed..300).rev()));
+        }
+    }
 }
