@@ -28,6 +28,8 @@ pub struct Host {
     pub(crate) checkpoint_every: Duration,
     pub(crate) memory: Arc<MemoryBudget>,
     crash_record: PathBuf,
+    /// The file that counts the starts of a replica since the last one that lasted.
+    pub(crate) failed_starts: PathBuf,
 }
 
 impl Host {
@@ -46,6 +48,7 @@ impl Host {
             checkpoint_every: CHECKPOINT_EVERY,
             memory,
             crash_record,
+            failed_starts: data.join("failed-starts"),
         }
     }
 

@@ -8,15 +8,18 @@ use deltaflow_model::{Chunk, CommitTime, Result, Value};
 use deltaflow_scalar::{Expr, Map};
 
 use super::{ContentScan, Pieces, WorkingMemory, Workspace, build, content, formats};
-use crate::MemoryBudget;
 use crate::arrangement::Arrangement;
 
 /// The operators start empty at time zero, and get all their input at this time.
 const STEP: CommitTime = CommitTime(1);
 
+/// The most that an operator may reserve. Many lookups run at once, outside the process's budget. One that needs more
+/// fails here, and so runs as a dataflow.
+const WORKING_BYTES: usize = 16 << 20;
+
 thread_local! {
     /// The operators' state lasts for one call, and the caller bounds it.
-    static WORKSPACE: Workspace = Workspace::new(&WorkingMemory::new(&MemoryBudget::unbounded()), &Rc::default());
+    static WORKSPACE: Workspace = Workspace::new(&WorkingMemory::limited_to(WORKING_BYTES), &Rc::default());
 }
 
 /// The rows of the node `root`, or the first error that a row causes. Each table stands for the one of `inputs` whose

@@ -4,10 +4,10 @@ use std::rc::Rc;
 
 use deltaflow_ir::Node;
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings, diffs};
-use deltaflow_scalar::PreparedMap;
+use deltaflow_scalar::{PreparedMap, meter};
 
 use super::piece_sizer::PieceSizer;
-use super::workspace::Workspace;
+use super::workspace::{STRING_COPIES, Workspace};
 use super::{Intake, PhysicalOperator, Pieces};
 
 /// A stateless node.
@@ -54,7 +54,12 @@ impl PhysicalOperator for RowwiseOperator {
 
 fn apply(work: &RowwiseWork, rows: Chunk) -> Chunk {
     match work {
-        RowwiseWork::Map(map) => map.apply(&rows).rows,
+        RowwiseWork::Map(map) => {
+            // A column that is selected many times takes no memory here, but does each time that the row is packed.
+            let mapped = map.apply(&rows).rows;
+            meter::spend(STRING_COPIES * mapped.long_string_bytes().saturating_sub(rows.long_string_bytes()));
+            mapped
+        }
         RowwiseWork::Failures { map, blame } => {
             failures(&rows.project(blame.iter().copied()), map.apply(&rows).failures)
         }

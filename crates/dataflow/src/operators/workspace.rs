@@ -36,7 +36,7 @@ const MAX_RESERVABLE_BYTES: usize = 512 << 20;
 /// recomputed, and as the changes that it consolidates and packs.
 const FIXED_COPIES: usize = 6;
 /// Most of those copies share their long strings.
-const STRING_COPIES: usize = 3;
+pub(super) const STRING_COPIES: usize = 3;
 /// How long a worker waits for offloaded work before it turns to other operators. It is half of a turn.
 const OFFLOAD_WAIT: Duration = Duration::from_millis(1);
 
@@ -96,6 +96,12 @@ impl WorkingMemory {
             reserved_bytes: Mutex::new(0),
             released: Condvar::new(),
         })
+    }
+
+    /// Working memory of `limit_bytes`, for operators whose state is not kept and so has no budget.
+    pub(super) fn limited_to(limit_bytes: usize) -> Arc<Self> {
+        let budget = MemoryBudget::unbounded();
+        Arc::new(Self { budget, limit_bytes, reserved_bytes: Mutex::new(0), released: Condvar::new() })
     }
 }
 

@@ -230,6 +230,7 @@ impl Harness {
                 self.emitting.pop();
                 break;
             };
+            check_row_sizes(&piece);
             weight += piece.heap_weight().max(piece.weight());
             gathered.extend(Some(piece).filter(|piece| !piece.is_empty()));
             if weight >= MIN_OUTPUT_WEIGHT || drawn > 1 && Instant::now() > deadline {
@@ -280,5 +281,19 @@ impl Harness {
 
     fn input_frontier(&self) -> CommitTime {
         self.inlets.iter().map(|inlet| inlet.subscription.frontier()).min().expect("an operator has an input")
+    }
+}
+
+/// Fails the operator if one of `rows` is too large. A row cannot be divided, and each join may double it.
+fn check_row_sizes(rows: &Chunk) {
+    /// Four times the largest row of a table, and the least that any operator may reserve.
+    const MAX_ROW_BYTES: usize = 64 << 20;
+    if rows.long_string_bytes() > MAX_ROW_BYTES
+        && rows.long_string_bytes_by_row().iter().any(|&bytes| bytes > MAX_ROW_BYTES)
+    {
+        deltaflow_model::containment::fail(format!(
+            "one row takes more than {} MiB. Select fewer of its long values",
+            MAX_ROW_BYTES >> 20
+        ));
     }
 }

@@ -20,6 +20,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::MissedTickBehavior;
 
 use super::footprint::Footprint;
+use super::live_lags::LiveQueryLags;
 use super::lookahead::Lookahead;
 use super::opening::Opened;
 use super::process::{Process, STATS_EVERY};
@@ -79,6 +80,9 @@ pub(super) struct Driver {
     /// For each view that is not advancing, the most rows that its tables have held meanwhile.
     peak_table_rows: HashMap<ViewId, usize>,
     backfill_progress: HashMap<ViewId, BackfillProgress>,
+    live_lags: LiveQueryLags,
+    /// Whether this start of the replica has been noted as one that lasted.
+    has_lasted: bool,
     /// The views and queries that the engine has given up on, and why, until they are dropped.
     failed: HashMap<ViewId, String>,
     host: Host,
@@ -116,6 +120,8 @@ impl Driver {
             positions: HashMap::new(),
             peak_table_rows: HashMap::new(),
             backfill_progress: HashMap::new(),
+            live_lags: LiveQueryLags::default(),
+            has_lasted: false,
             failed: HashMap::new(),
             host,
             writer,

@@ -10,9 +10,9 @@ use deltaflow_log::flow_control::STRAGGLING_AFTER;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
 
 use super::Driver;
-use crate::replica::resources;
 use crate::replica::stall::Stall;
 use crate::replica::trouble::{Cause, Trouble};
+use crate::replica::{failed_starts, resources};
 use crate::stats::{CAUGHT_UP_WITHIN, Usage};
 
 impl Driver {
@@ -25,12 +25,19 @@ impl Driver {
         let stalls = self.survey_stalls(&usages);
         self.note_progress(done, &stalls);
         let mut troubles = self.troubles(&usages, &stalls);
+        let is_caught_up = self.health.lock().is_caught_up();
+        if is_caught_up && !self.has_lasted && self.running >= failed_starts::LASTS_AFTER {
+            self.has_lasted = true;
+            failed_starts::note_lasting_start(&self.host);
+        }
 
         // An ad-hoc or live query can be run again, so it is stopped at once, and never makes a replica resign. What
         // happens to a view depends on the other replicas, and is decided in `suspension`.
+        let left_behind = self.live_queries_left_behind(done);
         let queries = troubles.extract_if(.., |&id, _| !self.is_named_view(id));
         let queries =
             queries.filter(|(_, trouble)| trouble.cause > Cause::Lagging).map(|(id, trouble)| (id, trouble.reason));
+        let queries = queries.chain(left_behind);
         for (query, reason) in BTreeMap::from_iter(queries.chain(self.queries_over_limit(&usages))) {
             // A standby pool leaves the serving pool's queries alone.
             if self.host.is_serving() && self.position.catalog.live_queries().contains_key(&query) {
@@ -87,6 +94,16 @@ impl Driver {
     fn lags(&self) -> impl Iterator<Item = (ViewId, Duration)> {
         let views = self.positions.iter().filter(|(view, _)| !self.position.catalog.live_queries().contains_key(view));
         views.filter_map(|(&view, &(complete, _))| Some((view, self.position.time.since(complete?))))
+    }
+
+    /// The live queries that are far behind the tables, which are complete at `done`, and have long failed to gain on them.
+    /// While the tables lag as well, no query is blamed.
+    fn live_queries_left_behind(&mut self, done: CommitTime) -> Vec<(ViewId, String)> {
+        let are_tables_fresh = self.writer.latest().time.since(done) < CAUGHT_UP_WITHIN;
+        let live = self.position.catalog.live_queries().keys().filter(|_| are_tables_fresh);
+        let lags = live.filter_map(|id| Some((*id, done.since(self.positions.get(id)?.0?))));
+        let left_behind = self.live_lags.left_behind(lags, self.running);
+        left_behind.into_iter().map(|id| (id, "it keeps falling behind".into())).collect()
     }
 
     /// Whether `id` is that of a view which an administrator has created, and not that of an ad-hoc or live query.

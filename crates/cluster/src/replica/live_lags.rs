@@ -1,0 +1,48 @@
+//! Finds the live queries that keep falling behind.
+//!
+//! Input never waits for a live query, and its leases expire by its own time. So one that is slower than its input would
+//! run for ever, and would keep checkpoints from being taken.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use deltaflow_log::flow_control::STRAGGLING_AFTER;
+use deltaflow_model::ViewId;
+
+/// How long a live query that is far behind may go without gaining. It outlasts one large change, and a query that has
+/// not gained by then is about half a minute late.
+const MUST_GAIN_WITHIN: Duration = Duration::from_secs(20);
+
+/// For each live query that is far behind its tables, its least lag since it fell so far, and when it had that.
+#[derive(Default)]
+pub(super) struct LiveQueryLags(HashMap<ViewId, (Duration, Duration)>);
+
+impl LiveQueryLags {
+    /// Notes the `lags` that live queries have `now`, and returns those that have long failed to gain.
+    pub(super) fn left_behind(&mut self, lags: impl Iterator<Item = (ViewId, Duration)>, now: Duration) -> Vec<ViewId> {
+        let follow = |(id, lag): (ViewId, Duration)| {
+            let unbeaten = self.0.get(&id).filter(|&&(least_lag, _)| lag >= least_lag);
+            (id, unbeaten.copied().unwrap_or((lag, now)))
+        };
+        self.0 = lags.filter(|&(_, lag)| lag > STRAGGLING_AFTER).map(follow).collect();
+        self.0.iter().filter(|&(_, &(_, since))| now - since > MUST_GAIN_WITHIN).map(|(&id, _)| id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_live_query_that_keeps_falling_behind_is_stopped() {
+        let is_stopped = |lag_at: fn(u64) -> u64| {
+            let mut lags = LiveQueryLags::default();
+            let lag = |second| [(ViewId(1), Duration::from_secs(lag_at(second)))].into_iter();
+            (0..100).any(|second| !lags.left_behind(lag(second), Duration::from_secs(second)).is_empty())
+        };
+        assert!(is_stopped(|second| second / 2));
+        assert!(!is_stopped(|_| 5), "it keeps up");
+        assert!(!is_stopped(|second| 200 - second / 3), "it catches up");
+        assert!(!is_stopped(|second| second % 25), "it is late with a large change now and then");
+    }
+}
