@@ -127,6 +127,11 @@ impl Access {
         &self.roles
     }
 
+    /// Whether some role owns the view with this name.
+    pub fn is_owned(&self, name: &str) -> bool {
+        self.roles.values().any(|role| role.may(Privilege::Own, name))
+    }
+
     /// The tokens by name.
     pub fn tokens(&self) -> &BTreeMap<Arc<str>, Arc<AccessToken>> {
         &self.tokens

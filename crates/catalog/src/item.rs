@@ -70,6 +70,12 @@ impl View {
         self.sql.ends_with(" EMIT FINAL")
     }
 
+    /// Whether the view has a name that some shadow view might need.
+    pub fn is_named_like_a_shadow(&self) -> bool {
+        let id = self.name.strip_suffix(')').and_then(|rest| rest.rsplit_once(SHADOW_INFIX));
+        id.is_some_and(|(_, id)| id.parse::<u64>().is_ok())
+    }
+
     /// Whether this is a shadow view, which exists only to backfill the replacement for another view.
     pub fn is_shadow(&self) -> bool {
         self.name.ends_with(&format!("{SHADOW_INFIX}{})", self.id.0))

@@ -10,6 +10,7 @@ pub(crate) const QUICK_ROWS: usize = 4096;
 static PERMITS: Semaphore = Semaphore::const_new(8);
 static UNTRUSTED_PERMITS: Semaphore = Semaphore::const_new(8);
 static DECODING_PERMITS: Semaphore = Semaphore::const_new(8);
+static SCANNING_PERMITS: Semaphore = Semaphore::const_new(8);
 
 /// Does `work` on a thread that may block.
 pub(crate) async fn offload<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -26,6 +27,11 @@ pub(crate) async fn offload_untrusted<T: Send + 'static>(work: impl FnOnce() -> 
 /// subscription should wait for that.
 pub(crate) async fn offload_decoding<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     with_permit(&DECODING_PERMITS, work).await
+}
+
+/// Like [`offload`], for a limited role's pass over a view. It has its own permits, because that may take seconds.
+pub(crate) async fn offload_scan<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    with_permit(&SCANNING_PERMITS, work).await
 }
 
 async fn with_permit<T: Send + 'static>(permits: &'static Semaphore, work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -27,6 +27,9 @@ use crate::{Description, parse};
 
 /// The longest text of a live query. It is kept in the catalog of every node, and must fit in a URL.
 const MAX_TEXT_BYTES: usize = 32 << 10;
+/// The most that the names of a live query's columns may take, which every subscriber holds. `*` can repeat a long name
+/// many times. It fits as many columns as a query may have, with names as long as PostgreSQL allows.
+const MAX_NAMES_BYTES: usize = 128 << 10;
 
 /// Binds the query in `text` for subscribers of `role`, under the next two ids of `catalog`. The types of parameters
 /// that `declared` leaves open are inferred.
@@ -61,6 +64,10 @@ fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog
     let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
     let (bound, variables) = binder.query_over_parameters(query, parameters)?;
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a subscription")])?;
+    if bound.fields.iter().map(|field| field.name.len()).sum::<usize>() > MAX_NAMES_BYTES {
+        let message = format!("the names of a subscription's columns may have at most {} kB", MAX_NAMES_BYTES >> 10);
+        return Err(Error::new(Code::TooLarge, message).with_hint("Give them shorter names, with AS."));
+    }
     let correlated = bound.visible();
     let signature = Relation::from(Operator::Constant { types: parameters.to_vec(), rows: Vec::new() });
 

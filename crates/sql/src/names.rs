@@ -35,7 +35,15 @@ pub(crate) fn relation(catalog: &Catalog, name: &ObjectName) -> Result<String> {
 pub(crate) fn relation_at(catalog: &Catalog, path: &[String]) -> Result<String> {
     match catalog.resolution().relations.get(path) {
         Some(known) => Ok(known.clone()),
-        None => search(catalog, path, |name| catalog.get(name).is_some()),
+        None => {
+            // A role may create its views in any schema, so they come last. Otherwise it could put one in the place of a
+            // table that an administrator's statement names.
+            let is_trusted = |name: &str| catalog.get(name).is_some() && !catalog.access().is_owned(name);
+            match search(catalog, path, is_trusted) {
+                Ok(name) if is_trusted(&name) => Ok(name),
+                _ => search(catalog, path, |name| catalog.get(name).is_some()),
+            }
+        }
     }
 }
 

@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow::serve::NoNeighbours;
@@ -13,16 +14,19 @@ use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
 use deltaflow_model::Result;
 use futures::StreamExt;
+use futures::future::join_all;
 use itertools::Itertools;
 use serde_json::json;
 use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::sync::watch;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
 use crate::client::{Client, Engine};
+use crate::live;
+use crate::restart::{launch, launch_with};
 use crate::roles::{Depot, scan};
 
 pub(crate) async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Client {
@@ -105,7 +109,7 @@ async fn statements_and_portals_count_against_a_roles_memory_until_they_are_clos
     depot.owner.sql("ALTER ROLE dashboard MEMORY LIMIT 16 MB").await.expect(200);
     let mut wall = connect(&depot, "wall", "dashboard").await;
     let list = format!("SELECT 1 IN ({})", vec!["1"; 20_000].join(","));
-    let prepared = futures::future::join_all((0..5).map(|_| wall.prepare(&list))).await;
+    let prepared = join_all((0..5).map(|_| wall.prepare(&list))).await;
     assert!(is_too_large(prepared.into_iter().find_map(Result::err)));
 
     let transaction = wall.transaction().await.unwrap();
@@ -152,27 +156,44 @@ impl TickStore for Severable {
     }
 }
 
+/// Two gateways over one log and one set of workers. The far one reads nothing from the log while it is `cut` off.
+struct TwoGateways {
+    near: Client,
+    far: Client,
+    cut: watch::Sender<bool>,
+    _sequencer: Sequencer,
+    _data: TempDir,
+}
+
+impl TwoGateways {
+    /// The near one has the token `sesame`.
+    async fn start(far_token: Option<&str>, is_cut: bool) -> Self {
+        let data = TempDir::new().unwrap();
+        let cut = watch::Sender::new(is_cut);
+        let log = Log::open(data.path()).unwrap();
+        let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
+        let replicas = Replicas::local(Host::new(log.clone(), sequencer.link(), data.path(), 1 << 30), 1);
+        let severable = Log { ticks: Arc::new(Severable(log.ticks.clone(), cut.subscribe())), ..log.clone() };
+        let [near, far] = [(log, Some("sesame")), (severable, far_token)].map(|(log, token)| {
+            let gateway = Gateway::new(
+                Writer::start(log, sequencer.link()),
+                replicas.clone(),
+                token,
+                NoNeighbours::new(data.path()).place(data.path()),
+            );
+            let [http, pg] = [(); 2].map(|()| Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap());
+            let client = Client::new(http.address().unwrap());
+            tokio::spawn(gateway.serve(http, pg));
+            client
+        });
+        while near.get("/readyz").await.status != 200 {}
+        Self { near, far, cut, _sequencer: sequencer, _data: data }
+    }
+}
+
 #[tokio::test]
 async fn a_gateway_that_hears_from_workers_but_not_the_log_sends_a_revoked_token_nothing_new() {
-    let data = TempDir::new().unwrap();
-    let cut = watch::Sender::new(false);
-    let log = Log::open(data.path()).unwrap();
-    let sequencer = Sequencer::start(log.clone(), Arc::new(SystemClock), 0);
-    let replicas = Replicas::local(Host::new(log.clone(), sequencer.link(), data.path(), 1 << 30), 1);
-    let severable = Log { ticks: Arc::new(Severable(log.ticks.clone(), cut.subscribe())), ..log.clone() };
-    let [near, far] = [log, severable].map(|log| {
-        let gateway = Gateway::new(
-            Writer::start(log, sequencer.link()),
-            replicas.clone(),
-            Some("sesame"),
-            NoNeighbours::new(data.path()).place(data.path()),
-        );
-        let [http, pg] = [(); 2].map(|()| Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap());
-        let client = Client::new(http.address().unwrap());
-        tokio::spawn(gateway.serve(http, pg));
-        client
-    });
-    while near.get("/readyz").await.status != 200 {}
+    let TwoGateways { near, far, cut, .. } = &TwoGateways::start(Some("sesame"), false).await;
     let owner = near.bearing("sesame");
     let schema = "CREATE TABLE scans (parcel int, hub int); CREATE MATERIALIZED VIEW v AS TABLE scans;
         CREATE ROLE dashboard; GRANT SELECT ON v TO dashboard; CREATE TOKEN wall FOR ROLE dashboard";
@@ -274,4 +295,221 @@ async fn a_table_with_quotes_in_its_name_keeps_its_own_rows_when_it_gains_a_cons
     engine.sql(r#"INSERT INTO "a""b" VALUES (1); INSERT INTO "a""""b" VALUES (2)"#).await.expect(200);
     engine.sql(r#"ALTER TABLE "a""""b" ADD CHECK (n > 0)"#).await.expect(200);
     assert_eq!(engine.rows(r#"TABLE "a""""b""#).await, json!([[2]]));
+}
+
+#[tokio::test]
+async fn a_gateway_lets_no_stranger_in_before_it_has_read_the_log() {
+    let gateways = TwoGateways::start(None, true).await;
+    gateways
+        .near
+        .bearing("sesame")
+        .sql("CREATE ROLE dashboard; CREATE TOKEN wall FOR ROLE dashboard")
+        .await
+        .expect(200);
+    let status = gateways.far.get("/v1/status").await.status;
+    assert_eq!(status, 503);
+    gateways.cut.send_replace(false);
+    while gateways.far.get("/v1/status").await.status == 503 {}
+    gateways.far.get("/v1/status").await.fails(401, "unauthorized");
+}
+
+#[tokio::test]
+async fn a_stale_read_shows_a_revoked_token_nothing_from_after_its_revocation() {
+    let gateways = TwoGateways::start(Some("sesame"), false).await;
+    let owner = gateways.near.bearing("sesame");
+    let schema = "CREATE TABLE t (secret text PRIMARY KEY); CREATE MATERIALIZED VIEW v AS TABLE t;
+        CREATE ROLE dashboard LOGIN; GRANT SELECT ON t, v TO dashboard; CREATE TOKEN wall FOR ROLE dashboard";
+    let wall = gateways.far.bearing(owner.rows(schema).await[0][1].as_str().unwrap());
+    while wall.get("/v1/views/v?max_staleness=60s").await.status != 200 {}
+
+    gateways.cut.send_replace(true);
+    owner.sql("DROP TOKEN wall").await.expect(200);
+    owner.sql("INSERT INTO t VALUES ('xyzzy'); TABLE v").await.expect(200);
+    owner.get("/v1/views/v").await.expect(200);
+    let by_sql = ["TABLE v", "SELECT max(secret) FROM t", "SELECT secret::int FROM v"]
+        .map(async |query| wall.sql(&format!("SET max_staleness = '60s'; {query}")).await);
+    let by_path = ["views/v?", "tables/t/rows?where.secret=eq.xyzzy&"]
+        .map(async |path| wall.get(&format!("/v1/{path}max_staleness=60s")).await);
+    let (by_sql, by_path) = tokio::join!(join_all(by_sql), join_all(by_path));
+    for reply in by_sql.into_iter().chain(by_path) {
+        assert!(!reply.text.contains("xyzzy"), "{}", reply.text);
+    }
+}
+
+#[tokio::test]
+async fn a_roles_view_takes_no_name_that_an_administrator_relies_on() {
+    let depot = Depot::open().await;
+    depot.owner.sql("CREATE SCHEMA dev; ALTER ROLE dashboard VIEW LIMIT 9").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    for name in ["dev.wages", "dev.mine"] {
+        wall.sql(&format!("CREATE MATERIALIZED VIEW {name} AS SELECT 'Eve' AS person")).await.expect(200);
+    }
+    for (name, person) in [("wages", "Ada"), ("dev.wages", "Eve"), ("mine", "Eve")] {
+        let query = format!("SET search_path = dev, public; SELECT person FROM {name}");
+        assert_eq!(depot.owner.rows(&query).await, json!([[person]]));
+    }
+    wall.sql("CREATE MATERIALIZED VIEW \"by_hub (replacement 900)\" AS SELECT 1").await.fails(403, "forbidden");
+}
+
+#[tokio::test]
+async fn branches_of_unions_are_counted_through_the_views_that_a_role_cannot_see() {
+    let depot = Depot::open().await;
+    let branches = (0..50).map(|hub| format!("SELECT parcel FROM scans WHERE hub = {hub}")).join(" UNION ALL ");
+    let views = format!(
+        "CREATE MATERIALIZED VIEW hidden AS {branches}; CREATE MATERIALIZED VIEW w0 AS SELECT parcel AS k FROM hidden;
+         GRANT SELECT ON w0 TO dashboard; ALTER ROLE dashboard VIEW LIMIT 1"
+    );
+    depot.owner.sql(&views).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let level = |n| format!("w{} AS (SELECT k + {n} AS k FROM w{n} UNION ALL SELECT k * 2 FROM w{n})", n + 1);
+    let query = format!("WITH {} SELECT count(*) FROM w8", (0..8).map(level).join(", "));
+    wall.sql(&format!("CREATE MATERIALIZED VIEW mine AS {query}")).await.fails(400, "too_complex");
+    assert_eq!(live::query(&wall, &query, &json!([])).send().await.unwrap().status(), 400);
+}
+
+#[tokio::test]
+async fn a_role_cannot_fill_the_catalog() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 9").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let stars = ["*"; 300].join(",");
+    let long_names = format!("WITH a AS (SELECT 1 AS {}) SELECT {stars} FROM a", "x".repeat(10_000));
+    assert_eq!(live::query(&wall, &long_names, &json!([])).send().await.unwrap().status(), 413);
+
+    // Each of these views has its long name twice, so the catalog has room for six of them and half a megabyte more.
+    let large = |number| format!("CREATE MATERIALIZED VIEW v{number} AS SELECT 1 AS {}", "x".repeat(1_040_000));
+    for number in 0..6 {
+        wall.sql(&large(number)).await.expect(200);
+    }
+    wall.sql(&large(6)).await.fails(413, "too_large");
+    let constants = format!("VALUES {}", (0..7).map(|row| format!("(repeat('x', 100000) || {row})")).join(","));
+    let subscribe = async || live::query(&wall, &constants, &json!([])).send().await.unwrap().status();
+    assert_eq!(subscribe().await, 413);
+    wall.sql("DROP MATERIALIZED VIEW v0").await.expect(200);
+    assert_eq!(subscribe().await, 200);
+}
+
+#[tokio::test]
+async fn a_row_that_repeats_a_long_value_too_often_stops_only_its_query() {
+    let depot = Depot::open().await;
+    let wall = depot.client("wall", "dashboard").await;
+    let long = "SELECT string_agg(repeat('x', 100000), '') AS s FROM generate_series(1, 30)";
+    let query = format!("SELECT {} FROM ({long}) AS long", ["s"; 100].join(", "));
+    let refusal = wall.sql(&query).await;
+    assert!(refusal.status != 200 && refusal.text.contains("one row"), "{:.200}", refusal.text);
+    assert_ne!(live::query(&wall, &query, &json!([])).send().await.unwrap().status(), 200);
+    wall.get("/v1/views/by_hub").await.expect(200);
+}
+
+#[tokio::test]
+async fn a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries() {
+    let data = TempDir::new().unwrap();
+    let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
+    let (mut server, mut client) = start().await;
+    while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
+    for _ in 0..9 {
+        server.kill().await.unwrap();
+        (server, client) = start().await;
+        while client.get("/readyz").await.status != 200 {}
+        if client.rows("SHOW LIVE QUERIES").await == json!([]) {
+            return;
+        }
+    }
+    panic!("the live query has outlasted all those starts");
+}
+
+#[tokio::test]
+async fn a_live_query_is_dropped_with_its_role() {
+    let depot = Depot::open().await;
+    let wall = depot.client("wall", "dashboard").await;
+    let _subscription = live::Watch::open(live::query(&wall, "TABLE by_hub", &json!([]))).await;
+    depot.owner.sql("DROP ROLE dashboard CASCADE").await.expect(200);
+    // The engine's clock stands still, so the query would never be found to be unused.
+    let dropped = async { while depot.owner.rows("SHOW LIVE QUERIES").await != json!([]) {} };
+    tokio::time::timeout(Duration::from_secs(100), dropped).await.expect("the query is dropped");
+}
+
+#[tokio::test]
+async fn one_roles_live_queries_do_not_crowd_out_anothers() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, server) = launch_with(program, data.path(), &["--token=sesame", "--memory=256MiB"]).await;
+    while server.get("/readyz").await.status != 200 {}
+    let owner = server.bearing("sesame");
+    let schema =
+        "CREATE TABLE t (note text); INSERT INTO t SELECT repeat('x', 10000) || n FROM generate_series(1, 900) n;
+        CREATE ROLE honest; CREATE ROLE greedy LOGIN; GRANT SELECT ON t TO honest";
+    owner.sql(schema).await.expect(200);
+    let issue = async |role| owner.rows(&format!("CREATE TOKEN {role} FOR ROLE {role}")).await[0][1].take();
+    let [honest, greedy] =
+        [issue("honest").await, issue("greedy").await].map(|it| server.bearing(it.as_str().unwrap()));
+
+    // All answers may take 64 MiB. The honest one takes 9 MB, which is more than a share for each of 17 queries.
+    let mut subscription = live::Watch::open(live::query(&honest, "TABLE t", &json!([]))).await;
+    for number in 0..16 {
+        let query = format!("SELECT repeat('x', 10000) || n || '-{number}' FROM generate_series(1, 375) n");
+        live::query(&greedy, &query, &json!([])).send().await.unwrap();
+    }
+    let time = owner.sql("INSERT INTO t VALUES ('new')").await.time();
+    assert_eq!(subscription.at(time).await.as_array().map(Vec::len), Some(901));
+}
+
+#[tokio::test]
+async fn a_page_that_is_refused_for_its_rate_keeps_none_of_its_signers_connections() {
+    let depot = Depot::open().await;
+    let backend = depot.client("backend", "dashboard").await;
+    let token = live::sign(&backend, json!({"query": "TABLE by_hub"})).await;
+    depot.owner.sql("ALTER ROLE dashboard RATE LIMIT 1 REQUESTS PER SECOND").await.expect(200);
+    let refusal = loop {
+        let response = live::request(&depot.engine, &[("token", &token), ("after", "1")]).send().await.unwrap();
+        if response.status() == 429 {
+            break response;
+        }
+    };
+    assert_eq!(refusal.headers()["connection"], "close");
+}
+
+#[tokio::test]
+async fn filters_are_parsed_within_a_quota() {
+    let depot = Depot::open().await;
+    depot.owner.sql("CREATE MATERIALIZED VIEW v AS SELECT 1.5 AS n; GRANT SELECT ON v TO dashboard").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    wall.get(&format!("/v1/views/v?where.n=in.{}", ["9e131071"; 100].join(","))).await.fails(413, "too_large");
+    wall.get(&format!("/v1/views/v?where.n=in.{}", ["1.5"; 5000].join(","))).await.expect(200);
+}
+
+#[tokio::test]
+async fn unfinished_messages_count_against_a_tokens_share_of_the_input_buffer() {
+    let depot = Depot::open().await;
+    let token = depot.issue("wall", "dashboard").await;
+    let options = format!("user=wall password={token}");
+    // A token may hold 256 MiB, so at most 17 of these fit. The client only logs in, and the test writes the rest.
+    let message = [&b"Q"[..], &(16_u32 << 20).to_be_bytes(), &vec![b' '; 15 << 20]].concat();
+    let mut sockets = Vec::new();
+    for _ in 0..24 {
+        let mut socket = tokio::net::TcpStream::connect(depot.engine.server.pg).await.unwrap();
+        drop(options.parse::<tokio_postgres::Config>().unwrap().connect_raw(&mut socket, NoTls).await.unwrap());
+        socket.write_all(&message).await.ok();
+        sockets.push(socket);
+    }
+    let closings = sockets.iter_mut().map(|socket| Box::pin(async { socket.read_to_end(&mut Vec::new()).await.ok() }));
+    let closing = tokio::time::timeout(Duration::from_secs(100), futures::future::select_all(closings));
+    assert!(closing.await.is_ok(), "every connection is still open");
+    scan(&depot.owner, "truck").await.expect(200);
+}
+
+#[tokio::test]
+async fn lookups_that_would_need_much_memory_are_left_to_the_workers() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (server, client) = launch_with(program, data.path(), &["--memory=512MiB"]).await;
+    while client.get("/readyz").await.status != 200 {}
+    let schema = "CREATE TABLE t (hub int, v int); CREATE INDEX ON t (hub); INSERT INTO t SELECT 1, 1 FROM generate_series(1, 1800)";
+    client.sql(schema).await.expect(200);
+    client.sql("SELECT count(*) FROM t WHERE hub = 1").await.expect(200);
+    let query = "SELECT max(r) FROM (SELECT row_number() OVER (ORDER BY a.v) r FROM t a JOIN t b USING (hub) WHERE a.hub = 1) x";
+    join_all((0..8).map(|_| client.sql(query))).await;
+    let status = std::fs::read_to_string(format!("/proc/{}/status", server.id().unwrap())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
+    assert!(peak.parse::<usize>().unwrap() < 700 << 10, "the server took {peak} kB");
 }

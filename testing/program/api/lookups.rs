@@ -225,3 +225,12 @@ async fn a_lookup_at_the_very_time_of_an_alteration_sees_the_altered_table() {
         assert_eq!(after(format!("ALTER TABLE t{n} ADD COLUMN note text"), "note").await, json!([[null]]));
     }
 }
+
+#[tokio::test]
+async fn pages_count_off_more_tied_rows_than_they_hold_in_memory() {
+    let schema = "CREATE TABLE t (n int, rank int); INSERT INTO t SELECT n, -n FROM generate_series(1, 45000) n;
+        CREATE MATERIALIZED VIEW v AS SELECT n FROM t ORDER BY rank";
+    let engine = Engine::with(schema).await;
+    let rows = pages(&engine, "/v1/views/v?where.n=gt.0", 10_000, async |_| {}).await;
+    assert!(rows == Vec::from_iter((1..=45_000).rev().map(|n| json!([n]))));
+}

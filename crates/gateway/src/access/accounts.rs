@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::AtomicUsize;
 
 use deltaflow_catalog::{Access, AccessToken, Verifier};
@@ -21,6 +22,9 @@ const PERMITS: usize = 2;
 /// How many of one token's inputs may be decoded at once. It is a quarter of what the gateway decodes at once.
 const DECODING_PERMITS: usize = 2;
 
+/// How many of one token's reads may pass over a view at once. It too is a quarter of the gateway's.
+const SCANNING_PERMITS: usize = 2;
+
 /// The account of each token. Accounts are keyed by the token's digest, so that a new token with an old name does not
 /// inherit the old token's usage.
 #[derive(Default)]
@@ -32,6 +36,7 @@ pub(super) struct Account {
     pub(super) connections: Arc<AtomicUsize>,
     pub(super) input_bytes: Arc<AtomicUsize>,
     pub(super) decoding_permits: Arc<Semaphore>,
+    pub(super) scanning_permits: Arc<Semaphore>,
     pub(super) answer_bytes: Arc<AtomicUsize>,
     pub(super) sql_bytes: Arc<AtomicUsize>,
     pub(super) permits: Arc<Semaphore>,
@@ -46,6 +51,7 @@ impl Accounts {
             let permits = Arc::new(Semaphore::new(PERMITS));
             let decoding_permits = Arc::new(Semaphore::new(DECODING_PERMITS));
             Arc::new(Account {
+                scanning_permits: Arc::new(Semaphore::new(SCANNING_PERMITS)),
                 name,
                 connections: Arc::default(),
                 input_bytes: Arc::default(),
@@ -70,6 +76,8 @@ impl Accounts {
 pub(crate) struct Authenticator {
     /// The verifier of the server's own token, if the server has one.
     pub owner: Option<Verifier>,
+    /// Whether the gateway has read the log to its head at least once.
+    pub(super) knows_tokens: AtomicBool,
     pub(super) accounts: Accounts,
     pub(super) signed_token_uses: SignedTokenUses,
     /// Signalled when roles or tokens change, so that tasks waiting for a revocation need not wake at every tick.
@@ -81,6 +89,7 @@ impl Authenticator {
         let owner = token.map(|token| secret::verifier(secret::OWNER, token));
         Self {
             owner,
+            knows_tokens: AtomicBool::new(false),
             accounts: Accounts::default(),
             signed_token_uses: SignedTokenUses::default(),
             changes: watch::Sender::new(()),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::{AccessToken, Limits};
+use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_scalar::meter;
 use tokio::sync::OwnedSemaphorePermit;
@@ -10,7 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::principal::Principal;
 use crate::Gateway;
 use crate::budget::{AccountCharge, Allowance};
-use crate::offload::{offload, offload_untrusted};
+use crate::offload::{offload, offload_scan, offload_untrusted};
 
 /// Counts one connection against a token's limit until it is dropped.
 pub(crate) struct ConnectionPermit {
@@ -61,13 +62,27 @@ impl Gateway {
         })
     }
 
+    /// Runs `work`, which passes over the rows of a view, on a blocking thread. The passes of limited roles have their own
+    /// permits, so they cannot keep an administrator waiting, and one token has only a few of those.
+    pub(crate) async fn scan<T: Send + 'static>(
+        &self,
+        caller: &Principal,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let Some(token) = caller.limited() else { return offload(work).await };
+        let permit = self.authenticator.accounts.of(token).scanning_permits.clone().acquire_owned().await;
+        offload_scan(move || (work(), permit).0).await
+    }
+
     /// Runs `work`, which parses or binds a statement, on a blocking thread. The statement's author controls how long
-    /// that takes, so the work of a limited role has its own permits and cannot delay anyone's batches.
+    /// that takes, so the work of a limited role has its own permits and cannot delay anyone's batches. A panic
+    /// fails only the statement, so `work` must change nothing that is shared.
     pub(crate) async fn interpret<T, F>(&self, caller: &Principal, work: F) -> Result<T>
     where
         T: Send + 'static,
         F: FnOnce() -> Result<T> + Send + 'static,
     {
+        let work = move || contained(work);
         let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else {
             return offload(work).await;
         };
@@ -87,6 +102,25 @@ impl ConnectionPermit {
     }
 }
 
+fn contained<T>(interpret: impl FnOnce() -> Result<T>) -> Result<T> {
+    let failure = |why| Err(Error::new(Code::TooComplex, format!("the statement could not be interpreted: {why}")));
+    contain(interpret).unwrap_or_else(failure)
+}
+
 pub(super) fn beyond(limits: Limits, what: &str) -> Error {
     Error::new(Code::TooLarge, format!("{what} would take more than its role's {} MB", limits.query_bytes >> 20))
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::containment;
+
+    use super::*;
+
+    #[test]
+    fn a_panic_in_the_parser_or_the_binder_fails_only_its_statement() {
+        // The program's panic hook ends the process unless containment is active.
+        let error = contained::<()>(|| panic!("contained: {}", containment::is_active())).unwrap_err();
+        assert!(error.message.contains("contained: true"), "{error}");
+    }
 }

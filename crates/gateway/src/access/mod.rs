@@ -13,9 +13,12 @@ mod rates;
 mod rights;
 pub(crate) mod secret;
 mod signed;
+mod stale_reads;
 mod statements;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::Duration;
 
 use deltaflow_catalog::{ADMIN, Limits, MONITOR};
 use deltaflow_log::Position;
@@ -23,6 +26,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result};
 use tokio::sync::watch;
 
 pub(crate) use self::limits::ConnectionPermit;
+pub(crate) use self::ownership::{ORDINARY_VIEW_BYTES, check_catalog_bytes, definitions_of, stored_bytes};
 pub(crate) use self::principal::Principal;
 pub(crate) use self::rates::RateUnit;
 pub(crate) use self::rights::Rights;
@@ -30,23 +34,42 @@ pub(crate) use self::signed::{MAX_SIGNED_LIFETIME, SignedClaims, SignedToken, si
 pub(crate) use self::statements::privileges;
 use crate::Gateway;
 
+/// How soon a gateway that has started without reaching the log tries again.
+const LEARN_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
 impl Gateway {
     /// Whether the gateway accepts clients without a token. It does not if the catalog has tokens, even when this
-    /// gateway was started without one of its own.
+    /// gateway was started without one of its own, nor before it has [learned](Self::learn_tokens) whether that is so.
     pub(crate) fn is_open(&self) -> bool {
-        self.authenticator.owner.is_none() && self.writer.latest().catalog.access().tokens().is_empty()
+        self.authenticator.owner.is_none()
+            && self.authenticator.knows_tokens.load(Acquire)
+            && self.writer.latest().catalog.access().tokens().is_empty()
+    }
+
+    /// Waits until this gateway has once read the log to its head. Until then its catalog is empty or old, and so may
+    /// lack all tokens, or have some that were revoked.
+    pub(crate) async fn learn_tokens(&self) -> Result<()> {
+        if !self.authenticator.knows_tokens.load(Acquire) {
+            self.writer.head().await?;
+            self.authenticator.knows_tokens.store(true, Release);
+        }
+        Ok(())
     }
 
     /// Returns the principal that the `presented` token proves.
     pub(crate) async fn identify(&self, presented: &[u8]) -> Result<Principal> {
-        if self.is_open() {
-            return Ok(Principal::Anyone);
-        }
         let digest = secret::digest(presented);
         if self.authenticator.owner.as_ref().is_some_and(|owner| secret::matches(owner, &digest)) {
             return Ok(Principal::Owner);
         }
-        let name = secret::name(presented).ok_or_else(unauthorized)?;
+        let name = secret::name(presented);
+        if name.is_some() || self.authenticator.owner.is_none() {
+            self.learn_tokens().await?;
+        }
+        if self.is_open() {
+            return Ok(Principal::Anyone);
+        }
+        let name = name.ok_or_else(unauthorized)?;
         let find = |position: Position| {
             let token = position.catalog.access().tokens().get(name)?;
             secret::matches(&token.verifier, &digest).then(|| Principal::Holder(token.clone()))
@@ -123,6 +146,9 @@ impl Gateway {
         let mut positions = self.writer.positions();
         let mut known = Arc::default();
         let mut next_expiry: Option<CommitTime> = None;
+        while self.learn_tokens().await.is_err() {
+            tokio::time::sleep(LEARN_AGAIN_AFTER).await;
+        }
         loop {
             let (time, access) = {
                 let position = positions.borrow_and_update();

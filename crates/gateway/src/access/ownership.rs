@@ -5,12 +5,19 @@
 
 use deltaflow_catalog::{AccessEdit, Catalog, Edit, Item, Privilege, Role, View};
 use deltaflow_model::{Code, Error, Result};
+use deltaflow_plan::check_union_branches;
 use deltaflow_sql::Statement;
 
 use super::Rights;
 
 /// The tags of the statements that a role may run on views of its own.
 const OWNERS_STATEMENTS: [&str; 2] = ["CREATE MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"];
+
+/// This much of each view is not counted, since the role's limits on the number of its views bound it.
+pub(crate) const ORDINARY_VIEW_BYTES: usize = 64 << 10;
+/// The most that one role's views and live queries may take beyond that. It fits a query with as many constants as one
+/// may have. Every process keeps about five copies of it, and needs them to start.
+const MAX_EXCESS_BYTES: usize = 12 << 20;
 
 impl Rights {
     /// Like [`Self::check_statement`], but also lets the role with this `name` define its own views. The statement that
@@ -30,6 +37,7 @@ impl Rights {
                 self.check_login()?;
                 let mut owner = Role::clone(role);
                 edits.iter().try_for_each(|edit| self.check_edit(edit, &mut owner, visible, whole))?;
+                check_in_whole(&edits, name, &owner, whole)?;
                 if owner != **role {
                     edits.push(Edit::Access(AccessEdit::SetRole(name.into(), owner.into())));
                 }
@@ -64,7 +72,7 @@ impl Rights {
     }
 
     fn check_definition(&self, view: &View, visible: &Catalog) -> Result<()> {
-        if view.is_shadow() || view.dependencies.iter().any(|name| visible.get(name).is_none()) {
+        if view.is_named_like_a_shadow() || view.dependencies.iter().any(|name| visible.get(name).is_none()) {
             return self.check_admin();
         }
         view.dependencies.iter().try_for_each(|name| self.check(Privilege::Select, name))?;
@@ -83,4 +91,47 @@ impl Rights {
         }
         Ok(())
     }
+}
+
+/// Checks the views that `edits` define against the whole catalog. The role with this `name` is `owner` after them.
+fn check_in_whole(edits: &[Edit], name: &str, owner: &Role, whole: &Catalog) -> Result<()> {
+    let mut draft = whole.clone();
+    for edit in edits {
+        draft.edit(edit)?;
+        if let Edit::Create(Item::View(view)) | Edit::Replace(view) = edit {
+            check_union_branches(&draft, &view.relation)?;
+        }
+    }
+    // A role that is over its limit must still be able to drop a view.
+    match edits.iter().all(|edit| matches!(edit, Edit::Drop(_))) {
+        true => Ok(()),
+        false => check_catalog_bytes(definitions_of(name, owner, &draft)),
+    }
+}
+
+/// The views that the `role` with this `name` has put in the catalog: those that it owns, and those of its live queries.
+pub(crate) fn definitions_of<'a>(
+    name: &'a str,
+    role: &'a Role,
+    catalog: &'a Catalog,
+) -> impl Iterator<Item = &'a View> {
+    let owned = catalog.materialized_views().filter(|view| role.may(Privilege::Own, &view.name));
+    let live = catalog.live_queries().values().filter(move |query| query.role == name).map(|query| &query.view);
+    owned.chain(live).map(|view| &**view)
+}
+
+/// Fails if the `definitions` of one role take too much of the catalog. A short text can bind to a very large view.
+pub(crate) fn check_catalog_bytes<'a>(definitions: impl Iterator<Item = &'a View>) -> Result<()> {
+    let excess_bytes = definitions.map(|view| stored_bytes(view).saturating_sub(ORDINARY_VIEW_BYTES));
+    if excess_bytes.sum::<usize>() <= MAX_EXCESS_BYTES {
+        return Ok(());
+    }
+    let message =
+        format!("a role's views and live queries may take at most {} MiB of the catalog", MAX_EXCESS_BYTES >> 20);
+    Err(Error::new(Code::TooLarge, message).with_hint("Shorten their constants and the names of their columns."))
+}
+
+/// About the bytes that `view` takes in the catalog.
+pub(crate) fn stored_bytes(view: &View) -> usize {
+    postcard::experimental::serialized_size(view).expect("a view is plain data")
 }

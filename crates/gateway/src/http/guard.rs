@@ -102,10 +102,11 @@ impl ConnectionGuard {
         }
         if let Some(text) = signed_token(uri) {
             let signed = gateway.check_signed(&text).await?;
+            // The connection is counted last. One that is refused would count against the signer, but not the page.
+            gateway.check_rate(&signed.principal(), RateUnit::Requests, 1).map_err(super::live::concealed)?;
             self.count_against(&signed.signer).map_err(super::live::concealed)?;
             *self.unauthenticated.lock() = None;
             self.session.log_in(&signed.principal(), application);
-            gateway.check_rate(&signed.principal(), RateUnit::Requests, 1).map_err(super::live::concealed)?;
             return Ok(RequestCredentials::Signed(signed));
         }
         let caller = gateway.identify(bearer(headers)).await?;

@@ -7,6 +7,7 @@ use axum::Extension;
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use deltaflow_catalog::{Item, Privilege};
+use deltaflow_codec::decode::Quota;
 use deltaflow_codec::json::Bigints;
 use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, Result};
@@ -27,6 +28,8 @@ const FILTER_PREFIX: &str = "where.";
 const COMMON_OPTIONS: &str = "`where`.COLUMN, `order`, `limit`, `cursor`, `max_staleness`, `not_before`, `bigint`";
 /// The most rows in one page. A page of this size still fits in a lookup.
 const MAX_LIMIT: u64 = 10_000;
+/// Longer filters are resolved off the async threads. These have at most 500 values, which take under a millisecond.
+const QUICK_FILTER_BYTES: usize = 1 << 10;
 
 /// The options of a read.
 #[derive(Default)]
@@ -59,11 +62,14 @@ pub(super) async fn view(
                 .await
                 .map(|answer| RowsPage { answer, next: None })
         } else {
-            let query = PageQuery::of_view(view, &options.request)?;
+            let source = view.clone();
+            let query = options
+                .query(&gateway, &caller, move |request, quota| PageQuery::of_view(&source, request, quota))
+                .await?;
             let read = gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of);
             gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await
         };
-        match page {
+        match gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             page => return options.respond(&gateway, &caller, page.map_err(HttpFailure::of_view)?).await,
         }
@@ -84,9 +90,12 @@ pub(super) async fn table(
     rights.check(Privilege::Select, &name)?;
     let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
     let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
-    let query = PageQuery::of_table(table, &options.request)?;
+    let source = table.clone();
+    let query =
+        options.query(&gateway, &caller, move |request, quota| PageQuery::of_table(&source, request, quota)).await?;
     let read = gateway.read_page_of_table(&caller, &head, query, freshness);
-    let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await?;
+    let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await;
+    let page = gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await?;
     options.respond(&gateway, &caller, page).await
 }
 
@@ -143,6 +152,18 @@ impl ReadOptions {
         declared(self.not_before, &head)?;
         let freshness = Freshness { at_least: head.time, may_be_stale: self.max_staleness.is_some() };
         Ok((head, freshness, rights))
+    }
+
+    /// Makes the request's query by `resolve`. The values of its filters are decoded like any other input.
+    async fn query(
+        &self,
+        gateway: &Gateway,
+        caller: &Principal,
+        resolve: impl Fn(&PageRequest, Quota) -> Result<PageQuery> + Send + 'static,
+    ) -> Result<PageQuery> {
+        let request = self.request.clone();
+        let sent_bytes = request.filters.iter().map(|(_, test)| test.len()).sum();
+        gateway.decode(caller, sent_bytes, QUICK_FILTER_BYTES, move |quota| resolve(&request, quota)).await
     }
 
     async fn respond(&self, gateway: &Gateway, caller: &Principal, page: RowsPage) -> Result<Response, HttpFailure> {

@@ -23,7 +23,7 @@ use deltaflow_catalog::{ADMIN, Catalog, CatalogChange, Edit, LiveQuery};
 use deltaflow_log::Position;
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, Type, Value, ViewId};
-use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from};
+use deltaflow_plan::{check_union_branches, choose_backfills, choose_plans, tables_to_backfill_from};
 use deltaflow_sql::bind_live_query;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
@@ -31,13 +31,15 @@ use tokio::task::JoinSet;
 pub(crate) use self::cursor::{LiveCursor, LiveRequest, LiveStep};
 use self::router::LiveRouter;
 use crate::Gateway;
-use crate::access::{Principal, Rights};
+use crate::access::{ORDINARY_VIEW_BYTES, Principal, Rights, check_catalog_bytes, definitions_of, stored_bytes};
 use crate::offload::offload_untrusted;
 
 /// How often a gateway looks for live queries to route and to drop.
 const UPKEEP_EVERY: Duration = Duration::from_millis(500);
 /// The most bound queries that are remembered. Each has at most 32 kB of text.
 const MAX_BOUND_QUERIES: usize = 256;
+/// A query that is larger than this once it is bound is not remembered.
+const MAX_REMEMBERED_BYTES: usize = 2 * ORDINARY_VIEW_BYTES;
 
 /// The text of a query, with what else decides its meaning: the declared types of its parameters, and the search path.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
@@ -104,19 +106,28 @@ impl Gateway {
         }
 
         let catalog = rights.visible(&head.catalog).searching(text.search_path.clone());
+        let whole = head.catalog.clone();
         let (role, text) = key.clone();
         let bind = move || {
             let query = bind_live_query(&text.sql, &text.declared, &role, &catalog)?;
             rights.check_live_query(&query.view)?;
-            rights.check_bulk(&query.view.relation).map(|()| Arc::new(query))
+            rights.check_bulk(&query.view.relation)?;
+            // The binder did not see the views that are hidden from the role.
+            check_union_branches(&whole, &query.view.relation)?;
+            if let Rights::Granted(granted) = &rights
+                && whole.live_query_like(&query).is_none()
+            {
+                check_catalog_bytes(definitions_of(&role, granted, &whole).chain([&*query.view]))?;
+            }
+            Ok((stored_bytes(&query.view) <= MAX_REMEMBERED_BYTES, Arc::new(query)))
         };
-        let query = self.interpret(caller, bind).await?;
+        let (is_small, query) = self.interpret(caller, bind).await?;
         // Only queries that are running are remembered, so that one which is refused costs no memory.
         let mut bound = self.live_queries.bound.lock();
         if bound.version < version || bound.by_role_and_text.len() >= MAX_BOUND_QUERIES {
             *bound = BoundQueries { version, ..BoundQueries::default() };
         }
-        if bound.version == version && head.catalog.live_query_like(&query).is_some() {
+        if is_small && bound.version == version && head.catalog.live_query_like(&query).is_some() {
             bound.by_role_and_text.entry(key).or_insert_with(|| query.clone());
         }
         Ok(query)
@@ -161,7 +172,8 @@ impl Gateway {
         self.live_queries.routers.lock().entry(query.view.id).or_insert_with(start).clone()
     }
 
-    /// Keeps a router for each live query, and drops those that are unused or were stopped, until the future is dropped.
+    /// Keeps a router for each live query, and drops those that are unused, were stopped or have lost their role, until the
+    /// future is dropped.
     pub(crate) async fn tend_live_queries(&self) -> Infallible {
         let _shutdown = RouterShutdown(&self.live_queries);
         loop {
@@ -171,7 +183,11 @@ impl Gateway {
             let mut finished = BTreeSet::new();
             for (&id, query) in catalog.live_queries() {
                 let router = self.live_router(query, time);
-                if router.is_unused.load(Relaxed) || has_rested(&router) && catalog.suspension(id).is_some() {
+                let is_orphaned = !catalog.access().has_role(&query.role);
+                if is_orphaned
+                    || router.is_unused.load(Relaxed)
+                    || has_rested(&router) && catalog.suspension(id).is_some()
+                {
                     finished.insert(id);
                 }
             }

@@ -189,6 +189,10 @@ impl LiveRouter {
         changes: impl Iterator<Item = (CommitTime, ChangeSet)> + Send + 'static,
     ) -> Result<Routed> {
         let room_bytes = self.room_bytes(gateway);
+        // A query whose answers do not change must make way too, once another role claims its share.
+        if self.bytes.load(Relaxed) > room_bytes {
+            return Err(out_of_room(room_bytes));
+        }
         let router = self.clone();
         let route = move || {
             let mut routed = Routed::default();
@@ -209,14 +213,20 @@ impl LiveRouter {
         offload_if(is_long, || contain(route)).await.map_err(unreadable)?
     }
 
-    /// The memory that this router may have: what its role allows, within what the others leave or else an equal share.
+    /// The memory that this router may have: what its role allows, within what all the others leave, or else within what
+    /// its role's other queries leave of an equal share for each role.
     fn room_bytes(&self, gateway: &Gateway) -> usize {
         let budget_bytes = gateway.replicas.row_store().budget_bytes() / BUDGET_FRACTION;
-        let (routers, all_bytes) = gateway.live_queries.usage();
-        let left_bytes = budget_bytes.saturating_sub(all_bytes.saturating_sub(self.bytes.load(Relaxed)));
+        let mut others_bytes = HashMap::from([(&*self.query.role, 0)]);
+        let routers = gateway.live_queries.routers.lock();
+        for other in routers.values().filter(|other| other.query.view.id != self.query.view.id) {
+            *others_bytes.entry(&other.query.role).or_default() += other.bytes.load(Relaxed);
+        }
+        let left_bytes = budget_bytes.saturating_sub(others_bytes.values().sum());
+        let share_bytes = (budget_bytes / others_bytes.len()).saturating_sub(others_bytes[&*self.query.role]);
         let catalog = gateway.writer.latest().catalog;
         let allowed_bytes = catalog.access().roles().get(&self.query.role).map(|role| role.limits.query_bytes as usize);
-        left_bytes.max(budget_bytes / routers.max(1)).min(allowed_bytes.unwrap_or(usize::MAX))
+        left_bytes.max(share_bytes).min(allowed_bytes.unwrap_or(usize::MAX))
     }
 
     fn distribute_rows(&self, time: CommitTime, rows: &Chunk, routed: &mut Routed) {

@@ -19,8 +19,12 @@ pub(crate) use self::cursor::PageCursor;
 pub(crate) use self::query::{PageQuery, PageRequest};
 use crate::Gateway;
 use crate::access::Principal;
-use crate::offload::{QUICK_ROWS, offload, offload_if};
+use crate::offload::QUICK_ROWS;
 use crate::read::{Answer, Freshness, explain_broken};
+
+/// The most rows that a page picks out in memory. It is enough for the largest page, unless its cursor counts off many
+/// rows. Then they are sorted through the disk.
+const MAX_HELD_ROWS: usize = 12_000;
 
 /// Some rows, and where the next ones begin if there are any.
 pub(crate) struct RowsPage {
@@ -42,13 +46,13 @@ impl Gateway {
         if as_of.is_none() {
             let found = self.look_up_page(caller, head, &query, freshness).await;
             if let Some(content) = found.map_err(|error| explain_broken(error, &head.catalog, view))? {
-                return self.finish_page(content, query).await;
+                return self.finish_page(caller, content, query).await;
             }
         }
         let content = self.view_content(head, view, freshness, as_of).await?;
         let store = self.replicas.row_store().clone();
-        let (content, query) = offload(move || (contain(|| filtered(content, &query, &store)), query)).await;
-        self.finish_page(content.map_err(unreadable)?, query).await
+        let (content, query) = self.scan(caller, move || (contain(|| filtered(content, &query, &store)), query)).await;
+        self.finish_page(caller, content.map_err(unreadable)?, query).await
     }
 
     /// Reads a page of a table: as a lookup if an index serves it, and otherwise as a query.
@@ -60,7 +64,7 @@ impl Gateway {
         freshness: Freshness,
     ) -> Result<RowsPage> {
         if let Some(content) = self.look_up_page(caller, head, &query, freshness).await? {
-            return self.finish_page(content, query).await;
+            return self.finish_page(caller, content, query).await;
         }
         // A role that may not send SQL may not make the workers read a whole table in this way either.
         let rights = self.rights(caller)?;
@@ -68,7 +72,7 @@ impl Gateway {
             error.with_hint("No index serves this read. Filter by a key, create an index, or ALTER ROLE ... LOGIN.")
         })?;
         let content = self.query(query.relation(), freshness, &rights).await?;
-        self.finish_page(content, query).await
+        self.finish_page(caller, content, query).await
     }
 
     async fn look_up_page(
@@ -85,25 +89,25 @@ impl Gateway {
     }
 
     /// Makes a page of `content`, which has at least the first rows that `query` selects.
-    async fn finish_page(&self, content: Content, query: PageQuery) -> Result<RowsPage> {
-        let fields = query.fields.clone();
+    async fn finish_page(&self, caller: &Principal, content: Content, query: PageQuery) -> Result<RowsPage> {
+        let answer = self.sorted(content, query.fields.clone(), query.order.clone()).await?;
         if query.rows_needed().is_none() {
-            return Ok(RowsPage { answer: self.sorted(content, fields, query.order).await?, next: None });
+            return Ok(RowsPage { answer, next: None });
         }
-        let Content { time, rows, .. } = content;
+        let Answer { time, fields, rows } = answer;
         let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
-        let cut = move || contain(|| query.cut(&rows.to_chunk(), time));
-        let (rows, next) = offload_if(is_long, cut).await.map_err(unreadable)?;
+        let cut = move || contain(|| query.cut(&rows, time));
+        let (rows, next) = if is_long { self.scan(caller, cut).await } else { cut() }.map_err(unreadable)?;
         Ok(RowsPage { answer: Answer { time, rows: rows.project(0..fields.len()).into(), fields }, next })
     }
 }
 
-/// The rows of `content` that `query` selects. If it has a limit, few more than it needs are kept.
+/// The rows of `content` that `query` selects. If it needs only some, few more than those are kept.
 fn filtered(content: Content, query: &PageQuery, store: &RowStore) -> Content {
     let filter = query.filter().prepare();
     let passing = content.rows.stream().map(|rows| filter.apply(&rows).rows);
     let none = Chunk::empty(&content.rows.chunk().layouts());
-    let rows = match query.rows_needed() {
+    let rows = match query.rows_needed().filter(|&needed| needed <= MAX_HELD_ROWS) {
         Some(needed) => {
             let keep_first = |kept: Chunk, more: Chunk| {
                 let rows = Chunk::concat(&[kept, more]);

@@ -3,23 +3,25 @@
 use std::sync::Arc;
 
 use deltaflow_catalog::View;
+use deltaflow_cluster::RowSet;
+use deltaflow_codec::decode::Quota;
 use deltaflow_ir::{Operator, Ranking, Relation, Window};
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Field, Layout, Result, SortKey, Table, Type, Value};
 use deltaflow_scalar::postgres::unconstrained;
-use deltaflow_scalar::{Comparison, Expr, Function, Map};
+use deltaflow_scalar::{Comparison, Cost, Expr, Function, Map};
 use itertools::Itertools;
 
 use super::cursor::{self, PageCursor};
 
 /// The most bytes of values in a cursor, which has to fit in a URL. Rows that differ only in later values are counted.
 const MAX_POSITION_BYTES: usize = 2 << 10;
-/// The most rows that a cursor may ask to be counted off, since a page has to hold them all for that.
+/// The most rows that a cursor may ask to be counted off.
 const MAX_TIES: u32 = 1_000_000;
 /// The most filters in one request.
 const MAX_FILTERS: usize = 64;
 
 /// What a client asks of a table or a view, as it was written.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct PageRequest {
     /// Each filter's column, and its operator and value, as in `eq.7`.
     pub filters: Vec<(String, String)>,
@@ -49,18 +51,25 @@ impl PageRequest {
 
 impl PageQuery {
     /// Resolves a request for `view`, whose rows are in its own order unless the request gives another.
-    pub(crate) fn of_view(view: &View, request: &PageRequest) -> Result<Self> {
+    pub(crate) fn of_view(view: &View, request: &PageRequest, quota: Quota) -> Result<Self> {
         let source = Operator::View { id: view.id, types: view.relation.types().to_vec() }.into();
-        Self::new(source, &view.fields, &view.order, request)
+        Self::new(source, &view.fields, &view.order, request, quota)
     }
 
     /// Resolves a request for `table`, whose rows are in the order of its key unless the request gives another.
-    pub(crate) fn of_table(table: &Arc<Table>, request: &PageRequest) -> Result<Self> {
+    pub(crate) fn of_table(table: &Arc<Table>, request: &PageRequest, quota: Quota) -> Result<Self> {
         let order = Vec::from_iter(table.key.iter().map(|&column| SortKey::ascending(column)));
-        Self::new(Operator::Table(table.clone()).into(), &table.fields, &order, request)
+        Self::new(Operator::Table(table.clone()).into(), &table.fields, &order, request, quota)
     }
 
-    fn new(source: Relation, fields: &[Field], usual_order: &[SortKey], request: &PageRequest) -> Result<Self> {
+    /// Parsing the values of the filters is charged to `quota`.
+    fn new(
+        source: Relation,
+        fields: &[Field],
+        usual_order: &[SortKey],
+        request: &PageRequest,
+        mut quota: Quota,
+    ) -> Result<Self> {
         if request.filters.len() > MAX_FILTERS {
             return Err(Error::new(Code::BadRequest, format!("a read may have at most {MAX_FILTERS} filters")));
         }
@@ -71,8 +80,9 @@ impl PageQuery {
             Some(order) => parse_order(order, fields, source.width())?,
             None => SortKey::total(usual_order, source.width()),
         };
-        let filter =
-            |(name, test): &(String, String)| condition(source.column(column_named(fields, name)?), name, test);
+        let filter = |(name, test): &(String, String)| {
+            condition(source.column(column_named(fields, name)?), name, test, &mut quota)
+        };
         let mut conditions: Vec<Expr> = request.filters.iter().map(filter).try_collect()?;
         if let Some(cursor) = &request.cursor {
             let fits = |(value, key): (&Value, &SortKey)| {
@@ -117,39 +127,60 @@ impl PageQuery {
         Some(self.ties_listed() as usize + self.limit? as usize + 1)
     }
 
-    /// Cuts the page out of the `rows` that it needs, which were read at `time`. Also returns the cursor of the next.
-    pub(super) fn cut(&self, rows: &Chunk, time: CommitTime) -> (Chunk, Option<PageCursor>) {
-        let rows = rows.sort(&self.order);
-        let is_at = |position: &[Value], row: usize| {
+    /// Cuts the page out of the `sorted` rows that it needs, which were read at `time`. Also returns the cursor of the
+    /// next. The rows that earlier pages have listed may be many, and are never held all at once.
+    pub(super) fn cut(&self, sorted: &RowSet, time: CommitTime) -> (Chunk, Option<PageCursor>) {
+        let is_at = |position: &[Value], rows: &Chunk, row: usize| {
             position.iter().zip(&self.order).all(|(value, key)| rows.column(key.column).get(row) == value.as_ref())
         };
         // Count off the copies that earlier pages have listed, and then those of this page.
         let mut to_skip = Diff::from(self.ties_listed());
         let mut room = self.limit.expect("only a page with a limit is cut") as Diff;
-        let mut listed = Vec::with_capacity(rows.len());
-        let mut passed = Vec::with_capacity(rows.len());
-        for (row, &copies) in rows.diffs().iter().enumerate() {
-            let skipped = if is_at(self.position(), row) { copies.min(to_skip) } else { 0 };
-            let taken = (copies - skipped).min(room);
-            to_skip -= skipped;
-            room -= taken;
-            listed.push(taken);
-            passed.push(skipped + taken);
+        let mut passed = 0;
+        let mut has_more = false;
+        let mut pieces = vec![Chunk::empty(&sorted.chunk().layouts())];
+        for rows in sorted.stream() {
+            let mut listed = Vec::with_capacity(rows.len());
+            for (row, &copies) in rows.diffs().iter().enumerate() {
+                let skipped = if is_at(self.position(), &rows, row) { copies.min(to_skip) } else { 0 };
+                let taken = (copies - skipped).min(room);
+                to_skip -= skipped;
+                room -= taken;
+                passed += skipped + taken;
+                has_more |= skipped + taken < copies;
+                listed.push(taken);
+            }
+            pieces.extend(
+                Some(rows.with_diffs(listed.clone()).filter(|row| listed[row] > 0)).filter(|it| !it.is_empty()),
+            );
+            if has_more {
+                break;
+            }
         }
-        let last = listed.iter().rposition(|&copies| copies > 0).filter(|_| passed != rows.diffs());
-        let next = last.map(|last| {
-            let mut position = self.position_of(&rows, last);
+        let page = Chunk::concat(&pieces);
+        let next = page.len().checked_sub(1).filter(|_| has_more).map(|last| {
+            let mut position = self.position_of(&page, last);
             // The rows before the old position were not read, so a shorter position that they share cannot count them.
             if position.len() < self.position().len() && self.position().starts_with(&position) {
                 position = self.order[..=position.len()]
                     .iter()
-                    .map(|key| rows.column(key.column).get(last).to_value())
+                    .map(|key| page.column(key.column).get(last).to_value())
                     .collect();
             }
-            let ties: Diff = (0..=last).filter(|&row| is_at(&position, row)).map(|row| passed[row]).sum();
+            // Count the copies at the new position, among those that this page and the earlier ones have listed.
+            let mut ties = 0;
+            for rows in sorted.stream() {
+                for (row, &copies) in rows.diffs().iter().enumerate() {
+                    ties += if is_at(&position, &rows, row) { copies.min(passed) } else { 0 };
+                    passed -= copies.min(passed);
+                }
+                if passed == 0 {
+                    break;
+                }
+            }
             PageCursor { time, position, ties_listed: ties as u32 }
         });
-        (rows.with_diffs(listed.clone()).filter(|row| listed[row] > 0), next)
+        (page, next)
     }
 
     /// The values of `row` in as many terms of the order as a cursor may hold. A column that only a view's order has
@@ -188,10 +219,11 @@ fn parse_order(text: &str, fields: &[Field], width: usize) -> Result<Vec<SortKey
 }
 
 /// Reads a `test` of `column`, such as `gte.7`, `in.1,2` or `is.null`.
-fn condition(column: Expr, name: &str, test: &str) -> Result<Expr> {
+fn condition(column: Expr, name: &str, test: &str, quota: &mut Quota) -> Result<Expr> {
     let invalid =
         |reason: &str| Error::new(Code::BadRequest, format!("the filter on \"{name}\" is not valid: {reason}"));
-    let compare = |operator: &str, text: &str| {
+    let mut compare = |operator: &str, text: &str| {
+        quota.spend_on_parsing(Cost::of_text(text.as_bytes(), column.ty()))?;
         let value = Expr::parse(text, unconstrained(column.ty()))?.with_known_scale();
         Expr::call(operator, vec![column.clone(), value])
     };
@@ -212,7 +244,7 @@ fn condition(column: Expr, name: &str, test: &str) -> Result<Expr> {
                 .with_hint("Begin it with eq., ne., lt., lte., gt., gte. or in., or write is.null or is.not_null."));
         }
     };
-    condition.map_err(|error| invalid(&error.message))
+    condition.map_err(|error| if error.code == Code::TooLarge { error } else { invalid(&error.message) })
 }
 
 /// The condition that a row with columns of these `types` does not sort before `position` in `order`.

@@ -56,7 +56,7 @@ impl Connection {
 
     /// Receives the next message, or closes the connection if it has been idle for longer than its role allows.
     async fn receive_in_time(&mut self) -> PgWireResult<Option<Frontend>> {
-        let receiving = receive(&mut self.socket, MAX_SCRIPT_BYTES);
+        let receiving = receive(&mut self.socket, MAX_SCRIPT_BYTES, || self.gateway.allowance(&self.session.caller));
         let Some(limit) = self.session.idle_timeout() else { return receiving.await };
         if let Ok(received) = tokio::time::timeout(limit, receiving).await {
             return received;

@@ -99,6 +99,12 @@ impl LoginService {
         let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, acceptor).await? else {
             return Ok(None);
         };
+        if self.gateway.authenticator.owner.is_none()
+            && let Err(why) = self.gateway.learn_tokens().await
+        {
+            socket.send(Backend::ErrorResponse(error_info("FATAL", why).into())).await?;
+            return Ok(None);
+        }
         let claim = Arc::new(LoginClaim { gateway: self.gateway.clone(), caller: Mutex::default() });
         let mut scram = ScramAuth::new(claim.clone());
         certificate.iter().try_for_each(|certificate| scram.configure_certificate(&certificate.pem))?;
@@ -108,7 +114,8 @@ impl LoginService {
             handler.with_pid_secret_key_generator(keys.clone()).with_scram(scram)
         });
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
-            let Some(message) = receive(&mut socket, MAX_STARTUP_BYTES).await? else { return Ok(None) };
+            let allowance = || self.gateway.allowance(&Principal::Anyone);
+            let Some(message) = receive(&mut socket, MAX_STARTUP_BYTES, allowance).await? else { return Ok(None) };
             if let Frontend::CancelRequest(request) = message {
                 if let Some(canceller) = self.cancellers.lock().get(&(request.pid, request.secret_key.to_bytes())) {
                     canceller.send_replace(true);

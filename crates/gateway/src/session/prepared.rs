@@ -71,12 +71,13 @@ impl SqlSession {
         self.transaction.has_read = true;
         let parameters = Vec::from_iter(call.parameters.iter().map(|(value, _)| value.clone()));
         let content = match self.interruptible(self.gateway.lookup(plan, &parameters, self.freshness())).await {
-            Ok(Some(content)) => content,
+            Ok(Some(content)) => Ok(content),
             Ok(None) => return Ok(None),
             // A view may have been replaced meanwhile, which the usual way of running a statement deals with.
             Err(error) if matches!(error.code, Code::UndefinedTable | Code::ViewSuspended) => return Ok(None),
-            Err(error) => return Err(error),
+            Err(error) => Err(error),
         };
+        let content = self.unless_revoked(content, |content| content.time).await?;
         self.seen = self.seen.max(content.time);
         self.gateway.sorted(content, fields.clone(), order.clone()).await.map(Some)
     }

@@ -119,14 +119,13 @@ impl SqlSession {
             SelectSource::View(id) => {
                 let view = self.view(id);
                 if self.transaction.is_empty() {
-                    let answer =
-                        self.interruptible(self.gateway.read_view(head, &view, self.freshness(), None)).await?;
-                    return Ok(Answer { fields, ..answer });
+                    let answer = self.interruptible(self.gateway.read_view(head, &view, self.freshness(), None)).await;
+                    return Ok(Answer { fields, ..self.unless_revoked(answer, |answer| answer.time).await? });
                 }
                 (Operator::View { id, types: view.relation.types().to_vec() }.into(), view.order.clone())
             }
         };
-        let content = self.query(&relation).await?;
+        let content = self.unless_revoked(self.query(&relation).await, |content| content.time).await?;
         self.interruptible(self.gateway.sorted(content, fields, order)).await
     }
 

@@ -145,6 +145,11 @@ impl SqlSession {
         }
     }
 
+    /// Passes on the `outcome` of a read, unless that was stale and the caller has lost a right meanwhile.
+    pub(super) async fn unless_revoked<T>(&self, outcome: Result<T>, time_of: fn(&T) -> CommitTime) -> Result<T> {
+        self.gateway.unless_revoked(&self.caller, self.transaction.head(), self.freshness(), outcome, time_of).await
+    }
+
     /// Runs `read` until it ends, is cancelled, times out, or the caller's token is revoked. Commits must not use this:
     /// an abandoned commit might still be applied, and so cannot be reported as cancelled.
     pub(crate) fn interruptible<T, F>(&self, read: F) -> impl Future<Output = Result<T>> + use<T, F>

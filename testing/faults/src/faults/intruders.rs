@@ -28,6 +28,10 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
             CREATE MATERIALIZED VIEW IF NOT EXISTS wide_{id} AS SELECT * FROM bulky_{id};
             CREATE ROLE IF NOT EXISTS scanner_{id} CONNECTION LIMIT 4; GRANT INSERT ON exposed_{id} TO scanner_{id};
             CREATE ROLE IF NOT EXISTS dashboard_{id}; GRANT SELECT ON wide_{id} TO dashboard_{id};
+            CREATE TABLE IF NOT EXISTS keyed_{id} (a bigint, b bigint, PRIMARY KEY (a, b));
+            GRANT INSERT ON keyed_{id} TO scanner_{id};
+            CREATE MATERIALIZED VIEW IF NOT EXISTS priced_{id} AS SELECT n::numeric AS amount, padding FROM bulky_{id};
+            CREATE ROLE IF NOT EXISTS reader_{id}; GRANT SELECT ON priced_{id} TO reader_{id};
             CREATE ROLE IF NOT EXISTS nobody_{id} LOGIN"
         ),
     )?;
@@ -35,6 +39,7 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     execute(nemesis, &format!("INSERT INTO bulky_{id} {rows} ON CONFLICT DO NOTHING"))?;
     let scanner = issue_token(nemesis, &format!("scanner_{id}"))?;
     let dashboard = issue_token(nemesis, &format!("dashboard_{id}"))?;
+    let reader = issue_token(nemesis, &format!("reader_{id}"))?;
     let nobody = issue_token(nemesis, &format!("nobody_{id}"))?;
     let peaks_before = Vec::from_iter(nemesis.system.nodes.iter().map(|node| node.peak_resident_bytes()));
 
@@ -49,6 +54,10 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     for script in attacks::scripts() {
         send(nemesis, &nobody, "/v1/sql", &script)?;
     }
+    send(nemesis, &scanner, &format!("/v1/tables/keyed_{id}/rows"), &attacks::colliding_keys())?;
+    for (path, read) in attacks::reads(&format!("priced_{id}")) {
+        send(nemesis, &reader, &path, &read)?;
+    }
     nemesis.load.await_every_gateway("amid hostile tokens")?;
     for (node, before) in nemesis.system.nodes.iter().zip(peaks_before) {
         let growth_bytes = node.peak_resident_bytes().saturating_sub(before);
@@ -57,9 +66,10 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     }
     drop(held);
 
-    let roles =
-        ["scanner", "dashboard", "nobody"].map(|role| format!("DROP ROLE IF EXISTS {role}_{id} CASCADE;")).concat();
-    execute(nemesis, &format!("{roles} DROP TABLE IF EXISTS exposed_{id}, bulky_{id} CASCADE")).map(drop)
+    let roles = ["scanner", "dashboard", "reader", "nobody"]
+        .map(|role| format!("DROP ROLE IF EXISTS {role}_{id} CASCADE;"))
+        .concat();
+    execute(nemesis, &format!("{roles} DROP TABLE IF EXISTS exposed_{id}, bulky_{id}, keyed_{id} CASCADE")).map(drop)
 }
 
 /// Checks that every gateway answers the attack, that no process has ended, and that the ordinary load is still served.

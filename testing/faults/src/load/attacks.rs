@@ -13,7 +13,7 @@ const NDJSON: &str = "application/x-ndjson";
 /// The columns of the table that the batches are for.
 pub(crate) const COLUMNS: &str = "id bigint, kind text, amount numeric, detail jsonb, qty int, cents int";
 
-/// The body of one request.
+/// The body of one request. A request without a body is a `GET`.
 pub(crate) struct Attack {
     pub name: &'static str,
     pub content_type: &'static str,
@@ -63,6 +63,41 @@ pub(crate) fn scripts() -> Vec<Attack> {
         must_be_refused: true,
     };
     scripts.map(attack).into()
+}
+
+/// What a dashboard asks for, each with its path. It may read the `view`, which has 100,000 rows with a numeric `amount`.
+pub(crate) fn reads(view: &str) -> Vec<(String, Attack)> {
+    let subscribe = |query: String| {
+        let url = reqwest::Url::parse_with_params("http://any/", [("query", query)]).expect("the URL is well formed");
+        format!("/v1/subscribe?{}", url.query().unwrap_or_default())
+    };
+    let long = "SELECT string_agg(repeat('x', 100000), '') s FROM generate_series(1, 150)";
+    let repeated_value = format!("SELECT {} FROM ({long}) x", ["s"; 1000].join(","));
+    let repeated_name =
+        format!("WITH a AS (SELECT 1 AS {}) SELECT {} FROM a", "x".repeat(24_000), ["*"; 1000].join(","));
+    let huge_numbers = ["9e131071"; 7000].join(",");
+    let read = |name, path, must_be_refused| {
+        (path, Attack { name, content_type: "text/plain", body: Vec::new(), must_be_refused })
+    };
+    vec![
+        read("a row that repeats a long value", subscribe(repeated_value), true),
+        read("columns that repeat a long name", subscribe(repeated_name), true),
+        read("a filter of huge numbers", format!("/v1/views/{view}?where.amount=in.{huge_numbers}"), true),
+        read("a cursor after a million ties", format!("/v1/views/{view}?limit=1&order=padding&cursor=AQDAhD0"), false),
+    ]
+}
+
+/// A batch for a table with the key `(a bigint, b bigint)`, all of whose keys have one hash.
+pub(crate) fn colliding_keys() -> Attack {
+    // The hash of a row mixes each word into the hash of those before it, so the second can cancel the first.
+    let fold = |value: u64, odd: u64| {
+        let product = u128::from(value) * u128::from(odd);
+        (product >> 64) as u64 ^ product as u64
+    };
+    let hash =
+        |word: u64| fold(fold(word ^ 0x2545_f491_4f6c_dd1d, 0x9e37_79b9_7f4a_7c15), 0xd6e8_feb8_6659_fd93) as i64;
+    let body = format!("a,b\n{}", (0..100_000).map(|a| format!("{a},{}", hash(a))).join("\n")).into();
+    Attack { name: "keys that have one hash", content_type: "text/csv", body, must_be_refused: false }
 }
 
 fn compressed(column: &str, values: ArrayRef) -> Vec<u8> {

@@ -23,7 +23,8 @@ impl Client {
         let mut answers = Vec::new();
         while answers.len() < self.shared.gateways.len() {
             self.gateway = answers.len();
-            let request = self.anonymous_request(Method::POST, path).bearer_auth(token);
+            let method = if attack.body.is_empty() { Method::GET } else { Method::POST };
+            let request = self.anonymous_request(method, path).bearer_auth(token);
             let request = request.header("Content-Type", attack.content_type).body(attack.body.clone());
             match self.call(request, ANSWER_WITHIN).await {
                 // The ordinary load may have filled the gateway's room for input, and then the attack was not tried.

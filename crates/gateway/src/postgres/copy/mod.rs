@@ -31,7 +31,8 @@ impl Connection {
         let mut lines = Vec::new();
         let mut allowance = self.gateway.allowance(&self.session.caller);
         loop {
-            match receive(&mut self.socket, MAX_SCRIPT_BYTES).await.map_err(Stop::Broken)? {
+            let for_message = || self.gateway.allowance(&self.session.caller);
+            match receive(&mut self.socket, MAX_SCRIPT_BYTES, for_message).await.map_err(Stop::Broken)? {
                 Some(Frontend::CopyData(piece)) if lines.len() + piece.data.len() > MAX_BYTES => Err(too_large())?,
                 Some(Frontend::CopyData(piece)) => {
                     allowance.grow(piece.data.len())?;
