@@ -86,17 +86,22 @@ pub(super) async fn table(
     let _timer = gateway.monitor.latencies.reads.start_timer();
     let Path(name) = name?;
     let options = ReadOptions::parse(options?, false)?;
-    let (head, freshness, rights) = options.position(&gateway, &caller).await?;
-    rights.check(Privilege::Select, &name)?;
-    let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
-    let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
-    let source = table.clone();
-    let query =
-        options.query(&gateway, &caller, move |request, quota| PageQuery::of_table(&source, request, quota)).await?;
-    let read = gateway.read_page_of_table(&caller, &head, query, freshness);
-    let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await;
-    let page = gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await?;
-    options.respond(&gateway, &caller, page).await
+    loop {
+        let (head, freshness, rights) = options.position(&gateway, &caller).await?;
+        rights.check(Privilege::Select, &name)?;
+        let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
+        let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
+        let source = table.clone();
+        let query = options
+            .query(&gateway, &caller, move |request, quota| PageQuery::of_table(&source, request, quota))
+            .await?;
+        let read = gateway.read_page_of_table(&caller, &head, query, freshness);
+        let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await;
+        match gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await {
+            Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            page => return options.respond(&gateway, &caller, page?).await,
+        }
+    }
 }
 
 impl ReadOptions {
@@ -133,6 +138,12 @@ impl ReadOptions {
                     options.request.filters.push((column.into(), value));
                 }
             }
+        }
+        if let Some(as_of) = options.as_of.filter(|&as_of| as_of < options.not_before) {
+            let message = format!("as_of is {as_of}, but the read must not be earlier than {}", options.not_before);
+            return Err(
+                Error::new(Code::BadRequest, message).with_hint("Give a later as_of, or leave one of them out.")
+            );
         }
         Ok(options)
     }

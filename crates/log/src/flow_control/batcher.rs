@@ -21,7 +21,9 @@ use tokio::time::Instant;
 
 use super::linger::Linger;
 use crate::Position;
-use crate::entry::{PassedOver, Stamp, TickEntry};
+use crate::answer::BatchAnswer;
+use crate::entry::{MAX_TICK_BYTES, PassedOver, Stamp, TickEntry};
+use crate::lateness::ADMISSION_WINDOW;
 use crate::request::errors::{already_applied, in_doubt, no_room_for_receipt, overloaded, sequence_conflict};
 use crate::request::{Request, SegmentDraft};
 use crate::segment::Notice;
@@ -37,6 +39,9 @@ const LATE_WEIGHT_IN_LIVE: usize = 20_000;
 const BULK_WEIGHT: usize = 10_000;
 /// Requests are gathered into one segment while their rows weigh less than this, which is 51 MB of wide rows.
 const MAX_SEGMENT_WEIGHT: usize = 200_000;
+/// Requests are gathered into one segment while they could add at most this to a tick, which is 3,276 batches. The
+/// sequencer admits a segment whole or not at all.
+const MAX_SEGMENT_TICK_BYTES: usize = MAX_TICK_BYTES / 2;
 /// A segment of backlog is lighter, since it is the least that the sequencer can admit. It may have this weight, or
 /// [`BACKLOG_SEGMENT_WEIGHT_PER_LEAF`] if that comes to more.
 const MIN_BACKLOG_SEGMENT_WEIGHT: usize = 50_000;
@@ -55,7 +60,8 @@ const REPEAT_NOTICE_AFTER: Duration = Duration::from_millis(70);
 const MAX_HELD_BYTES: usize = 384 << 20;
 /// New rows are refused at once while the log is throttled and an earlier segment has waited this long.
 const SHED_AFTER: Duration = Duration::from_secs(1);
-/// A request is refused when this many of its segments have gone unadmitted.
+/// A request is refused when this many of its segments have gone unadmitted, unless it has waited for less than
+/// [`ADMISSION_WINDOW`]. A run of quick changes to the catalog can rule out many segments in that time.
 const MAX_ATTEMPTS: u32 = 3;
 const LANES: [Lane; 3] = [Lane::Live, Lane::Backlog, Lane::Solo];
 
@@ -126,8 +132,9 @@ pub(crate) enum Effect {
 /// The answer to a request that did not fail.
 pub(crate) enum Outcome {
     /// The request was applied, now or as an earlier duplicate. `position` follows the tick that gave the answer.
-    Applied { stamp: Stamp, duplicate: bool, position: Position },
-    /// The request was not applied, because the catalog's version, a connector record or a guarded table has changed.
+    /// `first` is what became of a duplicate's rows, if the log has recorded that.
+    Applied { stamp: Stamp, duplicate: bool, first: Option<BatchAnswer>, position: Position },
+    /// The request was not applied, because the catalog, a connector record or a guarded table has changed.
     Outdated,
 }
 
@@ -246,7 +253,7 @@ impl Batcher {
 
     fn draft(&mut self, lane: Lane, now: Instant) {
         while self.gather_until[lane as usize] <= now && self.can_draft(lane) {
-            let tickets = self.gather(lane);
+            let tickets = self.gather(lane, now);
             if lane != Lane::Solo {
                 self.gather_until[lane as usize] = now + self.linger.duration();
             }
@@ -270,20 +277,23 @@ impl Batcher {
 
     /// Takes one segment's worth of requests from a queue, sorted by table so that each table's rows pack into one run.
     /// Requests that no longer fit the catalog are answered instead.
-    fn gather(&mut self, lane: Lane) -> Vec<Ticket> {
+    fn gather(&mut self, lane: Lane, now: Instant) -> Vec<Ticket> {
         let max_weight = self.segment_weight(lane);
         let mut tickets = Vec::new();
         let mut weight = 0;
-        while let Some(ticket) =
-            self.queues[lane as usize].pop_front_if(|next| tickets.is_empty() || weight + next.weight < max_weight)
-        {
+        let mut tick_bytes = 0;
+        while let Some(ticket) = self.queues[lane as usize].pop_front_if(|next| {
+            let fits_tick = tick_bytes + next.request.max_tick_bytes() <= MAX_SEGMENT_TICK_BYTES;
+            tickets.is_empty() || weight + next.weight < max_weight && fits_tick
+        }) {
             let catalog = &self.position.catalog;
-            if ticket.request.change().is_some_and(|change| change.version != catalog.version()) {
+            if ticket.request.is_outdated(catalog) || ticket.request.has_stale_defaults(self.position.time, now) {
                 self.answer(ticket, Ok(Outcome::Outdated));
             } else if let Err(error) = ticket.request.check(catalog) {
                 self.answer(ticket, Err(error));
             } else {
                 weight += ticket.weight;
+                tick_bytes += ticket.request.max_tick_bytes();
                 tickets.push(ticket);
             }
         }
@@ -314,10 +324,10 @@ impl Batcher {
                     // This tick made the segment's catalog change. The answer waits for the next tick, which admits its
                     // rows.
                 } else if entry.segments().any(|segment| *segment == notice.segment) {
-                    self.answer_admitted(pending, entry);
+                    self.answer_admitted(pending, entry, now);
                     continue;
                 } else if !notice.header.is_admissible(entry.time.next(), &self.position.catalog) {
-                    pending.tickets.into_iter().rev().for_each(|ticket| self.retry(pending.lane, ticket));
+                    pending.tickets.into_iter().rev().for_each(|ticket| self.retry(pending.lane, ticket, now));
                     continue;
                 } else if now - *announced_at >= REPEAT_NOTICE_AFTER {
                     *announced_at = now;
@@ -342,27 +352,32 @@ impl Batcher {
         &mut self,
         InFlightSegment { lane, judged_at, tickets, announced, .. }: InFlightSegment,
         entry: &TickEntry,
+        now: Instant,
     ) {
         let segment = announced.map(|(notice, _)| notice.segment);
         let admission = entry.admitted.iter().find(|admission| Some(&admission.segment) == segment.as_ref());
-        for (place, ticket) in (0..).zip(tickets) {
-            let applied = |stamp, duplicate| Ok(Outcome::Applied { stamp, duplicate, position: self.position.clone() });
+        // Go last first, so that requests that return to the front of a queue keep their order.
+        for (place, ticket) in (0..tickets.len() as u32).zip(tickets).rev() {
+            let applied = |stamp, duplicate, first| {
+                Ok(Outcome::Applied { stamp, duplicate, first, position: self.position.clone() })
+            };
             let order = admission.map_or(0, |admission| admission.first_order + place);
             match admission.and_then(|admission| admission.passed_over(place)) {
-                None => self.answer(ticket, applied(Stamp { time: entry.time, order, judged_at }, false)),
-                Some(PassedOver::Duplicate(stamp)) => self.answer(ticket, applied(stamp, true)),
+                None => self.answer(ticket, applied(Stamp { time: entry.time, order, judged_at }, false, None)),
+                Some(PassedOver::Duplicate(stamp)) => self.answer(ticket, applied(stamp, true, None)),
+                Some(PassedOver::Answered(stamp, first)) => self.answer(ticket, applied(stamp, true, Some(first))),
                 Some(PassedOver::SequenceConflict) => self.answer(ticket, Err(sequence_conflict())),
                 Some(PassedOver::AlreadyApplied) => self.answer(ticket, Err(already_applied())),
                 Some(PassedOver::NoRoom) => self.answer(ticket, Err(no_room_for_receipt())),
                 Some(PassedOver::Overtaken | PassedOver::Outdated) => self.answer(ticket, Ok(Outcome::Outdated)),
-                Some(PassedOver::JudgeAgain) => self.retry(lane, ticket),
+                Some(PassedOver::JudgeAgain) => self.retry(lane, ticket, now),
             }
         }
     }
 
-    fn retry(&mut self, lane: Lane, mut ticket: Ticket) {
+    fn retry(&mut self, lane: Lane, mut ticket: Ticket, now: Instant) {
         ticket.attempts += 1;
-        if ticket.attempts < MAX_ATTEMPTS {
+        if ticket.attempts < MAX_ATTEMPTS || now - ticket.arrived < ADMISSION_WINDOW {
             self.queues[lane as usize].push_front(ticket);
         } else {
             self.answer(ticket, Err(overloaded()));

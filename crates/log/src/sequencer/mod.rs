@@ -11,6 +11,7 @@ pub(crate) mod proposer;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use deltaflow_model::{Code, Error, Result};
@@ -57,7 +58,16 @@ impl Sequencer {
         let (link, messages) = SequencerLink::local();
         let failure = Arc::new(SetOnce::new());
         let (progress, followed) = watch::channel(None);
-        let mut shell = SequencerShell { log: log.clone(), clock, rank, tick, budget_bytes, messages, progress };
+        let mut shell = SequencerShell {
+            log: log.clone(),
+            clock,
+            rank,
+            tick,
+            budget_bytes,
+            messages,
+            progress,
+            lacked_room: Arc::default(),
+        };
         let report = failure.clone();
         let shell = spawn(async move {
             loop {
@@ -102,12 +112,16 @@ struct SequencerShell {
     messages: mpsc::Receiver<Message>,
     /// The last tick followed.
     progress: watch::Sender<Option<TickIndex>>,
+    /// Whether this sequencer's last compaction failed on a full disk.
+    lacked_room: Arc<AtomicBool>,
 }
 
 impl SequencerShell {
     async fn run(&mut self) -> Result<Infallible> {
         let ledger = recover(&self.log).await?;
         self.clock.resume_after(ledger.position.time);
+        let mut last_tick = ledger.position.time;
+        let mut followed_at = Instant::now();
         let mut entries = self.log.entries(ledger.position.next).ready_chunks(PREFETCH_TICKS);
         let mut proposer =
             Proposer::new(unique_id(), self.rank, self.tick, ledger, Instant::now()).within(self.budget_bytes);
@@ -119,7 +133,10 @@ impl SequencerShell {
                 outcome = &mut appending => check(outcome)?,
                 Some(entries) = entries.next() => {
                     let was_leading = proposer.is_leading();
-                    self.follow(&mut proposer, &entries.into_iter().collect::<Result<Vec<_>>>()?).await?;
+                    let entries = entries.into_iter().collect::<Result<Vec<_>>>()?;
+                    last_tick = entries.last().map_or(last_tick, |entry| entry.time);
+                    followed_at = Instant::now();
+                    self.follow(&mut proposer, &entries).await?;
                     appending = Fuse::terminated();
                     match (was_leading, proposer.is_leading()) {
                         (false, true) => tracing::info!("this sequencer now leads"),
@@ -129,7 +146,8 @@ impl SequencerShell {
                     self.update_compactor(&mut compactor, &proposer);
                 }
                 () = sleep_until(proposer.due(Instant::now())), if appending.is_terminated() => {
-                    if let Some(entry) = proposer.propose(self.clock.now(), Instant::now()) {
+                    let time = self.clock.tick_time(last_tick, followed_at.elapsed());
+                    if let Some(entry) = proposer.propose(time, Instant::now()) {
                         let ticks = self.log.ticks.clone();
                         let tick = TickEntry::FORMAT.encode(&entry);
                         appending = async move { ticks.append(entry.index, tick).await }.boxed().fuse();
@@ -179,13 +197,14 @@ impl SequencerShell {
         let status = proposer.status(Instant::now());
         match compactor {
             Some(compactor) if compactor.epoch() == grant.epoch => compactor.update(status),
-            _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status)),
+            _ => *compactor = Some(Compactor::start(self.log.clone(), grant, status, self.lacked_room.clone())),
         }
     }
 }
 
 /// Rebuilds the ledger at the head of the log, from the last snapshot and the headers of the segments admitted since.
-async fn recover(log: &Log) -> Result<Ledger> {
+pub(crate) async fn recover(log: &Log) -> Result<Ledger> {
+    log.check_no_foreign_blobs().await?;
     let (_, mut ledger) = log.last_snapshot().await?;
     let behind = log.head().await?.saturating_sub(ledger.position.next);
     let with_headers = |entry: Result<TickEntry>| async move {

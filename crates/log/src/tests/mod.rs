@@ -7,11 +7,14 @@ mod compaction;
 mod compaction_leases;
 mod connector_records;
 mod flow_control;
+mod foreign_and_swept_blobs;
 mod local;
 mod memory;
 mod mixed;
 mod purges;
 mod receipts;
+mod redefinitions;
+mod resends;
 mod shares;
 mod table_leases;
 mod wide_rows;
@@ -110,7 +113,16 @@ fn rows(rows: impl IntoIterator<Item = (i64, CommitTime)>) -> Chunk {
 }
 
 fn batch(rows: Chunk) -> Batch {
-    Batch { table: SCANS, op: Op::Upsert, rows, malformed: Vec::new(), origin: None }
+    Batch {
+        table: SCANS,
+        decoded_by: None,
+        defaults_as_of: None,
+        op: Op::Upsert,
+        rows,
+        malformed: Vec::new(),
+        origin: None,
+        fingerprint: None,
+    }
 }
 
 /// A batch that can be resent.
