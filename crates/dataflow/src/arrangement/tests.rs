@@ -446,7 +446,7 @@ fn runs_that_are_loaded_into_little_memory_are_listed_as_they_come() {
 fn colliding_keys(numbers: impl Iterator<Item = u64>) -> Chunk {
     let first_word = [0xb8, 0xfe, 0x6c, 0x39, 0x23, 0xa4, 0x4b, 0xbe];
     let key = |number: u64| [first_word, number.to_be_bytes(), [0; 8], [0; 8]].concat();
-    let keys = Chunk::from_rows(&[Layout::Bytes], numbers.map(|number| ([Value::Bytes(key(number).into())], 1)));
+    let keys = Chunk::from_rows(&[Layout::Bytes], numbers.map(|number| ([Value::Bytes(key(number))], 1)));
     assert!(keys.hashes([0]).windows(2).all(|pair| pair[0] == pair[1]));
     keys
 }
