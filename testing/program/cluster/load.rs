@@ -50,6 +50,9 @@ struct Receipt {
     time: u64,
     order: u32,
     duplicate: bool,
+    /// How many requests the batch took. One that timed out may have been applied all the same.
+    #[serde(skip)]
+    attempts: usize,
 }
 
 #[derive(Deserialize)]
@@ -111,8 +114,11 @@ impl Stamps {
         let resend = async |(producer, stamps): (usize, &Vec<u64>)| {
             for (sequence, &stamp) in (1..).zip(stamps).skip(kept[producer] as usize - 1).take(MAX_RESENT) {
                 let receipt = record.send(producer, sequence).await;
-                assert_eq!(receipt.duplicate, stamp <= time);
-                assert!(if receipt.duplicate { receipt.time == stamp } else { receipt.time > *last }, "{receipt:?}");
+                if stamp <= time {
+                    assert!(receipt.duplicate && receipt.time == stamp, "{receipt:?}");
+                } else {
+                    assert!((!receipt.duplicate || receipt.attempts > 1) && receipt.time > *last, "{receipt:?}");
+                }
                 record.acknowledged[producer].store(sequence, Ordering::SeqCst);
             }
         };
@@ -154,12 +160,15 @@ impl Record {
 
     async fn send(&self, producer: usize, sequence: u64) -> Receipt {
         let rows = (0..ROWS_PER_BATCH).map(|parcel| format!("{producer},{sequence},{parcel}")).join("\n");
+        let attempts = AtomicUsize::new(0);
         let request = |base| {
+            attempts.fetch_add(1, Ordering::Relaxed);
             let request = self.gateways.http.post(format!("{base}/v1/tables/scans/rows"));
             let request = request.header("Deltaflow-Producer", producer).header("Deltaflow-Sequence", sequence);
             request.header("Content-Type", "text/csv").body(format!("producer,sequence,parcel\n{rows}"))
         };
-        self.gateways.insist(request).await
+        let receipt = self.gateways.insist(request).await;
+        Receipt { attempts: attempts.into_inner(), ..receipt }
     }
 
     /// Returns each producer's latest sequence, as the view has it.
