@@ -91,8 +91,8 @@ impl BatchFormat {
 }
 
 /// Gives their defaults to all the `rows`, in each column that has one and is not among those that were `given`.
-pub fn with_defaults(table: &Table, given: &[usize], rows: Chunk, quota: &mut Quota) -> Result<Chunk> {
-    let mut defaults = Defaults::new(None);
+pub fn with_defaults(table: &Table, given: &[usize], rows: Chunk, now: CommitTime, quota: &mut Quota) -> Result<Chunk> {
+    let mut defaults = Defaults::new(Some(now));
     let mut columns = rows.columns().to_vec();
     for &column in table.defaults.keys().filter(|column| !given.contains(column)) {
         let mut values = ColumnBuilder::new(columns[column].layout(), rows.len());

@@ -185,6 +185,11 @@ impl SqlSession {
         }
     }
 
+    /// The value of `now()` in the transaction.
+    pub(crate) fn now(&self) -> CommitTime {
+        self.transaction.now.unwrap_or_else(|| self.time())
+    }
+
     /// Adds the rows of a `COPY FROM` to the transaction.
     pub(crate) async fn insert(&mut self, table: Arc<Table>, rows: Chunk) -> Result<()> {
         // A `COPY` may have been kept open since before the right was revoked.

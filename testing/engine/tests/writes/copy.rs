@@ -80,3 +80,16 @@ fn odd_input_is_taken_or_refused_whole() {
         assert!(!pair.run(&format!("COPY t FROM STDIN {options}")));
     }
 }
+
+#[test]
+fn a_default_time_is_that_of_the_transaction() {
+    let postgres = Postgres::start();
+    let mut pair = Pair::new(&postgres);
+    pair.run("CREATE TABLE t (n int, at timestamptz DEFAULT now())");
+    for client in [&mut pair.ours, &mut pair.theirs] {
+        client.batch_execute("BEGIN; INSERT INTO t (n) VALUES (1)").unwrap();
+        assert_eq!(copy_in(client, "COPY t (n) FROM STDIN", b"2\n"), Ok(1));
+        client.batch_execute("COMMIT").unwrap();
+    }
+    pair.run("SELECT count(DISTINCT at) FROM t");
+}

@@ -52,7 +52,8 @@ impl Connection {
         }
         let table = copy.table.clone();
         let sent_bytes = lines.len();
-        let decode = move |quota| read::rows(&lines, &copy, quota);
+        let now = self.session.now();
+        let decode = move |quota| read::rows(&lines, &copy, now, quota);
         let rows = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
         let count = rows.len();
         self.session.insert(table, rows).await?;

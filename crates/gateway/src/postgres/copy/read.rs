@@ -1,14 +1,20 @@
 //! Reads the lines of a `COPY` into rows. As in PostgreSQL, one malformed line fails the whole `COPY`.
 
 use deltaflow_codec::decode::{MAX_BYTES, Quota, variable_bytes, with_defaults};
-use deltaflow_model::{Chunk, Code, ColumnBuilder, Error, Result, ValueRef};
+use deltaflow_model::{Chunk, Code, ColumnBuilder, CommitTime, Error, Result, ValueRef};
 use deltaflow_sql::{CopyIn, Quotes, Spelling};
 
 use super::binary::BinaryRows;
 use crate::session::too_large;
 
-/// Decodes the data of a `COPY FROM` within `quota`. Columns that the statement does not list get their defaults.
-pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, mut quota: Quota) -> Result<Chunk> {
+/// Decodes the data of a `COPY FROM` within `quota`. Columns that the statement does not list get their defaults, as
+/// of `now`.
+pub(super) fn rows(
+    input: &[u8],
+    CopyIn { table, columns, spelling }: &CopyIn,
+    now: CommitTime,
+    mut quota: Quota,
+) -> Result<Chunk> {
     let mut lines = CopyLines { input, spelling, content: Vec::new(), line_ending: None };
     let mut builders = Vec::from_iter(table.layouts().into_iter().map(|layout| ColumnBuilder::new(layout, 0)));
     let mut count = 0;
@@ -47,7 +53,7 @@ pub(super) fn rows(input: &[u8], CopyIn { table, columns, spelling }: &CopyIn, m
         builders.iter_mut().filter(|builder| builder.len() < count).for_each(|builder| builder.push(ValueRef::Null));
     }
     let rows = Chunk::new(builders.into_iter().map(ColumnBuilder::finish).collect(), vec![1; count]);
-    Ok(table.round_times(with_defaults(table, columns, rows, &mut quota)?))
+    Ok(table.round_times(with_defaults(table, columns, rows, now, &mut quota)?))
 }
 
 struct CopyLines<'a> {
