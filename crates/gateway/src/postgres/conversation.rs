@@ -70,7 +70,8 @@ impl Connection {
 
     /// Receives the next message, or closes the connection if it has been idle for longer than its role allows.
     async fn receive_in_time(&mut self) -> PgWireResult<Option<(Frontend, Result<(), Error>)>> {
-        let receiving = receive_checked(&mut self.socket, MAX_SCRIPT_BYTES);
+        let allowance = || self.gateway.allowance(&self.session.caller);
+        let receiving = receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, allowance);
         let Some(limit) = self.session.idle_timeout() else { return receiving.await };
         if let Ok(received) = tokio::time::timeout(limit, receiving).await {
             return received;

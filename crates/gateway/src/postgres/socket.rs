@@ -14,6 +14,10 @@ use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec};
 use tokio::io::AsyncReadExt;
 use tokio_util::codec::{Decoder, Framed};
 
+use crate::budget::Allowance;
+
+/// A message of up to this size is free of charge, so that ordinary statements are never refused for it.
+const UNCHARGED_BYTES: usize = 256 << 10;
 /// A message begins with its type and its length, which counts itself but not the type.
 const HEADER_BYTES: usize = 5;
 const READ_BYTES: usize = 8 << 10;
@@ -43,9 +47,11 @@ pub(super) async fn receive(socket: &mut PostgresSocket, max_bytes: usize) -> Pg
 
 /// Like [`receive`], for a client that has logged in. The codec would quietly repair a statement's text, by replacing
 /// what is not UTF-8 and cutting it at a zero byte, so each message comes with the verdict on its bytes as they were sent.
+/// A long message is charged to `allowance` while it arrives.
 pub(super) async fn receive_checked(
     socket: &mut PostgresSocket,
     max_bytes: usize,
+    allowance: impl FnOnce() -> Allowance,
 ) -> PgWireResult<Option<(Frontend, Result<(), Error>)>> {
     if !fill(socket, HEADER_BYTES).await? {
         return Ok(None);
@@ -55,10 +61,18 @@ pub(super) async fn receive_checked(
     let bytes = 1 + u32::from_be_bytes(header[1..].try_into().expect("a length has four bytes")) as usize;
     if bytes > max_bytes + HEADER_BYTES {
         return refuse_size(socket, max_bytes).await;
+    }
+    let mut charge = (bytes > UNCHARGED_BYTES).then(allowance);
+    if let Some(Err(error)) = charge.as_mut().map(|charge| charge.grow(bytes)) {
+        return refuse(socket, error).await;
     } else if bytes < HEADER_BYTES || !fill(socket, bytes).await? {
         return Ok(None);
     }
     let mut message = socket.read_buffer_mut().split_to(bytes);
+    // The buffer would otherwise keep the room that its longest message took.
+    if charge.is_some() {
+        *socket.read_buffer_mut() = socket.read_buffer()[..].into();
+    }
     let verdict = check_text(kind, &message[HEADER_BYTES..]);
     Ok(socket.codec_mut().decode(&mut message)?.map(|message| (message, verdict)))
 }
@@ -102,7 +116,10 @@ fn check_text(kind: u8, body: &[u8]) -> Result<(), Error> {
 }
 
 async fn refuse_size<T>(socket: &mut PostgresSocket, max_bytes: usize) -> PgWireResult<Option<T>> {
-    let error = Error::new(Code::TooLarge, format!("a message is larger than {} KiB", max_bytes >> 10));
+    refuse(socket, Error::new(Code::TooLarge, format!("a message is larger than {} KiB", max_bytes >> 10))).await
+}
+
+async fn refuse<T>(socket: &mut PostgresSocket, error: Error) -> PgWireResult<Option<T>> {
     socket.send(Backend::ErrorResponse(error_info("FATAL", error).into())).await?;
     Ok(None)
 }

@@ -99,6 +99,12 @@ impl LoginService {
         let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, acceptor).await? else {
             return Ok(None);
         };
+        if self.gateway.authenticator.owner.is_none()
+            && let Err(why) = self.gateway.learn_tokens().await
+        {
+            socket.send(Backend::ErrorResponse(error_info("FATAL", why).into())).await?;
+            return Ok(None);
+        }
         let claim = Arc::new(LoginClaim { gateway: self.gateway.clone(), caller: Mutex::default() });
         let mut scram = ScramAuth::new(claim.clone());
         certificate.iter().try_for_each(|certificate| scram.configure_certificate(&certificate.pem))?;

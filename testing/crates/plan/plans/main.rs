@@ -2,6 +2,7 @@
 
 mod database;
 mod growth;
+mod isolation;
 mod releases;
 mod replanning;
 mod standing;
