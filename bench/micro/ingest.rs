@@ -92,6 +92,9 @@ async fn ingest(writer: &Writer, options: &Options) -> Result<Vec<Duration>> {
         let sequence = (number / options.producers).into();
         let origin = Some(Origin { producer, sequence, digest: random.u64(..) });
         let batch = Batch {
+            decoded_by: None,
+            defaults_as_of: None,
+            fingerprint: None,
             table: TableId(0),
             op: Op::Upsert,
             rows: events(&mut random, options.rows),
