@@ -10,7 +10,8 @@ the third. So the time never leaps to the later one, and a slow clock does not h
 `node --check` fails on a witness whose clock is over a second from both others', since a second such clock would not be
 survived. `cluster up` and `start` do not wait for that clock.
 
-**Test.** `a_new_sequencer_goes_on_with_two_clocks_that_are_seconds_apart` and
+**Test.** `only_the_witness_whose_clock_is_outvoted_is_reported` in `testing/crates/quorum/quorum/ticks.rs`;
+`a_new_sequencer_goes_on_with_two_clocks_that_are_seconds_apart` and
 `time_goes_on_with_one_witness_dead_and_another_slow` in `crates/quorum/src/clock.rs`.
 
 **Cost.** With one witness dead and another far behind, commit time lags by the length of any outage of all the sequencers,

@@ -6,10 +6,10 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_log::{Appended, TickIndex, TickStore};
-use deltaflow_model::Code;
+use deltaflow_log::{Appended, ScriptedClock, TickIndex, TickStore};
+use deltaflow_model::{Code, CommitTime};
 use deltaflow_quorum::etcd::{Etcd, Member, MemberAddress, check_installed};
-use deltaflow_quorum::{ClusterLayout, CurrentLayout, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
+use deltaflow_quorum::{ClusterLayout, CurrentLayout, Stores, Ticks, TicksWithLayout, Witness, Witnesses, clock_error};
 use deltaflow_wire::ClusterId;
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -317,6 +317,8 @@ async fn a_witness_with_another_history_stops_and_keeps_it() {
         }
         if is_new_log {
             eventually(|| rig.ticks.trim(30)).await;
+            // A witness that has missed the trim learns of it with the next tick.
+            assert_eq!(rig.append(40, "other").await, Appended::Won);
         }
         let others = [rig.ledger(0).await, rig.ledger(1).await];
         rig.restart_with(&[&others[0], &others[1], &survivor]);
@@ -437,4 +439,17 @@ async fn the_log_goes_on_if_a_witness_dies_while_another_is_being_replaced() {
     rig.running[0] = None;
     rig.append_all(20..30).await;
     rig.assert_holds(0..30).await;
+}
+
+#[tokio::test]
+async fn only_the_witness_whose_clock_is_outvoted_is_reported() {
+    let mut rig = Rig::new().await;
+    rig.running[1] = None;
+    let address = rig.witness_addresses[1].clone();
+    let stopped = Arc::new(ScriptedClock::new(CommitTime(7)));
+    let witness =
+        Witness::open(&rig.path("witness", 1), address.clone(), rig.witnesses.clone(), rig.etcd.clone(), stopped);
+    let _running = Running::on(&address, |listener, cluster| witness.unwrap().run(listener, cluster));
+    eventually(async || clock_error(&rig.witnesses, &address).await.ok_or("not reported")).await;
+    assert_eq!(clock_error(&rig.witnesses, &rig.witness_addresses[0]).await, None);
 }
