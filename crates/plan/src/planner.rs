@@ -196,17 +196,36 @@ impl Planner {
                 Some((choice, parameterized)) => {
                     let sharing = Sharing::These(&choice.shared);
                     let context = self.context(sharing, choice.places_per_query, &choice.statistics);
-                    (choice.views().collect(), self.plan_parameterized(&parameterized, context))
+
+                    // Release 0.1.0 let views share a plan even if they could harm each other.
+                    let hazards = match parameterized.relation == relation {
+                        true => BTreeSet::new(),
+                        false => {
+                            let parameters = parameterized.instances[0].len();
+                            self.hazards(&lower(&parameterized.relation, context), parameters, &relation)
+                        }
+                    };
+                    let is_safe = |view: &ViewId| {
+                        let has_them = |query: &&Relation| self.has_alone(&prepare(query, None), &hazards, context);
+                        hazards.is_empty() || wanted.get(view).is_some_and(has_them)
+                    };
+                    if is_safe(&id) {
+                        let instances = choice.views().map(|view| Some(view).filter(is_safe)).collect();
+                        (instances, self.plan_parameterized(&parameterized, context))
+                    } else {
+                        (vec![Some(id)], self.plan_parameterized(&ParameterizedPlan::alone(relation), context))
+                    }
                 }
-                None => (vec![id], self.plan_unshared(relation)),
+                None => (vec![Some(id)], self.plan_unshared(relation)),
             };
             if let Some(query) = catalog.live_queries().get(&id) {
                 let reads = Vec::from_iter(query.view.relation.views().map(|view| &self.plans[&view]));
-                plans[0] = with_errors_as_rows(&mut graph, &plans[0], query.parameters().len(), &reads);
+                let ends = self.ends_of(&query.view.relation);
+                plans[0] = with_errors_as_rows(&mut graph, &plans[0], query.parameters().len(), &reads, &ends);
             }
             self.graph.import(&graph, plans[0].nodes());
-            self.plans
-                .extend(instances.into_iter().zip(plans).filter(|(instance, _)| wanted.remove(instance).is_some()));
+            let plans = instances.into_iter().zip(plans).filter_map(|(instance, plan)| Some((instance?, plan)));
+            self.plans.extend(plans.filter(|(instance, _)| wanted.remove(instance).is_some()));
         }
     }
 
@@ -227,6 +246,17 @@ impl Planner {
         }
     }
 
+    /// The nodes whose errors are exactly those of the views that `relation` reads.
+    pub(crate) fn ends_of(&self, relation: &Relation) -> BTreeSet<NodeId> {
+        let end = |plan: &ViewPlan| failures::own_rows(&self.graph, plan).map_or(plan.rows.node, |own| own.id());
+        relation.views().map(|view| end(&self.plans[&view])).collect()
+    }
+
+    /// All the nodes of the views that `relation` reads.
+    pub(crate) fn nodes_read_by(&self, relation: &Relation) -> BTreeSet<NodeId> {
+        self.graph.reachable(relation.views().map(|view| self.plans[&view].rows.node)).into_iter().collect()
+    }
+
     /// Plans a prepared query by itself, without sharing and without statistics.
     pub(crate) fn plan_unshared(&self, relation: Relation) -> (Graph, Vec<ViewPlan>) {
         let nothing_shared = BTreeSet::new();
@@ -242,14 +272,15 @@ impl Planner {
         context: LoweringContext<'_>,
     ) -> (Graph, Vec<ViewPlan>) {
         let Lowered { mut graph, root, .. } = lower(&parameterized.relation, context);
-        let root = share_schedules(&mut graph, root, &parameterized.windows);
+        let root =
+            share_schedules(&mut graph, root, &parameterized.windows, &self.nodes_read_by(&parameterized.relation));
 
         // A view fails when a view that it reads does, so it takes over the error nodes of those views and adds its
         // own.
         let read: Vec<&ViewPlan> = parameterized.relation.views().map(|view| &self.plans[&view]).collect();
         let inherited: BTreeSet<&Selection> = read.iter().flat_map(|plan| &plan.errors).collect();
         graph.import(&self.graph, inherited.iter().map(|errors| errors.node));
-        let ends = read.iter().map(|plan| plan.rows.node).collect();
+        let ends = self.ends_of(&parameterized.relation);
         let sources = failures::sources(&mut graph, root, parameterized.instances[0].len(), &ends);
 
         // The instances have the same nodes, and select from them by their own parameter values.

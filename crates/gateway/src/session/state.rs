@@ -31,6 +31,9 @@ pub(crate) struct SqlSession {
     pub(super) savepoints: Vec<Savepoint>,
     /// The latest time at which the session has read rows or committed. No later read is answered at an earlier one.
     pub(super) seen: CommitTime,
+    /// Whether the last statement has committed changes, so that it must not be answered with an error. The protocol
+    /// clears this once it has answered.
+    pub has_committed: bool,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
     /// The session's entry in the gateway's list, through which its statements are shown and cancelled.
@@ -119,6 +122,7 @@ impl SqlSession {
             settings,
             savepoints: Vec::new(),
             seen: CommitTime::default(),
+            has_committed: false,
             notices: Vec::new(),
             activity,
         }
@@ -143,6 +147,11 @@ impl SqlSession {
             Some(earliest) => Freshness { at_least: earliest.max(self.seen), may_be_stale: true },
             None => Freshness { at_least: self.time(), may_be_stale: false },
         }
+    }
+
+    /// Passes on the `outcome` of a read, unless that was stale and the caller has lost a right meanwhile.
+    pub(super) async fn unless_revoked<T>(&self, outcome: Result<T>, time_of: fn(&T) -> CommitTime) -> Result<T> {
+        self.gateway.unless_revoked(&self.caller, self.transaction.head(), self.freshness(), outcome, time_of).await
     }
 
     /// Runs `read` until it ends, is cancelled, times out, or the caller's token is revoked. Commits must not use this:

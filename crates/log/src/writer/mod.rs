@@ -10,7 +10,7 @@ mod table_lease;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{CatalogChange, Edit};
+use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::Expr;
@@ -29,7 +29,7 @@ use crate::link::Message;
 use crate::progress::Report;
 pub use crate::request::Divert;
 use crate::request::errors::{answer_forgotten, in_doubt, overloaded, redefined};
-use crate::request::{Request, SentBatch, interleave, table};
+use crate::request::{BatchAsSent, Request, interleave, table};
 use crate::segment::Guard;
 use crate::segment::{Origin, Write};
 use crate::tasks::{Task, spawn};
@@ -54,6 +54,7 @@ struct Shared {
 }
 
 /// Rows for one table, which are applied at one stamp.
+#[derive(Clone)]
 pub struct Batch {
     /// The table that the rows are written to.
     pub table: TableId,
@@ -121,6 +122,10 @@ impl Writer {
     /// have been applied. After any other error it has not. `Conflict` means that the definition or the time by which
     /// the batch was decoded is out of date.
     pub async fn submit(&self, batch: Batch) -> Result<Receipt> {
+        self.submit_guarded(batch, None).await
+    }
+
+    async fn submit_guarded(&self, batch: Batch, guard: Option<Guard>) -> Result<Receipt> {
         let Batch { table: id, decoded_by, defaults_as_of, op, rows, malformed, origin, fingerprint } = batch;
         let table = match &decoded_by {
             Some(table) => table.clone(),
@@ -131,8 +136,8 @@ impl Writer {
             origin: origin.map(|origin| self.with_target(origin, Some(id), op)),
             sent: fingerprint.and_then(|fingerprint| self.sent(fingerprint, &malformed)),
             all_or_nothing: false,
-            guard: None,
-            bound_to: Vec::from_iter(decoded_by),
+            guard,
+            bound_to: Vec::from_iter(decoded_by.map(Item::Table)),
             defaults_as_of,
         };
         let Outcome::Applied { stamp, duplicate, first, position } = self.ask(request).await? else {
@@ -184,7 +189,7 @@ impl Writer {
 
     /// Applies every row at one stamp, or none, as SQL must: a late or early row is an error.
     pub async fn transact(&self, writes: Vec<Write>) -> Result<CommitTime> {
-        Ok(self.all_or_nothing(writes, None).await?.expect("rows with no guard are never outdated"))
+        Ok(self.all_or_nothing(writes, Vec::new(), None).await?.expect("rows with no guard are never outdated"))
     }
 
     /// Applies `change` if the catalog is still at its version, and returns the position after it. `None` means that
@@ -248,9 +253,9 @@ impl Writer {
     }
 
     /// What a receipt's detail is made from, unless the cluster may go back to a release that cannot read that.
-    fn sent(&self, fingerprint: BatchFingerprint, malformed: &[Refusal]) -> Option<SentBatch> {
+    fn sent(&self, fingerprint: BatchFingerprint, malformed: &[Refusal]) -> Option<BatchAsSent> {
         let malformed = malformed.iter().map(|refusal| refusal.row).collect();
-        (self.0.log.ticks.cluster_version() >= 2).then_some(SentBatch { fingerprint, malformed })
+        (self.0.log.ticks.cluster_version() >= 2).then_some(BatchAsSent { fingerprint, malformed })
     }
 
     /// Leaves out of `change` what no statement asked for, and what the cluster's version cannot store.
@@ -271,11 +276,20 @@ impl Writer {
         }
     }
 
-    /// Applies every row at one stamp, or none. Returns `None` if a table that the guard names has been written to.
-    async fn all_or_nothing(&self, writes: Vec<Write>, guard: Option<Guard>) -> Result<Option<CommitTime>> {
+    /// Applies every row at one stamp, or none. Returns `None` if a table that the guard names has been written to, or a
+    /// definition that the rows are `bound_to` has changed.
+    async fn all_or_nothing(
+        &self,
+        writes: Vec<Write>,
+        bound_to: Vec<Item>,
+        guard: Option<Guard>,
+    ) -> Result<Option<CommitTime>> {
         let mut tables = Vec::new();
         for (id, _, rows) in &writes {
-            tables.push(self.table(*id, rows).await?);
+            tables.push(match bound_to.iter().filter_map(Item::as_table).find(|table| table.id == *id) {
+                Some(table) => table.clone(),
+                None => self.table(*id, rows).await?,
+            });
         }
         let request = Request::Rows {
             writes: writes.clone(),
@@ -283,7 +297,7 @@ impl Writer {
             sent: None,
             all_or_nothing: true,
             guard,
-            bound_to: Vec::new(),
+            bound_to,
             defaults_as_of: None,
         };
         let Outcome::Applied { stamp, position, .. } = self.ask(request).await? else { return Ok(None) };

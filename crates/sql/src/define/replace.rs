@@ -9,10 +9,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit, Item, View};
+use deltaflow_catalog::{Catalog, Edit, Item, NameEdit, View};
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_model::{Code, Error, Result, Value};
-use deltaflow_scalar::Expr;
+use deltaflow_model::{Code, EnumType, Error, Result, Value};
+use deltaflow_scalar::{Expr, Function};
 use sqlparser::ast::{Ident, ViewColumnDef};
 
 use super::archive::check_replacement;
@@ -23,32 +23,54 @@ use crate::parse::{ViewSyntax, with_view_syntax};
 
 /// The edits that put `view` in the place of the one with its name.
 pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
-    let mut affected = BTreeSet::from([view.name.clone()]);
+    let (affected, dependents) = affected_views(catalog, |other| other.dependencies.contains(&view.name));
+    if view.dependencies.contains(&view.name) || !view.dependencies.is_disjoint(&affected) {
+        return Err(invalid(format!("view \"{}\" would depend on itself", view.name)));
+    }
+    check_replacement(catalog, &view)?;
+    let refusal = format!("cannot replace \"{}\" because other objects depend on it", view.name);
+    with_dependents(catalog, Edit::Replace(Arc::new(view)), dependents, &refusal)
+}
+
+/// The edits that give an enum type a new `definition`, and that replace each view whose query has the old labels in it.
+pub(super) fn redefine_enum(catalog: &Catalog, definition: &'static EnumType) -> Result<Vec<Edit>> {
+    let (_, dependents) = affected_views(catalog, |view| !view.is_shadow() && lists_labels(view, definition));
+    let refusal = format!("cannot alter type \"{}\" because other objects depend on it", definition.name());
+    with_dependents(catalog, Edit::Names(NameEdit::DefineType(definition)), dependents, &refusal)
+}
+
+/// The views for which `is_stale` holds and those that depend on them, as a set of names and in the catalog's order.
+fn affected_views(catalog: &Catalog, is_stale: impl Fn(&View) -> bool) -> (BTreeSet<String>, Vec<&Arc<View>>) {
+    let mut affected = BTreeSet::new();
     let mut dependents = Vec::new();
     // Each view comes after all that it reads, so one pass finds indirect dependents too.
     for other in catalog.items().filter_map(Item::as_view) {
-        if !other.dependencies.is_disjoint(&affected) {
+        if !other.dependencies.is_disjoint(&affected) || is_stale(other) {
             affected.insert(other.name.clone());
             dependents.push(other);
         }
     }
-    if !view.dependencies.is_disjoint(&affected) {
-        return Err(invalid(format!("view \"{}\" would depend on itself", view.name)));
-    }
+    (affected, dependents)
+}
 
+/// The edits that make `change`, and then create the `dependents` anew. `refusal` is the error if one of them would fail.
+fn with_dependents(
+    catalog: &Catalog,
+    change: Edit,
+    mut dependents: Vec<&Arc<View>>,
+    refusal: &str,
+) -> Result<Vec<Edit>> {
     // The creator of a shadow view knows it by its id, and would never drop one with a new id, so it is dropped here.
     let shadow_views = Vec::from_iter(dependents.extract_if(.., |other| other.is_shadow()));
     let mut edits = Vec::from_iter(shadow_views.iter().rev().map(|other| Edit::Drop(other.name.clone())));
-    let name = view.name.clone();
     let mut draft = catalog.clone();
     edits.iter().try_for_each(|edit| draft.edit(edit))?;
-    check_replacement(&draft, &view)?;
-    edits.push(Edit::Replace(Arc::new(view)));
+    edits.push(change);
     for dependent in dependents {
         draft.edit(&edits[edits.len() - 1])?;
         let bind = |syntax: &_| bind_again(dependent, syntax, catalog, &draft);
         let view = with_view_syntax(&dependent.sql, dependent.materialized, bind).map_err(|error| {
-            Error::new(Code::DependentObjects, format!("cannot replace \"{name}\" because other objects depend on it"))
+            Error::new(Code::DependentObjects, refusal)
                 .with_detail(format!("View \"{}\" would fail: {error}.", dependent.name))
                 .with_hint("Keep the columns that it reads, or drop it first.")
         })?;
@@ -56,6 +78,16 @@ pub(super) fn replace(catalog: &Catalog, view: View) -> Result<Vec<Edit>> {
         edits.push(Edit::Replace(Arc::new(view)));
     }
     Ok(edits)
+}
+
+/// Whether the view's query parses text as this enum, as a cast and `array_agg` do, or may call a function such as
+/// `enum_range`. Such a call is bound as a constant, so only the view's text shows it.
+fn lists_labels(view: &View, definition: &EnumType) -> bool {
+    let is_it = |expr: &Expr| expr.ty().enum_type().is_some_and(|known| known.id() == definition.id());
+    let parses = |expr: &Expr| matches!(expr, Expr::Call(Function::Cast, from, _) if is_it(expr) && from[0].ty().enum_type().is_none());
+    let sql = view.sql.to_lowercase();
+    ["enum_range", "enum_first", "enum_last"].iter().any(|function| sql.contains(function))
+        || view.relation.parts().into_iter().flat_map(|part| part.operator().exprs()).any(|expr| expr.any(&parses))
 }
 
 /// Binds a dependent view against the catalog `after` the replacement. A view's text lacks its list of column names, so
