@@ -10,7 +10,8 @@ use deltaflow_catalog::{CatalogChange, Edit, Item};
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobName, BlobStore, Log, Sequencer, SystemClock, TickStore, Writer};
 use deltaflow_model::{Code, Error, Field, Result, Table, TableId, Type};
-use deltaflow_quorum::{ClusterLayout, CurrentLayout, Store, Stores};
+use deltaflow_quorum::etcd::Etcd;
+use deltaflow_quorum::{ClusterLayout, CurrentLayout, Store, Stores, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -388,4 +389,20 @@ async fn a_writer_keeps_only_so_many_blobs_for_a_stalled_disk() {
     tokio::time::sleep(Duration::from_millis(100)).await;
     let kept = blobs.iter().filter(|bytes| !bytes.is_unique()).count();
     assert!(kept <= 9, "the writer still holds {kept} blobs");
+}
+
+#[tokio::test]
+async fn a_store_deletes_nothing_until_its_witness_has_compared_its_history() {
+    let rig = Rig::new().await;
+    let layout = ClusterLayout { witnesses: reserve_addresses(), ..ClusterLayout::default() };
+    let address = layout.witnesses[0].clone();
+    let peers = Witnesses::connect(&CurrentLayout::new(layout, ClusterId::named("test")));
+    let etcd = Etcd::new(&[format!("http://{address}")], "test");
+    let witness =
+        Witness::open(&rig.folder.path().join("witness"), address, peers, etcd, Arc::new(SystemClock)).unwrap();
+    (0..3).for_each(|number| rig.store(number).share_disk_with(witness.clone()));
+
+    let name = rig.put("the last copy").await;
+    rig.client.delete(std::slice::from_ref(&name)).await.unwrap();
+    assert!(eventually(|| rig.client.get(&name)).await.is_some());
 }
