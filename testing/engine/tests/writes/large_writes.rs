@@ -29,8 +29,8 @@ fn a_constraint_that_takes_much_memory_is_tested_in_pieces() {
     assert_eq!(ask(&mut race.first, &insert(-4999)), Err("22012".into()));
 
     // One row may not take 100 MB, since it cannot be divided.
-    let copies = ["s || s"; 50].join(", ");
-    ask(&mut race.first, &format!("CREATE TABLE u (s text, CHECK (s <> concat({copies})))")).unwrap();
+    let copies = Vec::from_iter((0..100).map(|number| format!("s || '{number}' <> s"))).join(" AND ");
+    ask(&mut race.first, &format!("CREATE TABLE u (s text, CHECK ({copies}))")).unwrap();
     let insert = format!("INSERT INTO u VALUES ('{}')", "x".repeat(1_000_000));
     assert_eq!(ask(&mut race.first, &insert), Err(TOO_LARGE.into()));
 }
