@@ -13,11 +13,11 @@ CREATE MATERIALIZED VIEW finished AS SELECT step FROM parsed WHERE state = enum_
 ALTER TYPE state ADD VALUE 'returned'
 ---
 09:00 finished -1 (2)
-history ends: view "history" has been replaced by one with other columns
 
 INSERT INTO events VALUES (3, 'returned', 'returned')
 ---
 09:00 finished +1 (3)
+09:00 history -1 (["new","sent"])
 09:00 history +1 (["new","sent","returned"])
 
 SELECT * FROM history, labels, finished

@@ -106,16 +106,33 @@ next integer
 
 # Where such a column cannot wait until after the ranking, it counts as null if it fails.
 SELECT id FROM (SELECT 100 / (id - 1), id FROM players UNION ALL SELECT 0, id FROM kinds LIMIT 4) u ORDER BY 1
+---
+id integer
+(1)
+(2)
+(3)
+(4)
 
 SELECT n FROM (SELECT sum(100 / (id - 1)), max(id) AS n, name FROM players GROUP BY name ORDER BY count(*) LIMIT 1) a
+---
+n integer
+(4)
 
 SELECT id FROM (
   SELECT share, k.id FROM kinds k LEFT JOIN (SELECT 100 / (id - 1) AS share, id FROM players) p USING (id) LIMIT 1
 ) j
+---
+id integer
+(1)
 
-SELECT fee FROM invoices i, LATERAL (
+SELECT t.fee FROM invoices i, LATERAL (
   SELECT 100 / (rate - 1), fee FROM tariffs t WHERE t.hub = i.hub AND t.since <= i.day ORDER BY since DESC LIMIT 1
 ) t WHERE id = 1
+---
+fee integer
+(10)
 
 # A reader that wants the column gets its error.
 SELECT * FROM (SELECT 100 / (id - 1), id FROM players UNION ALL SELECT 0, id FROM kinds LIMIT 5) u
+---
+ERROR:  division by zero [division_by_zero]

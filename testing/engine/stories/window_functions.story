@@ -84,7 +84,7 @@ at timestamp with time zone, n bigint
 SELECT * FROM generate_series(1, 2) a, generate_series(a, 0.5, -0.75) b ORDER BY 1, 2
 ---
 a integer, b numeric
-(1, 1.00)
+(1, 1)
 (2, 0.50)
 (2, 1.25)
-(2, 2.00)
+(2, 2)

@@ -386,14 +386,15 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
     // Of the options that set one thing, the last counts.
     let last_of = |letters: &str| options.chars().rfind(|&option| letters.contains(option));
     let stops_at_lines = matches!(last_of("mnpsw"), Some('m' | 'n' | 'p'));
+    let any_case = last_of("ci").map_or(any_case, |option| option == 'i');
     for bytes in LIMITS_BYTES {
         work::spend(reading + 8 * bytes);
         let spelled = match options.contains('q') {
-            true => regex::escape(rest),
-            false => translate(rest, stops_at_lines, last_of("tx") == Some('x'))?,
+            true => translate(&regex::escape(rest), false, false, any_case)?,
+            false => translate(rest, stops_at_lines, last_of("tx") == Some('x'), any_case)?,
         };
         let outcome = RegexBuilder::new(&spelled)
-            .case_insensitive(last_of("ci").map_or(any_case, |option| option == 'i'))
+            .case_insensitive(any_case)
             .dot_matches_new_line(!stops_at_lines)
             .multi_line(matches!(last_of("mnpsw"), Some('m' | 'n' | 'w')))
             .size_limit(bytes)
@@ -412,13 +413,18 @@ fn compile(pattern: &str, any_case: bool) -> Result<Compiled> {
 }
 
 /// Translates a pattern from PostgreSQL's syntax to that of the `regex` crate. To the crate, `\b` is a word boundary
-/// and not a backspace, a brace always begins a count, and brackets can nest and intersect.
-fn translate(pattern: &str, stops_at_lines: bool, ignores_spaces: bool) -> Result<String> {
+/// and not a backspace, a brace always begins a count, and brackets can nest and intersect. In the collation C, only
+/// ASCII has letters, digits and spaces, and no other character has another case.
+fn translate(pattern: &str, stops_at_lines: bool, ignores_spaces: bool, any_case: bool) -> Result<String> {
     let mut spelled = String::new();
     let mut rest = pattern;
     let mut in_brackets = false;
+    let mut start = 0;
     while let Some(first) = rest.chars().next() {
         let next = rest[first.len_utf8()..].chars().next();
+        if !in_brackets {
+            start = spelled.len();
+        }
         let same = |length: usize| (length, &rest[..length]);
         let (length, spelling) = match (first, next) {
             ('\\', Some('1'..='9')) => return Err(too_costly("a back-reference")),
@@ -429,10 +435,16 @@ fn translate(pattern: &str, stops_at_lines: bool, ignores_spaces: bool) -> Resul
             _ if ignores_spaces && !in_brackets && first.is_ascii_whitespace() => (1, ""),
             ('\\', Some('b')) => (2, r"\x08"),
             ('\\', Some('B')) => (2, r"\\"),
-            ('\\', Some('y')) => (2, r"\b"),
-            ('\\', Some('Y')) => (2, r"\B"),
-            ('\\', Some('m')) => (2, r"\<"),
-            ('\\', Some('M')) => (2, r"\>"),
+            ('\\', Some('y')) => (2, r"(?-u:\b)"),
+            ('\\', Some('Y')) => (2, r"(?-u:\B)"),
+            ('\\', Some('m')) => (2, r"(?-u:\<)"),
+            ('\\', Some('M')) => (2, r"(?-u:\>)"),
+            ('\\', Some('d')) => (2, "[[:digit:]]"),
+            ('\\', Some('D')) => (2, "[[:^digit:]]"),
+            ('\\', Some('s')) => (2, "[[:space:]]"),
+            ('\\', Some('S')) => (2, "[[:^space:]]"),
+            ('\\', Some('w')) => (2, "[[:word:]]"),
+            ('\\', Some('W')) => (2, "[[:^word:]]"),
             ('\\', Some('Z')) => (2, r"\z"),
             ('\\', Some('<' | '>')) => (2, &rest[1..2]),
             ('\\', Some(escaped)) => same(1 + escaped.len_utf8()),
@@ -457,6 +469,15 @@ fn translate(pattern: &str, stops_at_lines: bool, ignores_spaces: bool) -> Resul
         };
         spelled.push_str(spelling);
         rest = &rest[length..];
+
+        // A character or a pair of brackets has ended. Whatever in it is not ASCII must match in its own case.
+        if any_case && !in_brackets && !spelled[start..].is_ascii() {
+            let item = spelled.split_off(start);
+            spelled += &match item.starts_with('[') {
+                true => format!("(?:(?-i:[{item}--[:ascii:]])|[{item}&&[:ascii:]])"),
+                false => format!("(?-i:{item})"),
+            };
+        }
     }
     Ok(spelled)
 }

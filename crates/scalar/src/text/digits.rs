@@ -112,6 +112,8 @@ pub(crate) fn scan_number(text: &str, template: &str) -> Result<Option<Numeric>>
                     take_sign(&mut rest);
                 }
             }
+            // With `FM`, PostgreSQL leaves the comma to the next place of a digit.
+            NumberPlace::Comma if template.has(NumberPlace::Tight) => {}
             NumberPlace::Comma => drop(rest.next_if_eq(&',')),
             NumberPlace::FixedSign(..) => take_sign(&mut rest),
             NumberPlace::Literal(' ') => drop(rest.next_if(|c| !c.is_ascii_digit() && !".,+-".contains(*c))),

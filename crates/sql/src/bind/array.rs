@@ -2,6 +2,7 @@
 
 use deltaflow_ir::{Aggregate, AggregateFunction};
 use deltaflow_model::{Code, Error, Field, Result, SortKey, Type, Value};
+use deltaflow_scalar::postgres::unconstrained;
 use deltaflow_scalar::{Coercion, Comparison, Expr, array, work};
 use itertools::Itertools;
 use sqlparser::ast::{self, AccessExpr, Subscript};
@@ -67,9 +68,15 @@ impl Binder<'_> {
                 return Ok(Expr::Case(vec![(!list.test_null(), found)], Box::new(Expr::null(Type::Bool))));
             }
         };
+        // `IN` brings all its operands to one type, which for a `real` or a `char` is not how `=` compares them.
+        let is_special = |ty| matches!(ty, Type::Float4 | Type::Char(_));
+        let is_like_in = value
+            .ty()
+            .map(unconstrained)
+            .is_none_or(|ty| ty == unconstrained(element) || !is_special(ty) && !is_special(element));
         match how {
             _ if constants.is_empty() => self.coerce(value, element, Coercion::Explicit).map(|_| Expr::boolean(false)),
-            Comparison::Eq => self.apply("in", [vec![value], constants].concat()),
+            Comparison::Eq if is_like_in => self.apply("in", [vec![value], constants].concat()),
             _ => {
                 let tests = constants.into_iter().map(|item| {
                     let value = self.copy(&value)?;

@@ -244,9 +244,17 @@ impl Binder<'_> {
 
     fn any_item(&mut self, value: &ast::Expr, how: Comparison, list: &[ast::Expr]) -> Result<Expr> {
         let value = self.row(value)?;
-        let tests = list.iter().map(|item| {
+        let mut items = list.iter().map(|item| self.row(item)).collect::<Result<Vec<_>>>()?;
+        // The elements of an array get one type before they are compared. Quoted ones are texts beside a `char`.
+        if let [only] = &value[..]
+            && items.iter().all(|item| item.len() == 1)
+            && (matches!(only.ty(), Some(Type::Char(_))) || items.iter().flatten().any(|item| item.ty().is_some()))
+        {
+            let elements = self.unify("ARRAY", items.into_iter().flatten().collect())?;
+            items = elements.into_iter().map(|element| vec![element.into()]).collect();
+        }
+        let tests = items.into_iter().map(|item| {
             let value = self.copy_row(&value)?;
-            let item = self.row(item)?;
             self.compare_rows(value, how, item)
         });
         tests.collect::<Result<Vec<_>>>().map(Expr::or)

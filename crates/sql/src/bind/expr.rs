@@ -74,7 +74,13 @@ impl Binder<'_> {
             CompoundFieldAccess { root, access_chain } => self.access(root, access_chain),
             TypedString(typed) => {
                 let operand = self.literal(&typed.value.value)?;
-                self.cast_to(operand, &typed.data_type)
+                match typed.data_type {
+                    // Before a literal, `char` without a length does not mean `char(1)`.
+                    ast::DataType::Char(None) | ast::DataType::Character(None) => {
+                        self.coerce(operand, Type::Char(None), Coercion::Explicit)
+                    }
+                    _ => self.cast_to(operand, &typed.data_type),
+                }
             }
             Interval(interval) => self.interval(interval),
             Case { operand, conditions, else_result, .. } => {
@@ -215,6 +221,21 @@ impl Binder<'_> {
         {
             return Err(unsupported(format_args!("{prefix} before {operator}")).with_hint("Add parentheses."));
         }
+        // The parser takes `a ^ -b ^ c` for `a ^ -(b ^ c)`, where PostgreSQL has `(a ^ -b) ^ c`.
+        if let (BinaryOperator::PGExp, ast::Expr::UnaryOp { expr, .. }) = (operator, right)
+            && matches!(**expr, ast::Expr::BinaryOp { op: BinaryOperator::PGExp, .. })
+        {
+            return Err(unsupported("a sign between two powers").with_hint("Add parentheses."));
+        }
+        // The parser takes the name `U&"a"` for `u & "a"`.
+        if let (ast::Expr::Identifier(prefix), BinaryOperator::BitwiseAnd, ast::Expr::Identifier(name)) =
+            (left, operator, right)
+            && prefix.to_string().eq_ignore_ascii_case("u")
+            && name.quote_style.is_some()
+            && name.span.start.column == prefix.span.end.column + 1
+        {
+            return Err(unsupported("a name with Unicode escapes"));
+        }
         match operator {
             BinaryOperator::PGLikeMatch => self.call("like", [left, right]),
             BinaryOperator::PGILikeMatch => self.call("ilike", [left, right]),
@@ -266,20 +287,20 @@ impl Binder<'_> {
     }
 
     fn interval(&mut self, interval: &ast::Interval) -> Result<Expr> {
+        use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
         let text = match (self.operand(&interval.value)?, &interval.leading_field, &interval.last_field) {
             (text, None, None) => text,
-            (BoundOperand::Quoted(text), Some(DateTimeField::Second), None)
-                if interval.fractional_seconds_precision.is_none() =>
-            {
+            (BoundOperand::Quoted(text), Some(Second), None) if interval.fractional_seconds_precision.is_none() => {
                 return rounded_interval(&text, interval.leading_precision.unwrap_or(6));
             }
-            (BoundOperand::Quoted(count), Some(unit), None)
+            // To PostgreSQL, any other word is an alias, as in `INTERVAL '2' hours`.
+            (BoundOperand::Quoted(count), Some(unit @ (Year | Month | Day | Hour | Minute | Second)), None)
                 if interval.leading_precision.is_none() && count.trim().parse::<i64>().is_ok() =>
             {
                 BoundOperand::Quoted(format!("{count} {unit}"))
             }
             // With both fields, the text has all that it needs to be read as it is.
-            (BoundOperand::Quoted(text), Some(DateTimeField::Year), Some(DateTimeField::Month))
+            (BoundOperand::Quoted(text), Some(Year), Some(Month))
                 if text.trim().contains('-') && !text.trim().contains(' ') =>
             {
                 BoundOperand::Quoted(text)

@@ -2,7 +2,7 @@
 
 use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Code, Error, Field, Result, Type};
-use deltaflow_scalar::{Coercion, Expr, array};
+use deltaflow_scalar::{Coercion, Comparison, Expr, array};
 use sqlparser::ast;
 
 use super::call::arguments;
@@ -234,7 +234,16 @@ impl Binder<'_> {
                 first.clone()
             };
             let value = call("+", &wide, &call("*", &BEFORE, &step)?)?;
-            let value = if first.ty() == Type::Int4 { value.cast(Type::Int4, Coercion::Explicit)? } else { value };
+            let value = match first.ty() {
+                Type::Int4 => value.cast(Type::Int4, Coercion::Explicit)?,
+                // The first value keeps its own number of decimals.
+                Type::Numeric(_) => {
+                    let open = |number: Expr| number.cast(Type::Numeric(None), Coercion::Implicit);
+                    let is_first = BEFORE.compare(Comparison::Eq, Expr::bigint(0));
+                    Expr::Case(vec![(is_first, open(first)?)], Box::new(open(value)?))
+                }
+                _ => value,
+            };
             return Ok(SeriesFunction { count: steps(call("-", &last, &wide)?, step)?, columns: vec![(None, value)] });
         }
         let step = arguments

@@ -4,7 +4,7 @@ use deltaflow_ir::{Operator, Relation};
 use deltaflow_model::{Field, Result, Type, Value};
 use deltaflow_scalar::{Coercion, Expr, common_type};
 use itertools::{Itertools, izip};
-use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
+use sqlparser::ast::{self, SelectItem, SetExpr, SetOperator, SetQuantifier};
 
 use super::operand::BoundOperand;
 use super::{Binder, Query};
@@ -19,18 +19,45 @@ impl Binder<'_> {
             steps.push((op, set_quantifier, right));
             chain = left;
         }
-        let mut query = self.body(chain, None)?;
+        let mut query = self.side(chain)?;
         for (operator, quantifier, right) in steps.into_iter().rev() {
             let all = match quantifier {
                 SetQuantifier::All => true,
                 SetQuantifier::Distinct | SetQuantifier::None => false,
                 other => return Err(unsupported(format_args!("{operator} {other}"))),
             };
-            let right = self.body(right, None)?;
+            let right = self.side(right)?;
             query = self.set_operation(&query, *operator, all, &right)?;
             check_dimensions(&query.relation)?;
         }
         Ok(query)
+    }
+
+    /// Binds one side of a set operation. A constant such as `'a'::text` is hidden from [`operand`], since it has a type.
+    fn side(&mut self, mut syntax: &SetExpr) -> Result<Query> {
+        let query = self.body(syntax, None)?;
+        while let SetExpr::Query(inner) = syntax {
+            syntax = &inner.body;
+        }
+        let (SetExpr::Select(select), Operator::Project { exprs, .. }) = (syntax, query.relation.operator()) else {
+            return Ok(query);
+        };
+        let is_cast = |item: &SelectItem| match item {
+            SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. } => {
+                matches!(value, ast::Expr::Cast { .. } | ast::Expr::TypedString(_))
+            }
+            _ => false,
+        };
+        let is_typed =
+            |at: usize| select.projection.len() == query.fields.len() && select.projection.get(at).is_some_and(is_cast);
+        let is_text = |at: usize| matches!(exprs[at], Expr::Literal(_, Type::Text));
+        if !(0..exprs.len()).any(|at| is_text(at) && is_typed(at)) {
+            return Ok(query);
+        }
+        let column =
+            |at: usize| if is_text(at) && !is_typed(at) { exprs[at].clone() } else { query.relation.column(at) };
+        let relation = query.relation.clone().project((0..exprs.len()).map(column).collect());
+        Ok(Query { relation, ..query })
     }
 
     pub(super) fn set_operation(

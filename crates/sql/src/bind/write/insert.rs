@@ -2,7 +2,7 @@
 
 use deltaflow_catalog::split_name;
 use deltaflow_ir::{JoinType, Operator, Ranking, Relation, Window};
-use deltaflow_model::{Chunk, Code, Error, Result, SortKey, Table, ValueRef};
+use deltaflow_model::{Chunk, Code, Error, Field, Result, SortKey, Table, ValueRef};
 use deltaflow_scalar::Expr;
 use itertools::Itertools;
 use sqlparser::ast::{self, ConflictTarget, OnConflictAction};
@@ -67,7 +67,11 @@ impl Binder<'_> {
         let old = exprs_of(&scope.columns);
         let offered = exprs_of(&excluded.columns);
         let meeting = |kind| join(&proposed, &proposed, &held, kind, same_key(table, &offered, &old));
-        let free = meeting(JoinType::Anti).relation;
+        let mut free = meeting(JoinType::Anti).relation;
+        // A proposed row must meet the constraints even if it conflicts. This branch has no rows, only errors.
+        if let Some(test) = failing_on_violation(table, &proposed.relation) {
+            free = Operator::Union { inputs: vec![free, meeting(JoinType::Semi).relation.filter(test)] }.into();
+        }
         let OnConflictAction::DoUpdate(ast::DoUpdate { assignments, selection }) = action else { return Ok(free) };
 
         scope.append(excluded)?;
@@ -124,4 +128,21 @@ fn first_with_each_key(table: &Table, proposed: Relation, order: &[SortKey]) -> 
     let (firsts, _) = rows.group(window.group);
     let firsts = firsts.into_iter().map(|row| rows.row(row as usize).map(ValueRef::to_value).collect());
     Operator::Constant { types: types.clone(), rows: firsts.collect() }.into()
+}
+
+/// A condition that fails for those of `rows` that break a constraint of `table`, and is false for the others. It is
+/// `None` if there is no constraint to break.
+fn failing_on_violation(table: &Table, rows: &Relation) -> Option<Expr> {
+    let name = &table.name;
+    let checks = table.checks.iter().map(|(constraint, check)| {
+        let message = format!("new row for relation \"{name}\" violates check constraint \"{constraint}\"");
+        Expr::boolean(false).failing_if(!Expr::from_stored(check), Code::CheckViolation, &message)
+    });
+    let required = table.fields.iter().enumerate().filter(|(at, field)| !field.nullable && !table.key.contains(at));
+    let nulls = required.map(|(at, Field { name: column, .. })| {
+        let message = format!("null value in column \"{column}\" of relation \"{name}\" violates not-null constraint");
+        Expr::boolean(false).failing_if(rows.column(at).test_null(), Code::NotNull, &message)
+    });
+    let tests = nulls.chain(checks).collect_vec();
+    (!tests.is_empty()).then(|| Expr::or(tests))
 }

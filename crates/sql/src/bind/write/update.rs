@@ -54,10 +54,14 @@ impl Binder<'_> {
         }
 
         // From here on, the table's name stands for the new row.
+        let width = rows.variables.len();
         let rows = self.with_subqueries(rows, &assigned)?;
         let (named, mut scope) = self.rows_named(&target, &target.name, rows.project(assigned.clone()))?;
-        let relation = rows.relation.clone().extend(assigned.into_iter().map(|expr| rows.place(expr)));
-        let mut rows = LogicalRows { relation, variables: [rows.variables, named.variables].concat() };
+        // The columns of the subqueries are dropped, since they may have been computed for only some of the rows.
+        let kept = rows.relation.columns().into_iter().take(width);
+        let relation =
+            rows.relation.clone().project(kept.chain(assigned.into_iter().map(|expr| rows.place(expr))).collect());
+        let mut rows = LogicalRows { relation, variables: [&rows.variables[..width], &named.variables].concat() };
         let new = exprs_of(&scope.columns);
         let mut rest = old;
         scope.append(others)?;
