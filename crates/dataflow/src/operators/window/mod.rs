@@ -20,7 +20,6 @@ mod folds;
 mod stretch;
 #[cfg(test)]
 mod tests;
-mod widening;
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -31,7 +30,6 @@ use deltaflow_ir::{Edge, Fold, Framed, Framing};
 use deltaflow_model::{Chunk, CommitTime, Layout, RowOrder};
 
 use self::stretch::Stretch;
-use self::widening::Widening;
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
 use super::workspace::{BatchTooLarge, Offloaded, PieceAllowance, Workspace, halves};
@@ -322,29 +320,19 @@ impl Windows {
         let width = self.input.layouts.len();
         let changes = group.changes.clone();
         let first = RowMark::of_row(&self.input, group.key.ranks[0], &changes, 0, width);
-        let mut widening = Widening::after(group.wanted_weight);
         if self.framing.calls.iter().any(needs_whole_group) {
             group.reach = [usize::MAX; 2];
-            widening = Widening::after(usize::MAX);
         }
         // Read around the first change, and read further on whichever side proves too short.
+        let mut origins = [first.clone(), first];
         loop {
             allowance.taken_bytes = 0;
-            let (pieces, is_truncated) = state.around(&key, &first, group.reach);
-            let mut room = widening.max_weight(group.reach);
-            let mut has_overshot = false;
-            let pieces = pieces.take_while(|piece| {
-                has_overshot = piece.weight() > room;
-                room = room.saturating_sub(piece.weight());
-                !has_overshot
-            });
+            let bounds = state.bounds_around(&key, origins.each_ref(), width, group.reach);
+            let [start, end] = bounds.each_ref().map(|bound| bound.as_ref().unwrap_or(&key));
+            let pieces = state.between(start, end);
             let old = allowance.gather(state.format(), pieces)?;
-            if has_overshot {
-                widening.back_off(&mut group.reach);
-                continue;
-            }
             let has_end = |side: usize| old.column(width + 1).words().iter().any(|bits| bits & IS_END[side] != 0);
-            let is_truncated = [0, 1].map(|side| is_truncated[side] && !has_end(side));
+            let is_truncated = [0, 1].map(|side| bounds[side].is_some() && !has_end(side));
             let order = RowOrder::new(&changes, &old, &self.input.order);
             let is_within =
                 |&row: &usize| !is_truncated[1] || !old.is_empty() && order.compare(row, old.len() - 1).is_le();
@@ -359,7 +347,18 @@ impl Windows {
             };
             match outcome {
                 Ok(revision) => return Ok(revision),
-                Err(side) => widening.widen(&mut group.reach, side, old.weight(), self.workspace.piece_weight()),
+                // A reach that grew until it had passed many deleted rows would bring as many live ones beyond them.
+                Err(side)
+                    if let Some(bound) = &bounds[side]
+                        && let Some(origin) = state.past_deleted_rows(&key, bound, width, side) =>
+                {
+                    origins[side] = origin
+                }
+                // A short read costs little more than its searches, so it grows faster than a long one.
+                Err(side) if old.len() < self.workspace.piece_weight() => {
+                    group.reach[side] = group.reach[side].saturating_mul(4)
+                }
+                Err(side) => group.reach[side] = group.reach[side].saturating_mul(2),
             }
         }
     }
