@@ -94,8 +94,8 @@ impl PartLoader {
 
     /// The shard and build that took the checkpoint, and its position in the log. Only the first process's part has
     /// them.
-    pub(crate) fn origin(&self) -> Option<(Place, Build, &Position)> {
-        self.manifest.head.as_ref().map(|head| (head.place, head.build, &head.position))
+    pub(crate) fn origin(&self) -> Option<(Place, usize, Build, &Position)> {
+        self.manifest.head.as_ref().map(|head| (head.place, head.pool, head.build, &head.position))
     }
 
     /// Loads the rest of the part, and returns it with a record of where its pieces are stored.
@@ -147,12 +147,12 @@ impl Assembly {
 
     fn head(
         &mut self,
-        StoredHead { place, build, position, views, released, messages }: StoredHead,
+        StoredHead { place, pool, build, position, views, released, messages }: StoredHead,
     ) -> io::Result<CheckpointHead> {
         let views = views.into_iter().map(|view| self.view(view)).collect::<io::Result<_>>()?;
-        let pool = BufferPool::for_shard_exchange(&self.memory);
-        let chunks = messages.iter().map(|stored| self.messages(stored, &pool)).collect::<io::Result<_>>()?;
-        Ok(CheckpointHead { place, build, position, views, messages: OutboxSnapshot { released, chunks } })
+        let buffers = BufferPool::for_shard_exchange(&self.memory);
+        let chunks = messages.iter().map(|stored| self.messages(stored, &buffers)).collect::<io::Result<_>>()?;
+        Ok(CheckpointHead { place, pool, build, position, views, messages: OutboxSnapshot { released, chunks } })
     }
 
     fn messages(&mut self, stored: &Stored, pool: &Arc<BufferPool<ChunkMessages>>) -> io::Result<Arc<OutboxChunk>> {

@@ -48,6 +48,7 @@ pub(super) struct StoredRun {
 #[derive(Serialize, Deserialize)]
 pub(super) struct StoredHead {
     pub(super) place: Place,
+    pub(super) pool: usize,
     pub(super) build: Build,
     pub(super) position: Position,
     pub(super) views: Vec<StoredView>,

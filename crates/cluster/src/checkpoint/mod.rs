@@ -69,6 +69,9 @@ pub(crate) struct CheckpointPart {
 /// `position`.
 pub(crate) struct CheckpointHead {
     pub(crate) place: Place,
+    /// The pool of workers that took the checkpoint. Two pools may have equal builds, but each has its own slices and
+    /// exchange messages.
+    pub(crate) pool: usize,
     /// The build that the replica belongs to. It may be later than the build in the catalog at `position`, since a new
     /// build replays ticks from before the one that announced it.
     pub(crate) build: Build,

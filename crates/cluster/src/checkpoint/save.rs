@@ -41,6 +41,8 @@ pub(crate) struct CheckpointLedger {
     stored: HashMap<usize, (Weak<dyn Any + Send + Sync>, Stored)>,
     /// The ranges of pages that have been written, by the address of their first page.
     stretches: HashMap<usize, Arc<SavedPages>>,
+    /// The leases on all the part's pages. Two ranges may begin with the same page, and only one is in `stretches`.
+    leases: Vec<Arc<Lease>>,
     file_names: Vec<String>,
     /// The files of the part before the last, which is kept in case the last turns out to be damaged.
     older_file_names: Vec<String>,
@@ -92,7 +94,7 @@ impl CheckpointLedger {
             page_blocks: Vec::new(),
         };
         let saved = saving.write(id, part).map(|new| {
-            let _older_leases = self.stretches.values().map(|stretch| Arc::clone(&stretch.lease)).collect();
+            let _older_leases = std::mem::take(&mut self.leases);
             *self = Self { older_file_names: std::mem::take(&mut self.file_names), _older_leases, ..new };
         });
         folder.sweep(&self.file_names.iter().chain(&self.older_file_names).collect());
@@ -104,6 +106,7 @@ impl CheckpointLedger {
     }
 
     pub(super) fn note_pages(&mut self, pages: &[Arc<Page>], extent: Extent, lease: Arc<Lease>) {
+        self.leases.push(Arc::clone(&lease));
         let stretch = SavedPages { pages: pages.iter().map(Arc::downgrade).collect(), extent, lease };
         self.stretches.extend(pages.first().map(|first| (address(first), Arc::new(stretch))));
     }
@@ -148,14 +151,14 @@ impl Saving<'_> {
 
     fn head(
         &mut self,
-        CheckpointHead { place, build, position, views, messages }: CheckpointHead,
+        CheckpointHead { place, pool, build, position, views, messages }: CheckpointHead,
     ) -> io::Result<StoredHead> {
         let views = views.into_iter().map(|(id, history)| self.view(id, history)).collect::<io::Result<_>>()?;
         let store = |chunk: &Arc<OutboxChunk>| {
             self.store(chunk, FileClass::Messages, || CheckpointPiece::Messages(chunk.read()))
         };
         let stored = messages.chunks.iter().map(store).collect::<io::Result<_>>()?;
-        Ok(StoredHead { place, build, position, views, released: messages.released, messages: stored })
+        Ok(StoredHead { place, pool, build, position, views, released: messages.released, messages: stored })
     }
 
     /// Saves those stripes of a `directory` that have changed.
@@ -201,6 +204,7 @@ impl Saving<'_> {
         let mut stored = Stored::new();
         while !rest.is_empty() {
             let (len, extent) = if let Some(stretch) = self.written_already(rest).cloned() {
+                self.new.leases.push(Arc::clone(&stretch.lease));
                 self.new.stretches.insert(address(&rest[0]), Arc::clone(&stretch));
                 (stretch.pages.len(), stretch.extent)
             } else {

@@ -42,6 +42,7 @@ impl Bench {
         let views = vec![(self.view.id(), self.view.history().unwrap())];
         let head = CheckpointHead {
             place: Default::default(),
+            pool: 0,
             build: Default::default(),
             position: Position::default(),
             views,
@@ -246,6 +247,25 @@ async fn cold_pages_are_read_from_the_checkpoint_even_after_it_is_swept() {
         bench.save_pages(time, trace, pages);
         assert!(encoded(run.pages()) == expected);
     }
+}
+
+#[tokio::test]
+async fn two_runs_that_begin_with_the_same_page_both_stay_in_the_older_checkpoint() {
+    let mut bench = Bench::new();
+    let (trace, pages) = pages();
+    let runs = [pages[..200].to_vec(), [&pages[..1], &pages[200..400]].concat()].map(|pages| {
+        let mut run = Run::new(&MemoryBudget::unbounded());
+        pages.into_iter().for_each(|page| run.push_page(page));
+        Arc::new(run)
+    });
+    let expected = encoded(runs[0].pages());
+    drop(pages);
+    let older = part(1, REPLICA, 0);
+    let workers = vec![WorkerState { traces: vec![(trace, runs.into())], ..WorkerState::default() }];
+    bench.ledger.save(&bench.folder, older, CheckpointPart { workers, head: None }).unwrap();
+    bench.save_pages(2, trace, &[]);
+    let run = bench.load_run(older, None, &MemoryBudget::unbounded()).await.unwrap();
+    assert!(encoded(run.pages()) == expected);
 }
 
 #[tokio::test]

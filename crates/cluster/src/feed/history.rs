@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_dataflow::ChangeSet;
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, Diff, Error};
 use serde::{Deserialize, Serialize};
 
 use super::content::DeferredContent;
@@ -85,6 +85,12 @@ impl History {
     pub(crate) fn between(&self, after: CommitTime, through: CommitTime) -> impl Iterator<Item = &Arc<Update>> {
         let end = self.count_through(through);
         self.updates.range(self.count_through(after).min(end)..end)
+    }
+
+    /// The changes whose sum is the errors that the view holds at its complete time.
+    pub(crate) fn changes_to_errors(&self) -> impl Iterator<Item = Vec<(Diff, Error)>> {
+        let since_base = self.between(self.base.time(), self.outline.complete);
+        std::iter::once(&self.base).chain(since_base).map(|update| update.unpack().errors)
     }
 
     /// Whether the history is as long as it gets.

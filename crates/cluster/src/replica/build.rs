@@ -6,7 +6,7 @@
 //! subscribers see only a pause. A purge also starts a new build, even where there is only one replica. A new pool of
 //! workers begins in the same way, and disturbs no other pool.
 //!
-//! Invariant: replicas of different builds exchange nothing, and no checkpoint is used outside its build.
+//! Invariant: replicas of different builds exchange nothing, and no checkpoint is used outside its build and its pool.
 
 use std::time::Duration;
 

@@ -92,7 +92,8 @@ async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore)
         let place = replica.exchange.place();
         let build = replica.exchange.build().await;
         let position = Position { catalog: position.catalog.without_tokens().into(), ..position.clone() };
-        let head = CheckpointHead { place, build, position, views, messages: replica.exchange.kept() };
+        let head =
+            CheckpointHead { place, pool: replica.pool, build, position, views, messages: replica.exchange.kept() };
         saved = saver.save(time, workers, Some(head)).await;
     }
     // The next checkpoint must not begin until the other processes have finished this one.

@@ -15,6 +15,7 @@ mod caught_up;
 mod checkpoints;
 mod driver;
 mod footprint;
+mod held_errors;
 mod lookahead;
 mod opening;
 mod process;
@@ -61,6 +62,8 @@ pub(crate) struct Replica {
     pub(crate) feed: Feed,
     pub(crate) exchange: ExchangeEndpoint,
     pub(crate) health: SharedHealth,
+    /// The pool of workers that the replica belongs to.
+    pool: usize,
     requests: mpsc::Sender<DriverRequest>,
     query_turns: Arc<Semaphore>,
 }
@@ -81,6 +84,7 @@ impl Replica {
             feed: Feed::new(&RowStore::new(&host.memory)),
             exchange: ExchangeEndpoint::new(host.place, &host.memory),
             health,
+            pool: host.pool(),
             requests,
             query_turns,
         };

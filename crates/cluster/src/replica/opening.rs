@@ -79,7 +79,8 @@ async fn load(host: &Host, id: PartId, download: Option<Download>) -> io::Result
     let loading = PartLoader::begin(&host.folder, id, download).await?;
     let progress = match loading.origin() {
         Some((place, ..)) if place != host.place => return Err(io::Error::other(format!("it is of {place:?}"))),
-        Some((_, build, position)) => Some(hold_log(host, build, position.clone()).await?),
+        Some((_, pool, ..)) if pool != host.pool() => return Err(io::Error::other("it is of another pool of workers")),
+        Some((_, _, build, position)) => Some(hold_log(host, build, position.clone()).await?),
         None => None,
     };
     let (part, ledger) = loading.finish(host.memory.clone()).await?;

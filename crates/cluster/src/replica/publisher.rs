@@ -10,6 +10,7 @@ use deltaflow_plan::Migration;
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use super::held_errors::HeldErrors;
 use super::queries::FIRST_ID;
 use crate::exchange::{ExchangeEndpoint, HEARTBEAT_EVERY};
 use crate::feed::{Content, Feed, ViewFeed};
@@ -36,7 +37,7 @@ enum ReportSink {
     /// The next report is the view's first content.
     Content(Arc<ViewFeed>),
     /// The next report holds the view's changes at one tick.
-    Changes(Arc<ViewFeed>),
+    Changes(Arc<ViewFeed>, Arc<Mutex<HeldErrors>>),
     /// The next report is the answer to an ad-hoc query.
     Answer(oneshot::Sender<Result<Content>>),
 }
@@ -69,7 +70,9 @@ impl Publisher {
                 }
             }
             EngineReport::Completed { time, views } => {
-                views.into_iter().for_each(|(view, changes)| deliver(&sinks, view, time, changes));
+                for (view, changes) in views {
+                    deliver(&sinks, view, time, changes).unwrap_or_else(|reason| failed.lock().push((view, reason)));
+                }
                 feed.pulse();
             }
             EngineReport::Backfills(status) => drop(note_backfills.send_replace(status)),
@@ -110,7 +113,7 @@ impl Publisher {
         let views = views.into_iter().map(|(id, plan)| {
             sinks.extend(listed.get(&id).cloned().map(|view| match opening {
                 Opening::Content => (id, ReportSink::Content(view)),
-                Opening::Changes => (id, ReportSink::Changes(view)),
+                Opening::Changes => (id, ReportSink::Changes(view, Arc::default())),
             }));
             (id, plan, opening)
         });
@@ -143,22 +146,35 @@ impl Publisher {
     }
 }
 
-fn deliver(sinks: &Mutex<HashMap<ViewId, ReportSink>>, id: ViewId, time: CommitTime, changes: ChangeSet) {
+/// Passes a report on. An error is the reason why the view has failed, and it then takes no further report.
+fn deliver(
+    sinks: &Mutex<HashMap<ViewId, ReportSink>>,
+    id: ViewId,
+    time: CommitTime,
+    changes: ChangeSet,
+) -> Result<(), String> {
     let sink = {
         let mut sinks = sinks.lock();
         let sink = sinks.remove(&id);
-        if let Some(ReportSink::Content(view) | ReportSink::Changes(view)) = &sink {
-            sinks.insert(id, ReportSink::Changes(view.clone()));
-        }
+        let next = match &sink {
+            Some(ReportSink::Content(view)) => Some(ReportSink::Changes(view.clone(), Arc::default())),
+            Some(ReportSink::Changes(view, errors)) => Some(ReportSink::Changes(view.clone(), errors.clone())),
+            _ => None,
+        };
+        sinks.extend(next.map(|next| (id, next)));
         sink
     };
     match sink {
         Some(ReportSink::Content(view)) => view.begin(time, changes),
-        Some(ReportSink::Changes(view)) => view.advance(time, &changes),
+        Some(ReportSink::Changes(view, errors)) => {
+            errors.lock().admit(&view, time, &changes.errors).inspect_err(|_| drop(sinks.lock().remove(&id)))?;
+            view.advance(time, &changes);
+        }
         Some(ReportSink::Answer(answer)) => drop(answer.send(to_answer(time, changes))),
         // The view was dropped while this report was on its way, or it is a query that the other replica proposed.
         None => {}
     }
+    Ok(())
 }
 
 fn to_answer(time: CommitTime, ChangeSet { rows, errors }: ChangeSet) -> Result<Content> {

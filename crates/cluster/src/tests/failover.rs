@@ -351,6 +351,24 @@ async fn a_view_that_one_replica_fails_is_served_by_the_other_and_is_suspended_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_worker_of_a_new_pool_refuses_the_checkpoints_that_an_old_pool_left_in_its_folder() {
+    let mut world = TestWorld::new().await;
+    let mut old = Cluster::start(&world, 2, 1).await;
+    let stamp = world.churn().await;
+    world.checkpointed("worker-1", stamp).await;
+    old.kill(1);
+    let restore_in = async |pool| {
+        let topology = watch::channel(Topology { pool, ..old.topology.borrow().clone() }).1;
+        let host = world.host("worker-1").at(Default::default(), topology);
+        let checkpoint = host.folder.parts().await.into_iter().map(|part| part.checkpoint).max().unwrap();
+        let health = Default::default();
+        crate::replica::restore(&host, checkpoint, checkpoint.by, 0, &health, async |_| Ok(None)).await.map(drop)
+    };
+    until(async || restore_in(0).await.is_ok()).await;
+    assert!(restore_in(1).await.is_err_and(|error| error.to_string().contains("another pool")));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_standby_pool_suspends_no_view_and_once_it_serves_a_subscriber_goes_on() {
     let mut world = TestWorld::new().await;
     let old = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;

@@ -174,6 +174,33 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn errors_that_pile_up_over_many_ticks_and_a_restart_suspend_their_view_but_repeated_ones_do_not() {
+    let mut world = TestWorld::new().await;
+    // The 300 parcels of a round raise 10 MB of errors, so two rounds are within the limit and four are not.
+    let view = |name: &str, number: &str| {
+        let text = format!("{number} || '-' || n || repeat('x', 20)");
+        format!("CREATE MATERIALIZED VIEW {name} AS SELECT sum(({text})::int) FROM parcels, generate_series(1, 330) n")
+    };
+    world.define(&view("different", "id")).await;
+    world.define(&view("repeated", "id / 7 % 300")).await;
+    let mut stamp = CommitTime::default();
+    for _ in 0..2 {
+        let replicas = start(&world, "replica", 2);
+        let different = world.view(&replicas, "different").await.unwrap();
+        assert!(with_timeout(different.reach(stamp)).await.is_ok());
+        world.churn().await;
+        stamp = world.churn().await;
+        if let Err(refusal) = with_timeout(different.reach(stamp)).await {
+            assert!(refusal.message.contains("different errors"), "{refusal:?}");
+            let repeated = world.view(&replicas, "repeated").await.unwrap();
+            return assert!(with_timeout(repeated.reach(stamp)).await.is_ok());
+        }
+        world.checkpointed("replica", stamp).await;
+    }
+    panic!("the view was not suspended");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables() {
     let mut world = TestWorld::hurried().await;
     let replicas = start(&world, "replica", 2);

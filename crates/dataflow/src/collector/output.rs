@@ -11,14 +11,12 @@ use deltaflow_model::{Chunk, Code, CommitTime, Error, Layout, ViewId};
 use foldhash::HashMap;
 
 use crate::shard_exchange::{ReceivedRows, unpack_batch};
-use crate::{ChangeSet, PIECE_WEIGHT, RowSet, RowSorter, RowStore};
+use crate::{ChangeSet, MAX_ERROR_BYTES, PIECE_WEIGHT, RowSet, RowSorter, RowStore};
 
 /// How long one view's merge runs before another has its turn. It is a tenth of a tick.
 const SLICE: Duration = Duration::from_millis(5);
 /// The longest that merges keep the collector from its events. It is one tick.
 const MAX_MERGING: Duration = Duration::from_millis(50);
-/// The memory that one view's distinct errors may take at one time. A reader sees only the first, so they never spill.
-const MAX_ERROR_BYTES: usize = 32 << 20;
 
 /// For each time, the views that are complete then.
 pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, ChangeSet)>>;
@@ -29,6 +27,7 @@ pub(super) struct PartialChanges {
     pub(super) rows: Option<RowSorter>,
     /// Rows of an error's code and message.
     pub(super) errors: Vec<Chunk>,
+    /// The size of the errors that have come since they were last added up.
     error_bytes: usize,
     /// How many rows the workers have produced.
     pub(super) produced_rows: usize,
@@ -72,11 +71,13 @@ impl PartialChanges {
         let errors = errors.project(errors.width() - 2..errors.width()).consolidate();
         self.error_bytes += errors.value_bytes();
         self.errors.push(errors);
-        if self.error_bytes > 2 * MAX_ERROR_BYTES {
+        if self.error_bytes > MAX_ERROR_BYTES {
             let sum = Chunk::concat(&self.errors).consolidate();
-            self.error_bytes = sum.value_bytes();
-            if self.error_bytes > MAX_ERROR_BYTES {
-                containment::fail(format!("its rows raise {} different errors at one time", sum.len()));
+            self.error_bytes = 0;
+            // The errors that are retracted were within the limit when the view held them.
+            let raised = sum.filter(|row| sum.diffs()[row] > 0);
+            if raised.value_bytes() > MAX_ERROR_BYTES {
+                containment::fail(format!("its rows raise {} different errors at one time", raised.len()));
             }
             self.errors = vec![sum];
         }
