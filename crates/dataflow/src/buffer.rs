@@ -61,6 +61,8 @@ pub struct Buffer<T = Chunk> {
     bytes: usize,
     weight: usize,
     storage: Mutex<Storage<T>>,
+    /// The copy that some reader is working on, if one is.
+    shared: Mutex<Weak<T>>,
     pool: Arc<BufferPool<T>>,
 }
 
@@ -119,7 +121,7 @@ impl<T: Spillable> BufferPool<T> {
         let resident_buffers = self.resident_buffers.fetch_add(1, Relaxed);
         let weight = item.weight();
         let storage = Mutex::new(Storage::Resident(item));
-        let buffer = Arc::new(Buffer { bytes, weight, storage, pool: Arc::clone(self) });
+        let buffer = Arc::new(Buffer { bytes, weight, storage, shared: Mutex::default(), pool: Arc::clone(self) });
 
         let mut by_age = self.by_age.lock();
         if by_age.len() > 2 * resident_buffers + 64 {
@@ -187,6 +189,14 @@ impl<T: Spillable> Buffer<T> {
         };
         let encoded = self.pool.memory.read_spilled(&spilled).unwrap_or_else(|error| escalate(error.to_string()));
         postcard::from_bytes(&encoded).expect("a spilled item is as it was written")
+    }
+
+    /// The item, as one copy for all the readers that hold it at once. Each would otherwise read its own from the disk.
+    pub(crate) fn read_shared(&self) -> Arc<T> {
+        let mut shared = self.shared.lock();
+        let item = shared.upgrade().unwrap_or_else(|| Arc::new(self.read()));
+        *shared = Arc::downgrade(&item);
+        item
     }
 
     /// Has the disk begin to read the item, if it was spilled.

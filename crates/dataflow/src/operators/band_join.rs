@@ -19,7 +19,7 @@ use itertools::Itertools;
 
 use super::departures::{ChangingKeys, Departures};
 use super::join::by_key;
-use super::{Intake, PhysicalOperator, Pieces};
+use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, piece_rows};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::{ArrangementReader, Found, Groups, MemoryBudget, RowCut, RowMark, RunFormat, Snapshot};
 
@@ -32,6 +32,8 @@ const INTERVALS_PER_SEARCH: usize = 16;
 /// How many keys are looked up at once. Up to this many are also sized by searching, which unlike a lookup does not
 /// visit every page of a large key.
 const KEYS_AT_ONCE: usize = 256;
+/// The most that the points of one lookup may weigh, which is as much as in any other join.
+const MAX_LOOKUP_WEIGHT: usize = 4 * PIECE_WEIGHT;
 
 pub(super) struct BandJoinOperator {
     points: ArrangementReader,
@@ -99,7 +101,7 @@ impl BandJoinOperator {
         let staying = self.departures.staying(points_before);
         let of_intervals =
             intervals.map(|changes| intervals_changed(self.intervals.format().groups(changes), staying, band));
-        Box::new(of_points.chain(of_intervals.into_iter().flatten()))
+        in_bounded_pieces(of_points.chain(of_intervals.into_iter().flatten()))
     }
 }
 
@@ -131,7 +133,7 @@ impl PhysicalOperator for BandJoinOperator {
 
 /// The whole result of joining two snapshots.
 pub(super) fn content(format: Arc<RunFormat>, points: Pieces, intervals: Snapshot, band: Band) -> Pieces {
-    Box::new(points.flat_map(move |rows| points_changed(by_key(&format, &rows), intervals.clone(), band)))
+    in_bounded_pieces(points.flat_map(move |rows| points_changed(by_key(&format, &rows), intervals.clone(), band)))
 }
 
 /// The output changes that `changes` to the points cause.
@@ -182,31 +184,44 @@ fn intervals_changed(changes: Groups, points: Snapshot, band: Band) -> Pieces {
         affected.partition(|&(group, _)| updates[group as usize] <= SMALL_KEY_UPDATES);
     let changes = Rc::new(changes);
 
-    // The points of small keys are read whole, many keys at a time.
+    // The points of small keys are read whole, many keys at a time. A batch whose points are too wide is halved.
     let intervals = Rc::clone(&changes);
     let stored = points.clone();
-    let of_small = (0..small.len()).step_by(KEYS_AT_ONCE).flat_map(move |first| {
-        let batch = &small[first..small.len().min(first + KEYS_AT_ONCE)];
-        let found = stored.lookup(&intervals.select(&batch.iter().map(|&(group, _)| group).collect_vec()));
-        let values = found.rows.column(keys);
-        let matched = iter::zip(batch, found.by_group(batch.len())).flat_map(|((_, stretches), rows)| {
-            stretches.iter().map(move |stretch| stretch.among(values, rows.clone()))
-        });
-        pairs(found.rows.clone(), &intervals.rows, keys, matched.collect())
+    let batches = (0..small.len()).step_by(KEYS_AT_ONCE).map(|first| first..small.len().min(first + KEYS_AT_ONCE));
+    let mut waiting = Vec::from_iter(batches);
+    let of_small = iter::from_fn(move || {
+        loop {
+            let Range { start, end } = waiting.pop()?;
+            let batch = &small[start..end];
+            let batch_keys = intervals.select(&batch.iter().map(|&(group, _)| group).collect_vec());
+            if let Some(found) = stored.lookup_within(&batch_keys, MAX_LOOKUP_WEIGHT) {
+                let values = found.rows.column(keys);
+                let matched = iter::zip(batch, found.by_group(batch.len())).flat_map(|((_, stretches), rows)| {
+                    stretches.iter().map(move |stretch| stretch.among(values, rows.clone()))
+                });
+                return Some(Box::new(pairs(found.rows.clone(), &intervals.rows, keys, matched.collect())) as Pieces);
+            } else if batch.len() == 1 {
+                return Some(pair_by_stretch(&intervals, batch.to_vec(), stored.clone()));
+            }
+            waiting.extend([start..start.midpoint(end), start.midpoint(end)..end]);
+        }
     });
+    Box::new(of_small.flatten().chain(pair_by_stretch(&changes, large, points)))
+}
 
-    // Of a large key, exactly the points in each stretch are read.
-    let stretches = large.into_iter().flat_map(|(group, stretches)| iter::repeat(group).zip(stretches));
-    let of_large = stretches.flat_map(move |(group, CoveredStretch { cuts, row, copies })| {
+/// Pairs the stretches of some `groups` of the `changes` to the intervals with exactly the points that are in each.
+fn pair_by_stretch(changes: &Rc<Groups>, groups: Vec<(u32, Vec<CoveredStretch>)>, points: Snapshot) -> Pieces {
+    let changes = Rc::clone(changes);
+    let stretches = groups.into_iter().flat_map(|(group, stretches)| iter::repeat(group).zip(stretches));
+    Box::new(stretches.flat_map(move |(group, CoveredStretch { cuts, row, copies })| {
         let key = points.mark_of(&changes, group as usize);
         let inside = points.read_range(&(cuts.start.under(&key)..cuts.end.under(&key)));
         let intervals = Rc::clone(&changes);
         iter::once(Chunk::empty(&points.format().layouts)).chain(inside).flat_map(move |rows| {
             let all = MatchedPoints { points: 0..rows.len(), row, copies };
-            pairs(rows, &intervals.rows, keys, vec![all])
+            pairs(rows, &intervals.rows, intervals.key.len(), vec![all])
         })
-    });
-    Box::new(of_small.chain(of_large))
+    }))
 }
 
 /// An upper bound on the updates that `stored` has under each key of `groups`.
@@ -298,6 +313,7 @@ fn pairs(
     mut matched: Vec<MatchedPoints>,
 ) -> impl Iterator<Item = Chunk> + use<> {
     let intervals = intervals.project(Band::output_columns(keys, intervals.width()));
+    let max_rows = piece_rows(points.fixed_row_bytes() + intervals.fixed_row_bytes());
     let mut is_done = false;
     iter::from_fn(move || {
         if is_done {
@@ -306,8 +322,8 @@ fn pairs(
         let mut point_rows = Vec::new();
         let mut interval_rows = Vec::new();
         let mut products = Vec::new();
-        while let Some(next) = matched.last_mut().filter(|_| products.len() < PIECE_WEIGHT) {
-            for point in next.points.by_ref().take(PIECE_WEIGHT - products.len()) {
+        while let Some(next) = matched.last_mut().filter(|_| products.len() < max_rows) {
+            for point in next.points.by_ref().take(max_rows - products.len()) {
                 point_rows.push(point as u32);
                 interval_rows.push(next.row as u32);
                 products.push(diffs::multiply(points.diffs()[point], next.copies));

@@ -14,8 +14,7 @@ use deltaflow_ir::JoinKind;
 use deltaflow_model::{Blanks, Chunk, Column, CommitTime, Diff, Layout, RowOrder, ValueRef, diffs};
 
 use super::departures::{ChangingKeys, Departures};
-use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, one};
-use crate::PIECE_WEIGHT;
+use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, one, piece_rows};
 use crate::arrangement::{ArrangementReader, Found, Groups, MemoryBudget, Picks, RunFormat, Snapshot, Sorted};
 
 pub(super) struct JoinOperator {
@@ -81,7 +80,7 @@ impl JoinOperator {
             let changes = right_rows[0].format().groups(changes);
             right_changed(changes, staying.clone(), kind, read.clone(), is_divided.then_some(&right_rows))
         });
-        Box::new(of_left.chain(of_right))
+        in_bounded_pieces(of_left.chain(of_right))
     }
 }
 
@@ -129,7 +128,9 @@ impl PhysicalOperator for JoinOperator {
 /// The whole result of joining the `left` rows, which are in this `format`, with a snapshot.
 pub(super) fn content(format: Arc<RunFormat>, left: Pieces, right: Snapshot, kind: JoinKind) -> Pieces {
     let read = ColumnsRead::all([&format, right.format()]);
-    Box::new(left.flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind, read.clone())))
+    in_bounded_pieces(
+        left.flat_map(move |rows| left_changed(by_key(&format, &rows), right.clone(), kind, read.clone())),
+    )
 }
 
 /// Sorts `rows` and groups them by the key of `format`.
@@ -281,12 +282,13 @@ impl Iterator for Pairs {
 
     fn next(&mut self) -> Option<Chunk> {
         let (mut next, mut paired) = self.next?;
-        let capacity = PIECE_WEIGHT.min(2 * self.found.rows.len());
+        let max_rows = piece_rows(self.changes.rows.fixed_row_bytes() + self.found.rows.fixed_row_bytes());
+        let capacity = max_rows.min(2 * self.found.rows.len());
         let mut changed = Vec::with_capacity(capacity);
         let mut found = Vec::with_capacity(capacity);
-        while let Some(&group) = self.found.groups.get(next).filter(|_| changed.len() < PIECE_WEIGHT) {
+        while let Some(&group) = self.found.groups.get(next).filter(|_| changed.len() < max_rows) {
             let rows = self.changes.rows_of(group as usize);
-            let end = rows.end.min(rows.start + paired + PIECE_WEIGHT);
+            let end = rows.end.min(rows.start + paired + max_rows);
             for row in rows.start + paired..end {
                 changed.push(row as u32);
                 found.push(next as u32);

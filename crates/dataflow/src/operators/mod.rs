@@ -40,7 +40,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::{Graph, Node, NodeId};
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES};
 use itertools::{Either, Itertools};
 
 use self::net_output::NetOutput;
@@ -185,7 +185,9 @@ pub(crate) fn build<'a>(
             let [points, intervals] = [points, intervals].map(|&side| arrangements(side)[0].reader(now));
             Box::new(band_join::BandJoinOperator::new(points, intervals, *band, workspace.budget()))
         }
-        Node::Percentiles { percentiles, .. } => net(Box::new(percentiles::PercentilesOperator::new(percentiles, own))),
+        Node::Percentiles { percentiles, .. } => {
+            net(Box::new(percentiles::PercentilesOperator::new(percentiles, own, workspace.clone())))
+        }
         node @ (Node::Constant { .. }
         | Node::Map { .. }
         | Node::Failures { .. }
@@ -240,6 +242,12 @@ pub(crate) fn content(graph: &Graph, id: NodeId, read: &ContentScan<'_>) -> Piec
         let rows = ranks(source).map(|ranks| state(source).scan_ranks(ranks));
         progress.track(&state(source), rows.into_iter().flatten())
     };
+    let counted = |pieces: Pieces| -> Pieces {
+        let meter = Rc::clone(&workspace.meter);
+        Box::new(
+            pieces.inspect(move |rows| *meter.backfill_rows.borrow_mut().entry(id).or_default() += rows.len() as u64),
+        )
+    };
     match graph.node(id) {
         Node::Constant { layouts, rows } => {
             let share = if has_constants { &rows[..] } else { &[] };
@@ -257,11 +265,11 @@ pub(crate) fn content(graph: &Graph, id: NodeId, read: &ContentScan<'_>) -> Piec
         }
         Node::Distinct { .. } => Box::new(scan(id).map(|counts| distinct::content(&counts))),
         Node::Join { left, right, kind } => {
-            join::content(Arc::clone(state(*left).format()), scan(*left), state(*right), *kind)
+            counted(join::content(Arc::clone(state(*left).format()), scan(*left), state(*right), *kind))
         }
         Node::Arrange { .. } | Node::Sum { .. } | Node::Top { .. } | Node::Number { .. } => scan(id),
         Node::BandJoin { points, intervals, band } => {
-            band_join::content(Arc::clone(state(*points).format()), scan(*points), state(*intervals), *band)
+            counted(band_join::content(Arc::clone(state(*points).format()), scan(*points), state(*intervals), *band))
         }
         Node::Recursion { .. } | Node::List { .. } | Node::Percentiles { .. } => scan(id),
         Node::Window { framing, .. } => {
@@ -269,7 +277,9 @@ pub(crate) fn content(graph: &Graph, id: NodeId, read: &ContentScan<'_>) -> Piec
             Box::new(scan(id).map(move |rows| window::output(&rows, calls)))
         }
         Node::Broadcast { input } | Node::OnWorker { input, .. } => of(*input),
-        &Node::Series { input, count } => Box::new(of(input).flat_map(move |rows| series::expand(rows, count))),
+        &Node::Series { input, count } => {
+            counted(Box::new(of(input).flat_map(move |rows| series::expand(rows, count))))
+        }
         node @ (Node::Map { .. } | Node::Failures { .. } | Node::Repeat { .. } | Node::Union(_)) => {
             let inputs: Vec<Pieces> = node.inputs().into_iter().map(of).collect();
             rowwise::RowwiseOperator::new(node, workspace).pieces(inputs.into_iter().flatten())
@@ -302,6 +312,11 @@ fn in_bounded_pieces(pieces: impl Iterator<Item = Chunk> + 'static) -> Pieces {
         true => Either::Left(piece.pieces(PIECE_WEIGHT)),
         false => Either::Right(std::iter::once(piece)),
     }))
+}
+
+/// How many rows make a piece, if each has columns of this size. Their long strings are shared, and not copied.
+fn piece_rows(fixed_row_bytes: usize) -> usize {
+    (PIECE_WEIGHT * NARROW_ROW_BYTES / fixed_row_bytes.max(NARROW_ROW_BYTES)).max(1)
 }
 
 fn one(piece: Chunk) -> Pieces {

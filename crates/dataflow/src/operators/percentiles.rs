@@ -9,9 +9,10 @@ use std::ops::Range;
 use deltaflow_ir::Percentile;
 use deltaflow_model::{Chunk, Column, CommitTime, Diff, Layout, Value, ValueRef, diffs};
 
+use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, working_bytes};
 use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, RowMark, RunFormat, Snapshot};
+use crate::arrangement::{Arrangement, Groups, RowMark, RunFormat, Snapshot};
 
 /// A group of up to this many rows is read whole, in one lookup with the others. Searching one group costs as much as
 /// reading dozens of rows.
@@ -19,12 +20,14 @@ const SMALL_GROUP_ROWS: Diff = 32;
 /// How many rows of each run the first read of a search takes. Each further read takes four times as many.
 const FIRST_READ_ROWS: usize = 4;
 
+#[derive(Clone)]
 pub(super) struct PercentilesOperator {
     percentiles: Vec<Percentile>,
     /// The output: one row for each group, as [`deltaflow_ir::Node::Percentiles`] describes.
     results: Arrangement,
     /// The input, by group and then by value. Nulls come last.
     values: Arrangement,
+    workspace: Workspace,
 }
 
 /// What the output says about one group.
@@ -55,15 +58,52 @@ impl PhysicalOperator for PercentilesOperator {
         let format = self.values.format();
         let changes = format.sort(&first_input(&changes));
         self.values.insert(time, &changes);
-        let changes = format.groups(changes);
+        let operator = self.clone();
+        let purpose = "the percentiles of one group";
+        self.workspace.in_batches(format, format.groups(changes), purpose, move |changes, allowance| {
+            operator.revise(time, changes, allowance).map(one)
+        })
+    }
+
+    /// Equal values are counted before they are routed, so a frequent one costs one update from each worker.
+    fn preparation(&self) -> Preparation {
+        Box::new(|rows| rows.consolidate())
+    }
+}
+
+impl PercentilesOperator {
+    pub(super) fn new(percentiles: &[Percentile], arrangements: &[Arrangement], workspace: Workspace) -> Self {
+        Self {
+            percentiles: percentiles.to_vec(),
+            results: arrangements[0].clone(),
+            values: arrangements[1].clone(),
+            workspace,
+        }
+    }
+
+    /// Brings the groups of `changes` up to date with the stored values, and returns the changes to the output.
+    fn revise(
+        &self,
+        time: CommitTime,
+        changes: &Groups,
+        allowance: &mut PieceAllowance<'_>,
+    ) -> Result<Chunk, BatchTooLarge> {
         let values = self.values.latest();
-        let old = self.results.latest().lookup(&changes);
+        let old = allowance.lookup(&self.results.latest(), changes)?;
 
         // Bring each group's counts up to date, and read the groups that were small.
         let mut groups = Vec::from_iter(old.by_group(changes.len()).map(|mut row| self.stored(&old.rows, row.next())));
-        let small =
+        let mut small =
             Vec::from_iter((0..changes.len() as u32).filter(|&at| groups[at as usize].rows <= SMALL_GROUP_ROWS));
-        let whole = values.lookup(&changes.select(&small));
+        let whole = match values.lookup_within(&changes.select(&small), 4 * self.workspace.piece_weight()) {
+            Some(whole) => whole,
+            None if changes.len() > 1 => return Err(BatchTooLarge),
+            // The group has few values, but they are wide or have changed often, so it is searched like a large one.
+            None => {
+                small.clear();
+                values.lookup(&changes.select(&small))
+            }
+        };
         let mut whole_groups = std::iter::zip(&small, whole.by_group(small.len())).peekable();
         for (index, group) in groups.iter_mut().enumerate() {
             group.count_changes(&changes.rows, changes.rows_of(index));
@@ -76,8 +116,11 @@ impl PhysicalOperator for PercentilesOperator {
                     Some(position) if let Some(rows) = in_whole.clone() => {
                         find_forwards(&whole.rows, rows, &mut 0, position).expect("the group has the counted values")
                     }
-                    Some(position) => search(&values, &values.mark_of(&changes, index), pick, position),
+                    Some(position) => search(&values, &values.mark_of(changes, index), pick, position),
                 };
+                if let Value::Bytes(bytes) = &pick.value {
+                    allowance.take(working_bytes(0, bytes.len()))?;
+                }
             }
         }
 
@@ -85,18 +128,7 @@ impl PhysicalOperator for PercentilesOperator {
         let firsts = Vec::from_iter(remaining.iter().map(|&index| changes.rows_of(index).start as u32));
         let keys = changes.rows.project(0..changes.key.len()).gather_columns(&firsts);
         let new = self.output(keys, &Vec::from_iter(remaining.iter().map(|&index| &groups[index])));
-        one(self.results.apply(time, &Chunk::concat(&[old.rows.negate(), new])))
-    }
-
-    /// Equal values are counted before they are routed, so a frequent one costs one update from each worker.
-    fn preparation(&self) -> Preparation {
-        Box::new(|rows| rows.consolidate())
-    }
-}
-
-impl PercentilesOperator {
-    pub(super) fn new(percentiles: &[Percentile], arrangements: &[Arrangement]) -> Self {
-        Self { percentiles: percentiles.to_vec(), results: arrangements[0].clone(), values: arrangements[1].clone() }
+        Ok(self.results.apply(time, &Chunk::concat(&[old.rows.negate(), new])))
     }
 
     /// Reads a group from its `row` of the `results`. Without a row, the group is empty.
@@ -148,36 +180,28 @@ impl GroupPercentiles {
 /// Finds the value at `position` in the group of `key`, by reading from the value that was picked before.
 ///
 /// For example, the median of `1 3 5 7 9` is 5, with two values below it. After `0` and `2` are inserted there are four
-/// below it, and the wanted position is 3. So the search reads backwards from 5, and stops at the first value, 3.
+/// below it, and the wanted position is 3. So the search counts backwards from 5 past that position, and then reads
+/// forwards to the value there, 3.
 fn search(values: &Snapshot, key: &RowMark, from: &PickedValue, position: Diff) -> PickedValue {
     let group = key.range();
     let mut below = from.below;
     let mut cut = if from.value == Value::Null { group.start.clone() } else { key.cut([from.value.clone()], false) };
     let mut read_sizes = std::iter::successors(Some(FIRST_READ_ROWS), |rows| Some(PIECE_WEIGHT.min(4 * rows)));
-    if position >= below {
-        let mut cursor = values.read_range(&(cut..group.end));
-        let mut pieces =
-            read_sizes.map_while(|rows| cursor.next_piece(rows)).map(|piece| values.format().sort(&piece).rows);
-        let found = pieces.find_map(|piece| find_forwards(&piece, 0..piece.len(), &mut below, position));
-        return found.expect("the group has the counted values");
-    }
-    loop {
+    // Step back until the wanted value is at the cut or after it. The rows are only counted, since they may be wide.
+    while position < below {
         let rows = read_sizes.next().expect("the sizes do not end");
         let near_end = values.value_near_end(&(group.start.clone()..cut.clone()), rows);
         let is_last_read = near_end.is_none();
         let start = key.cut(near_end, false);
-        let mut pieces = Vec::from_iter(values.read_range(&(start.clone()..cut)));
-        pieces.push(Chunk::empty(&values.format().layouts));
-        let piece = values.format().sort(&Chunk::concat(&pieces)).rows;
-        for row in (0..piece.len()).rev() {
-            below -= piece.diffs()[row];
-            if below <= position {
-                return PickedValue { value: piece.column(piece.width() - 1).get(row).to_value(), below };
-            }
-        }
-        assert!(!is_last_read, "the group has fewer values than were counted");
+        below -= values.read_range(&(start.clone()..cut)).map(|piece| diffs::sum(piece.diffs())).sum::<Diff>();
+        assert!(!is_last_read || below == 0, "the group has other values than were counted");
         cut = start;
     }
+    let mut cursor = values.read_range(&(cut..group.end));
+    let pieces = read_sizes.map_while(|rows| cursor.next_piece(values.weight_per_run(rows)));
+    let mut pieces = pieces.map(|piece| values.format().sort(&piece).rows);
+    let found = pieces.find_map(|piece| find_forwards(&piece, 0..piece.len(), &mut below, position));
+    found.expect("the group has the counted values")
 }
 
 /// Finds the value at `position` among some sorted `rows`, before which there are `below` values. If it is not among

@@ -2,8 +2,7 @@
 
 use deltaflow_model::{Chunk, CommitTime};
 
-use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces};
-use crate::PIECE_WEIGHT;
+use super::{Intake, PhysicalOperator, Pieces, in_bounded_pieces, piece_rows};
 
 /// The field is the position of the column to count up to.
 pub(super) struct SeriesOperator(pub(super) usize);
@@ -24,7 +23,7 @@ pub(super) fn expand(rows: Chunk, count: usize) -> Pieces {
     let counts = rows.column(count).words().to_vec();
     let mut pairs = (0..).zip(counts).flat_map(|(row, count)| (1..=count).map(move |number| (row, number)));
     in_bounded_pieces(std::iter::from_fn(move || {
-        let (picks, numbers): (Vec<u32>, Vec<i64>) = pairs.by_ref().take(PIECE_WEIGHT).unzip();
+        let (picks, numbers): (Vec<u32>, Vec<i64>) = pairs.by_ref().take(piece_rows(rows.fixed_row_bytes())).unzip();
         let picked = (!picks.is_empty()).then(|| rows.gather(&picks))?;
         Some(picked.with_columns([picked.columns(), &[numbers.into()]].concat()))
     }))

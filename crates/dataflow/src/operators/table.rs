@@ -2,7 +2,9 @@
 //!
 //! The input is in the order in which it was sent: a positive diff is an upsert, and a negative one a delete.
 
+use std::cell::RefCell;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::Expiry;
@@ -11,6 +13,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::schedule::{self, Schedule};
+use super::workspace::halves;
 use super::{Intake, PhysicalOperator, Pieces, first_input, one};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, Picks, RunFormat, Snapshot};
@@ -23,7 +26,7 @@ pub(super) struct TableOperator {
     table: model::Table,
     /// The table's rows. This is `None` if rows leave only by expiring, since `expiries` then holds each of them.
     rows: Option<Arrangement>,
-    expiries: Option<(Expiry, Schedule)>,
+    expiries: Option<(Expiry, Rc<RefCell<Schedule>>)>,
     sketch: SharedSketch,
 }
 
@@ -63,30 +66,35 @@ fn is_only_a_schedule(table: &model::Table) -> bool {
 
 impl PhysicalOperator for TableOperator {
     fn step(&mut self, now: CommitTime, sent: Vec<Vec<Chunk>>) -> Pieces {
-        let expired = self.expiries.as_mut().map(|(_, schedule)| schedule.release(now));
+        let expired = self.expiries.as_ref().map(|(_, schedule)| schedule.borrow_mut().release(now));
         let sketch = Arc::clone(&self.sketch);
         let expired = expired.into_iter().flatten().inspect(move |expired| sketch.lock().record(expired));
         let sent = first_input(&sent);
-        let mut changes = match &self.rows {
+        let changes = match &self.rows {
             Some(rows) if !self.table.key.is_empty() => upsert(rows, &sent),
-            Some(rows) if !self.table.append_only => add_and_remove(rows, &sent),
-            _ => sent,
+            Some(rows) if !self.table.append_only => one(add_and_remove(rows, &sent)),
+            _ => one(sent),
         };
-        // A row that has expired by now cannot be replaced, and a row that arrives already expired is never inserted.
-        // The log's files may still hold rows that expired under a former retention.
-        if let Some((column, through)) = self.table.event_time.zip(self.table.formerly_expired_through()) {
-            let times = changes.column(column).words();
-            changes = changes.filter(|row| times[row] > through.0);
-        }
-        if let Some((expiry, schedule)) = self.expiries.as_mut().filter(|_| !self.table.is_streamed) {
-            changes = expiry.unexpired(&changes, now);
-            schedule.add(now, &changes.negate(), expiry.of_each(&changes).map(|time| time.0 as i64).collect());
-        }
-        let mut sketch = self.sketch.lock();
-        sketch.advance_to(now);
-        sketch.record(&changes);
-        drop(sketch);
-        let mut pieces = expired.chain([changes]);
+        let formerly_expired = self.table.event_time.zip(self.table.formerly_expired_through());
+        let expiries = self.expiries.clone().filter(|_| !self.table.is_streamed);
+        let sketch = Arc::clone(&self.sketch);
+        sketch.lock().advance_to(now);
+        let changes = changes.map(move |mut changes| {
+            // A row that has expired by now cannot be replaced, and a row that arrives already expired is never
+            // inserted. The log's files may still hold rows that expired under a former retention.
+            if let Some((column, through)) = formerly_expired {
+                let times = changes.column(column).words();
+                changes = changes.filter(|row| times[row] > through.0);
+            }
+            if let Some((expiry, schedule)) = &expiries {
+                changes = expiry.unexpired(&changes, now);
+                let due = expiry.of_each(&changes).map(|time| time.0 as i64).collect();
+                schedule.borrow_mut().add(now, &changes.negate(), due);
+            }
+            sketch.lock().record(&changes);
+            changes
+        });
+        let mut pieces = expired.chain(changes);
         let Some(rows) = self.rows.clone() else { return Box::new(pieces) };
         // An ordinary tick makes one run. After a long outage the whole table may expire, and that makes many.
         Box::new(std::iter::from_fn(move || {
@@ -110,8 +118,8 @@ impl PhysicalOperator for TableOperator {
 
 impl TableOperator {
     pub(super) fn new(table: &model::Table, arrangements: &[Arrangement], now: CommitTime) -> Self {
-        let expiries =
-            Expiry::of_table(table).map(|expiry| (expiry, Schedule::new(&arrangements[arrangements.len() - 1], now)));
+        let schedule = || Rc::new(Schedule::new(&arrangements[arrangements.len() - 1], now).into());
+        let expiries = Expiry::of_table(table).map(|expiry| (expiry, schedule()));
         let rows = (!is_only_a_schedule(table)).then(|| arrangements[0].clone());
 
         // A schedule holds one retraction for each row, and none of them undoes another.
@@ -141,13 +149,24 @@ impl PhysicalOperator for Narrow {
 }
 
 /// Returns the changes that `sent` makes to a keyed table: the last change to each key replaces the key's row.
-fn upsert(rows: &Arrangement, sent: &Chunk) -> Chunk {
-    let format = rows.format();
+///
+/// A few kilobytes of keys may replace gigabytes of rows, so those are read lazily. Each key is in one piece only.
+fn upsert(rows: &Arrangement, sent: &Chunk) -> Pieces {
+    let format = Arc::clone(rows.format());
     let (mut lasts, keys) = sent.group(format.key.iter().copied());
     sent.positions().zip(keys).for_each(|(row, key)| lasts[key as usize] = row);
-    let last = format.groups(format.sort(&sent.gather(&lasts)));
-    let old = rows.latest().lookup(&last).rows;
-    Chunk::concat(&[old.negate(), last.rows.filter(|row| last.rows.diffs()[row] > 0)])
+    let mut waiting = vec![format.groups(format.sort(&sent.gather(&lasts)))];
+    let held = rows.latest();
+    Box::new(std::iter::from_fn(move || {
+        loop {
+            let last = waiting.pop()?;
+            let Some(old) = held.lookup_within(&last, if last.len() > 1 { RUN_WEIGHT } else { usize::MAX }) else {
+                waiting.extend(halves(&format, &last));
+                continue;
+            };
+            return Some(Chunk::concat(&[old.rows.negate(), last.rows.filter(|row| last.rows.diffs()[row] > 0)]));
+        }
+    }))
 }
 
 /// Returns the changes that `sent` makes to a table without a key. A row's number of copies never goes below zero.

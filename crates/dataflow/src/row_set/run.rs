@@ -17,6 +17,7 @@ pub struct SortedRun {
     blocks: Vec<Arc<RowBlock>>,
     summary: RowSummary,
     packed_bytes: usize,
+    largest_block_bytes: usize,
 }
 
 /// Consecutive rows of a run.
@@ -91,6 +92,11 @@ impl SortedRun {
         blocks.iter().map(|block| EncodedRows { summary: block.summary, packed: block.packed.read() }).collect()
     }
 
+    /// The unpacked size of the largest block, which a reader of the run must have room for.
+    pub(super) fn largest_block_bytes(&self) -> usize {
+        self.largest_block_bytes
+    }
+
     pub(super) fn has_retractions(&self) -> bool {
         self.summary.has_retractions
     }
@@ -126,6 +132,7 @@ impl SortedRunBuilder {
         total.volume = diffs::add(total.volume, summary.volume);
         total.has_retractions |= summary.has_retractions;
         self.run.packed_bytes += packed.len();
+        self.run.largest_block_bytes = self.run.largest_block_bytes.max(summary.value_bytes);
         let block = RowBlock { summary, packed_bytes: packed.len(), packed: self.store.keep(packed) };
         self.run.blocks.push(Arc::new(block));
     }

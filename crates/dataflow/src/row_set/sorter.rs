@@ -12,7 +12,7 @@ use super::{RowSet, sort_and_sum};
 /// The most runs that are merged at once. Their blocks then take twice the memory of the rows that await sorting, and
 /// two passes suffice for 16 GiB of rows.
 const FAN_IN: usize = 64;
-/// A merge takes this many runs however many other merges are using memory.
+/// A merge takes this many runs however many other merges are using memory, unless their rows are wider than a block.
 const MIN_FAN_IN: usize = 4;
 
 /// Adds up rows that come in any order. As long as they are few, it neither sorts nor copies them.
@@ -105,6 +105,8 @@ impl RowSorter {
             self.continue_merge();
         } else if self.runs.len() > max_runs {
             self.begin_merge(self.runs.len() - max_runs + 1);
+        } else if self.runs.len() > 2 && self.reading_bytes() > FAN_IN * self.store().block_bytes() {
+            self.begin_merge(2);
         } else {
             return false;
         }
@@ -145,6 +147,11 @@ impl RowSorter {
         let (rest, merged) = merging.map(|merging| (merging.input, merging.output.finish().into())).unzip();
         let runs = runs.into_iter().chain(merged).flat_map(move |run| RunMerge::new(vec![run], &order));
         unsorted.into_iter().chain(rest.into_iter().flatten()).chain(runs).filter(|rows| !rows.is_empty())
+    }
+
+    /// The memory that reading the runs takes, which is a block of each.
+    fn reading_bytes(&self) -> usize {
+        self.runs.iter().map(|signed| signed.run.largest_block_bytes()).sum()
     }
 
     fn store(&self) -> &RowStore {
@@ -196,10 +203,22 @@ impl RowSorter {
     /// Begins to merge the smallest `count` runs, or as many as can be merged at once.
     fn begin_merge(&mut self, count: usize) {
         self.runs.sort_by_key(|signed| signed.run.value_bytes());
-        let fan_in = self.store().spare_blocks().clamp(MIN_FAN_IN, FAN_IN);
-        let runs = Vec::from_iter(self.runs.drain(..count.min(fan_in)));
+        // A block has at least one row, so one of very wide rows takes the room of many.
+        let block_bytes = self.store().block_bytes();
+        let room_bytes = self.store().spare_blocks().clamp(MIN_FAN_IN, FAN_IN) * block_bytes;
+        let mut taken_bytes = 0;
+        let mut taken = 0;
+        for SignedRun { run, .. } in self.runs.iter().take(count) {
+            let bytes = run.largest_block_bytes().max(block_bytes);
+            if taken >= 2 && taken_bytes + bytes > room_bytes {
+                break;
+            }
+            taken_bytes += bytes;
+            taken += 1;
+        }
+        let runs = Vec::from_iter(self.runs.drain(..taken));
         let mut charge = SorterCharge::new(self.store());
-        charge.set(runs.len() * self.store().block_bytes());
+        charge.set(taken_bytes);
         self.merging = Some(MergeInProgress {
             value_bytes: runs.iter().map(|signed| signed.run.value_bytes()).sum(),
             input: RunMerge::new(runs, &self.order),

@@ -66,6 +66,8 @@ pub(super) struct TimeSlice<'a> {
     pub(super) now: CommitTime,
     /// For how long the operator may work. With zero, the harness only queues the input that has arrived.
     pub(super) slice: Duration,
+    /// The weight that each backlogged operator could hold between its turns, if they were to share the pool's room.
+    pub(super) fair_weight: usize,
     pub(super) pool: &'a Arc<BufferPool>,
     pub(super) recorder: &'a StepRecorder,
     pub(super) scrambler: Option<&'a Scrambler>,
@@ -168,7 +170,11 @@ impl Harness {
             let began = *began.get_or_insert_with(Instant::now);
             if !self.state.iter().any(Arrangement::help_to_merge) {
                 if let Some(time) = self.next_step(turn.now) {
-                    let weight = scrambler.map_or(PART_WEIGHT, |it| it.part_weight(self.queue.earliest_weight()));
+                    let weight = match scrambler {
+                        Some(scrambler) => scrambler.part_weight(self.queue.earliest_weight()),
+                        None if self.operator.intake() == Intake::AsItComes => turn.fair_weight.clamp(1, PART_WEIGHT),
+                        None => PART_WEIGHT,
+                    };
                     self.step(time, weight, turn.pool);
                 }
                 self.emit(began + turn.slice, turn.pool);
@@ -215,7 +221,8 @@ impl Harness {
         if intake == Intake::ByInput {
             self.queue.sort_earliest_by_inlet();
         }
-        let part = self.queue.take_part(PartSize { weight, additions_first, is_complete }, prepare, pool);
+        let mut shared = Vec::new();
+        let part = self.queue.take_part(PartSize { weight, additions_first, is_complete }, prepare, pool, &mut shared);
 
         let is_told_of_last_part = match intake {
             Intake::AsItComes | Intake::InOrder => false,
@@ -237,7 +244,11 @@ impl Harness {
             changes[self.inlets[inlet].port].push(rows);
         }
         let pieces = if is_staged { self.operator.stage(time, changes) } else { self.operator.step(time, changes) };
-        self.emitting.push((time, pieces));
+        // Only these operators work on their input as it is. Hundreds of them may be partway through one wide chunk.
+        if intake != Intake::AsItComes {
+            shared.clear();
+        }
+        self.emitting.push((time, Box::new(pieces.inspect(move |_| _ = &shared))));
     }
 
     /// Sends on some of the earliest step's output.

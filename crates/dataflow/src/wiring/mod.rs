@@ -35,7 +35,8 @@ mod queue;
 mod scheduler;
 mod scrambler;
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, OnceCell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deltaflow_ir::NodeId;
@@ -61,8 +62,17 @@ pub(crate) struct Meter {
     pub(crate) updates: Cell<u64>,
     /// What `updates` was when the operator last completed a time.
     pub(crate) updates_at_last_time: Cell<u64>,
+    /// How many rows each join and series has made while the operator's backfill was read. A filter may drop them all.
+    pub(crate) backfill_rows: RefCell<BTreeMap<NodeId, u64>>,
     /// The size of the changes that the operator has yet to process, whether they are in memory or on disk.
     pub(crate) queued_bytes: Cell<usize>,
     /// Why the operator has stopped for good. It accepts no more input, and its frontier stays where it was.
     pub(crate) failure: OnceCell<String>,
+}
+
+impl Meter {
+    /// The most rows that one join or series has made for the operator's backfill.
+    pub(crate) fn most_backfill_rows(&self) -> u64 {
+        self.backfill_rows.borrow().values().copied().max().unwrap_or(0)
+    }
 }

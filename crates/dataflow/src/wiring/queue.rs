@@ -99,12 +99,14 @@ impl InputQueue {
         self.times.values().next().map_or(0, |pending| pending.arrived_weight)
     }
 
-    /// Takes a part of the earliest time's changes, each with its inlet and as `prepare` makes it.
+    /// Takes a part of the earliest time's changes, each with its inlet and as `prepare` makes it. The chunks that it
+    /// was made from are added to `shared`, and other operators need not read them again while they are held.
     pub(super) fn take_part(
         &mut self,
         size: PartSize,
         prepare: impl Fn(usize, Chunk) -> Chunk,
         pool: &Arc<BufferPool>,
+        shared: &mut Vec<Arc<Chunk>>,
     ) -> Vec<(usize, Chunk)> {
         let mut earliest = self.times.first_entry().expect("some changes are waiting");
         let pending = earliest.get_mut();
@@ -117,7 +119,9 @@ impl InputQueue {
             self.bytes -= buffer.bytes();
             pending.arrived_weight -= buffer.weight();
             weight += buffer.weight();
-            let changes = prepare(inlet, buffer.read());
+            let rows = buffer.read_shared();
+            let changes = prepare(inlet, Chunk::clone(&rows));
+            shared.push(rows);
             if is_all || !size.additions_first || changes.diffs().iter().all(|&diff| diff > 0) {
                 part.push((inlet, changes));
                 continue;

@@ -16,7 +16,7 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, NARROW_ROW_BYTES};
 
 use super::fair_queue::{FairQueue, FairTurn, QueuePlace, is_costly};
 use super::harness::TimeSlice;
@@ -174,8 +174,10 @@ impl Scheduler {
     /// Gives `task` a turn, keeps the list of backlogged tasks true, and returns the time that the turn took.
     fn run(&mut self, task: &Rc<ScheduledTask>, now: CommitTime, slice: Duration) -> Duration {
         let mut harness = task.harness.borrow_mut();
+        let fair_weight = self.pool.limit_bytes() / NARROW_ROW_BYTES / self.backlogged.len().max(1);
         let scrambler = self.scrambler.as_ref();
-        let worked = harness.work(TimeSlice { now, slice, pool: &self.pool, recorder: &self.recorder, scrambler });
+        let worked =
+            harness.work(TimeSlice { now, slice, fair_weight, pool: &self.pool, recorder: &self.recorder, scrambler });
         if !worked.is_zero() {
             task.longest_turn.update(|longest| worked.max(longest / 2));
         }

@@ -238,14 +238,24 @@ impl Worker {
     /// The sink with this `id`, which is started if it is not running yet.
     fn sink(&mut self, id: SinkId) -> &WorkerSink {
         if !self.sinks.contains_key(&id) {
-            let meter = Rc::default();
+            // Reading a view's first content runs its joins and filters, so the process may die in it. Those deaths are
+            // counted under an id of their own, since other views may share the node itself.
+            let reading = matches!(id.purpose, Purpose::Content { .. }).then(|| Node::Union(vec![id.node]).id());
+            let meter = Rc::new(Meter { node: reading, ..Meter::default() });
             let rows = match id.purpose {
                 Purpose::Content { .. } => self.content(self.staged(id.node), &meter),
                 _ => self.nodes[&id.node].outlet().subscribe(self.now.next()),
             };
             self.announce(CollectorEvent::SinkAdded(id));
-            let sink =
-                WorkerSink::launch(&mut self.scheduler, id, vec![Inlet::new(0, rows, None)], None, meter, &self.events);
+            let sink = WorkerSink::launch(
+                &mut self.scheduler,
+                id,
+                self.now,
+                vec![Inlet::new(0, rows, None)],
+                None,
+                meter,
+                &self.events,
+            );
             self.sinks.insert(id, sink);
         }
         &self.sinks[&id]

@@ -184,10 +184,9 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
             context.publish(stats::gather(&worker, started.elapsed()));
             worker.nodes.values().for_each(InstalledNode::tidy);
             worker.report_failures();
-            worker
-                .scheduler
-                .recorder
-                .note_frontier(|| worker.nodes.values().map(|node| node.outlet().frontier()).min());
+            let nodes = worker.nodes.values().map(|node| &node.running);
+            let running = nodes.chain(worker.sinks.values().map(|sink| &sink.running));
+            worker.scheduler.recorder.note_frontier(|| running.map(|running| running.outlet.frontier()).min());
         }
         mailbox.post(worker.events.borrow_mut().take());
         network.poll(next_sweep_in.unwrap_or(MAINTENANCE_EVERY));

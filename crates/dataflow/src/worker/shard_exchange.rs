@@ -22,13 +22,14 @@ impl Worker {
         let id = SinkId::export(node);
         let route = route.clone();
         let round = self.graph.round(input);
-        let meter = Rc::<Meter>::default();
+        let meter = Rc::new(Meter { node: Some(node), ..Meter::default() });
         let mut inputs = vec![self.nodes[&input].outlet().subscribe(self.now.next())];
         inputs.extend(self.first_rows(node, input, opening == Opening::Content, &meter));
         let inlets = inputs.into_iter().map(|rows| Inlet::new(0, rows, Some(operator.preparation()))).collect();
         self.announce(CollectorEvent::SinkAdded(id));
         self.announce(CollectorEvent::Exporting { node, route, round, first: opening.first_time(self.now) });
-        let sink = WorkerSink::launch(&mut self.scheduler, id, inlets, operator.combination(), meter, &self.events);
+        let sink =
+            WorkerSink::launch(&mut self.scheduler, id, self.now, inlets, operator.combination(), meter, &self.events);
         self.sinks.insert(id, sink);
     }
 

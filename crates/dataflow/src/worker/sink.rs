@@ -19,6 +19,8 @@ use crate::wiring::{Credit, Harness, Inlet, Meter, Running, Scheduler};
 pub(super) struct WorkerSink {
     instances: Rc<RefCell<WantedInstances>>,
     pub(super) running: Running,
+    /// The time as of which the sink was started.
+    pub(super) opening: CommitTime,
 }
 
 /// The hashes of the template instances that views select. The collector drops a row that passes by a hash collision.
@@ -78,6 +80,7 @@ impl WorkerSink {
     pub(super) fn launch(
         scheduler: &mut Scheduler,
         id: SinkId,
+        opening: CommitTime,
         inlets: Vec<Inlet>,
         combination: Option<Preparation>,
         meter: Rc<Meter>,
@@ -92,7 +95,7 @@ impl WorkerSink {
             meter: Rc::clone(&meter),
         };
         let harness = Harness::on_behalf(Box::new(forward), inlets, meter);
-        Self { instances, running: scheduler.launch(harness) }
+        Self { instances, running: scheduler.launch(harness), opening }
     }
 
     /// Starts to pass on the rows of the `instance` that `view` selects.

@@ -1,5 +1,6 @@
 //! Lets other threads see what a worker is doing and holding.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use deltaflow_ir::NodeId;
@@ -7,10 +8,12 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::{InstalledNode, Worker};
 use crate::arrangement::{Arrangement, Size, merge_thread_busy};
+use crate::collector::{Purpose, SinkId};
 use crate::{NodeStats, WorkerStats};
 
 pub(super) fn gather(worker: &Worker, uptime: Duration) -> WorkerStats {
-    let nodes: Vec<_> = worker.nodes.iter().map(|(&id, node)| node_stats(id, node, worker)).collect();
+    let made_for_sinks = made_for_sinks(worker);
+    let nodes: Vec<_> = worker.nodes.iter().map(|(&id, node)| node_stats(id, node, worker, &made_for_sinks)).collect();
     let backfills =
         worker.backfills.iter().filter_map(|(views, progress)| Some((views.clone(), progress.upgrade()?.stats()?)));
     WorkerStats {
@@ -23,14 +26,41 @@ pub(super) fn gather(worker: &Worker, uptime: Duration) -> WorkerStats {
     }
 }
 
-fn node_stats(node: NodeId, installed: &InstalledNode, worker: &Worker) -> NodeStats {
+/// The most rows that a join or a series has made for a sink which is still reading its first rows, by the sink's node.
+/// The rows that are sent to other shards count for the node's input, since the node itself may not run in this one.
+fn made_for_sinks(worker: &Worker) -> BTreeMap<NodeId, u64> {
+    let mut made = BTreeMap::<NodeId, u64>::new();
+    for (&SinkId { node, purpose, .. }, sink) in &worker.sinks {
+        let rows = sink.running.meter.most_backfill_rows();
+        if rows > 0 && (sink.running.outlet.frontier() <= sink.opening || awaits_slices(worker, node)) {
+            let exported = worker.graph.shard_exchange(node).filter(|_| purpose == Purpose::Export);
+            let most = made.entry(exported.map_or(node, |(input, _)| input)).or_default();
+            *most = rows.max(*most);
+        }
+    }
+    made
+}
+
+fn awaits_slices(worker: &Worker, node: NodeId) -> bool {
+    worker.sliced.get(&node).is_some_and(|backfill| !backfill.has_all_slices())
+}
+
+fn node_stats(
+    node: NodeId,
+    installed: &InstalledNode,
+    worker: &Worker,
+    made_for_sinks: &BTreeMap<NodeId, u64>,
+) -> NodeStats {
     let size: Size = installed.arrangements.iter().map(Arrangement::size).sum();
     let spilled_bytes: usize = installed.arrangements.iter().map(Arrangement::spilled_bytes).sum();
     let meter = &installed.running.meter;
     let frontier = installed.outlet().frontier();
     // A node that awaits slices completes times, but all its work so far is towards its first content.
-    let awaits_slices = worker.sliced.get(&node).is_some_and(|backfill| !backfill.has_all_slices());
+    let awaits_slices = awaits_slices(worker, node);
     let updates_before = if awaits_slices { 0 } else { meter.updates_at_last_time.get() };
+    // A backfill runs the joins and series that it reads through by itself, so no operator takes their rows in.
+    let is_backfilling = awaits_slices || frontier <= installed.opening;
+    let made = made_for_sinks.get(&node).copied().max(is_backfilling.then(|| meter.most_backfill_rows()));
     NodeStats {
         node,
         busy: meter.busy.get(),
@@ -40,6 +70,6 @@ fn node_stats(node: NodeId, installed: &InstalledNode, worker: &Worker) -> NodeS
         spilled_bytes,
         waiting_bytes: meter.queued_bytes.get(),
         compaction_lag: worker.now.since(frontier.max(installed.opening)),
-        absorbed: meter.updates.get() - updates_before,
+        absorbed: (meter.updates.get() - updates_before).max(made.unwrap_or(0)),
     }
 }

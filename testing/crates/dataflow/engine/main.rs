@@ -4,6 +4,7 @@
 //! find hard: hot keys that span pages, ties, and replicas of several processes.
 
 mod backpressure;
+mod first_content;
 mod recompute;
 mod replica;
 
