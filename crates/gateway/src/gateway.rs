@@ -13,12 +13,14 @@ use deltaflow_model::{Code, Error, NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
+use crate::decoding::DecodingRoom;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
 use crate::monitoring::ClusterMonitor;
 use crate::operations::{AuditLog, SessionRegistry};
 use crate::read::ANSWER_BUDGET_BYTES;
 use crate::recent_heads::RecentHeads;
+use crate::statement_memory::StatementMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
@@ -38,8 +40,10 @@ pub struct Parts {
     pub(crate) replicas: Replicas,
     pub(crate) authenticator: Authenticator,
     pub(crate) budget: ByteBudget,
+    pub(crate) decoding_room: DecodingRoom,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
+    pub(crate) statement_memory: StatementMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) intake: IntakeStats,
@@ -125,6 +129,8 @@ impl Gateway {
     ) -> Self {
         Self(Arc::new(Parts {
             writer,
+            statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
+            decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),
             budget: ByteBudget::new(IN_FLIGHT_BYTES),

@@ -14,6 +14,7 @@
 //! A batch is acknowledged only once a tick names its segment. Old segments are compacted into snapshots in Parquet,
 //! which are read as a [`Base`]. [`flow_control`] explains how input is slowed to the speed of the replicas.
 
+mod answer;
 mod blob_store;
 mod clock;
 mod compaction;
@@ -39,11 +40,13 @@ mod sequencer;
 mod share;
 mod tasks;
 mod tick_store;
+mod view_names;
 mod watermark;
 mod writer;
 
+pub use answer::BatchFingerprint;
 pub use blob_store::{BlobName, BlobStore};
-pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock};
+pub use clock::{Clock, ScriptedClock, SteadyClock, SystemClock, keep_pace};
 pub use compaction::{Base, Inventory, NeededBlobs};
 pub use connector_record::{ConnectorRecord, ConnectorRecordId, ConnectorRecords};
 pub use link::SequencerLink;
@@ -57,6 +60,7 @@ pub use segment::{Origin, Shares, Write};
 pub use sequencer::{Sequencer, TICK};
 pub use tasks::offload;
 pub use tick_store::{Appended, TickIndex, TickStore};
+pub use view_names::ViewNames;
 pub use watermark::Watermark;
 pub use writer::{Batch, Divert, Reading, Receipt, Refusal, TableLease, Writer};
 

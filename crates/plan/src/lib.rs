@@ -20,6 +20,7 @@ mod exprs;
 mod facts;
 mod failures;
 mod indexes;
+mod isolation;
 mod live_query;
 mod lookup;
 mod lower;
@@ -32,6 +33,7 @@ mod rescale;
 mod sharding;
 mod shortcuts;
 mod statistics;
+mod ties;
 mod windows;
 
 pub use backfill::{MIN_SLICED_ROWS, choose_backfills, staging_node, tables_to_backfill_from};

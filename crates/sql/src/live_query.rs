@@ -27,6 +27,9 @@ use crate::{Description, parse};
 
 /// The longest text of a live query. It is kept in the catalog of every node, and must fit in a URL.
 const MAX_TEXT_BYTES: usize = 32 << 10;
+/// The most that the names of a live query's columns may take, which every subscriber holds. `*` can repeat a long name
+/// many times. It fits as many columns as a query may have, with names as long as PostgreSQL allows.
+const MAX_NAMES_BYTES: usize = 128 << 10;
 
 /// Binds the query in `text` for subscribers of `role`, under the next two ids of `catalog`. The types of parameters
 /// that `declared` leaves open are inferred.
@@ -39,7 +42,7 @@ pub fn bind_live_query(text: &str, declared: &[Option<Type>], role: &str, catalo
     let [parsed] = &parse(text)?[..] else { return Err(not_a_query()) };
     parsed.with_syntax(0, |statement| match statement {
         Syntax::Standard(statement) if let ast::Statement::Query(query) = &**statement => {
-            bind(query, &describe(query, catalog, declared)?.parameters, role, catalog)
+            bind(query, text, &describe(query, catalog, declared)?.parameters, role, catalog)
         }
         _ => Err(not_a_query()),
     })
@@ -53,7 +56,7 @@ pub(crate) fn describe(query: &ast::Query, catalog: &Catalog, declared: &[Option
     Ok(Description { parameters: types.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect(), fields: Some(fields) })
 }
 
-fn bind(query: &ast::Query, parameters: &[Type], role: &str, catalog: &Catalog) -> Result<LiveQuery> {
+fn bind(query: &ast::Query, text: &str, parameters: &[Type], role: &str, catalog: &Catalog) -> Result<LiveQuery> {
     if parameters.len() > LiveQuery::MAX_PARAMETERS {
         let message = format!("a subscription may have at most {} parameters", LiveQuery::MAX_PARAMETERS);
         return Err(Error::new(Code::TooLarge, message).with_hint("Pass several values as one array."));
@@ -61,6 +64,10 @@ fn bind(query: &ast::Query, parameters: &[Type], role: &str, catalog: &Catalog) 
     let mut binder = Binder::new(catalog, QueryParameters::Given(&[]));
     let (bound, variables) = binder.query_over_parameters(query, parameters)?;
     refuse_any(&[(binder.locks, "FOR UPDATE or FOR SHARE in a subscription")])?;
+    if bound.fields.iter().map(|field| field.name.len()).sum::<usize>() > MAX_NAMES_BYTES {
+        let message = format!("the names of a subscription's columns may have at most {} kB", MAX_NAMES_BYTES >> 10);
+        return Err(Error::new(Code::TooLarge, message).with_hint("Give them shorter names, with AS."));
+    }
     let correlated = bound.visible();
     let signature = Relation::from(Operator::Constant { types: parameters.to_vec(), rows: Vec::new() });
 
@@ -78,7 +85,7 @@ fn bind(query: &ast::Query, parameters: &[Type], role: &str, catalog: &Catalog) 
         id: ViewId(leases.id.0 + 1),
         name: "query".into(),
         materialized: true,
-        sql: query.to_string(),
+        sql: text.trim().into(),
         relation,
         fields: bound.fields,
         order: Vec::new(),

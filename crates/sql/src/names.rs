@@ -17,6 +17,11 @@ pub(crate) fn folded(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
+/// The SQL for an identifier that is exactly `name`. `sqlparser` would leave some of its quotes undoubled.
+pub(crate) fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 pub(crate) fn parts(name: &ObjectName) -> Vec<String> {
     name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), folded)).collect()
 }
@@ -30,7 +35,15 @@ pub(crate) fn relation(catalog: &Catalog, name: &ObjectName) -> Result<String> {
 pub(crate) fn relation_at(catalog: &Catalog, path: &[String]) -> Result<String> {
     match catalog.resolution().relations.get(path) {
         Some(known) => Ok(known.clone()),
-        None => search(catalog, path, |name| catalog.get(name).is_some()),
+        None => {
+            // A role may create its views in any schema, so they come last. Otherwise it could put one in the place of a
+            // table that an administrator's statement names.
+            let is_trusted = |name: &str| catalog.get(name).is_some() && !catalog.access().is_owned(name);
+            match search(catalog, path, is_trusted) {
+                Ok(name) if is_trusted(&name) => Ok(name),
+                _ => search(catalog, path, |name| catalog.get(name).is_some()),
+            }
+        }
     }
 }
 

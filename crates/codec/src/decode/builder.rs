@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use deltaflow_model::{
-    Chunk, Code, Column, ColumnBuilder, Error, Field, Layout, Op, Result, Table, Type, Value, ValueRef,
+    Chunk, Code, Column, ColumnBuilder, CommitTime, Error, Field, Layout, Op, Result, Table, Type, Value, ValueRef,
 };
 use deltaflow_scalar::rules;
 
@@ -15,12 +15,18 @@ use super::quota::{Cell, Quota};
 
 /// The longest message that is kept for a malformed row. A message may quote a value, and a value may be huge.
 const MAX_FAULT_BYTES: usize = 300;
+/// JSON's escapes make a value at most this many times as long.
+const MAX_JSON_EXPANSION: usize = 6;
 /// A string of up to this length is not charged for parsing, since scanning it costs about as much as its cell did.
 const SHORT_STRING_BYTES: usize = 32;
 /// The estimated time to record one fault, which takes a few allocations and some formatting.
 const FAULT_NANOS: usize = 1_000;
 /// The estimated time to compare a name with the name of one column.
 const COMPARISON_NANOS: usize = 4;
+
+/// The time that is charged for a batch's `CHECK` constraints. One row can take longer than any async thread may be held
+/// up, so this is more than [`Quota::QUICK`] has.
+const CONSTRAINT_NANOS: usize = 5_000_000;
 
 /// The most extra columns that are ignored, which bounds the time to match a header. PostgreSQL's tables have at most
 /// 1,600.
@@ -67,8 +73,13 @@ impl<'a> BatchBuilder<'a> {
             row_bytes: Vec::new(),
             scratch: Vec::new(),
             faults: BTreeMap::new(),
-            defaults: (op == Op::Upsert && !table.defaults.is_empty()).then(Defaults::new),
+            defaults: (op == Op::Upsert && !table.defaults.is_empty()).then(|| Defaults::new(None)),
         }
+    }
+
+    /// Computes the defaults as of this time, and not by the machine's clock.
+    pub(super) fn set_now(&mut self, now: CommitTime) {
+        self.defaults.iter_mut().for_each(|defaults| *defaults = Defaults::new(Some(now)));
     }
 
     /// Charges the quota for looking up `count` names among the columns.
@@ -160,6 +171,13 @@ impl<'a> BatchBuilder<'a> {
         Ok(())
     }
 
+    /// Fails if a JSON value is an array that is too long for any row. It must not be split into its elements then,
+    /// which would take many times its size.
+    pub(super) fn check_json_length(&self, json: &str) -> Result<()> {
+        let is_too_long = json.starts_with('[') && json.len() > MAX_JSON_EXPANSION * self.table.max_row_bytes;
+        if is_too_long { Err(self.table.row_too_large()) } else { Ok(()) }
+    }
+
     /// Fills a `text` column's next cell. A short string, which is what most batches hold, needs no parsing.
     #[inline]
     pub(super) fn push_string(&mut self, column: usize, text: &str) -> Result<()> {
@@ -216,6 +234,12 @@ impl<'a> BatchBuilder<'a> {
         self.quota.spend_nanos(missing.unwrap_or(0) * FAULT_NANOS)
     }
 
+    /// Charges the quota for the constraints that [`Self::finish`] will evaluate.
+    pub(super) fn charge_for_constraints(&mut self) -> Result<()> {
+        let has_checks = self.op == Op::Upsert && !self.table.checks.is_empty();
+        self.quota.spend_nanos(if has_checks { CONSTRAINT_NANOS } else { 0 })
+    }
+
     /// Fills the column's next cells with words that are known to be in range.
     pub(super) fn push_words(&mut self, column: usize, words: Vec<i64>) {
         let cells = 0..words.len();
@@ -242,7 +266,7 @@ impl<'a> BatchBuilder<'a> {
         // A malformed row has kept its position until now, so that all columns stayed aligned.
         let mut rows = self.table.round_times(Chunk::new(columns, vec![1; self.rows]));
         if self.op == Op::Upsert {
-            rules::violations(self.table, &rows).into_iter().for_each(|(row, fault)| self.reject(row as usize, fault));
+            rules::violations(self.table, &rows).for_each(|(row, fault)| self.reject(row as usize, fault));
         }
         if !self.faults.is_empty() {
             rows = rows.filter(|row| !self.faults.contains_key(&(row as u32)));
@@ -282,17 +306,20 @@ impl<'a> BatchBuilder<'a> {
     }
 
     fn reject(&mut self, row: usize, fault: impl Display) {
-        self.faults.entry(row as u32).or_insert_with(|| {
-            let fault = fault.to_string();
-            fault[..fault.floor_char_boundary(MAX_FAULT_BYTES)].to_owned()
-        });
+        self.faults.entry(row as u32).or_insert_with(|| excerpt(&fault.to_string()).to_owned());
     }
 
     fn unknown(&self, name: &str) -> Error {
+        let name = excerpt(name);
         let names: Vec<&str> = self.table.fields.iter().map(|field| field.name.as_str()).collect();
         Error::new(Code::UndefinedColumn, format!("table \"{}\" has no column \"{name}\"", self.table.name))
             .with_hint(format!("Its columns are {}.", names.join(", ")))
     }
+}
+
+/// As much of `text` as a message may quote.
+pub(super) fn excerpt(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_FAULT_BYTES)]
 }
 
 fn empty_columns(table: &Table, capacity: usize) -> Vec<ColumnBuilder> {

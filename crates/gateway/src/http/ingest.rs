@@ -1,13 +1,14 @@
 //! `POST /v1/tables/NAME/rows`: handles one batch, from its body to its receipt.
 //!
-//! A batch is decoded against the latest catalog that this gateway knows, which needs no round trip to the log. Only if
-//! the batch is refused do we fetch the head of the log, in case the cause is a table that was created or changed
-//! through another gateway.
+//! A batch is decoded against the latest catalog that this gateway knows, which needs no round trip to the log. The log
+//! refuses it if the table's definition has changed meanwhile. Only if the batch is refused do we fetch the head of the
+//! log, and decode it again if the table has been created or changed.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use aws_lc_rs::digest::{Context, SHA256};
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -15,22 +16,27 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, Item, Privilege};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
-use deltaflow_log::{Batch, Origin, Receipt, Refusal};
+use deltaflow_log::{Batch, BatchFingerprint, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
-use super::body;
 use super::extract::{Name, Options};
 use super::failure::{ErrorJson, HttpFailure, RefusalJson};
+use super::{body, equal_rows};
 use crate::Gateway;
 use crate::access::{Principal, RateUnit};
 use crate::budget::Allowance;
-use crate::offload::{QUICK_ROWS, offload_if};
+use crate::offload::{QUICK_ROWS, offload_decoding, offload_if};
 
 const PRODUCER: &str = "Deltaflow-Producer";
 const SEQUENCE: &str = "Deltaflow-Sequence";
 /// The longest producer name. It is limited because the log remembers each name for a week.
 const MAX_PRODUCER_BYTES: usize = 256;
+/// How often a batch is decoded while its table keeps changing, before its producer is told to resend it.
+const MAX_DECODINGS: usize = 10;
+/// A body of up to this size is hashed in well under a millisecond.
+const QUICK_HASH_BYTES: usize = 128 << 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -83,7 +89,11 @@ struct BatchHeaders {
 struct Upload {
     batch_headers: BatchHeaders,
     body: Bytes,
+    /// How the log recognises a resend, if the batch has a producer.
+    recognition: Option<(Origin, BatchFingerprint)>,
     allowance: Allowance,
+    /// Whether the rows have been counted towards the caller's rate and the table's input, which is done only once.
+    is_counted: bool,
 }
 
 /// Receives a batch, appends it to the log, and answers with its receipt.
@@ -138,7 +148,7 @@ impl BatchHeaders {
         headers: &HeaderMap,
     ) -> Result<Self, HttpFailure> {
         let Query(IngestOptions { op, on_error, extra_columns, null }) = options?;
-        let dialect = BatchDialect { null, ignores_extra_columns: extra_columns == ExtraColumns::Ignore };
+        let dialect = BatchDialect { null, ignores_extra_columns: extra_columns == ExtraColumns::Ignore, now: None };
         let op = match op {
             Operation::Upsert => Op::Upsert,
             Operation::Delete => Op::Delete,
@@ -152,6 +162,27 @@ impl BatchHeaders {
         // A token that is ahead of its rate is refused before its batch costs anything.
         gateway.check_rate(caller, RateUnit::Rows, 0)?;
         Ok(batch_headers)
+    }
+
+    /// Hashes a batch that has a producer, and that was sent to the table with this `name`.
+    async fn recognition(&self, name: &str, body: Bytes) -> Option<(Origin, BatchFingerprint)> {
+        let (producer, sequence) = self.identity.clone()?;
+        let table_name = NonZeroU64::new(u64::from_le_bytes(sha256(&[name.as_bytes()]))).unwrap_or(NonZeroU64::MIN);
+        // Receipts keep these hashes for a week, so a later release must compute the same.
+        let format = match self.format {
+            BatchFormat::Ndjson => b'j',
+            BatchFormat::Csv => b'c',
+            BatchFormat::Arrow => b'a',
+        };
+        let options = [format, (self.op == Op::Delete).into(), self.dialect.ignores_extra_columns.into()];
+        let null = self.dialect.null.clone().filter(|_| self.format == BatchFormat::Csv).unwrap_or_default();
+        let is_large = body.len() > QUICK_HASH_BYTES;
+        let hash = move || {
+            let content = sha256(&[&options, &(null.len() as u64).to_le_bytes(), null.as_bytes(), &body]);
+            let digest = xxhash_rust::xxh3::xxh3_64(&body);
+            (Origin { producer, sequence, digest }, BatchFingerprint { content, table_name })
+        };
+        Some(if is_large { offload_decoding(hash).await } else { hash() })
     }
 
     fn authorize(&self, gateway: &Gateway, caller: &Principal, table: &str) -> Result<()> {
@@ -180,23 +211,46 @@ impl Upload {
         };
         let mut allowance = gateway.allowance(caller);
         let body = body::read(request, MAX_BYTES, &mut allowance).await?;
-        Ok(Self { batch_headers, body, allowance })
+        let recognition = batch_headers.recognition(table, body.clone()).await;
+        Ok(Self { batch_headers, body, recognition, allowance, is_counted: false })
     }
 
-    /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it once more.
+    /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it again.
     async fn deliver(mut self, gateway: &Gateway, caller: &Principal, name: &str) -> Result<Receipt, HttpFailure> {
-        let known = gateway.writer.latest().catalog;
-        let failure = match self.submit(gateway, caller, &known, name).await {
-            Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
-            outcome => return outcome,
-        };
-        let current = gateway.writer.head().await?.catalog;
-        self.batch_headers.authorize(gateway, caller, name)?;
-        if table(&current, name).ok() == table(&known, name).ok() {
-            Err(failure)
-        } else {
-            self.submit(gateway, caller, &current, name).await
+        let mut known = gateway.writer.latest().catalog;
+        for _ in 0..MAX_DECODINGS {
+            let failure = match self.submit(gateway, caller, &known, name).await {
+                Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
+                outcome => return outcome,
+            };
+            let current = gateway.writer.head().await?.catalog;
+            self.batch_headers.authorize(gateway, caller, name)?;
+            // After a conflict the table may look unchanged because it has been changed back.
+            if failure.error.code != Code::Conflict && table(&current, name).ok() == table(&known, name).ok() {
+                return self.recall(gateway, &current, name, failure).await;
+            }
+            known = current;
         }
+        let message = format!("table \"{name}\" kept changing while the batch was decoded, so it was not applied");
+        Err(Error::new(Code::Unavailable, message).with_hint("Send it again.").into())
+    }
+
+    /// Answers a batch that has met a `failure`. The batch may be a resend of one that was applied while its table was
+    /// different, and must then get the first answer.
+    async fn recall(
+        self,
+        gateway: &Gateway,
+        catalog: &Catalog,
+        name: &str,
+        failure: HttpFailure,
+    ) -> Result<Receipt, HttpFailure> {
+        let is_from_log = matches!(
+            failure.error.code,
+            Code::SequenceConflict | Code::AlreadyApplied | Code::TooLate | Code::TooEarly
+        );
+        let Some((origin, fingerprint)) = self.recognition.filter(|_| !is_from_log) else { return Err(failure) };
+        let table = table(catalog, name).ok().map(|table| table.id);
+        gateway.writer.recall(table, self.batch_headers.op, origin, fingerprint).await?.ok_or(failure)
     }
 
     /// Decodes the batch for the table as `catalog` defines it, and waits for the log's receipt.
@@ -222,12 +276,22 @@ impl Upload {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
             return Err(HttpFailure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
-        gateway.check_rate(caller, RateUnit::Rows, batch.rows.len())?;
-        self.allowance.grow(batch.rows.heap_bytes())?;
-        if self.batch_headers.op == Op::Upsert {
-            gateway.intake.arrived(table.id, &batch.rows);
+        let is_new = !std::mem::replace(&mut self.is_counted, true);
+        if is_new {
+            gateway.check_rate(caller, RateUnit::Rows, batch.rows.len())?;
         }
-        let receipt = gateway.writer.submit(batch).await?;
+        // The rows of an earlier decoding have been dropped, so the allowance may have room already.
+        self.allowance.grow((self.body.len() + batch.rows.heap_bytes()).saturating_sub(self.allowance.bytes()))?;
+        let _room = gateway.decoding_room.keep(self.body.len(), batch.rows.heap_bytes())?;
+        if is_new && self.batch_headers.op == Op::Upsert {
+            gateway.intake.arrived(catalog, table.id, &batch.rows);
+        }
+        let receipt = if equal_rows::must_look_up(table, &batch) {
+            equal_rows::delete(gateway, caller, table, batch, || self.batch_headers.authorize(gateway, caller, name))
+                .await?
+        } else {
+            gateway.writer.submit(batch).await?
+        };
         if !receipt.duplicate {
             gateway.counters.rows.accepted.fetch_add(receipt.accepted as u64, Relaxed);
             gateway.counters.rows.refused.fetch_add(receipt.refused.len() as u64, Relaxed);
@@ -240,22 +304,40 @@ impl Upload {
 
     async fn decode(&self, gateway: &Gateway, caller: &Principal, table: Arc<Table>) -> Result<Batch> {
         let BatchHeaders { format, op, .. } = self.batch_headers;
-        let identity = self.batch_headers.identity.clone();
+        let (origin, fingerprint) = self.recognition.clone().unzip();
         let dialect = self.batch_headers.dialect.clone();
         let body = self.body.clone();
+        let positions = gateway.writer.positions();
         gateway
             .decode(caller, body.len(), format.quick_bytes(), move |quota| {
+                // The log's time is right even if this machine's clock is not.
+                let now = (!table.defaults.is_empty()).then(|| positions.borrow().time);
+                let defaults_as_of = now.map(|now| (now, Instant::now()));
+                let dialect = BatchDialect { now, ..dialect.clone() };
                 let Decoded { rows, malformed } = format.decode_within(quota, body.clone(), &table, op, &dialect)?;
-                let origin = identity.clone().map(|(producer, sequence)| Origin {
-                    producer,
-                    sequence,
-                    digest: xxhash_rust::xxh3::xxh3_64(&body),
-                });
+                let origin = origin.clone();
                 let refusal = |(row, message)| Refusal { row: row as usize, error: Error::new(Code::BadRow, message) };
-                Ok(Batch { table: table.id, op, rows, malformed: malformed.into_iter().map(refusal).collect(), origin })
+                let malformed = malformed.into_iter().map(refusal).collect();
+                Ok(Batch {
+                    table: table.id,
+                    decoded_by: Some(table.clone()),
+                    defaults_as_of,
+                    op,
+                    rows,
+                    malformed,
+                    origin,
+                    fingerprint,
+                })
             })
             .await
     }
+}
+
+/// The first bytes of the SHA-256 hash of `parts`, one after another.
+fn sha256<const BYTES: usize>(parts: &[&[u8]]) -> [u8; BYTES] {
+    let mut context = Context::new(&SHA256);
+    parts.iter().for_each(|part| context.update(part));
+    *context.finish().as_ref().first_chunk().expect("no more than the whole hash is asked for")
 }
 
 fn acknowledge(&Receipt { time, order, accepted, expired, ref refused, duplicate }: &Receipt) -> Response {

@@ -19,11 +19,16 @@ mod needed;
 mod net;
 mod parquet;
 mod periods;
+mod read_timeout;
 mod size;
+mod steps;
 mod sweep;
 mod table_files;
 mod tables;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +40,7 @@ pub use self::backup::Inventory;
 pub use self::base::Base;
 pub(crate) use self::manifest::Manifest;
 pub use self::needed::NeededBlobs;
+use self::read_timeout::TimedReads;
 pub(crate) use self::sweep::sweep;
 use self::tables::Tables;
 use crate::entry::CompactionState;
@@ -79,17 +85,21 @@ pub(crate) struct SequencerStatus {
     /// The first tick that a replica still needs.
     pub pinned_from: Option<TickIndex>,
     pub shards: usize,
+    /// The memory budget of the sequencer's process.
+    pub budget_bytes: usize,
 }
 
 impl Compactor {
     /// Starts compacting, until something fails. The next attempt takes a new lease, and so can delete whatever this
-    /// one left behind.
-    pub(crate) fn start(log: Log, grant: LeaseGrant, status: SequencerStatus) -> Self {
+    /// one left behind. `lacked_room` tells each attempt whether the last one failed on a full disk.
+    pub(crate) fn start(log: Log, grant: LeaseGrant, status: SequencerStatus, lacked_room: Arc<AtomicBool>) -> Self {
+        let log = Log { blobs: Arc::new(TimedReads(log.blobs)), ..log };
         let (status, latest) = watch::channel(status);
         let (offer, offers) = mpsc::channel(1);
         let compaction = CompactionTask { log, status: latest, grant, offer };
         let task = spawn_apart(async move {
-            if let Err(error) = compaction.run().await {
+            if let Err(error) = compaction.run(lacked_room.swap(false, Relaxed)).await {
+                lacked_room.store(error.code == Code::DiskFull, Relaxed);
                 match error.code {
                     Code::Unavailable | Code::HistoryGone => tracing::info!("compaction will be tried again: {error}"),
                     _ => tracing::error!("cannot compact the log, so it will grow: {error}"),
@@ -122,7 +132,7 @@ struct CompactionTask {
 }
 
 impl CompactionTask {
-    async fn run(&self) -> Result<()> {
+    async fn run(&self, lacked_room: bool) -> Result<()> {
         let (published, ledger) = self.log.last_snapshot().await?;
         assert!(
             published.generation >= self.grant.generation,
@@ -130,6 +140,9 @@ impl CompactionTask {
         );
         sweep(&self.log, &published, self.grant.epoch).await;
         let mut tables = Tables::new(self.log.clone(), &published, self.grant.epoch, self.status.borrow().head.clone());
+        if lacked_room {
+            tables.postpone_rewrites();
+        }
         let outcome = self.build_on(published, ledger, &mut tables).await;
         tables.abandon().await;
         outcome
@@ -141,7 +154,7 @@ impl CompactionTask {
         let mut ticks = self.log.fetched(ledger.position.next).boxed();
         while let Some(tick) = ticks.try_next().await? {
             // Apply the tick to the tables and the ledger.
-            tables.keep_up_with(self.status.borrow().shards);
+            tables.keep_up_with(&self.status.borrow());
             tables.add(tick.batches, &ledger.position).await?;
             for purge in tick.entry.change_in(&tick.headers).into_iter().flat_map(|change| change.purges()) {
                 tables.purge(purge, &ledger.position).await?;
@@ -190,6 +203,8 @@ impl CompactionTask {
 
         let pinned_from = self.status.borrow().pinned_from;
         let mut manifest = parent.succeed(ledger.position.clone(), files, dedup, script, pinned_from);
+        // The previous release cannot read this record, and does without it.
+        manifest.position.view_names.take_if(|_| self.log.ticks.cluster_version() < 2);
         self.log.check_storable(&manifest)?;
         manifest.name = Some(save(MANIFEST_EXTENSION, manifest.encode()).await?);
         Ok((manifest, ledger))

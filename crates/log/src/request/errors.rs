@@ -1,6 +1,6 @@
 //! What a writer tells a caller whose request it could not apply.
 
-use deltaflow_model::{Code, Error};
+use deltaflow_model::{Code, CommitTime, Error};
 
 /// The request was not applied, and may be sent again.
 pub(crate) fn overloaded() -> Error {
@@ -14,6 +14,11 @@ pub(crate) fn in_doubt() -> Error {
         .with_hint("Send it again, to any node, with the same producer and sequence.")
 }
 
+/// The batch was not applied, and may be decoded again.
+pub(crate) fn redefined() -> Error {
+    Error::new(Code::Conflict, "the definition, the time or the rows that the batch relies on are out of date")
+}
+
 pub(crate) fn sequence_conflict() -> Error {
     Error::new(Code::SequenceConflict, "this producer has already used this sequence for other content")
         .with_hint("Give each batch a sequence of its own.")
@@ -24,6 +29,15 @@ pub(crate) fn already_applied() -> Error {
         Code::AlreadyApplied,
         "this producer's batch with this sequence was applied, too long ago to recall when",
     )
+}
+
+/// The batch was applied at `time`, but the rest of its answer is not known.
+pub(crate) fn answer_forgotten(time: CommitTime) -> Error {
+    let message = format!(
+        "this producer's batch with this sequence was applied at {}, but which of its rows were refused cannot be recalled",
+        time.0
+    );
+    Error::new(Code::AlreadyApplied, message)
 }
 
 pub(crate) fn no_room_for_receipt() -> Error {

@@ -34,24 +34,59 @@ impl Witnesses {
         Self(Connections::new(layout))
     }
 
-    pub(super) fn layout(&self) -> &CurrentLayout {
+    pub(crate) fn layout(&self) -> &CurrentLayout {
         &self.0.layout
     }
 
     /// Fails unless both witnesses other than `replaced` have caught up, so that ticks can stand without it.
     pub(crate) async fn check_others(&self, replaced: usize) -> Result<()> {
         for witness in (0..Self::COUNT).filter(|&witness| witness != replaced) {
-            if !self.ask(witness, &WitnessRequest::Status).await.is_some_and(|status| status.has_caught_up) {
-                let address = &self.layout().get().witnesses[witness];
-                return Err(unavailable(format!("the witness at {address} is down or has not caught up")));
-            }
+            self.check_caught_up(&self.layout().get().witnesses[witness]).await?;
         }
         Ok(())
     }
 
-    /// Whether two witnesses have never seen a tick, which is true only of a new cluster.
+    /// Fails unless the witness at `address` has caught up. One that the layout does not name has nothing to copy.
+    pub(crate) async fn check_caught_up(&self, address: &str) -> Result<()> {
+        match self.ask_at(address, &WitnessRequest::Status).await {
+            Some(status) if status.has_caught_up => Ok(()),
+            _ => Err(unavailable(format!("the witness at {address} is down or has not caught up"))),
+        }
+    }
+
+    /// Waits until both witnesses other than `replaced` hold the tick at `index`.
+    pub(super) async fn await_others(&self, replaced: usize, index: TickIndex) -> Result<()> {
+        for witness in (0..Self::COUNT).filter(|&witness| witness != replaced) {
+            let status = self.ask(witness, &WitnessRequest::Read(index)).await;
+            status.ok_or_else(|| unavailable("a witness is down, so no other can be replaced"))?;
+        }
+        Ok(())
+    }
+
+    /// Whether no witness has ever seen a tick, which is true only of a new cluster. All three must say so, since two
+    /// may have lost their disks.
     pub async fn know_no_ticks(&self) -> Result<bool> {
-        Ok(self.first_two(&WitnessRequest::Status, |_| true).await?.iter().all(|status| status.head == 0))
+        let statuses = join_all((0..Self::COUNT).map(|witness| self.ask(witness, &WitnessRequest::Status))).await;
+        let heads: Option<Vec<TickIndex>> = statuses.into_iter().map(|status| Some(status?.head)).collect();
+        let heads = heads.ok_or_else(|| unavailable("cannot reach all three of the log's witnesses"))?;
+        Ok(heads.iter().all(|&head| head == 0))
+    }
+
+    /// Tells the other two witnesses not to wait for the one at `address`. Each heeds this until it has caught up or is
+    /// restarted. It fails if that witness answers, or if either of the others does not.
+    pub async fn declare_lost(&self, address: &str) -> Result<()> {
+        let layout = self.layout().get();
+        if !layout.witnesses.iter().any(|witness| witness == address) {
+            return Err(Error::new(Code::InvalidArgument, format!("the cluster has no witness at {address}")));
+        }
+        if self.ask_at(address, &WitnessRequest::Status).await.is_some() {
+            return Err(Error::new(Code::InvalidArgument, format!("the witness at {address} is running")));
+        }
+        for other in layout.witnesses.iter().filter(|witness| *witness != address) {
+            let status = self.ask_at(other, &WitnessRequest::DeclareLost(address.into())).await;
+            status.ok_or_else(|| unavailable(format!("cannot reach the witness at {other}")))?;
+        }
+        Ok(())
     }
 
     /// Succeeds once the witnesses hold whatever etcd may have forgotten: two or more answer, and all of those have
@@ -89,7 +124,7 @@ impl Witnesses {
     /// copies the tick from the others.
     pub(super) fn offer(&self, index: TickIndex, tick: Bytes) {
         let layout = self.layout().get();
-        for address in (0..Self::COUNT).filter_map(|witness| layout.witness(witness)) {
+        for address in (0..Self::COUNT).flat_map(|witness| layout.witnesses_at(witness)) {
             let client = self.0.to(address, address);
             let request = WitnessRequest::Offer(index, tick.clone());
             tokio::spawn(async move { timeout(CALL_TIMEOUT, client.call(&request)).await });
@@ -108,7 +143,13 @@ impl Witnesses {
     /// Asks the witness that has this number in the current layout, and adopts the layout that it knows of.
     pub(super) async fn ask(&self, witness: usize, request: &WitnessRequest) -> Option<WitnessStatus> {
         let layout = self.layout().get();
-        let address = layout.witness(witness)?;
+        let statuses = join_all(layout.witnesses_at(witness).into_iter().map(|address| self.ask_at(address, request)));
+        let statuses: Vec<WitnessStatus> = statuses.await.into_iter().collect::<Option<_>>()?;
+        statuses.into_iter().reduce(joint_status)
+    }
+
+    /// Like [`ask`](Self::ask), for the witness at `address`, whether or not it counts towards a quorum.
+    pub(super) async fn ask_at(&self, address: &str, request: &WitnessRequest) -> Option<WitnessStatus> {
         let client = self.0.to(address, address);
         let status = client.call(request).await.ok()?;
         self.layout().adopt(&status.layout);
@@ -160,6 +201,18 @@ impl Witnesses {
             }
         };
         (0..Self::COUNT).map(insist).collect::<FuturesUnordered<_>>()
+    }
+}
+
+/// The status of a witness that is being replaced and of its successor, taken as one.
+fn joint_status(old: WitnessStatus, mut new: WitnessStatus) -> WitnessStatus {
+    new.ticks.truncate(common_prefix(&old.ticks, &new.ticks));
+    WitnessStatus {
+        first: old.first.max(new.first),
+        head: old.head.max(new.head),
+        has_caught_up: old.has_caught_up && new.has_caught_up,
+        clock: old.clock.min(new.clock),
+        ..new
     }
 }
 

@@ -28,6 +28,7 @@ pub(crate) use compare::comparable;
 use deltaflow_model::{Chunk, Code, Column, Error, Result, Type, Value, ValueRef};
 pub(crate) use failures::Failures;
 pub(crate) use list::write_key;
+pub use pattern::forget_patterns;
 pub(crate) use pattern::{check_like, check_regex, is_valid_pattern};
 pub(crate) use repeated::Repeated;
 pub(crate) use text::{MAX_GROWTH_BYTES, check_growth, starts_char};
@@ -172,6 +173,10 @@ impl<'a> Rows<'a> {
             }
             Expr::Literal(value, ty) => Column::from_values(ty.layout(), [value.as_ref()]).into(),
             Expr::Now => panic!("now() reached evaluation without being planned away"),
+            Expr::Call(Function::OrNull, arguments, _) => {
+                let Evaluated { column, failures } = spread(&arguments[0]);
+                Evaluated::from(column).failing(failures).column.into()
+            }
             Expr::Call(function, arguments, ty) => return self.call(*function, arguments, *ty),
             Expr::And(terms) => logic::connect(false, terms.iter().map(spread), self.len()),
             Expr::Or(terms) => logic::connect(true, terms.iter().map(spread), self.len()),
@@ -250,7 +255,7 @@ fn apply(function: Function, call: &Call<'_>) -> Evaluated {
         }),
         Function::Cast => cast::cast(call),
         Function::FitLength => cast::fit_length(call),
-        Function::Relabel => call.unchanged(),
+        Function::Relabel | Function::OrNull => call.unchanged(),
         Function::Record => call.leniently(|row| {
             crate::record::of((0..call.columns.len()).map(|field| (call.reader(field).read(row), call.type_of(field))))
         }),

@@ -39,6 +39,7 @@ mod values;
 mod window;
 mod write;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltaflow_catalog::{ArchivedWindows, Catalog};
@@ -65,6 +66,10 @@ pub(crate) struct Binder<'a> {
     pub parameters: QueryParameters<'a>,
     /// The expression that `now()` binds to.
     pub now: Expr,
+    /// The expression that `statement_timestamp()` binds to.
+    pub statement_time: Expr,
+    /// The seed of the next random value.
+    pub seed: Cell<u128>,
     /// The full name of each table and view that has been mentioned, by the parts of the name that was written.
     pub mentions: BTreeMap<Vec<String>, String>,
     /// Whether some query says `FOR UPDATE` or `FOR SHARE`.
@@ -115,6 +120,10 @@ struct Level {
     aggregates: Vec<(Variable, Aggregate)>,
     /// The calls of `grouping`, each with its arguments.
     groupings: Vec<(Variable, Vec<Expr>)>,
+    /// Whether the query has grouping sets, so that any expression may turn out to be a key that is null.
+    has_sets: bool,
+    /// The positions of the outputs that `GROUP BY` names.
+    grouped_outputs: Vec<usize>,
     windows: Vec<WindowCall>,
     /// If the select list has set-returning functions: the variable that numbers their rows from 0, and the row count
     /// of each.
@@ -161,6 +170,8 @@ impl<'a> Binder<'a> {
             catalog,
             parameters,
             now: Expr::Now,
+            statement_time: Expr::Now,
+            seed: Cell::default(),
             mentions: BTreeMap::new(),
             locks: false,
             settings: None,
@@ -178,6 +189,11 @@ impl<'a> Binder<'a> {
             parts_copied: 0,
             marks_rows: false,
         }
+    }
+
+    /// Returns a seed that no other value of the statement has. Random values are hashes of their seeds.
+    fn next_seed(&self) -> u128 {
+        self.seed.replace(self.seed.get().wrapping_add(1))
     }
 
     fn level(&mut self) -> &mut Level {

@@ -2,6 +2,8 @@
 
 mod database;
 mod growth;
+mod isolation;
+mod releases;
 mod replanning;
 mod standing;
 mod stories;

@@ -81,7 +81,12 @@ impl Broker {
 
     /// Starts an engine that may send its secrets to this broker.
     pub(super) fn engine(&self) -> Engine {
-        Engine::start(self.ports.first + 3, self.locked_address(), &[])
+        self.engine_with(&[])
+    }
+
+    /// The same with more `flags` for `serve`.
+    pub(super) fn engine_with(&self, flags: &'static [&'static str]) -> Engine {
+        Engine::start(self.ports.first + 3, self.locked_address(), flags)
     }
 
     /// The options that name a topic of its in SQL.
@@ -134,6 +139,16 @@ impl Broker {
     pub(super) async fn widen(&self, topic: &str, partitions: usize) {
         let outcomes = self.admin().create_partitions(&[NewPartitions::new(topic, partitions)], &patiently()).await;
         outcomes.unwrap().remove(0).unwrap();
+    }
+
+    /// Deletes a topic, and makes another of the same name.
+    pub(super) async fn recreate(&self, topic: &str, partitions: i32) {
+        self.admin().delete_topics(&[topic], &patiently()).await.unwrap().remove(0).unwrap();
+        let topics = [NewTopic::new(topic, partitions, TopicReplication::Fixed(1))];
+        until("the topic is made again", async || {
+            self.admin().create_topics(&topics, &patiently()).await.ok()?.remove(0).ok()
+        })
+        .await;
     }
 
     /// Does what its retention would.

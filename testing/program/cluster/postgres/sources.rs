@@ -35,7 +35,7 @@ const SCHEMA: &str = r#"
     ALTER DATABASE erp SET DateStyle = 'SQL, DMY'; ALTER DATABASE erp SET IntervalStyle = sql_standard"#;
 
 /// The name of the source's slot, which changes with each snapshot.
-async fn slot(sql: &Sql) -> String {
+pub(super) async fn slot(sql: &Sql) -> String {
     sql.shows("erp", |line| line["status"] == "running").await["offsets"]["slot"].as_str().unwrap().into()
 }
 
@@ -254,6 +254,83 @@ async fn rows_that_do_not_fit_are_set_aside_and_a_lost_slot_is_explained() {
         sql.run("ALTER SOURCE erp RESNAPSHOT").await;
         sql.comes_to(loads, json!([[2, parcels, null], [3, parcels, null]])).await;
         slot(sql).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_whose_numbers_expand_too_far_is_set_aside_alone() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, extra json); CREATE PUBLICATION erp FOR TABLE t;
+        INSERT INTO t VALUES (1, '1'), (2, ('[' || repeat('1e100000,', 700) || '1]')::json), (3, '3')";
+    database.run(schema).await;
+    sql.run(&database.source()).await;
+    slot(sql).await;
+    assert_eq!(sql.rows("SELECT id FROM t ORDER BY id").await, json!([[1], [3]]));
+    assert_eq!(sql.rows("SELECT key::jsonb ->> 'id' FROM erp_refused").await, json!([["2"]]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_values_that_are_too_many_to_read_back_come_from_a_snapshot() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&["--memory", "2GiB"]);
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, is_read boolean, body text); CREATE PUBLICATION erp FOR TABLE t;
+        INSERT INTO t SELECT n, false, repeat(md5(n::text), 32000) FROM generate_series(1, 270) AS n";
+    database.run(schema).await;
+    sql.run(&database.source()).await;
+    slot(sql).await;
+    database.run("UPDATE t SET is_read = true").await;
+    database.is_replicated(sql, "t", "id is_read").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_that_comes_to_fit_arrives_with_the_large_value_that_its_update_leaves_out() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let table = "CREATE TABLE t (id int PRIMARY KEY, due date, body text NOT NULL)";
+    let rows = "
+        ALTER TABLE t ALTER body SET STORAGE EXTERNAL; CREATE PUBLICATION erp FOR TABLE t;
+        INSERT INTO t VALUES (1, 'infinity', repeat('x', 16000)), (2, '2027-01-01', repeat('x', 2000000))";
+    database.run(&format!("{table}; {rows}")).await;
+    sql.run(&format!("{table}; {}", database.source())).await;
+    slot(sql).await;
+    database.run("UPDATE t SET due = '2027-01-02'").await;
+    sql.comes_to("SELECT id, length(body) FROM t", json!([[1, 16000]])).await;
+
+    println!("a row whose large value is what does not fit causes no further snapshot");
+    let second_slot = slot(sql).await;
+    database.run("UPDATE t SET due = '2027-01-03'").await;
+    sql.comes_to("SELECT due FROM t", json!([["2027-01-03"]])).await;
+    assert_eq!(slot(sql).await, second_slot);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_character_that_has_no_equivalent_in_utf_8_sets_only_its_row_aside() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    let administrator = database.connect_as("oracle").await;
+    for (name, word, odd) in [("win1252", "é€", "81"), ("euc_jp", "日ｱ丂", "a9a1"), ("sql_ascii", "é", "ff")] {
+        let creation = format!("CREATE DATABASE {name} OWNER erp ENCODING '{name}' TEMPLATE template0");
+        administrator.batch_execute(&creation).await.unwrap();
+        let settings = format!("host=127.0.0.1 port={} user=erp dbname={name}", database.ports.first);
+        let (client, connection) = tokio_postgres::connect(&settings, tokio_postgres::NoTls).await.unwrap();
+        tokio::spawn(connection);
+        let rows =
+            |id| format!(r"INSERT INTO {name} VALUES ({id}, convert_from('\x{odd}', '{name}')), ({id} + 1, '{word}')");
+        let schema = format!(
+            r#"CREATE TABLE {name} (id int PRIMARY KEY, "{word}" text); CREATE PUBLICATION "{word}" FOR TABLE {name}"#
+        );
+        client.batch_execute(&format!("{schema}; {}", rows(1))).await.unwrap();
+        let options =
+            format!("host = '{}', database = '{name}', username = 'erp', publication = '{word}'", database.host());
+        sql.run(&format!("CREATE SOURCE {name} FROM POSTGRES ({options})")).await;
+        let first = sql.shows(name, |line| line["status"] == "running").await;
+        client.batch_execute(&rows(3)).await.unwrap();
+        sql.comes_to(&format!("TABLE {name} ORDER BY id"), json!([[2, word], [4, word]])).await;
+        assert_eq!(sql.rows(&format!("SELECT count(*) FROM {name}_refused")).await, json!([[2]]));
+        assert_eq!(sql.shows(name, |_| true).await["offsets"]["slot"], first["offsets"]["slot"]);
     }
 }
 

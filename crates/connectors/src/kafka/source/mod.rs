@@ -17,14 +17,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use deltaflow_catalog::{Catalog, Connector, Inflow};
 use deltaflow_log::{Divert, Write};
 use deltaflow_model::{Code, Error, Result, Table};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use self::batch::SourceBatch;
 use self::offsets::Offsets;
 use self::reader::TopicReader;
 use crate::context::{ConnectorContext, required_table};
 use crate::kafka::registry::{AvroTranscoder, RegistryClient};
-use crate::offsets::SourceCommitter;
+use crate::offsets::{SourceCommitter, recorded_identity};
 use crate::refused;
 use crate::report::{SourceLag, StatusReporter};
 use crate::thread::DedicatedThread;
@@ -33,6 +33,9 @@ use crate::thread::DedicatedThread;
 /// what was read meanwhile, up to this limit and [`MAX_BYTES_PER_COMMIT`].
 const MAX_BATCHES_PER_COMMIT: usize = 20;
 const MAX_BYTES_PER_COMMIT: usize = 64 << 20;
+/// The batches that wait for a commit may take this fraction of the process's memory. Committing and applying them
+/// takes several times as much again.
+const MEMORY_FRACTION: usize = 32;
 
 /// The tables that a source writes: one for its rows and one for the records that it refuses.
 #[derive(Clone, PartialEq)]
@@ -52,28 +55,43 @@ pub(crate) async fn run(
     let tables = SourceTables::of(inflow, &head.catalog)?;
     let mut committed = Offsets::at(&head, source.id);
     let mut committer = SourceCommitter::at(context, source.id, &head);
+    let mut topic_id: Option<String> =
+        recorded_identity(&head, source.id).and_then(|it| serde_json::from_slice(it).ok());
+    let mut recorder = SourceCommitter::of_identity(context, source.id, &head);
     let open = {
         let source = source.clone();
         let inflow = inflow.clone();
         let table = tables.rows.clone();
         let from = committed.clone();
+        let topic_id = topic_id.clone();
         let avro = RegistryClient::of(&source.endpoint)?.map(AvroTranscoder::new);
-        move || TopicReader::open(&source, inflow, table, from, avro)
+        move || TopicReader::open(&source, inflow, table, from, topic_id, avro)
     };
     let reader = DedicatedThread::start("kafka", open).await?;
 
     let (hand_over, mut read) = mpsc::channel(MAX_BATCHES_PER_COMMIT);
+    let max_bytes = (context.replicas.row_store().budget_bytes() / MEMORY_FRACTION).min(MAX_BYTES_PER_COMMIT);
+    let room = Semaphore::new(max_bytes);
+    let room_for = |batch: &SourceBatch| batch.bytes().min(max_bytes);
     let reading = async {
         loop {
-            _ = hand_over.send(reader.call(TopicReader::next_batch).await?).await;
+            let batch = reader.call(TopicReader::next_batch).await?;
+            room.acquire_many(room_for(&batch) as u32).await.expect("it is never closed").forget();
+            _ = hand_over.send(batch).await;
         }
     };
     let committing = async {
         loop {
-            let batches = gather(&mut read).await;
+            let mut batches = Vec::new();
+            read.recv_many(&mut batches, MAX_BATCHES_PER_COMMIT).await;
+            room.add_permits(batches.iter().map(room_for).sum());
             let last = &batches[batches.len() - 1];
             let offsets = last.offsets.clone();
             let records_behind = last.records_behind;
+            if topic_id.is_none() && last.topic_id.is_some() {
+                topic_id.clone_from(&last.topic_id);
+                recorder.commit_rows(serde_json::json!(topic_id).to_string(), Vec::new()).await?;
+            }
             if committed.as_ref() != Some(&offsets) {
                 // The records may have a column that was added after they were decoded, and that the rows therefore
                 // lack.
@@ -90,18 +108,6 @@ pub(crate) async fn run(
         failure = reading => failure,
         failure = committing => failure,
     }
-}
-
-/// Waits for one batch, and adds those that are ready, up to the limits of a commit.
-async fn gather(read: &mut mpsc::Receiver<SourceBatch>) -> Vec<SourceBatch> {
-    let mut batches = vec![read.recv().await.expect("the sender lives")];
-    while batches.len() < MAX_BATCHES_PER_COMMIT
-        && batches.iter().map(SourceBatch::bytes).sum::<usize>() < MAX_BYTES_PER_COMMIT
-        && let Ok(batch) = read.try_recv()
-    {
-        batches.push(batch);
-    }
-    batches
 }
 
 /// Commits the rows and the refused records of `batches` together with `offsets`.

@@ -12,14 +12,16 @@ use itertools::Itertools;
 use tokio::sync::mpsc;
 
 use super::PostgresSource;
+use super::encoding::DatabaseEncoding;
+use super::identity::UpstreamIdentity;
 use super::publication::{self, PublishedTable};
 use super::rows::{SourceWrites, TargetTable, Tuple, TupleValue, tuple_bytes};
-use super::slot::{self, Lsn, SlotOffsets};
+use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
 use crate::context::required_table;
 use crate::offsets::SourceCommitter;
 use crate::postgres::connection::{PostgresConnection, ServerMessage, malformed};
 use crate::postgres::startup::ConnectionMode;
-use crate::postgres::{identifier, offload};
+use crate::postgres::{identifier, literal, offload};
 
 /// The most memory that the rows of one commit take. A commit takes about two ticks whatever its size, so this allows
 /// about half a million narrow rows a second.
@@ -35,8 +37,11 @@ impl PostgresSource<'_> {
         // Try the server first, so that a missing right or setting does not make staging tables at every attempt.
         let mut connection = self.connect(ConnectionMode::Replication).await?;
         lock_tables(&mut connection, published).await?;
-        slot::check_can_create(control, &self.inflow(&self.context.writer.latest())?.state).await?;
-        let begun = self.create_staging_tables(published).await?;
+        let latest = self.context.writer.latest();
+        let slots = slot::list(control, &self.inflow(&latest)?.state).await?;
+        slot::check_can_create(control, slots.len()).await?;
+        let highest_slot = slots.iter().map(|(_, number)| *number).max().unwrap_or(0);
+        let begun = self.create_staging_tables(published, highest_slot).await?;
         let inflow = self.inflow(&begun)?;
         let state = &inflow.state;
         slot::drop_before(control, state, state.snapshots_begun).await?;
@@ -64,7 +69,9 @@ impl PostgresSource<'_> {
         }
         let refused = required_table(&begun.catalog, &inflow.refused)?;
         let mut committer = SourceCommitter::at(self.context, self.connector.id, &begun);
-        let offsets = SlotOffsets::encode(&slot, lsn);
+        let offsets = SlotOffsets::encode(&slot, lsn, AppliedCommit { start: lsn, time: None });
+        let identity = UpstreamIdentity::of(&slot, published).encode();
+        SourceCommitter::of_identity(self.context, self.connector.id, &begun).commit_rows(identity, Vec::new()).await?;
         committer.commit_rows(offsets.clone(), Vec::new()).await?;
 
         // Read, decode and commit at the same time. Each stage holds at most two commits' rows.
@@ -73,7 +80,7 @@ impl PostgresSource<'_> {
         let commit_bytes = MAX_COMMIT_BYTES.min(self.max_stamp_bytes / 4);
         let reading = async move {
             for target in targets {
-                copy_table(&mut connection, target, commit_bytes, &hand_over_read).await?;
+                copy_table(&mut connection, &self.encoding, target, commit_bytes, &hand_over_read).await?;
             }
             connection.query("COMMIT").await
         };
@@ -119,14 +126,17 @@ fn selection(table: &UpstreamTable) -> String {
 /// Reads a table, and hands its rows over in groups of about `commit_bytes`.
 async fn copy_table(
     connection: &mut PostgresConnection,
+    encoding: &DatabaseEncoding,
     target: Arc<TargetTable>,
     commit_bytes: usize,
     hand_over: &mpsc::Sender<(Arc<TargetTable>, Vec<Tuple>)>,
 ) -> Result<()> {
-    connection.begin_copy(&format!("COPY ({}) TO STDOUT", selection(&target.replicated.upstream))).await?;
+    let rows = selection(&target.replicated.upstream);
+    connection.begin_copy(&format!("COPY ({rows}) TO STDOUT (ENCODING {})", literal(&encoding.name))).await?;
     let mut tuples = Vec::new();
     let mut bytes = 0;
     while let Some(line) = connection.receive_copy_data().await? {
+        let line = ServerMessage { body: encoding.decode(line.body), ..line };
         let tuple = target.arrange(copy_values(&line).map(Ok))?;
         bytes += line.body.len().max(tuple_bytes(&tuple));
         tuples.push(tuple);

@@ -29,7 +29,8 @@ pub(in crate::lower) fn regroup_joins(relation: &Relation) -> Relation {
     if !relation.parts().iter().any(is_attachment) {
         return relation.clone();
     }
-    Regrouping { barriers: barriers::find(relation), done: HashMap::new() }.regroup(relation)
+    let [barriers, _] = barriers::find(relation);
+    Regrouping { barriers, done: HashMap::new() }.regroup(relation)
 }
 
 /// The state of one pass over a query.
@@ -266,7 +267,7 @@ fn relocate(expr: Expr, columns: &[usize]) -> Expr {
 }
 
 /// Whether it is certain that no two rows of `relation` agree on all of `columns`.
-fn is_unique_on(relation: &Relation, columns: &BTreeSet<usize>) -> bool {
+pub(crate) fn is_unique_on(relation: &Relation, columns: &BTreeSet<usize>) -> bool {
     let covers = |key: &[usize]| key.iter().all(|column| columns.contains(column));
     match relation.operator() {
         Operator::Table(table) => !table.key.is_empty() && covers(&table.key),
