@@ -69,6 +69,7 @@ fn run(script: &Path) -> String {
     command.args(["bash", "-c", ISOLATE, "isolated"]).arg(tools::folder().join("known-issues/bin/python")).arg(script);
     command.env("DELTAFLOW", env!("CARGO_BIN_EXE_deltaflow")).env("TMPDIR", scratch.path());
     command.env("PYTHONPATH", Path::new(FOLDER).join("lib")).env("PYTHONDONTWRITEBYTECODE", "1");
+    command.env("DELTAFLOW_SOURCE", Path::new(FOLDER).join("../.."));
     command.env("DBT", tools::folder().join("dbt/bin/dbt"));
     command.env("REGISTRY_JAR", tools::folder().join("registry/apicurio-registry-app-2.3.1.Final-runner.jar"));
     // A peak of memory shows the bug already, so the crashes that follow from it are not played out.
