@@ -46,6 +46,10 @@ pub(crate) fn answer_for(
         match leases {
             _ if time <= after => {}
             1 => {
+                // An answer opens with the errors that stand then, whichever of them came and went before.
+                if answer.is_empty() {
+                    errors = summed(errors);
+                }
                 let rows = Chunk::concat(&std::mem::take(&mut unsent)).consolidate().sort(&[]);
                 answer.insert(time, Changes { rows, errors: std::mem::take(&mut errors) });
             }
@@ -59,4 +63,13 @@ pub(crate) fn answer_for(
         }
     }
     (answer, has_shared_errors)
+}
+
+/// Adds up the changes to each error, in the order of their messages, and leaves out those that cancel.
+fn summed(changes: Vec<(Diff, Error)>) -> Vec<(Diff, Error)> {
+    let mut sums = BTreeMap::new();
+    for (diff, error) in changes {
+        sums.entry(error.message.clone()).or_insert((0, error)).0 += diff;
+    }
+    sums.into_values().filter(|(diff, _)| *diff != 0).collect()
 }
