@@ -11,7 +11,7 @@ retracted.
 `ARCHITECTURE.md` now says what an operator may assume of a time, and the oracle cuts up and shuffles every time to check it. Joins no
 longer emit such pairs either: see [the series that never ended](bug-pieces-01-passing-pairs.md).
 
-**Test.** `a_limit_over_a_join_loses_the_rows_that_expire_as_their_partners_arrive` in `testing/engine/tests/wide_ticks.rs`, and
-`rankings_stay_right_however_a_time_is_divided` in `testing/engine/tests/oracle/pieces.rs`, which finds it in 4 of its 16 seeds.
+**Test.** `rankings_stay_right_however_a_time_is_divided` in `testing/engine/tests/oracle/pieces.rs`, which finds it in 4 of its 16 seeds, and
+`a_large_group_keeps_only_its_retractions_and_the_additions_that_can_win` in `crates/dataflow/src/operators/top.rs`.
 
 **Cost.** The retractions of a large group are now all routed to its worker, where before most were dropped first.

@@ -88,8 +88,10 @@ fn joins_and_series_make_fewer_rows_at_once_if_they_have_many_columns() {
 fn views_that_work_on_one_large_write_share_it() {
     let _turn = take_turn();
     let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT max(body || {n}) FROM t WHERE id % 7 <> {n};");
-    let mut rig =
-        start(&format!("CREATE TABLE t (id int, body text) WITH (append_only = true); {}", (0..60).map(view).join("")));
+    let mut rig = start_with(
+        2,
+        &format!("CREATE TABLE t (id int, body text) WITH (append_only = true); {}", (0..60).map(view).join("")),
+    );
     let rows = (0..150_000).map(|id| vec![Some(id.to_string()), Some(format!("{id:032}"))]);
     tick_within_bounds(&mut rig, batch("t", Op::Upsert, rows));
 }
@@ -116,7 +118,11 @@ fn take_turn() -> MutexGuard<'static, ()> {
 }
 
 fn start(definitions: &str) -> Rig {
-    let mut rig = Rig::start(Size { memory_bytes: BUDGET_BYTES, ..Size::one_process(1) }, CommitTime(1));
+    start_with(1, definitions)
+}
+
+fn start_with(threads: usize, definitions: &str) -> Rig {
+    let mut rig = Rig::start(Size { memory_bytes: BUDGET_BYTES, ..Size::one_process(threads) }, CommitTime(1));
     rig.define(definitions).unwrap();
     rig.settle();
     rig

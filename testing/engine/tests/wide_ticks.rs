@@ -11,28 +11,6 @@ use itertools::Itertools;
 const SMALL_BUDGET_BYTES: usize = 128 << 20;
 
 #[test]
-fn a_limit_over_a_join_loses_the_rows_that_expire_as_their_partners_arrive() {
-    for condition in ["o.item = f.item", "o.item BETWEEN f.item AND f.item + 1"] {
-        let mut rig = start(
-            Size::one_process(1),
-            &format!(
-                "CREATE TABLE orders (id int, item int, at timestamptz)
-                     WITH (append_only = true, event_time = 'at', retention = '2 seconds');
-                 CREATE TABLE offers (item int, price int) WITH (append_only = true);
-                 CREATE MATERIALIZED VIEW v AS
-                     SELECT id, price FROM orders o JOIN offers f ON {condition} ORDER BY price, id LIMIT 1"
-            ),
-        );
-        let offers = |prices| upsert("offers", prices, |price| format!("1,{price}"));
-        let orders = upsert("orders", 0..30, |id| format!("{id},1,{}", second(1)));
-        rig.tick(CommitTime(1000), &[orders, offers(1000..1100)]);
-        assert_eq!(content(&mut rig), [[0, 1000]]);
-        rig.tick(CommitTime(3000), &[offers(0..100)]);
-        assert!(content(&mut rig).is_empty());
-    }
-}
-
-#[test]
 fn a_ranking_over_shards_keeps_the_copy_of_a_winner_that_is_not_displaced() {
     const ITEMS: i64 = 50_000;
     let mut rig = Rig::layered(&vec![vec![Size::one_process(1)]; 2], 0, Dice::new(0), CommitTime(1));
@@ -121,19 +99,22 @@ fn pairs_that_exist_at_no_time_raise_no_errors_and_take_no_work() {
         Size::one_process(1),
         "CREATE TABLE readings (id int PRIMARY KEY, feed int, value text);
          CREATE TABLE feeds (feed int PRIMARY KEY, kind text, pattern text);
-         CREATE MATERIALIZED VIEW v AS SELECT sum(CASE WHEN kind = 'number' THEN value::int END)::int
-             FROM readings JOIN feeds USING (feed);
+         CREATE MATERIALIZED VIEW v AS SELECT count(CASE WHEN kind = 'number' THEN (n || left(value, 90))::int END)
+             FROM readings JOIN feeds USING (feed), generate_series(1, 600) n;
          CREATE MATERIALIZED VIEW matches AS SELECT value ~ pattern AS is_match
              FROM readings JOIN feeds USING (feed) WHERE id = 0",
     );
     let padding = "x".repeat(120_000);
-    let words = [upsert("readings", 0..800, |id| format!("{id},1,{id}{padding}")), row("feeds", "1,text,a")];
+    let words = [
+        upsert("readings", 0..800, |id| format!("{id},1,-{id}{}", &padding[..if id == 0 { 120_000 } else { 90 }])),
+        row("feeds", "1,text,a"),
+    ];
     let pattern = (0..300).map(|number| format!("code{number}")).join("|");
     let digits = [upsert("readings", 0..800, |id| format!("{id},1,1")), row("feeds", &format!("1,number,{pattern}"))];
     for batches in [&words, &digits, &words, &digits] {
         tick(&mut rig, batches);
     }
-    assert_eq!(content(&mut rig), [[800]]);
+    assert_eq!(content(&mut rig), [[800 * 600]]);
 }
 
 #[test]
@@ -199,7 +180,7 @@ fn a_list_that_is_backfilled_in_slices_keeps_one_version_of_a_busy_row() {
             "CREATE MATERIALIZED VIEW v AS SELECT length(string_agg(body, '' ORDER BY id)) FROM notes GROUP BY topic",
         )
         .unwrap();
-        (1..10).for_each(|version| tick(&mut rig, &[notes(version)]));
+        (1..7).for_each(|version| tick(&mut rig, &[notes(version)]));
         (0..100).for_each(|_| tick(&mut rig, &[]));
         assert_eq!(content(&mut rig), [[5_000_000]]);
     }

@@ -3,7 +3,7 @@
 //! Each worker follows its rows with its frontier, on a channel that keeps their order. So once every worker's
 //! frontier has passed a time, that time's rows are all here. That is the whole protocol, since plans have no cycles.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -40,6 +40,8 @@ pub(super) struct Receiver {
     held: Vec<(CommitTime, SharedRows)>,
     held_rows: usize,
     held_bytes: usize,
+    /// The bytes that all this worker's receivers hold back. Those are outside the pool, and cannot spill.
+    held_by_all: Rc<Cell<usize>>,
     pool: Arc<BufferPool>,
     pub(super) outlet: Outlet,
 }
@@ -106,12 +108,13 @@ impl Sender {
 }
 
 impl Receiver {
-    pub(super) fn new(workers: usize, pool: &Arc<BufferPool>) -> Self {
+    pub(super) fn new(workers: usize, pool: &Arc<BufferPool>, held_by_all: &Rc<Cell<usize>>) -> Self {
         Self {
             frontiers: vec![CommitTime::default(); workers],
             held: Vec::new(),
             held_rows: 0,
             held_bytes: 0,
+            held_by_all: Rc::clone(held_by_all),
             pool: Arc::clone(pool),
             outlet: Outlet::default(),
         }
@@ -121,8 +124,10 @@ impl Receiver {
         self.held_rows += rows.rows.len();
         // Each worker's part keeps the whole chunk in memory.
         self.held_bytes += rows.sent.heap_bytes();
+        self.held_by_all.update(|bytes| bytes + rows.sent.heap_bytes());
         self.held.push((time, rows));
-        if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= self.pool.queue_bytes() {
+        let is_crowded = self.held_by_all.get() >= self.pool.limit_bytes() / 2;
+        if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= self.pool.queue_bytes() || is_crowded {
             self.pass_on();
         }
     }
@@ -143,7 +148,14 @@ impl Receiver {
         }
         self.held.clear();
         self.held_rows = 0;
+        self.held_by_all.update(|bytes| bytes - self.held_bytes);
         self.held_bytes = 0;
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        self.held_by_all.update(|bytes| bytes - self.held_bytes);
     }
 }
 

@@ -8,7 +8,7 @@
 //! one exchange wait. And each pair of workers has a window of [`Credit`](super::Credit), which bounds what is in
 //! flight meanwhile.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ pub(crate) struct Multiplexer {
     pool: Arc<BufferPool>,
     outbox: Rc<RefCell<WorkerOutbox>>,
     receivers: HashMap<ExchangeId, Weak<RefCell<Receiver>>>,
+    /// The bytes that all the receivers hold back.
+    held_bytes: Rc<Cell<usize>>,
     /// The receivers that have just been sent rows or are full, each with what the senders were last told of it.
     watched: BTreeMap<ExchangeId, CommitTime>,
     /// For each worker, its latest marker, until that has been echoed.
@@ -63,6 +65,7 @@ impl Multiplexer {
             pool: Arc::clone(pool),
             outbox: Rc::new(RefCell::new(WorkerOutbox::new(workers, window_bytes))),
             receivers: HashMap::default(),
+            held_bytes: Rc::default(),
             watched: BTreeMap::new(),
             echoes: vec![None; workers],
             opened: 0,
@@ -102,7 +105,7 @@ impl Multiplexer {
         if !receives {
             return Inlet::new(0, Subscription::closed().owning(sending), None);
         }
-        let receiver = Rc::new(RefCell::new(Receiver::new(self.channel.workers(), &self.pool)));
+        let receiver = Rc::new(RefCell::new(Receiver::new(self.channel.workers(), &self.pool, &self.held_bytes)));
         self.receivers.insert(id, Rc::downgrade(&receiver));
         let subscription = receiver.borrow().outlet.subscribe(from);
         Inlet::new(0, subscription.owning((sending, receiver)), None)
