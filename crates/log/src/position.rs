@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{Archive, Catalog, CatalogChange, ConnectorId};
+use deltaflow_catalog::{Archive, Catalog, ConnectorId};
 use deltaflow_model::{Code, CommitTime, Error, EventTime, Result, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::TickEntry;
-use crate::segment::Write;
+use crate::segment::{Header, Write};
 use crate::{ConnectorRecordId, ConnectorRecords, TickIndex, ViewNames};
 
 /// A longer gap between two ticks is an outage, and counts as only this much running time.
@@ -73,8 +73,8 @@ impl Position {
         (table, op, self.catalog.table(table).expect("only a table that exists is written to").fit(rows))
     }
 
-    /// Advances past a tick, given the catalog change that it makes.
-    pub(crate) fn advance(&mut self, entry: &TickEntry, change: Option<&CatalogChange>) {
+    /// Advances past a tick, given the header of the segment whose catalog change it makes.
+    pub(crate) fn advance(&mut self, entry: &TickEntry, changing: Option<&Header>) {
         assert_eq!(entry.index, self.next, "ticks are read in order");
         assert!(entry.time > self.time, "tick {} at {} reopens completed time {}", entry.index, entry.time, self.time);
         assert!(
@@ -85,14 +85,14 @@ impl Position {
         self.running += entry.time.since(self.time).min(MAX_GAP);
         self.time = entry.time;
         entry.connector_records.iter().for_each(|record| self.connector_records.put_record(record, self.running));
-        if let Some(change) = change {
+        if let Some(change) = changing.and_then(Header::change) {
             let before = self.catalog.clone();
             let catalog = Arc::make_mut(&mut self.catalog);
             catalog.apply(change).expect("a change is tried before it is admitted");
             catalog.record_commit_time(entry.time);
             self.connector_records.forget_orphans(&self.catalog);
             if self.catalog.version() != before.version() {
-                self.note_view_names(&before, change);
+                self.note_view_names(&before, change, changing.is_some_and(Header::is_mixed));
             }
         }
     }

@@ -64,12 +64,13 @@ impl Log {
         let mut fetched = self.prefetch(position.next, move |log, entry| log.fetch_share(entry, place)).boxed();
         let fetcher = spawn(async move {
             let failure = loop {
-                let (entry, batches, change) = match fetched.next().await.expect("the log has no end") {
+                let (entry, batches, changing) = match fetched.next().await.expect("the log has no end") {
                     Ok(tick) => tick,
                     Err(error) => break error,
                 };
                 let batches = batches.into_iter().map(|write| position.fit(write)).collect();
-                position.advance(&entry, change.as_deref());
+                position.advance(&entry, changing.as_deref());
+                let change = changing.and_then(|header| header.change().cloned());
                 sender.send(Ok(Tick { position: position.clone(), batches, change })).await.ok();
             };
             while sender.send(Err(failure.clone())).await.is_ok() {}
@@ -105,19 +106,15 @@ impl Log {
         offload_unless_small(bytes, decode).await
     }
 
-    async fn fetch_share(
-        self,
-        entry: TickEntry,
-        place: Place,
-    ) -> Result<(TickEntry, Vec<Write>, Option<Arc<CatalogChange>>)> {
+    async fn fetch_share(self, entry: TickEntry, place: Place) -> Result<(TickEntry, Vec<Write>, Option<Arc<Header>>)> {
         let shares = entry.admitted.iter().map(|admission| self.shares(&admission.segment, place, entry.index));
         let shares = try_join_all(shares).await?;
-        let change = match &entry.change {
-            Some(segment) => self.header(segment, entry.index).await?.change().cloned(),
+        let changing = match &entry.change {
+            Some(segment) => Some(self.header(segment, entry.index).await?),
             None => None,
         };
         let bytes = shares.iter().flatten().map(Bytes::len).sum();
-        offload_unless_small(bytes, move || unpack(&entry, &shares).map(|batches| (entry, batches, change))).await
+        offload_unless_small(bytes, move || unpack(&entry, &shares).map(|batches| (entry, batches, changing))).await
     }
 }
 

@@ -58,10 +58,14 @@ impl Position {
         }
     }
 
-    /// Takes note of the `change` that the last tick has made to the catalog `before`.
-    pub(crate) fn note_view_names(&mut self, before: &Catalog, change: &CatalogChange) {
+    /// Takes note of the `change` that the last tick has made to the catalog `before`. If it `has_rows`, those come with
+    /// the next tick.
+    pub(crate) fn note_view_names(&mut self, before: &Catalog, change: &CatalogChange, has_rows: bool) {
         let mut names = self.view_names.as_deref().cloned().unwrap_or_default();
         names.note_takeovers(before, &self.catalog, change, self.time);
+        if has_rows {
+            names.note_unfilled(before, &self.catalog, self.time);
+        }
         names.note_losses(before, &self.catalog, self.time);
         self.view_names = (names != ViewNames::default()).then(|| Arc::new(names));
     }
@@ -85,6 +89,14 @@ impl ViewNames {
                 self.takeovers.insert(view.name.clone(), NameTakeover { at, agreed });
             }
         }
+    }
+
+    /// The views that a transaction has defined `at` a time lack its rows until the next millisecond. If it has copied a
+    /// table to add a constraint, they lack all of that table.
+    fn note_unfilled(&mut self, before: &Catalog, after: &Catalog, at: CommitTime) {
+        let is_new = |view: &&Arc<View>| before.view(view.id).is_none_or(|former| former.name != view.name);
+        let takeover = NameTakeover { at: at.next(), agreed: None };
+        self.takeovers.extend(after.materialized_views().filter(is_new).map(|view| (view.name.clone(), takeover)));
     }
 
     fn note_losses(&mut self, before: &Catalog, after: &Catalog, at: CommitTime) {

@@ -66,7 +66,7 @@ impl Ledger {
         // The sequencer decided which producers are remembered by the running time before the tick.
         let running = self.position.running;
         let before = entry.change.is_some().then(|| self.position.catalog.clone());
-        self.position.advance(entry, entry.change_in(headers));
+        self.position.advance(entry, entry.change.as_ref().and(headers.last()).map(Arc::as_ref));
         if let Some(before) = before {
             self.conflicts.record_redefinitions(&before, &self.position.catalog, entry.time);
         }

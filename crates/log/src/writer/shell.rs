@@ -138,7 +138,7 @@ async fn catch_up(log: &Log) -> Result<(BoxStream<'static, Result<Followed>>, Po
             Some(segment) => Some(log.header(segment, entry.index).await?),
             None => None,
         };
-        position.advance(&entry, header.as_ref().and_then(|header| header.change()).map(Arc::as_ref));
+        position.advance(&entry, header.as_deref());
         let is_mid_transaction = header.is_some_and(|header| header.is_mixed());
         Ok(Some((Followed { entry, position: position.clone(), is_mid_transaction }, (log, entries, position))))
     });
