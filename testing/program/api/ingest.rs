@@ -238,6 +238,28 @@ async fn deletes_that_are_sent_at_once_remove_different_copies() {
 }
 
 #[tokio::test]
+async fn a_delete_removes_an_equal_row_that_arrives_just_before_it() {
+    let engine = Engine::with("CREATE TABLE t (kg numeric)").await;
+    let stamp = async |target, row: String| loop {
+        let reply = engine.csv(target, &format!("kg\n{row}")).await;
+        if reply.status != 429 {
+            let receipt = reply.expect(200);
+            break (receipt["time"].as_u64().unwrap(), receipt["order"].as_u64().unwrap());
+        }
+    };
+    // The insert is sent later each time, so that some arrive while the delete looks for its row. Either may win.
+    for kg in 0..20 {
+        let insert = async {
+            tokio::time::sleep(std::time::Duration::from_millis(kg)).await;
+            stamp("t", format!("{kg}.50")).await
+        };
+        let (deleted, inserted) = tokio::join!(stamp("t?op=delete", format!("{kg}.5")), insert);
+        let remains = engine.rows(&format!("SELECT count(*) = 1 FROM t WHERE kg = {kg}.5")).await;
+        assert_eq!(remains, json!([[deleted < inserted]]), "inserted at {inserted:?} and deleted at {deleted:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
     let data = tempfile::TempDir::new().unwrap();
     let options =
@@ -259,4 +281,20 @@ async fn a_read_that_must_include_a_batch_is_not_answered_as_of_an_earlier_time(
     let stamp = engine.csv("t", "n\n1").await.time();
     engine.get(&format!("/v1/views/v?not_before={stamp}&as_of={early}")).await.fails(400, "bad_request");
     engine.get(&format!("/v1/views/v?not_before={stamp}&as_of={stamp}")).await.expect(200);
+}
+
+#[tokio::test]
+async fn no_read_shows_the_definitions_of_a_transaction_without_its_rows() {
+    let schema = "CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT n FROM t; INSERT INTO t VALUES (1)";
+    let engine = Engine::with(schema).await;
+    for script in [
+        "ALTER TABLE t ADD CHECK (n > 0)",
+        "TRUNCATE t; INSERT INTO t VALUES (1)",
+        "DROP MATERIALIZED VIEW v; CREATE TABLE u AS TABLE t; CREATE MATERIALIZED VIEW v AS SELECT n FROM u",
+        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT n - 1 AS n FROM t WHERE n > 1; INSERT INTO t VALUES (2)",
+    ] {
+        let stamp = engine.sql(script).await.time();
+        assert_eq!(engine.get(&format!("/v1/views/v?as_of={stamp}")).await.expect(200)["rows"], json!([[1]]));
+        engine.get(&format!("/v1/views/v?as_of={}", stamp - 1)).await.fails(410, "history_gone");
+    }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use deltaflow_cluster::unreadable;
 use deltaflow_ir::{JoinType, Operator, Relation};
-use deltaflow_log::{Batch, Reading, Receipt};
+use deltaflow_log::{Batch, Position, Reading, Receipt};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{
     Chunk, Code, Column, ColumnBuilder, CommitTime, Diff, Error, Field, Op, Result, Table, Type, Value, ValueRef,
@@ -49,6 +49,8 @@ pub(super) async fn delete(
     let timeout = gateway.statement_timeout(caller, None).unwrap_or(Duration::MAX);
     let timed_out =
         |_| Error::new(Code::Cancelled, "finding the rows to delete took longer than the statement_timeout");
+    // A position at which the table is known to have had no row in another form.
+    let mut searched = None;
     for lease_ms in LEASE_MS {
         let lease = match lease_ms {
             Some(ms) => Some(gateway.writer.lease_tables(vec![table.id], Duration::from_millis(ms)).await?),
@@ -58,22 +60,63 @@ pub(super) async fn delete(
         if head.catalog.table(table.id) != Some(table) {
             return Err(Error::new(Code::Conflict, "the table was altered after the batch had been decoded"));
         }
-        let lookup = as_stored(gateway, caller, table, batch.rows.clone(), head.time);
+        let lookup = async {
+            // The table may be too large to read within a lease, but what it has been sent since the last attempt is not.
+            match &searched {
+                Some(from) if !may_have_arrived(gateway, table, &batch.rows, from, &head).await => Ok(None),
+                _ => as_stored(gateway, caller, table, batch.rows.clone(), head.time).await,
+            }
+        };
         let respelled = tokio::time::timeout(timeout, lookup).await.map_err(timed_out)?.map_err(without_rows)?;
         authorize()?;
-        // Where there was a choice among copies, another batch may have chosen the same.
-        let outcome = if respelled.is_some() || lease.is_some() {
-            let batch = Batch { rows: respelled.unwrap_or_else(|| batch.rows.clone()), ..batch.clone() };
-            gateway.writer.submit_if(batch, Reading { tables: vec![table.id], time: head.time }, lease).await
-        } else {
-            gateway.writer.submit(batch.clone()).await
-        };
+        // Another batch may choose the same copy meanwhile, or insert an equal row in another form.
+        let reading = Reading { tables: vec![table.id], time: head.time };
+        searched = respelled.is_none().then_some(head);
+        let batch = Batch { rows: respelled.unwrap_or_else(|| batch.rows.clone()), ..batch.clone() };
+        let outcome = gateway.writer.submit_if(batch, reading, lease).await;
         if !outcome.as_ref().is_err_and(|error| error.code == Code::Conflict) {
             return outcome;
         }
     }
     Err(Error::new(Code::Overloaded, "others kept writing to the table while the rows to delete were looked up")
         .with_hint("Send it again, with fewer rows or with the values written as they are stored."))
+}
+
+/// Whether the ticks after `from` and up to `through` may have given `table` one of `rows` in another form.
+async fn may_have_arrived(
+    gateway: &Gateway,
+    table: &Arc<Table>,
+    rows: &Chunk,
+    from: &Position,
+    through: &Position,
+) -> bool {
+    let columns = Relation::from(Operator::Table(table.clone())).columns();
+    let keys = Vec::from_iter(columns.iter().cloned().map(Expr::canonical));
+    let mut next = from.next;
+    let mut reader = gateway.writer.log().read_after(from.clone());
+    while next < through.next {
+        let mut arrived = Vec::new();
+        let mut bytes = 0;
+        while next < through.next && bytes < BYTES_PER_QUERY {
+            let Ok(tick) = reader.next().await else { return true };
+            next = tick.position.next;
+            for (.., rows) in tick.batches.into_iter().filter(|&(id, op, _)| id == table.id && op == Op::Upsert) {
+                bytes += rows.value_bytes();
+                arrived.push(rows);
+            }
+        }
+        let to_keys = Map { filter: Vec::new(), project: keys.clone() };
+        let with_keys = Map { filter: Vec::new(), project: [columns.clone(), keys.clone()].concat() };
+        let sent = rows.clone();
+        let has_other_form = move || {
+            let found = Vec::from_iter(arrived.iter().map(|rows| with_keys.prepare().apply(rows).rows));
+            respell(&sent, &to_keys.prepare().apply(&sent).rows, &found).is_some()
+        };
+        if offload_decoding(has_other_form).await {
+            return true;
+        }
+    }
+    false
 }
 
 /// The caller may have no right to read the table, and the message of a query's error may quote a row.
