@@ -1,6 +1,8 @@
 # A constraint is added by copying the table. The rows that were accepted in time are not judged again.
 CREATE TABLE scans (id int, at timestamptz) WITH (event_time = 'at', lateness = '10 minutes');
 CREATE MATERIALIZED VIEW hourly AS SELECT date_trunc('hour', at), count(*) FROM scans GROUP BY 1;
+CREATE TABLE unkeyed (id int, at timestamptz) WITH (event_time = 'at', lateness = '10 minutes');
+INSERT INTO unkeyed VALUES (1, '09:00');
 INSERT INTO scans VALUES (1, '08:55'), (2, '09:00')
 ---
 09:00 hourly +1 (08:00, 1)
@@ -32,6 +34,11 @@ ALTER TABLE scans ADD CHECK (id < 100);
 UPDATE scans SET id = 4 WHERE id = 1
 ---
 ERROR:  event time 08:55 is before 10:50, the cutoff set by the lateness of "scans" [too_late]
+
+DELETE FROM unkeyed;
+ALTER TABLE unkeyed ADD CHECK (id > 0)
+---
+ERROR:  event time 09:00 is before 10:50, the cutoff set by the lateness of "unkeyed" [too_late]
 
 TRUNCATE scans;
 INSERT INTO scans VALUES (4, '09:00')

@@ -97,7 +97,11 @@ impl TransactionChanges {
     /// Fills a table that has been created anew with a copy of its `rows`, which include the effect of `arrivals`.
     pub(super) fn add_copy(&mut self, table: Arc<Table>, rows: &Chunk, arrivals: Vec<Chunk>) -> Result<()> {
         let name = table.name.clone();
-        self.add(table, rows, RowOrigin::Computed)?;
+        self.add(table.clone(), rows, RowOrigin::Computed)?;
+        // The arrivals must be judged even if they have deleted every row.
+        if !arrivals.is_empty() {
+            self.tables.entry(name.clone()).or_insert(Pending { table, chunks: vec![rows.clone()], is_computed: true });
+        }
         self.arrivals.insert(name, arrivals);
         Ok(())
     }
