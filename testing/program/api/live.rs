@@ -356,3 +356,17 @@ async fn only_pages_of_an_allowed_origin_may_read_responses_and_refusals() {
         }
     }
 }
+
+#[tokio::test]
+async fn parameters_in_an_in_list_match_the_rows_that_they_do_in_a_select() {
+    let schema = "CREATE TABLE t (id int PRIMARY KEY, weight real, code char(4)); INSERT INTO t VALUES (1, 1.1, 'ab')";
+    let engine = Engine::with(schema).await;
+    for (list, values) in [
+        ("weight IN ($1::numeric, $2::numeric)", json!(["2.2", "1.1"])),
+        ("weight IN ($1::numeric, 1.1) AND id = $2", json!(["2.2", 1])),
+        ("code IN ($1::text, $2::text)", json!(["ab  ", "cd  "])),
+    ] {
+        let mut watch = Watch::open(query(&engine, &format!("SELECT id FROM t WHERE {list}"), &values)).await;
+        assert_eq!(watch.at(now(&engine).await).await, json!([[1]]), "{list}");
+    }
+}

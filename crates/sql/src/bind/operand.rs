@@ -1,12 +1,12 @@
 //! Values whose type comes from where they are used: quoted literals, `NULL` and parameters.
 
 use deltaflow_model::{Code, EnumType, Error, Result, Type};
-use deltaflow_scalar::{Coercion, Expr, Signature, common_type, meter, work};
+use deltaflow_scalar::{Coercion, Expr, Function, Signature, common_type, meter, work};
 use sqlparser::ast;
 
 use super::system::Registry;
 use super::{Binder, QueryParameters};
-use crate::algebra::size;
+use crate::algebra::{Variable, size};
 use crate::errors::{syntax, too_deep, unsupported};
 use deltaflow_scalar::postgres::unconstrained;
 
@@ -106,7 +106,30 @@ impl Binder<'_> {
             }
             untyped => self.coerce(untyped, unconstrained(ty), Coercion::Implicit),
         });
-        signature.call(arguments.collect::<Result<_>>()?)
+        let arguments = arguments.collect::<Result<_>>()?;
+        let is_special = |ty: &Type| matches!(ty, Type::Float4 | Type::Float8 | Type::Char(_));
+        if name == "in" && self.parameter_variables > 0 && types.iter().flatten().any(is_special) {
+            return self.call_with_placeholders(&signature, arguments);
+        }
+        signature.call(arguments)
+    }
+
+    /// Builds a call in which the parameters of a live query count as constants, although they are variables. `IN`
+    /// brings only constants to one type, and for a float or a `char` that is not how `=` compares them.
+    fn call_with_placeholders(&self, signature: &Signature, arguments: Vec<Expr>) -> Result<Expr> {
+        let placeholder = |column, ty| match Variable::from_column(column).map(Variable::index) {
+            Some(index) if index < self.parameter_variables => Expr::parameter(index + 1, ty),
+            _ => Expr::Column(column, ty),
+        };
+        let mut call = signature.call(arguments.into_iter().map(|it| it.substitute(placeholder)).collect())?;
+        call.rewrite(&mut |part| {
+            if let Expr::Call(Function::Parameter, number, ty) = part
+                && let Some(number @ 1..) = number[0].as_word()
+            {
+                *part = Variable::nth(number as usize - 1).read(*ty);
+            }
+        });
+        Ok(call)
     }
 
     /// Copies an operand, and fails if the statement has copied too much.
