@@ -211,8 +211,10 @@ impl AuthSource for LoginClaim {
 /// The settings that a client asks for when it connects. It gives them as parameters of their own, or as
 /// `options=-c name=value`, which is how a pool sets them for all its connections.
 fn initial_settings(parameters: &HashMap<String, String>) -> Result<Settings, Error> {
-    // JDBC sends its machine's time zone unasked, and goes by the one that we report.
-    let own = parameters.iter().filter(|(name, _)| !name.eq_ignore_ascii_case("timezone"));
+    // JDBC sends its machine's time zone unasked, and goes by the one that we report. It always sends this date style
+    // too. Other drivers send a zone only if their user has asked for it.
+    let is_jdbc = parameters.get("DateStyle").is_some_and(|style| style.starts_with("ISO"));
+    let own = parameters.iter().filter(|&(name, _)| !(is_jdbc && name == "TimeZone"));
     let own = own.map(|(name, value)| (name.as_str(), value.as_str()));
     let words = split_options(parameters.get("options").map_or("", String::as_str));
     let options = words.iter().filter_map(|word| word.trim_start_matches("-c").split_once('='));

@@ -114,12 +114,17 @@ fn a_setting_that_is_given_on_connecting_is_honoured_or_refused() {
     for option in
         [r"-c default_transaction_isolation=repeatable\ read", r"--default-transaction-isolation=repeatable\ read"]
     {
-        let mut wire = Wire::connect(&race, &format!("options\0{option}\0TimeZone\0Asia/Tokyo\0")).unwrap();
+        let mut wire =
+            Wire::connect(&race, &format!("options\0{option}\0DateStyle\0ISO\0TimeZone\0Asia/Tokyo\0")).unwrap();
         assert_eq!(wire.send(&[(b'Q', b"SHOW transaction_isolation\0")]).finish(), Ok(vec!["repeatable read".into()]));
     }
-    for parameters in
-        ["client_encoding\0LATIN1\0", "options\0-c timezone=Asia/Tokyo\0", "options\0-c DateStyle=ISO,DMY\0"]
-    {
+    for parameters in [
+        "client_encoding\0LATIN1\0",
+        "timezone\0Asia/Tokyo\0",
+        "TimeZone\0Asia/Tokyo\0",
+        "options\0-c timezone=Asia/Tokyo\0",
+        "options\0-c DateStyle=ISO,DMY\0",
+    ] {
         assert_eq!(Wire::connect(&race, parameters).err(), Some("0A000".into()), "{parameters}");
     }
 }
