@@ -22,6 +22,8 @@ const SHORT_BYTES: usize = 256 << 10;
 const FEW_STATEMENTS: usize = 16;
 /// The peak memory for a punctuation mark and the word after it, as measured for a long `INSERT ... VALUES` of integers.
 const MARK_BYTES: usize = 640;
+/// The same for a semicolon, as measured for a script of one-row inserts. The nodes of a statement are large.
+const STATEMENT_BYTES: usize = 10 << 10;
 /// The same for white space, which leaves nothing in the syntax tree.
 const SPACE_BYTES: usize = 256;
 /// The same for any other byte, which is copied into a token, a node, an expression and a row.
@@ -82,6 +84,7 @@ pub(crate) fn estimate_bytes(script: &str) -> usize {
         bytes += match byte {
             _ if byte.is_ascii_alphanumeric() || quote.is_some() && are_quotes_plain => TEXT_BYTES,
             _ if byte.is_ascii_whitespace() => SPACE_BYTES,
+            b';' => STATEMENT_BYTES,
             _ => MARK_BYTES,
         };
     }

@@ -46,6 +46,7 @@ fn a_statement_whose_syntax_would_not_fit_in_memory_is_refused() {
         ask(&mut client, &format!("/* ' */ INSERT INTO t VALUES {}", rows.replace("'a'", "1"))),
         Err(TOO_LARGE.into())
     );
+    assert_eq!(ask(&mut client, &"INSERT INTO t VALUES ('a');".repeat(15_000)), Err(TOO_LARGE.into()));
     // Within a string, the same characters take little.
     assert_eq!(ask(&mut client, &format!("INSERT INTO t VALUES ('{}')", rows.replace('\'', ""))).unwrap(), ["~1"]);
 }
