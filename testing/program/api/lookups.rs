@@ -204,6 +204,36 @@ async fn pages_list_an_unchanged_row_once_and_are_of_one_time_on_request() {
     assert_eq!(json!(pages(&engine, &past, 200, async |_| ()).await), whole["rows"]);
 }
 
+#[tokio::test]
+async fn pages_are_in_the_order_of_sql_and_lose_no_value_that_equals_another() {
+    for (ty, values) in [
+        ("numeric", "2.50, 2.5, 2.500, 2.5, 2.50, 10, NULL, 1"),
+        ("interval", "24 hours, 1 day, 24 hours, 1 day, 1 mon, 30 days, 2 hours"),
+        ("jsonb", "10, 9, 1.0, 1, 1.0, 2"),
+    ] {
+        let engine = Engine::with(&format!(
+            "CREATE TABLE t (v {ty}, id int PRIMARY KEY);
+             CREATE MATERIALIZED VIEW w AS SELECT * FROM t ORDER BY -id;
+             CREATE INDEX ON w (v);
+             INSERT INTO t SELECT v::{ty}, id FROM unnest('{{{values}}}'::text[]) WITH ORDINALITY AS given (v, id)"
+        ))
+        .await;
+        for path in ["/v1/tables/t/rows", "/v1/views/w"] {
+            for (order, in_sql) in [("v,id", "v, id"), ("v.desc,id", "v DESC, id")] {
+                let expected = engine.rows(&format!("SELECT * FROM t ORDER BY {in_sql}")).await;
+                let path = format!("{path}?order={order}");
+                assert_eq!(json!(pages(&engine, &path, 2, async |_| ()).await), expected, "{ty} {path}");
+                assert_eq!(engine.get(&path).await.expect(200)["rows"], expected, "{ty} {path}");
+            }
+            for order in ["v", "v.desc"] {
+                let path = format!("{path}?order={order}");
+                let whole = engine.get(&path).await.expect(200);
+                assert_eq!(json!(pages(&engine, &path, 1, async |_| ()).await), whole["rows"], "{ty} {path}");
+            }
+        }
+    }
+}
+
 /// The workers complete the tick of an alteration while its plans are still being made, which the views make take a while.
 #[tokio::test]
 async fn a_lookup_at_the_very_time_of_an_alteration_sees_the_altered_table() {

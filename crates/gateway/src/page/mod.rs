@@ -90,11 +90,11 @@ impl Gateway {
 
     /// Makes a page of `content`, which has at least the first rows that `query` selects.
     async fn finish_page(&self, caller: &Principal, content: Content, query: PageQuery) -> Result<RowsPage> {
-        let answer = self.sorted(content, query.fields.clone(), query.order.clone()).await?;
+        let fields = query.fields.clone();
         if query.rows_needed().is_none() {
-            return Ok(RowsPage { answer, next: None });
+            return Ok(RowsPage { answer: self.sorted(content, fields, query.order).await?, next: None });
         }
-        let Answer { time, fields, rows } = answer;
+        let Answer { time, rows, .. } = self.sorted(content, query.visible.clone(), query.order.clone()).await?;
         let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
         let cut = move || contain(|| query.cut(&rows, time));
         let (rows, next) = if is_long { self.scan(caller, cut).await } else { cut() }.map_err(unreadable)?;
@@ -104,9 +104,10 @@ impl Gateway {
 
 /// The rows of `content` that `query` selects. If it needs only some, few more than those are kept.
 fn filtered(content: Content, query: &PageQuery, store: &RowStore) -> Content {
-    let filter = query.filter().prepare();
+    let map = query.filter();
+    let filter = map.clone().prepare();
     let passing = content.rows.stream().map(|rows| filter.apply(&rows).rows);
-    let none = Chunk::empty(&content.rows.chunk().layouts());
+    let none = Chunk::empty(&Vec::from_iter(map.project.iter().map(|column| column.ty().layout())));
     let rows = match query.rows_needed().filter(|&needed| needed <= MAX_HELD_ROWS) {
         Some(needed) => {
             let keep_first = |kept: Chunk, more: Chunk| {

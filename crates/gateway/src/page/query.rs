@@ -34,7 +34,12 @@ pub(crate) struct PageRequest {
 /// A request whose names and values have been resolved.
 pub(crate) struct PageQuery {
     source: Relation,
+    /// The columns of the rows that are sorted: the `fields`, the sort keys that are computed from them, and those that
+    /// only a view's own order has. The conditions are on the source's columns.
+    columns: Vec<Expr>,
     pub(super) fields: Vec<Field>,
+    /// The `fields` and the sort keys that are computed from them, which is all that a cursor may show.
+    pub(super) visible: Vec<Field>,
     conditions: Vec<Expr>,
     /// An order in which only equal rows tie.
     pub(super) order: Vec<SortKey>,
@@ -76,8 +81,15 @@ impl PageQuery {
         if request.cursor.is_some() && request.limit.is_none() {
             return Err(Error::new(Code::BadRequest, "a read that has a cursor needs a limit"));
         }
+        let mut columns = source.columns();
+        let mut visible = fields.to_vec();
         let order = match &request.order {
-            Some(order) => parse_order(order, fields, source.width())?,
+            Some(order) => {
+                let given = with_sort_keys(parse_order(order, fields)?, &mut columns, &mut visible);
+                // Ties are broken in the direction of the first term, so that an index can be read from either end.
+                let others = (0..columns.len()).map(|column| SortKey { column, ..given[0] });
+                SortKey::total(&Vec::from_iter(given.iter().copied().chain(others)), columns.len())
+            }
             None => SortKey::total(usual_order, source.width()),
         };
         let filter = |(name, test): &(String, String)| {
@@ -86,26 +98,38 @@ impl PageQuery {
         let mut conditions: Vec<Expr> = request.filters.iter().map(filter).try_collect()?;
         if let Some(cursor) = &request.cursor {
             let fits = |(value, key): (&Value, &SortKey)| {
-                let layout = source.types()[key.column].layout();
+                let layout = columns[key.column].ty().layout();
                 let has_layout = matches!(
                     (value, layout),
                     (Value::Null, _) | (Value::Word(_), Layout::Word) | (Value::Bytes(_), Layout::Bytes)
                 );
-                has_layout && key.column < fields.len()
+                has_layout && key.column < visible.len()
             };
             let is_valid = cursor.position.len() <= order.len() && cursor.position.iter().zip(&order).all(fits);
             if !is_valid || cursor.ties_listed > MAX_TIES {
                 return Err(cursor::invalid());
             }
-            conditions.push(not_before(&cursor.position, &order, source.types()));
+            conditions.push(not_before(&cursor.position, &order, &columns));
         }
         let fields = fields.to_vec();
-        Ok(Self { source, fields, conditions, order, limit: request.limit, cursor: request.cursor.clone() })
+        Ok(Self {
+            source,
+            columns,
+            fields,
+            visible,
+            conditions,
+            order,
+            limit: request.limit,
+            cursor: request.cursor.clone(),
+        })
     }
 
     /// The query for the rows that the page [needs](Self::rows_needed).
     pub(super) fn relation(&self) -> Relation {
-        let rows = self.source.clone().filter(Expr::and(self.conditions.clone()));
+        let mut rows = self.source.clone().filter(Expr::and(self.conditions.clone()));
+        if self.columns.len() > rows.width() {
+            rows = rows.project(self.columns.clone());
+        }
         let Some(needed) = self.rows_needed() else { return rows };
         let window = Window { group: Vec::new(), order: self.order.clone(), ranking: Ranking::RowNumber };
         Operator::Top { input: rows, window, offset: 0, limit: Some(needed as u64) }.into()
@@ -113,7 +137,7 @@ impl PageQuery {
 
     /// The query's conditions, as a map of the source's rows.
     pub(super) fn filter(&self) -> Map {
-        Map { filter: self.conditions.clone(), project: self.source.columns() }
+        Map { filter: self.conditions.clone(), project: self.columns.clone() }
     }
 
     /// Where the last page ended. It is empty for the first page.
@@ -186,7 +210,7 @@ impl PageQuery {
     /// The values of `row` in as many terms of the order as a cursor may hold. A column that only a view's order has
     /// is not for clients to see.
     fn position_of(&self, rows: &Chunk, row: usize) -> Vec<Value> {
-        let visible = self.order.iter().take_while(|key| key.column < self.fields.len());
+        let visible = self.order.iter().take_while(|key| key.column < self.visible.len());
         let mut bytes = 0;
         let values = visible.map(|key| rows.column(key.column).get(row).to_value()).take_while(|value| {
             bytes += if let Value::Bytes(text) = value { text.len() } else { size_of::<i64>() };
@@ -205,17 +229,34 @@ fn column_named(fields: &[Field], name: &str) -> Result<usize> {
     fields.iter().position(|field| field.name == name).ok_or_else(missing)
 }
 
-/// Reads an order such as `at.desc,hub`. Ties are broken by the other columns in the direction of the first, so that an
-/// index on the columns can be read from either end.
-fn parse_order(text: &str, fields: &[Field], width: usize) -> Result<Vec<SortKey>> {
+/// Reads an order such as `at.desc,hub`.
+fn parse_order(text: &str, fields: &[Field]) -> Result<Vec<SortKey>> {
     let key = |column, descending| SortKey { column, descending, nulls_first: descending };
     let term = |term: &str| match term.strip_suffix(".desc") {
         Some(name) => Ok(key(column_named(fields, name)?, true)),
         None => Ok(key(column_named(fields, term.strip_suffix(".asc").unwrap_or(term))?, false)),
     };
-    let given = text.split(',').map(term).collect::<Result<Vec<_>>>()?;
-    let others = (0..width).map(|column| key(column, given[0].descending));
-    Ok(SortKey::total(&Vec::from_iter(given.iter().copied().chain(others)), width))
+    let terms: Vec<SortKey> = text.split(',').map(term).try_collect()?;
+    Ok(terms.into_iter().unique_by(|key| key.column).collect())
+}
+
+/// Gives a sort key to each term of `order` whose stored values do not sort as SQL says, and adds those keys to the
+/// `columns` after the `visible` ones.
+fn with_sort_keys(mut order: Vec<SortKey>, columns: &mut Vec<Expr>, visible: &mut Vec<Field>) -> Vec<SortKey> {
+    let last = order.len() - 1;
+    for (at, key) in order.iter_mut().enumerate() {
+        let column = columns[key.column].clone();
+        // Equal numerics are stored side by side, so they need a key only if a later term decides between them.
+        let is_in_order = at == last && matches!(column.ty(), Type::Numeric(_) | Type::Interval);
+        let sort_key = column.clone().canonical();
+        if sort_key != column && !is_in_order {
+            let field = Field { ty: sort_key.ty(), ..visible[key.column].clone() };
+            key.column = visible.len();
+            visible.push(field);
+            columns.insert(key.column, sort_key);
+        }
+    }
+    order
 }
 
 /// Reads a `test` of `column`, such as `gte.7`, `in.1,2` or `is.null`.
@@ -247,12 +288,12 @@ fn condition(column: Expr, name: &str, test: &str, quota: &mut Quota) -> Result<
     condition.map_err(|error| if error.code == Code::TooLarge { error } else { invalid(&error.message) })
 }
 
-/// The condition that a row with columns of these `types` does not sort before `position` in `order`.
-fn not_before(position: &[Value], order: &[SortKey], types: &[Type]) -> Expr {
+/// The condition that a row with these `columns` does not sort before `position` in `order`.
+fn not_before(position: &[Value], order: &[SortKey], columns: &[Expr]) -> Expr {
     let decide = |(value, key): (&Value, &SortKey)| {
         // Rows are sorted by their stored values, which these two types compare as they are.
-        let ty = if types[key.column].layout() == Layout::Word { Type::Int8 } else { Type::Text };
-        let column = Expr::Column(key.column, ty);
+        let ty = if columns[key.column].ty().layout() == Layout::Word { Type::Int8 } else { Type::Text };
+        let column = columns[key.column].clone().relabel(ty);
         let literal = Expr::Literal(value.clone(), ty);
         let differs = !Expr::Call(Function::Same, vec![column.clone(), literal.clone()], Type::Bool);
         let is_after = match value {
