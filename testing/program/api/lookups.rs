@@ -234,6 +234,35 @@ async fn pages_are_in_the_order_of_sql_and_lose_no_value_that_equals_another() {
     }
 }
 
+#[tokio::test]
+async fn pages_list_an_unchanged_row_once_although_a_cursor_cannot_hold_its_sort_column() {
+    let engine = Engine::with(
+        "CREATE TABLE t (id int PRIMARY KEY, note text);
+         CREATE MATERIALIZED VIEW hidden AS SELECT id FROM t ORDER BY -id DESC;
+         CREATE MATERIALIZED VIEW long AS SELECT * FROM t ORDER BY note",
+    )
+    .await;
+    let refill = "DELETE FROM t; INSERT INTO t SELECT g, g || repeat('x', 2100) FROM generate_series(1, 7) g";
+    for path in ["/v1/views/hidden?", "/v1/views/long?", "/v1/tables/t/rows?"] {
+        for change in ["DELETE FROM t WHERE id = 2", "INSERT INTO t VALUES (0, '0')"] {
+            engine.sql(refill).await.expect(200);
+            let rows = pages(&engine, path, 2, async |_| drop(engine.sql(change).await.expect(200))).await;
+            let ids = Vec::from_iter(rows.iter().map(|row| row[0].clone()));
+            assert_eq!(json!(ids), json!([1, 2, 3, 4, 5, 6, 7]), "{path} {change}");
+        }
+    }
+
+    // A table has no history to go on from.
+    engine.sql(refill).await.expect(200);
+    let path = "/v1/tables/t/rows?order=note&limit=2";
+    let first = engine.get(path).await.expect(200);
+    let second = format!("{path}&cursor={}", first["next"].as_str().unwrap());
+    engine.sql("DELETE FROM t WHERE id = 3").await.expect(200);
+    assert_eq!(engine.get(&second).await.expect(200)["rows"][0][0], 4);
+    engine.sql("DELETE FROM t WHERE id = 1").await.expect(200);
+    engine.get(&second).await.fails(410, "history_gone");
+}
+
 /// The workers complete the tick of an alteration while its plans are still being made, which the views make take a while.
 #[tokio::test]
 async fn a_lookup_at_the_very_time_of_an_alteration_sees_the_altered_table() {

@@ -50,7 +50,7 @@ pub(super) async fn view(
 ) -> Result<Response, HttpFailure> {
     let _timer = gateway.monitor.latencies.reads.start_timer();
     let Path(name) = name?;
-    let options = ReadOptions::parse(options?, true)?;
+    let mut options = ReadOptions::parse(options?, true)?;
     loop {
         let (head, freshness, rights) = options.position(&gateway, &caller).await?;
         rights.check(Privilege::Select, &name)?;
@@ -71,6 +71,9 @@ pub(super) async fn view(
         };
         match gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            Err(error) if error.code == Code::HistoryGone && options.may_go_back() => {
+                options.as_of = Some(options.not_before);
+            }
             page => return options.respond(&gateway, &caller, page.map_err(HttpFailure::of_view)?).await,
         }
     }
@@ -146,6 +149,12 @@ impl ReadOptions {
             );
         }
         Ok(options)
+    }
+
+    /// Whether a page whose cursor has lost its place may be read at the time of the page before.
+    fn may_go_back(&self) -> bool {
+        let has_no_later_time = self.request.cursor.as_ref().is_some_and(|cursor| cursor.time == self.not_before);
+        has_no_later_time && self.as_of.is_none() && self.max_staleness.is_none()
     }
 
     /// The position whose catalog the read uses, how recent its answer must be, and the caller's rights.

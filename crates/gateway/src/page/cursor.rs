@@ -14,6 +14,18 @@ pub(crate) struct PageCursor {
     pub(super) position: Vec<Value>,
     /// How many rows with those values have been listed, on that page and on earlier ones.
     pub(super) ties_listed: u32,
+    pub(super) ties: PageTies,
+}
+
+/// How the next page tells the rows at a cursor's position that have been listed from those that have not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum PageTies {
+    /// They look alike, so it is enough to count them off.
+    Alike,
+    /// All of them have been listed.
+    AllListed,
+    /// They are counted off, which is right only while the first of them still have this checksum.
+    Checked(u64),
 }
 
 impl PageCursor {
@@ -22,7 +34,10 @@ impl PageCursor {
     }
 
     pub(crate) fn decode(text: &str) -> Result<Self> {
-        URL_SAFE_NO_PAD.decode(text).ok().and_then(|bytes| postcard::from_bytes(&bytes).ok()).ok_or_else(invalid)
+        let mut bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| invalid())?;
+        // A cursor of release 0.1.0 lacks its last field. Any other leaves this byte unread.
+        bytes.push(0);
+        postcard::from_bytes(&bytes).map_err(|_| invalid())
     }
 }
 
@@ -30,4 +45,10 @@ impl PageCursor {
 pub(super) fn invalid() -> Error {
     Error::new(Code::BadRequest, "the cursor is not valid for this read")
         .with_hint("Pass the \"next\" of the last page, with the same filters and order, or start again without it.")
+}
+
+/// The error for a cursor whose count of rows no longer says where the last page ended.
+pub(super) fn lost_its_place() -> Error {
+    Error::new(Code::HistoryGone, "rows have changed, and the cursor no longer shows where the last page ended")
+        .with_hint("Start again. Order by short columns that the read includes, so that changes make no difference.")
 }

@@ -97,7 +97,7 @@ impl Gateway {
         let Answer { time, rows, .. } = self.sorted(content, query.visible.clone(), query.order.clone()).await?;
         let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
         let cut = move || contain(|| query.cut(&rows, time));
-        let (rows, next) = if is_long { self.scan(caller, cut).await } else { cut() }.map_err(unreadable)?;
+        let (rows, next) = if is_long { self.scan(caller, cut).await } else { cut() }.map_err(unreadable)??;
         Ok(RowsPage { answer: Answer { time, rows: rows.project(0..fields.len()).into(), fields }, next })
     }
 }

@@ -1,5 +1,6 @@
 //! Turns the filters, the order and the cursor of a request into a query, and the query's rows into a page.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use deltaflow_catalog::View;
@@ -10,8 +11,9 @@ use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Field, Layout, Resul
 use deltaflow_scalar::postgres::unconstrained;
 use deltaflow_scalar::{Comparison, Cost, Expr, Function, Map};
 use itertools::Itertools;
+use xxhash_rust::xxh3::Xxh3;
 
-use super::cursor::{self, PageCursor};
+use super::cursor::{self, PageCursor, PageTies};
 
 /// The most bytes of values in a cursor, which has to fit in a URL. Rows that differ only in later values are counted.
 const MAX_POSITION_BYTES: usize = 2 << 10;
@@ -109,7 +111,7 @@ impl PageQuery {
             if !is_valid || cursor.ties_listed > MAX_TIES {
                 return Err(cursor::invalid());
             }
-            conditions.push(not_before(&cursor.position, &order, &columns));
+            conditions.push(not_before(&cursor.position, &order, &columns, cursor.ties != PageTies::AllListed));
         }
         let fields = fields.to_vec();
         Ok(Self {
@@ -152,8 +154,9 @@ impl PageQuery {
     }
 
     /// Cuts the page out of the `sorted` rows that it needs, which were read at `time`. Also returns the cursor of the
-    /// next. The rows that earlier pages have listed may be many, and are never held all at once.
-    pub(super) fn cut(&self, sorted: &RowSet, time: CommitTime) -> (Chunk, Option<PageCursor>) {
+    /// next. The rows that earlier pages have listed may be many, and are never held all at once. Fails if those that the
+    /// cursor counts off are no longer the ones that were listed.
+    pub(super) fn cut(&self, sorted: &RowSet, time: CommitTime) -> Result<(Chunk, Option<PageCursor>)> {
         let is_at = |position: &[Value], rows: &Chunk, row: usize| {
             position.iter().zip(&self.order).all(|(value, key)| rows.column(key.column).get(row) == value.as_ref())
         };
@@ -162,12 +165,16 @@ impl PageQuery {
         let mut room = self.limit.expect("only a page with a limit is cut") as Diff;
         let mut passed = 0;
         let mut has_more = false;
+        let mut skipped_checksum = 0_u64;
         let mut pieces = vec![Chunk::empty(&sorted.chunk().layouts())];
         for rows in sorted.stream() {
             let mut listed = Vec::with_capacity(rows.len());
             for (row, &copies) in rows.diffs().iter().enumerate() {
                 let skipped = if is_at(self.position(), &rows, row) { copies.min(to_skip) } else { 0 };
                 let taken = (copies - skipped).min(room);
+                if skipped > 0 {
+                    skipped_checksum = skipped_checksum.wrapping_add(self.checksum_of(&rows, row, skipped));
+                }
                 to_skip -= skipped;
                 room -= taken;
                 passed += skipped + taken;
@@ -181,6 +188,9 @@ impl PageQuery {
                 break;
             }
         }
+        if matches!(self.cursor, Some(PageCursor { ties: PageTies::Checked(sum), .. }) if sum != skipped_checksum) {
+            return Err(cursor::lost_its_place());
+        }
         let page = Chunk::concat(&pieces);
         let next = page.len().checked_sub(1).filter(|_| has_more).map(|last| {
             let mut position = self.position_of(&page, last);
@@ -192,19 +202,32 @@ impl PageQuery {
                     .collect();
             }
             // Count the copies at the new position, among those that this page and the earlier ones have listed.
-            let mut ties = 0;
-            for rows in sorted.stream() {
+            let mut ties_listed = 0;
+            let mut checksum = 0_u64;
+            let mut has_more_ties = false;
+            'counting: for rows in sorted.stream() {
                 for (row, &copies) in rows.diffs().iter().enumerate() {
-                    ties += if is_at(&position, &rows, row) { copies.min(passed) } else { 0 };
-                    passed -= copies.min(passed);
-                }
-                if passed == 0 {
-                    break;
+                    let is_tie = is_at(&position, &rows, row);
+                    if is_tie {
+                        ties_listed += copies.min(passed) as u32;
+                        checksum = checksum.wrapping_add(self.checksum_of(&rows, row, copies.min(passed)));
+                    }
+                    if copies > passed {
+                        has_more_ties = is_tie;
+                        break 'counting;
+                    }
+                    passed -= copies;
                 }
             }
-            PageCursor { time, position, ties_listed: ties as u32 }
+            let is_in_position = |column| self.order[..position.len()].iter().any(|key| key.column == column);
+            let ties = match has_more_ties {
+                false => PageTies::AllListed,
+                true if (0..self.fields.len()).all(is_in_position) => PageTies::Alike,
+                true => PageTies::Checked(checksum),
+            };
+            PageCursor { time, position, ties_listed, ties }
         });
-        (page, next)
+        Ok((page, next))
     }
 
     /// The values of `row` in as many terms of the order as a cursor may hold. A column that only a view's order has
@@ -220,7 +243,14 @@ impl PageQuery {
     }
 
     fn ties_listed(&self) -> u32 {
-        self.cursor.as_ref().map_or(0, |cursor| cursor.ties_listed)
+        self.cursor.as_ref().filter(|cursor| cursor.ties != PageTies::AllListed).map_or(0, |cursor| cursor.ties_listed)
+    }
+
+    /// What some `copies` of a row add to a checksum of rows. It shows nothing of the columns that clients may not see.
+    fn checksum_of(&self, rows: &Chunk, row: usize, copies: Diff) -> u64 {
+        let mut hasher = Xxh3::new();
+        rows.row(row).take(self.fields.len()).for_each(|value| value.hash(&mut hasher));
+        hasher.finish().wrapping_mul(copies as u64)
     }
 }
 
@@ -288,8 +318,9 @@ fn condition(column: Expr, name: &str, test: &str, quota: &mut Quota) -> Result<
     condition.map_err(|error| if error.code == Code::TooLarge { error } else { invalid(&error.message) })
 }
 
-/// The condition that a row with these `columns` does not sort before `position` in `order`.
-fn not_before(position: &[Value], order: &[SortKey], columns: &[Expr]) -> Expr {
+/// The condition that a row with these `columns` does not sort before `position` in `order`. A row at the position
+/// meets it if it `is_inclusive`.
+fn not_before(position: &[Value], order: &[SortKey], columns: &[Expr], is_inclusive: bool) -> Expr {
     let decide = |(value, key): (&Value, &SortKey)| {
         // Rows are sorted by their stored values, which these two types compare as they are.
         let ty = if columns[key.column].ty().layout() == Layout::Word { Type::Int8 } else { Type::Text };
@@ -305,5 +336,5 @@ fn not_before(position: &[Value], order: &[SortKey], columns: &[Expr]) -> Expr {
         };
         (differs, is_after)
     };
-    Expr::Case(position.iter().zip(order).map(decide).collect(), Box::new(Expr::boolean(true))).fold()
+    Expr::Case(position.iter().zip(order).map(decide).collect(), Box::new(Expr::boolean(is_inclusive))).fold()
 }
