@@ -1,0 +1,140 @@
+"""Keeps DeltaFlow under load and faults, records what every client sends and gets, and checks the record against PROMISES.md."""
+import argparse, glob, json, multiprocessing, os, re, shutil, subprocess, sys, tempfile, time
+import pyarrow as pa
+import rig
+from rig import say
+import clients, faults, triggers
+from record import History, Recorder, call, now
+from schema import *
+
+SHAPES = {"cluster": ["--nodes", "12", "--threads", "2"], "shards": ["--nodes", "14", "--shards", "2", "--processes-per-replica", "1", "--threads", "1"],
+          "wide": ["--nodes", "15", "--processes-per-replica", "2", "--threads", "1"],
+          "root-shards": ["--nodes", "16", "--shards", "3", "--root-shards", "1", "--processes-per-replica", "1", "--threads", "1"]}
+FINISH_LIMIT_S = 180
+
+
+def arguments():
+    parser = argparse.ArgumentParser(prog="run", description=__doc__)
+    option = parser.add_argument
+    option("--seed", type=int, default=1, help="fixes the rows and the order of the faults, but not their timing")
+    option("--seconds", type=int, default=180, help="how long the load and the faults last")
+    option("--shape", choices=["serve", *SHAPES], default="cluster")
+    option("--memory", default="1GiB", help="the budget of each worker and gateway")
+    option("--faults", default="default", help="a list of: none, default, reshape, all, " + ", ".join(faults.chosen("all")).replace("_", "-"))
+    option("--overlap", type=int, default=3, help="how many faults are dealt independently at a time; with 0 they come singly, and only availability is at stake")
+    option("--ddl", default="all", help="all, none, or a list of: replace, " + ", ".join(clients.Administrator.OPS).replace("_", "-"))
+    option("--ddl-every", type=float, default=4, help="the mean number of seconds between alterations")
+    option("--rate", type=int, default=15_000, help="scans a second, besides the backlogs")
+    option("--check-seconds", type=int, default=45, help="how long the oracle may spend on recomputing answers")
+    option("--jobs", type=int, default=4, help="how many processes the oracle uses")
+    option("--out", help="the folder for the history and the nodes' logs [default: a temporary one, which is kept only after a violation]")
+    option("--check", metavar="FOLDER", help="starts nothing, and checks a history that was recorded before")
+    option("--self-test", action="store_true", help="falsifies the history in many ways, and fails unless each is noticed")
+    option("--ignore", default="", help="checks whose violations are printed but do not fail the run, such as memory")
+    return parser.parse_args()
+
+
+def start(run):
+    run.token = "history-checker-token"
+    if run.shape == "serve":
+        engine = rig.Serve(memory=run.memory, token=run.token)
+        run.gateways, run.dsns = [engine.addr], [engine.dsn]
+        return faults.ServeNemesis(run, engine)
+    engine = rig.Cluster(*SHAPES[run.shape], "--memory", run.memory, "--isolate", token=run.token)
+    run.gateways, run.dsns = engine.gateways, engine.dsns
+    return faults.ClusterNemesis(run, engine)
+
+
+def read_everything(run):
+    """After the last fault, every view and table must be readable."""
+    client, end = clients.Client(run, "last"), time.monotonic() + FINISH_LIMIT_S
+    whole = {"scans": "SELECT id % 64 AS part, count(*) AS n, sum(id)::bigint AS ids, sum(parcel_id + hub_id * 3 + route_id * 5)::bigint AS rest, sum(delay) AS delay, min(ts) AS oldest FROM scans GROUP BY 1"}
+    reads = [(name, lambda name=name: client.read_view(name, "last", timeout=30)) for name in VIEWS if name != "v_ratio"]
+    reads += [(name, lambda name=name: client.read("last", whole.get(name, f"SELECT * FROM {name}"), timeout=60)) for name in TABLES]
+    reads += [(name, lambda name=name: client.read("last-bank", f"SELECT * FROM {name}", timeout=30)) for name in ("accounts", "transfers", "counters")]
+    reads += [("archived", lambda: client.read("archive", ARCHIVE_QUERY, timeout=30))]
+    for name, read in reads:
+        client.log("readable", name=name, readable=rig.until(read, max(end - time.monotonic(), 0), 0.5))
+
+
+def restore(run):
+    """Starts a server from the latest backup, resends some batches that it has, and reads the tables that have no retention."""
+    if not glob.glob(run.backups + "/backups/*"): return
+    at = max(int(re.search(r"\d{13}", os.path.basename(path)).group()) for path in glob.glob(run.backups + "/backups/*"))
+    log = Recorder(run.history, "restore").log
+    try: server = rig.Serve("--restore", f"{run.backups}@{at}", port=7300, token=run.token)
+    except AssertionError as error: return log("restored", time=at, failure=str(error)[-600:])
+    log("restored", time=at, failure=None)
+    history, writer = History(run.history), clients.Writer(run, "parcels-0", "parcels", 0, 0, "csv")
+    stamps = {post["sequence"]: post["answer"]["time"] for post in history["post"] if post["client"] == writer.name and post["status"] == 200 and post["answer"]["time"] <= at}
+    for batch in [batch for batch in history["batch"] if batch["client"] == writer.name and batch["sequence"] in stamps][-5:]:
+        body, kind = writer.encode(pa.ipc.open_stream(history.bytes(batch)).read_all(), writer.form)
+        headers = {"Content-Type": kind, "Deltaflow-Producer": writer.name, "Deltaflow-Sequence": str(batch["sequence"])}
+        result = call(server.addr, "POST", "/v1/tables/parcels/rows" + "?op=delete" * (batch["op"] == "delete"), body, headers, 30, run.token)
+        if result["status"] not in (400, 404): log("restored-post", first=stamps[batch["sequence"]], **result)
+    for name in ("parcels", "routes", "tags", "v_stock", "v_heavy", "accounts", "transfers"):
+        log("restored-read", query=f"SELECT * FROM {name}", time=at, **call(server.addr, "POST", "/v1/sql", f"SELECT * FROM {name}", timeout=60, token=run.token))
+    def archive():
+        result = call(server.addr, "POST", "/v1/sql", ARCHIVE_QUERY, timeout=60, token=run.token)
+        if result["status"] == 200: log("restored-read", query=ARCHIVE_QUERY, time=at, **result)
+        return result["status"] == 200
+    call(server.addr, "POST", "/v1/sql", "ALTER SINK archived RESUME", token=run.token)
+    log("readable", name="the restored archive", readable=rig.until(archive, 90, 0.5))
+    result = call(server.addr, "GET", f"/v1/subscribe?views=v_beats&after={at}", timeout=10, token=run.token)
+    log("restored-subscription", **result)
+    server.kill()
+
+
+def record(run):
+    shared = multiprocessing.Value
+    run.history, run.backups = run.out + "/history", rig.SCRATCH + "/backups"
+    os.makedirs(run.history)
+    run.stop, run.give_up, run.next_id = shared("b", 0, lock=False), shared("b", 0, lock=False), shared("q", 1)
+    run.definitions_sent, run.altered = shared("i", 0, lock=False), multiprocessing.Array("c", 40, lock=False)
+    run.added = {table: shared("i", 0, lock=False) for table in ("scans", "parcels", "trucks", "pings")}
+    run.lateness = {name: shared("i", table["lateness"], lock=False) for name, table in TABLES.items() if "lateness" in table}
+    nemesis = start(run)
+    for statement in definitions(): rig.must(run.gateways[0], statement, token=run.token)
+    for table, batches, rows in (("parcels", 4, 75_000), ("routes", 1, 1_000)):
+        loader = clients.Writer(run, f"load-{table}", table, rows, 0)
+        for _ in range(batches): loader.send(*loader.make(rows))
+    nemesis.log("settings", t0=now(), **{key: getattr(run, key) for key in ("seed", "seconds", "shape", "memory", "faults", "ddl", "rate")})
+    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run)]]
+    for process in processes: process.start()
+    dealer = rig.background(nemesis.guarded, nemesis.main)
+    time.sleep(run.seconds)
+    run.stop.value = 1
+    dealer.join()
+    say("the faults are over")
+    nemesis.recover()
+    finished = rig.until(lambda: not any(process.is_alive() for process in processes), FINISH_LIMIT_S)
+    run.give_up.value = 1
+    nemesis.log("clients-finished", finished=finished, t1=now())
+    call(run.gateways[0], "POST", "/v1/sql", "ALTER SINK archived RESUME", token=run.token)
+    read_everything(run)
+    for process in processes: process.join(5); process.kill()
+    nemesis.finish()
+    os.makedirs(run.out + "/logs")
+    for path in nemesis.logs():
+        shutil.copy(path, run.out + "/logs")
+        lines = open(path, errors="replace").readlines()
+        nemesis.log("node-log", node=os.path.basename(path), panics=["".join(lines[i:i + 2])[:500] for i, line in enumerate(lines) if "panicked at" in line][:5])
+    nemesis.end(*nemesis.pids())
+    restore(run)
+
+
+def main():
+    run = arguments()
+    faults.chosen(run.faults)
+    temporary = not run.out and not run.check
+    run.out = run.check or run.out or tempfile.mkdtemp(prefix="deltaflow-history-")
+    if not run.check: record(run)
+    import check, selftest  # DuckDB starts threads, so it is loaded only after the clients have been forked.
+    code = check.report(check.judge(History(run.out + "/history"), run.check_seconds, run.jobs), run.ignore.split(","))
+    if run.self_test: code = max(code, selftest.main(run))
+    if temporary and code == 0: shutil.rmtree(run.out)
+    else: print(f"The history and the logs are in {run.out}. To check them again, pass --check {run.out}")
+    sys.exit(code)
+
+
+main()
