@@ -20,6 +20,8 @@ use crate::Position;
 pub struct ViewNames {
     /// The names whose views have a history from before they took the name.
     takeovers: BTreeMap<String, NameTakeover>,
+    /// The names that renamed views have given up, and that no other materialized view has had since.
+    vacated: BTreeMap<String, VacatedName>,
     /// The last time at which a view was dropped, suspended or renamed.
     last_loss: CommitTime,
     /// For each role, the last time at which that happened to a view that it could see, or it lost its grant on one.
@@ -31,6 +33,13 @@ struct NameTakeover {
     at: CommitTime,
     /// The first and the last of the earlier times at which the view is known to equal the name's former holder.
     agreed: Option<(CommitTime, CommitTime)>,
+}
+
+/// What a view gets back if it returns to a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct VacatedName {
+    by: ViewId,
+    takeover: Option<NameTakeover>,
 }
 
 impl Position {
@@ -69,15 +78,24 @@ impl Position {
 
 impl ViewNames {
     fn note_takeovers(&mut self, before: &Catalog, after: &Catalog, change: &CatalogChange, at: CommitTime) {
+        for former in before.materialized_views().filter(|former| !former.is_shadow()) {
+            if after.view(former.id).is_some_and(|view| view.name != former.name) {
+                let takeover = self.takeovers.get(&former.name).copied();
+                self.vacated.insert(former.name.clone(), VacatedName { by: former.id, takeover });
+            }
+        }
         self.takeovers.retain(|name, _| origin_of(before, name) == origin_of(after, name));
         let compared = change.edits.iter().find_map(|edit| match *edit {
             Edit::PlansAgreed { from, through } => Some((from, through)),
             _ => None,
         });
-        // A view that has a new id has no earlier history, so only those that were there before matter.
         for view in after.materialized_views() {
+            let vacated = self.vacated.remove(&view.name);
+            // A view that has a new id has no earlier history, so only those that were there before matter.
             let Some(former) = before.view(view.id).filter(|former| former.name != view.name) else { continue };
-            if !former.is_shadow() {
+            if let Some(vacated) = vacated.filter(|vacated| vacated.by == view.id) {
+                self.takeovers.extend(vacated.takeover.map(|takeover| (view.name.clone(), takeover)));
+            } else if !former.is_shadow() {
                 self.takeovers.insert(view.name.clone(), NameTakeover { at, agreed: None });
             } else if let Some((from, through)) = compared {
                 let held_since = self.takeovers.get(&view.name).map(|earlier| earlier.at).unwrap_or_default();
@@ -85,6 +103,7 @@ impl ViewNames {
                 self.takeovers.insert(view.name.clone(), NameTakeover { at, agreed });
             }
         }
+        self.vacated.retain(|_, vacated| after.view(vacated.by).is_some());
     }
 
     fn note_losses(&mut self, before: &Catalog, after: &Catalog, at: CommitTime) {

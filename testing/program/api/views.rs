@@ -221,6 +221,26 @@ async fn nobody_resumes_or_reads_the_past_of_a_view_under_a_name_that_it_did_not
 }
 
 #[tokio::test]
+async fn a_view_that_gets_its_name_back_keeps_its_past_unless_another_has_had_the_name() {
+    let engine = Engine::with(SCHEMA).await;
+    let rename = async |from, to| engine.sql(&format!("ALTER MATERIALIZED VIEW {from} RENAME TO {to}")).await.time();
+    let has_past = async |time| engine.get(&format!("/v1/views/total?as_of={time}")).await.status != 410;
+    let before = engine.get("/v1/views/total").await.time();
+    rename("total", "away").await;
+    rename("away", "total").await;
+    assert!(has_past(before).await);
+    engine.subscribe(&format!("views=total&after={before}")).await;
+
+    rename("total", "away").await;
+    let usurped = engine.sql("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t").await.time();
+    engine.sql("DROP MATERIALIZED VIEW total").await.expect(200);
+    let returned = rename("away", "total").await;
+    rename("total", "away").await;
+    rename("away", "total").await;
+    assert_eq!([has_past(usurped).await, has_past(returned).await], [false, true]);
+}
+
+#[tokio::test]
 async fn a_subscriber_to_all_views_does_not_resume_without_one_of_them() {
     let engine = Engine::with(SCHEMA).await;
     for loss in
