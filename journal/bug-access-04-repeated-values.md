@@ -15,5 +15,5 @@ may do, a replica whose last three starts did not last drops all live queries be
 `a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries` in `testing/program/api/intruders.rs`, and the fault
 `hostile-tokens`.
 
-**Cost.** A view with a row of more than 64 MiB is suspended. After three quick restarts of a replica, live queries are created
+**Cost.** A view with a row of more than 64 MiB is suspended. After [many failed starts](bug-found-02-kills-drop-live-queries.md), live queries are created
 and computed again. A worker's folder has a new file, `failed-starts`, which is only a hint.

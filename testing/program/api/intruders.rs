@@ -416,6 +416,22 @@ async fn a_row_that_repeats_a_long_value_too_often_stops_only_its_query() {
 }
 
 #[tokio::test]
+async fn a_burst_of_kills_costs_no_live_query() {
+    let data = TempDir::new().unwrap();
+    let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
+    let (mut server, mut client) = start().await;
+    while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
+    let subscribed = std::time::Instant::now();
+    for _ in 0..5 {
+        server.kill().await.unwrap();
+        (server, client) = start().await;
+        while client.get("/readyz").await.status != 200 {}
+        // A live query that has no subscriber is kept only for a minute.
+        assert!(client.rows("SHOW LIVE QUERIES").await != json!([]) || subscribed.elapsed().as_secs() > 50);
+    }
+}
+
+#[tokio::test]
 async fn a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries() {
     let data = TempDir::new().unwrap();
     let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
@@ -423,6 +439,11 @@ async fn a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries()
     while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
     for _ in 0..9 {
         server.kill().await.unwrap();
+        // The first of the starts that did not last is made to seem long ago.
+        let record = data.path().join("failed-starts");
+        if let Some((failed, _)) = std::fs::read_to_string(&record).unwrap_or_default().split_once(' ') {
+            std::fs::write(&record, format!("{failed} 0")).unwrap();
+        }
         (server, client) = start().await;
         while client.get("/readyz").await.status != 200 {}
         if client.rows("SHOW LIVE QUERIES").await == json!([]) {

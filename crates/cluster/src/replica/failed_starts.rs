@@ -1,7 +1,8 @@
 //! Drops the live queries when a replica keeps failing to start.
 //!
-//! Any dashboard can put a live query in the log, and it may end the process in a way that no operator is blamed for. Live
-//! queries are cheap to lose, since the gateways create again those that still have subscribers.
+//! Any dashboard can put a live query in the log, and it may end the process in a way that no operator is blamed for. The
+//! gateways create again those that still have subscribers, but nobody can resume them. A kill from outside looks like
+//! such a death, so they are dropped only as a last resort.
 //!
 //! Invariant: the count of starts is only a hint. If its file is lost or damaged, no answer changes.
 
@@ -9,26 +10,44 @@ use std::fs;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, Edit};
-use deltaflow_log::Writer;
+use deltaflow_log::{Clock, SystemClock, Writer};
 
 use super::amend::amend;
+use super::suspension::OtherReplicas;
 use crate::Host;
 
 /// After this many starts in a row that did not last, the next one drops the live queries. Fewer may be coincidence.
 const MAX_FAILED_STARTS: u8 = 3;
+/// They must also have failed for this long, which a burst of restarts does not.
+const MIN_FAILING_FOR: Duration = Duration::from_secs(120);
 /// A start has lasted once the replica is caught up, and has run for this long.
 pub(super) const LASTS_AFTER: Duration = Duration::from_secs(10);
 
 /// Counts a start. If too many have failed before it, this returns only once the log has no live query.
-pub(super) async fn note_start(host: &Host, writer: &Writer) {
-    let failed: u8 = fs::read_to_string(&host.failed_starts).ok().and_then(|text| text.parse().ok()).unwrap_or(0);
-    fs::write(&host.failed_starts, failed.saturating_add(1).to_string()).ok();
-    if failed >= MAX_FAILED_STARTS && host.is_serving() {
-        tracing::warn!("the last {failed} starts did not last, so any live queries are dropped");
-        let drop_all =
-            |catalog: &Catalog| Vec::from_iter(catalog.live_queries().keys().copied().map(Edit::DropLiveQuery));
-        amend(writer, drop_all).await;
+pub(super) async fn note_start(host: &Host, writer: &Writer, others: Option<OtherReplicas<'_>>) {
+    let now_ms = SystemClock.now().unwrap_or_default().0;
+    let (failed, first_ms) = read_failures(host).unwrap_or((0, now_ms));
+    fs::write(&host.failed_starts, format!("{} {first_ms}", failed.saturating_add(1))).ok();
+    let failing_for = Duration::from_millis(now_ms.abs_diff(first_ms));
+    if failed < MAX_FAILED_STARTS || failing_for < MIN_FAILING_FOR || !host.is_serving() {
+        return;
     }
+    // Another replica runs the same queries, so they are not to blame if it is well.
+    if let Some(ask) = others
+        && ask().await.iter().any(|other| other.is_current)
+    {
+        return;
+    }
+    tracing::warn!("the last {failed} starts did not last, so any live queries are dropped");
+    let drop_all = |catalog: &Catalog| Vec::from_iter(catalog.live_queries().keys().copied().map(Edit::DropLiveQuery));
+    amend(writer, drop_all).await;
+}
+
+/// The number of starts that did not last, and the time of the first in Unix milliseconds.
+fn read_failures(host: &Host) -> Option<(u8, u64)> {
+    let text = fs::read_to_string(&host.failed_starts).ok()?;
+    let (failed, first_ms) = text.split_once(' ')?;
+    Some((failed.parse().ok()?, first_ms.parse().ok()?))
 }
 
 /// Forgets the starts that have been counted.

@@ -161,6 +161,7 @@ impl ReplicaRunner {
         let (publisher, publish) = Publisher::new(replica.feed.clone(), replica.exchange.clone());
         let (mut process, saver) =
             Process::start(host, incarnation, shape, part.workers, ledger, &replica.health, publish);
+        failed_starts::note_start(host, &writer, others).await;
         let opened = match opening::open(part.head, host, &writer, &progress, &mut process, &publisher).await {
             Ok(opened) => opened,
             Err(error) => return error,

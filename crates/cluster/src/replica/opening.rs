@@ -13,7 +13,7 @@ use deltaflow_plan::Planner;
 use super::checkpoints::keep_log_for;
 use super::lookahead::Lookahead;
 use super::publisher::Publisher;
-use super::{Process, build, failed_starts};
+use super::{Process, build};
 use crate::Host;
 use crate::checkpoint::{
     CheckpointHead, CheckpointId, CheckpointLedger, CheckpointPart, Download, Incarnation, PartId, PartLoader,
@@ -110,7 +110,6 @@ pub(super) async fn open(
     process: &mut Process,
     publisher: &Publisher,
 ) -> Result<Opened> {
-    failed_starts::note_start(host, writer).await;
     let opening = if head.is_some() { Opening::Changes } else { Opening::Content };
     let (opened, held, views) = match head {
         Some(CheckpointHead { build, position, views, messages, .. }) => {
