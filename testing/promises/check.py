@@ -209,7 +209,7 @@ class Judge:
             else: self.expect("order", answer["time"] >= self.told_by(event["t0"]), lambda: f"{self.told_by(event['t0'])} had been declared: {event['query'][:60]}: {self.brief(event)}")
             if event.get("view") == "v_top": self.expect("sorted", answer["rows"] == sorted(answer["rows"], key=lambda row: (-row[1], row[0])), lambda: self.brief(event))
             check = {"view": "reads", "as-of": "as-of", "query": "queries", "lookup": "lookups", "stale": "lookups", "new-view": "backfill", "last": "last", "archive": "archive"}.get(how)
-            if check: self.claim_answer([check], event, rank=0 if how in ("last", "new-view") else 1 + (how == "stale" or event["client"].startswith("application")) / 2)
+            if check: self.claim_answer([check], event, rank=0 if how in ("last", "new-view", "query") else 1 + (how == "stale" or event["client"].startswith("application")) / 2)
         for event in self.history["pages"]:
             times = [page["time"] for page in event["pages"]]
             keys = [row[0] for page in event["pages"] for row in page["rows"]]
