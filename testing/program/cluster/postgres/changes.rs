@@ -75,6 +75,38 @@ async fn a_statement_that_changes_rows_without_logging_them_is_noticed() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_truncation_hides_no_unlogged_change_of_its_own_transaction() {
+    let unlogged = "ALTER TABLE t SET UNLOGGED; INSERT INTO t VALUES (5); ALTER TABLE t SET LOGGED";
+    let rewrite = "ALTER TABLE t ALTER n TYPE int USING n * 100; SAVEPOINT s; ALTER TABLE t ALTER n SET STATISTICS 5";
+    let with_toast = format!("{PLAIN}; ALTER TABLE t ADD note text");
+    let cases: [(_, _, &[_]); 4] = [
+        (PLAIN, "ALL TABLES", &[unlogged]),
+        (PLAIN, "TABLE t", &[rewrite]),
+        (&with_toast, "ALL TABLES", &[unlogged, rewrite]),
+        (PARTITIONED, WHOLE, &["TRUNCATE t_1"]),
+    ];
+    for (schema, published, scripts) in cases {
+        let (database, engine) = replicating(schema, published).await;
+        for script in scripts {
+            println!("{published}: {script}");
+            database.run(&format!("TRUNCATE t; INSERT INTO t VALUES (2, 2), (12, 12); {script}")).await;
+            database.is_replicated(&engine.sql, "t", "id n").await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_truncation_or_a_vacuum_of_an_ordinary_table_needs_no_snapshot() {
+    let with_toast = format!("{PLAIN}; ALTER TABLE t ADD note text");
+    for (schema, published) in [(PLAIN, "TABLE t"), (&with_toast, "ALL TABLES")] {
+        let (database, engine) = replicating(schema, published).await;
+        let first = slot(&engine.sql).await;
+        catches_up_after(&database, &engine.sql, &["TRUNCATE t; INSERT INTO t VALUES (2, 2); VACUUM FULL t"]).await;
+        assert_eq!(slot(&engine.sql).await, first);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_label_that_is_renamed_upstream_is_renamed_in_the_rows() {
     let schema = "CREATE TYPE state AS ENUM ('sent'); CREATE TABLE t (id int PRIMARY KEY, n state[]); INSERT INTO t VALUES (1, '{sent}')";
     let (database, engine) = replicating(schema, "TABLE t").await;

@@ -4,8 +4,6 @@
 //! that nothing but the stream has changed the tables since their snapshot. The versions of the catalog's rows are
 //! compared, and not only their content, so a change that has been undone is noticed too.
 
-use std::collections::HashMap;
-
 use deltaflow_catalog::ConnectorId;
 use deltaflow_log::Position;
 use itertools::Itertools;
@@ -22,24 +20,25 @@ pub(super) struct UpstreamIdentity {
     slot: String,
     /// A hash of the versions of the catalog's rows, which may not change without a new snapshot.
     catalog_rows: u64,
-    /// For each table, a hash of its files, which only a `TRUNCATE` in the stream may change.
-    files: Vec<u64>,
+    tables: Vec<TableStorage>,
 }
 
-/// Whether the stream gives all that has happened to the tables.
-#[derive(PartialEq, Eq)]
-pub(super) enum StreamCoverage {
-    Complete,
-    /// It does if a `TRUNCATE` is yet to arrive.
-    AwaitsTruncation,
-    Incomplete,
+/// Hashes of the files of a table, and of its [marker of rewrites](PublishedTable::rewrite_marker).
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+struct TableStorage {
+    files: u64,
+    rewrite_marker: Option<u64>,
 }
 
 impl UpstreamIdentity {
     pub(super) fn of(slot: &str, published: &[PublishedTable]) -> Self {
         let catalog_rows = published.iter().map(|table| &table.catalog_rows).join("\n");
-        let files = published.iter().map(|table| xxh3_64(table.files.iter().join(" ").as_bytes())).collect();
-        Self { slot: slot.into(), catalog_rows: xxh3_64(catalog_rows.as_bytes()), files }
+        let storage = |table: &PublishedTable| TableStorage {
+            files: xxh3_64(table.files.iter().join(" ").as_bytes()),
+            rewrite_marker: table.rewrite_marker.as_ref().map(|marker| xxh3_64(marker.as_bytes())),
+        };
+        let tables = published.iter().map(storage).collect();
+        Self { slot: slot.into(), catalog_rows: xxh3_64(catalog_rows.as_bytes()), tables }
     }
 
     /// Returns the identity that is on record for `slot`. There is none if release 0.1.0 took the snapshot.
@@ -51,21 +50,12 @@ impl UpstreamIdentity {
         serde_json::to_string(self).expect("it is plain data")
     }
 
-    /// Says whether the stream leads from this identity to that of the `published` tables. `truncations` has the last
-    /// transaction in which the stream has truncated each table, by the table's position.
-    pub(super) fn coverage(&self, published: &[PublishedTable], truncations: &HashMap<usize, u32>) -> StreamCoverage {
-        let now = Self::of(&self.slot, published);
-        if now.catalog_rows != self.catalog_rows {
-            return StreamCoverage::Incomplete;
-        }
-        let mut coverage = StreamCoverage::Complete;
-        for position in self.files.iter().zip(&now.files).positions(|(old, new)| old != new) {
-            match published[position].last_written_by {
-                None => return StreamCoverage::Incomplete,
-                Some(transaction) if truncations.get(&position) == Some(&transaction) => {}
-                Some(_) => coverage = StreamCoverage::AwaitsTruncation,
-            }
-        }
-        coverage
+    /// Whether the stream gives all that has happened to the tables between this identity and a `later` one. A table that
+    /// has a new file and the same marker has been truncated, which the stream says, or copied as it was.
+    pub(super) fn leads_to(&self, later: &Self) -> bool {
+        let is_covered = |(old, new): (&TableStorage, &TableStorage)| {
+            old.files == new.files || old.rewrite_marker.is_some() && old.rewrite_marker == new.rewrite_marker
+        };
+        self.catalog_rows == later.catalog_rows && self.tables.iter().zip(&later.tables).all(is_covered)
     }
 }

@@ -24,8 +24,6 @@ pub(super) struct UpstreamTransaction {
     pub bytes: usize,
     /// The position just after the commit.
     pub end: Lsn,
-    /// The transaction's id, as the catalog's rows have it.
-    pub id: u32,
     pub commit: AppliedCommit,
 }
 
@@ -85,7 +83,7 @@ impl<'a> TransactionAssembler<'a> {
         match message.u8()? {
             b'B' => {
                 let commit = AppliedCommit { start: Lsn(message.u64()?), time: Some(message.u64()?) };
-                self.open = Some(UpstreamTransaction { commit, id: message.u32()?, ..UpstreamTransaction::default() });
+                self.open = Some(UpstreamTransaction { commit, ..UpstreamTransaction::default() });
             }
             b'C' => {
                 // The end of the commit follows its flags and its start.

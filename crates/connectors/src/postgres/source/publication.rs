@@ -25,10 +25,13 @@ const TABLES_QUERY: &str = "
             SELECT jsonb_build_array(part::bigint, pg_relation_filenode(part)::bigint) FROM unnest(parts) AS part
             WHERE part <> class.oid ORDER BY part),
         'files', ARRAY(SELECT relfilenode::bigint FROM pg_class WHERE oid = ANY (parts) ORDER BY oid),
-        'last_written_by', (
-            SELECT CASE WHEN count(DISTINCT xmin::text) = 1 THEN min(xmin::text)::bigint END FROM pg_class AS part
-            WHERE oid = ANY (parts) AND relkind <> 'p'
-            HAVING NOT bool_or(EXISTS (SELECT FROM pg_attribute WHERE attrelid = part.oid AND xmin = part.xmin))),
+        'rewrite_marker', CASE
+            WHEN class.relkind = 'p' THEN NULL
+            WHEN class.reltoastrelid <> 0 THEN class.reltoastrelid::text
+            WHEN EXISTS (
+                SELECT FROM pg_publication_rel JOIN pg_publication ON pg_publication.oid = prpubid
+                WHERE pubname = $1 AND prrelid = class.oid)
+            THEN ARRAY(SELECT xmin::text FROM pg_attribute WHERE attrelid = class.oid ORDER BY attnum)::text END,
         'catalog_rows', concat_ws(' ',
             (SELECT concat_ws(' ', oid, xmin, (
                 SELECT sum(hashtextextended(concat_ws(' ', objid, xmin), 0)) FROM pg_depend
@@ -102,8 +105,11 @@ pub(super) struct PublishedTable {
     pub partitions: Vec<(u32, Option<u32>)>,
     /// The files of the table and its partitions. A statement that gives one another file may have changed its rows.
     pub files: Vec<u32>,
-    /// The transaction that last wrote the catalog's rows for all of those files, if one did so and altered no column.
-    pub last_written_by: Option<u32>,
+    /// A value that changes whenever the table gets a new file in a way that may change rows without logging them, and
+    /// that `TRUNCATE` leaves alone. It is the id of the TOAST table, which each rewrite by `ALTER TABLE` replaces. For a
+    /// table without one it is the versions of its columns, provided that the publication names the table, which then
+    /// cannot be made unlogged. A partitioned table has none, since the stream leaves out the truncation of a partition.
+    pub rewrite_marker: Option<String>,
     /// The versions of the catalog's rows that decide what the stream gives of this table, and in what form.
     pub catalog_rows: String,
 }

@@ -9,7 +9,7 @@
 //! Invariant: the slot is told only of LSNs that the log has made durable, even while no published table changes. A
 //! slot that is ahead of the log has therefore been read by somebody else.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,8 +21,8 @@ use tokio::sync::{Mutex, mpsc, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::identity::{StreamCoverage, UpstreamIdentity};
-use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamChange, UpstreamTransaction};
+use super::identity::UpstreamIdentity;
+use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamTransaction};
 use super::publication::{self, PublicationChange};
 use super::rows::{SourceWrites, TargetTable};
 use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
@@ -38,9 +38,6 @@ use crate::report::SourceLag;
 const STATUS_EVERY: Duration = Duration::from_secs(1);
 /// How often PostgreSQL's catalog is checked while no published table changes.
 const CHECK_EVERY: Duration = Duration::from_secs(3);
-/// How long the stream is given to show that a table's new file is due to a `TRUNCATE`. It cannot if that is behind more
-/// transactions than there is room for. A new snapshot is then taken, so this limit decides only the cost.
-const TRUNCATION_WAIT: Duration = Duration::from_secs(10);
 /// A source that has been failing is taken to be catching up once it has streamed this long without an error.
 const RECOVERING_AFTER: Duration = Duration::from_secs(5);
 /// A server that has sent nothing for this long is given up. It answers at least every half of `wal_sender_timeout`,
@@ -67,14 +64,6 @@ struct ResumptionPoint {
     last_commit: AppliedCommit,
     /// The position up to which the slot has been confirmed, which is not after `lsn`.
     confirmed: Lsn,
-}
-
-/// The transactions that have been received and not yet committed.
-struct TransactionQueue {
-    received: mpsc::UnboundedReceiver<UpstreamTransaction>,
-    waiting: VecDeque<Arc<UpstreamTransaction>>,
-    /// The id of the last transaction that has truncated each table, by the table's index.
-    truncations: HashMap<usize, u32>,
 }
 
 impl PostgresSource<'_> {
@@ -113,11 +102,10 @@ impl PostgresSource<'_> {
         let (publish, progress) = watch::channel(StreamProgress { lsn: start.lsn, bytes: 0 });
         let stop = CancellationToken::new();
         let assembler = TransactionAssembler::new(targets.clone(), &published, &self.encoding);
-        let queue = TransactionQueue { received, waiting: VecDeque::new(), truncations: HashMap::new() };
         let control = Mutex::new(control);
         let (of_receiver, of_committer, of_monitor) = tokio::try_join!(
             stopping(&stop, self.receive(&start, connection, assembler, hand_over, progress.clone(), &stop)),
-            stopping(&stop, self.commit_received(&start, &control, &targets, &refused, queue, publish)),
+            stopping(&stop, self.commit_received(&start, &control, &targets, &refused, received, publish)),
             stopping(&stop, self.monitor(&control, progress, &stop)),
         )?;
         Ok(of_committer.or(of_receiver).or(of_monitor).expect("a part stops the others only for a reason"))
@@ -245,7 +233,7 @@ impl PostgresSource<'_> {
         control: &Mutex<&mut PostgresConnection>,
         targets: &Arc<[TargetTable]>,
         refused: &Arc<Table>,
-        mut queue: TransactionQueue,
+        mut received: mpsc::UnboundedReceiver<UpstreamTransaction>,
         publish: watch::Sender<StreamProgress>,
     ) -> Result<Option<StreamEnd>> {
         let ResumptionPoint { head, slot, .. } = start;
@@ -255,21 +243,25 @@ impl PostgresSource<'_> {
         let mut identity = UpstreamIdentity::at(head, self.connector.id, slot);
         let mut last_commit = start.last_commit;
         let mut check_at = Instant::now();
+        let mut waiting = VecDeque::new();
         loop {
-            if queue.waiting.is_empty() && !queue.receive_by(check_at).await && queue.received.is_closed() {
-                return Ok(None);
+            if waiting.is_empty() {
+                match timeout_at(check_at, received.recv()).await {
+                    Ok(Some(transaction)) => waiting.push_back(Arc::new(transaction)),
+                    Ok(None) => return Ok(None),
+                    Err(_) => {}
+                }
             }
-            while let Ok(transaction) = queue.received.try_recv() {
-                queue.push(transaction);
+            while let Ok(transaction) = received.try_recv() {
+                waiting.push_back(Arc::new(transaction));
             }
 
             // A check covers only the transactions that were received before it.
-            let checked = queue.waiting.len();
             let is_due = Instant::now() >= check_at;
-            if is_due || queue.waiting.iter().any(|transaction| !transaction.changes.is_empty()) {
+            if is_due || waiting.iter().any(|transaction| !transaction.changes.is_empty()) {
                 let (now, upstream) = tokio::try_join!(
                     self.context.writer.head(),
-                    self.check_upstream(start, control, identity.as_ref(), &mut queue)
+                    self.check_upstream(start, control, identity.as_ref())
                 )?;
                 let Some(upstream) = upstream else { return Ok(Some(StreamEnd::Redefined)) };
                 let mut tables = targets.iter().map(|target| &target.table).chain([refused]);
@@ -286,10 +278,9 @@ impl PostgresSource<'_> {
                 slot::drop_before(*control.lock().await, state, state.snapshots_begun).await?;
                 check_at = Instant::now() + CHECK_EVERY;
             }
-            if checked == 0 {
+            if waiting.is_empty() {
                 continue;
             }
-            let waiting = &mut queue.waiting;
 
             // Take as many as make a commit, and fewer if the rows that must be read for them are too large.
             let mut bytes = 0;
@@ -297,7 +288,7 @@ impl PostgresSource<'_> {
                 bytes += transaction.bytes;
                 bytes <= MAX_GATHERED_BYTES.min(self.max_stamp_bytes / 2)
             };
-            let mut count = waiting.range(..checked).take_while(fits).count().max(1);
+            let mut count = waiting.iter().take_while(fits).count().max(1);
             let SourceWrites { writes, accepted, refused, .. } = loop {
                 match self.writes_for(targets, refused, &waiting.make_contiguous()[..count]).await? {
                     Some(writes) if writes.lacks_values => return Ok(Some(StreamEnd::LacksValues)),
@@ -323,25 +314,14 @@ impl PostgresSource<'_> {
         start: &ResumptionPoint,
         control: &Mutex<&mut PostgresConnection>,
         recorded: Option<&UpstreamIdentity>,
-        queue: &mut TransactionQueue,
     ) -> Result<Option<UpstreamIdentity>> {
         let inflow = self.inflow(&start.head)?;
         let published = publication::describe(*control.lock().await, &inflow.publication).await?;
         if publication::compare(&inflow.state, &published) != PublicationChange::None {
             return Ok(None);
         }
-        let coverage = |queue: &TransactionQueue| {
-            recorded.map_or(StreamCoverage::Complete, |recorded| recorded.coverage(&published, &queue.truncations))
-        };
-        if coverage(queue) == StreamCoverage::AwaitsTruncation {
-            let wal_end = slot::wal_end(*control.lock().await).await?;
-            let deadline = Instant::now() + TRUNCATION_WAIT;
-            while coverage(queue) == StreamCoverage::AwaitsTruncation
-                && queue.waiting.back().is_none_or(|last| last.end < wal_end)
-                && queue.receive_by(deadline).await
-            {}
-        }
-        Ok((coverage(queue) == StreamCoverage::Complete).then(|| UpstreamIdentity::of(&start.slot, &published)))
+        let now = UpstreamIdentity::of(&start.slot, &published);
+        Ok(recorded.is_none_or(|recorded| recorded.leads_to(&now)).then_some(now))
     }
 
     /// Reports the lag. A source that has been failing counts as running only once it has made progress, or has
@@ -366,20 +346,6 @@ impl PostgresSource<'_> {
                 return Ok(None);
             }
         }
-    }
-}
-
-impl TransactionQueue {
-    /// Waits for one more transaction. Returns false if the deadline has passed or the receiver has ended.
-    async fn receive_by(&mut self, deadline: Instant) -> bool {
-        let next = timeout_at(deadline, self.received.recv()).await;
-        next.ok().flatten().map(|transaction| self.push(transaction)).is_some()
-    }
-
-    fn push(&mut self, transaction: UpstreamTransaction) {
-        let truncations = transaction.changes.iter().filter(|(_, change)| matches!(change, UpstreamChange::Truncate));
-        self.truncations.extend(truncations.map(|(table, _)| (*table, transaction.id)));
-        self.waiting.push_back(Arc::new(transaction));
     }
 }
 
