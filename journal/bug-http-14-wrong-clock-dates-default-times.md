@@ -7,7 +7,7 @@ expired.
 
 **Fix.** A batch's defaults use the latest commit time that its gateway has read. That time is old after an outage or a
 pause, so the batch carries it, and is decoded again if the commit time has leapt before its rows are judged.
-A `COPY` uses its transaction's `now()`. A Kafka source still reads its gateway's clock.
+A `COPY` uses its transaction's `now()`. For Kafka sources, see [found-74](bug-found-74-kafka-default-time.md).
 
 **Test.** `a_default_time_is_the_time_of_the_log_even_just_after_it_has_leapt`, in `testing/program/api/ingest.rs`.
 

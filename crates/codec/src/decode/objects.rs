@@ -4,7 +4,7 @@
 
 use std::borrow::Cow;
 
-use deltaflow_model::{Code, Error, Op, Result, Table};
+use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
 
 use super::builder::{BatchBuilder, Decoded};
 use super::limits::MAX_BYTES;
@@ -52,6 +52,11 @@ impl<'a> Objects<'a> {
             columns: Vec::new(),
             unescaped: String::new(),
         }
+    }
+
+    /// Computes the defaults as of this time, and not by the machine's clock.
+    pub fn set_now(&mut self, now: CommitTime) {
+        self.builder.set_now(now);
     }
 
     /// Adds a row, which may be a malformed one. An object that would take too long to decode is malformed too.

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
-use deltaflow_model::{Chunk, Error, Op, Result, Table, Value};
+use deltaflow_model::{ADMISSION_WINDOW, Chunk, CommitTime, Error, Op, Result, Table, Value};
 
 use super::debezium::DebeziumEvents;
 use super::offsets::Offsets;
@@ -22,6 +22,10 @@ const RECORD_BYTES_PER_ROW_BYTE: usize = 4;
 pub(super) struct SourceBatch {
     /// The raw records. They are kept until the commit, since the log may still refuse a row as late.
     records: Records,
+    /// How many of the records came from the topic. The others stand for offsets that were lost.
+    received: u32,
+    /// What `now()` gave in the rows' defaults.
+    now: CommitTime,
     /// The decoded rows, in the order in which they must be applied.
     pub runs: Vec<RowRun>,
     pub malformed: Malformed,
@@ -66,11 +70,34 @@ type Malformed = Vec<(u32, Error)>;
 type Span = Option<Range<usize>>;
 
 impl SourceBatch {
-    pub(super) fn decode(records: Records, inflow: &Inflow, table: &Table, offsets: Offsets, behind: u64) -> Self {
+    pub(super) fn decode(
+        records: Records,
+        inflow: &Inflow,
+        table: &Table,
+        offsets: Offsets,
+        behind: u64,
+        now: CommitTime,
+    ) -> Self {
+        let received = records.len() as u32;
+        let (runs, malformed) = Default::default();
         let mut batch =
-            Self { records, runs: Vec::new(), malformed: Vec::new(), offsets, records_behind: behind, topic_id: None };
-        batch.decode_some(0..batch.records.len() as u32, inflow, table);
+            Self { records, received, now, runs, malformed, offsets, records_behind: behind, topic_id: None };
+        batch.decode_some(0..received, inflow, table);
         batch
+    }
+
+    /// Whether the log's time has gone far beyond that of the rows' defaults, as it does when an outage ends. A row whose
+    /// event time is `DEFAULT now()` would then seem late.
+    pub(super) fn has_stale_defaults(&self, table: &Table, now: CommitTime) -> bool {
+        !table.defaults.is_empty() && now.since(self.now) > ADMISSION_WINDOW
+    }
+
+    /// Decodes the records again, with their defaults as of `now`.
+    pub(super) fn decode_again(&mut self, inflow: &Inflow, table: &Table, now: CommitTime) {
+        self.now = now;
+        self.runs.clear();
+        self.malformed.retain(|&(at, _)| at >= self.received);
+        self.decode_some(0..self.received, inflow, table);
     }
 
     pub(super) fn bytes(&self) -> usize {
@@ -89,7 +116,7 @@ impl SourceBatch {
     /// Decodes a range of the records. If the range is too large to decode, it is split in halves, until a record that
     /// is too large by itself is alone and can be refused.
     fn decode_some(&mut self, some: Range<u32>, inflow: &Inflow, table: &Table) {
-        match self.records.decode(some.clone(), inflow, table) {
+        match self.records.decode(some.clone(), inflow, table, self.now) {
             Ok((runs, malformed)) => {
                 self.runs.extend(runs.into_iter().filter(|run| !run.records.is_empty()));
                 self.malformed.extend(malformed);
@@ -165,8 +192,15 @@ impl Records {
     }
 
     /// Decodes a range of the records, and fails only if their rows together are too large.
-    fn decode(&self, some: Range<u32>, inflow: &Inflow, table: &Table) -> Result<(Vec<RowRun>, Malformed)> {
+    fn decode(
+        &self,
+        some: Range<u32>,
+        inflow: &Inflow,
+        table: &Table,
+        now: CommitTime,
+    ) -> Result<(Vec<RowRun>, Malformed)> {
         let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, Objects::new(table, op), Vec::new()));
+        builders.iter_mut().for_each(|(_, objects, _)| objects.set_now(now));
         // Avro has no type for JSON, so as in Debezium's events, a string holds it.
         let plain = match self.transcoded.is_empty() {
             true => Notations::plain(inflow.epoch_unit),

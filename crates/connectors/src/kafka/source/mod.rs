@@ -27,7 +27,7 @@ use crate::kafka::registry::{AvroTranscoder, RegistryClient};
 use crate::offsets::{SourceCommitter, recorded_identity};
 use crate::refused;
 use crate::report::{SourceLag, StatusReporter};
-use crate::thread::DedicatedThread;
+use crate::thread::{DedicatedThread, offload};
 
 /// The most batches in one commit. One commit is in flight at a time and takes a tick or two. The next commit carries
 /// what was read meanwhile, up to this limit and [`MAX_BYTES_PER_COMMIT`].
@@ -75,7 +75,9 @@ pub(crate) async fn run(
     let room_for = |batch: &SourceBatch| batch.bytes().min(max_bytes);
     let reading = async {
         loop {
-            let batch = reader.call(TopicReader::next_batch).await?;
+            // The log's time is right even if this machine's clock is not.
+            let positions = context.writer.positions();
+            let batch = reader.call(move |reader| reader.next_batch(|| positions.borrow().time)).await?;
             room.acquire_many(room_for(&batch) as u32).await.expect("it is never closed").forget();
             _ = hand_over.send(batch).await;
         }
@@ -95,8 +97,17 @@ pub(crate) async fn run(
             if committed.as_ref() != Some(&offsets) {
                 // The records may have a column that was added after they were decoded, and that the rows therefore
                 // lack.
-                if SourceTables::of(inflow, &context.writer.head().await?.catalog)? != tables {
+                let head = context.writer.head().await?;
+                if SourceTables::of(inflow, &head.catalog)? != tables {
                     return Err(Error::new(Code::Unavailable, "its table has been altered"));
+                }
+                if batches[0].has_stale_defaults(&tables.rows, head.time) {
+                    let (inflow, table) = (inflow.clone(), tables.rows.clone());
+                    let decode_again = move || {
+                        batches.iter_mut().for_each(|batch| batch.decode_again(&inflow, &table, head.time));
+                        batches
+                    };
+                    batches = offload(decode_again).await?;
                 }
                 commit(context, &mut committer, &tables, batches, &offsets).await?;
                 committed = Some(offsets);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, Inflow};
-use deltaflow_model::{Code, Error, Result, Table};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use rdkafka::Message;
 
 use super::batch::{Records, SourceBatch, SourceRecord};
@@ -80,7 +80,8 @@ impl TopicReader {
         Ok(Self { consumer, avro, inflow, table, next, ends, refreshed_at: Instant::now(), topic_id, lost })
     }
 
-    pub(super) fn next_batch(&mut self) -> Result<SourceBatch> {
+    /// Reads a batch. In its rows' defaults, `now()` gives what `now` returns once the records have arrived.
+    pub(super) fn next_batch(&mut self, now: impl FnOnce() -> CommitTime) -> Result<SourceBatch> {
         let records = self.gather();
         self.check_topic_id()?;
         let records = records?;
@@ -88,7 +89,8 @@ impl TopicReader {
             self.refresh_partitions()?;
         }
         let behind = self.ends.iter().zip(&self.next).map(|(end, next)| (end - next).max(0) as u64).sum();
-        let mut batch = SourceBatch::decode(records, &self.inflow, &self.table, Offsets(self.next.clone()), behind);
+        let mut batch =
+            SourceBatch::decode(records, &self.inflow, &self.table, Offsets(self.next.clone()), behind, now());
         self.lost.drain(..).for_each(|(record, why)| batch.refuse(record, why));
         batch.topic_id = self.consumer.topic_id();
         Ok(batch)

@@ -13,6 +13,16 @@ use super::*;
 /// Decodes `topic`, whose records are written as `key => value`. Returns a line for each row in the order in which it
 /// applies, and then a line for each refused record.
 fn decode_topic(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
+    decode_topic_and(columns, options, topic, |_, _, _| {})
+}
+
+/// Like [`decode_topic`], but lets `change` alter the batch first.
+fn decode_topic_and(
+    columns: &str,
+    options: &str,
+    topic: &[&str],
+    change: impl FnOnce(&mut SourceBatch, &Inflow, &Table),
+) -> Vec<String> {
     let source = format!("CREATE SOURCE s INTO t FROM KAFKA (brokers = 'b', topic = 't'{options})");
     let mut catalog = Catalog::default();
     for parsed in deltaflow_sql::parse(&format!("CREATE TABLE t ({columns}); {source}")).unwrap() {
@@ -27,7 +37,8 @@ fn decode_topic(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
         let [key, value] = parts.map(|part| Some(part.trim().as_bytes()).filter(|part| !part.is_empty()));
         records.push(SourceRecord { partition: 0, offset, key, value });
     }
-    let mut batch = SourceBatch::decode(records, inflow, &table, Offsets::default(), 0);
+    let mut batch = SourceBatch::decode(records, inflow, &table, Offsets::default(), 0, CommitTime(1_000));
+    change(&mut batch, inflow, &table);
     batch.malformed.sort_by_key(|&(at, _)| at);
     let mut lines = Vec::new();
     for (run, row) in batch.runs.iter().flat_map(|run| (0..run.rows.len()).map(move |row| (run, row))) {
@@ -38,6 +49,21 @@ fn decode_topic(columns: &str, options: &str, topic: &[&str]) -> Vec<String> {
     lines.extend(batch.malformed.iter().map(|(at, why)| format!("{at} {}", why.message)));
     assert_eq!(lines.len(), topic.len(), "{lines:#?}");
     lines
+}
+
+#[test]
+fn a_default_time_is_the_time_of_the_log_even_just_after_it_has_leapt() {
+    let columns = "id int, at timestamptz DEFAULT now()";
+    let topic = [r#"{"id": 1}"#, "[2]"];
+    let first = decode_topic(columns, "", &topic);
+    assert!(first[0].contains("1970-01-01T00:00:01"), "{first:?}");
+    let second = decode_topic_and(columns, "", &topic, |batch, inflow, table| {
+        assert!(
+            !batch.has_stale_defaults(table, CommitTime(2_000)) && batch.has_stale_defaults(table, CommitTime(60_000))
+        );
+        batch.decode_again(inflow, table, CommitTime(60_000));
+    });
+    assert!(second[0].contains("1970-01-01T00:01:00") && second[1] == first[1], "{second:?}");
 }
 
 #[test]
