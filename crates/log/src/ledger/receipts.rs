@@ -96,14 +96,16 @@ impl Receipts {
             let producer = self.producers.get(name).filter(|producer| producer.is_remembered(stamp.time, running));
             producer.filter(|producer| producer.has_applied(origin.sequence))
         };
-        let compare = |producer: &Producer| Some(producer.receipt(origin.sequence)?.compare(origin, detail));
         if let Some(producer) = applied_by(&origin.producer) {
-            return Some(compare(producer).unwrap_or(PassedOver::AlreadyApplied));
+            let receipt = producer.receipt(origin.sequence);
+            return Some(receipt.map_or(PassedOver::AlreadyApplied, |kept| kept.compare(origin, detail)));
         }
-        // Another token may have loaded this batch of a file. That is believed only if its receipt shows the same content.
+        // Another token may have loaded this batch of a file. That is believed only if its receipt shows the same content
+        // and the same table. The table's name is not enough, since the token may have sent it before a `TRUNCATE`.
         let loaders = load_of(&origin.producer).and_then(|load| self.loads.get(load));
         if let Some(producer) = loaders.into_iter().flatten().find_map(applied_by) {
-            return Some(compare(producer).unwrap_or(PassedOver::SequenceConflict));
+            let receipt = producer.receipt(origin.sequence).filter(|kept| kept.digest == origin.digest);
+            return Some(receipt.map_or(PassedOver::SequenceConflict, |kept| kept.compare(origin, detail)));
         }
         if self.refused.is_empty() {
             return None;

@@ -95,6 +95,17 @@ async fn only_the_producers_of_a_load_share_their_sequences_between_owners() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn another_owners_load_into_a_former_table_of_the_same_name_does_not_pass_for_this_one() {
+    let server = Server::with(scans()).await;
+    let mut earlier = decoded("thief/load-0123456789abcdef", 1, []);
+    // Of two batches with one fingerprint, only the table makes the digests differ.
+    earlier.origin.as_mut().unwrap().digest = 1;
+    server.writer.submit(earlier).await.unwrap();
+    let outcome = server.writer.submit(decoded("load-0123456789abcdef", 1, [])).await;
+    assert_eq!(outcome.unwrap_err().code, Code::SequenceConflict);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_flood_of_resends_is_spread_over_ticks_that_etcd_accepts() {
     let stores = Memory::default();
     let server = Server::start(stores.log(), RuntimeClock::from(START));
