@@ -366,6 +366,19 @@ async fn a_roles_view_takes_no_name_that_an_administrator_relies_on() {
 }
 
 #[tokio::test]
+async fn a_role_that_takes_a_name_first_does_not_get_what_an_administrator_puts_under_it() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 9").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    wall.sql("CREATE MATERIALIZED VIEW payroll AS SELECT 'Eve' AS person").await.expect(200);
+    let replacement = "CREATE OR REPLACE MATERIALIZED VIEW payroll AS SELECT person FROM wages";
+    depot.owner.sql(replacement).await.fails(403, "forbidden");
+    assert_eq!(wall.rows("TABLE payroll").await, json!([["Eve"]]));
+    depot.owner.sql(&format!("GRANT SELECT ON wages TO dashboard; {replacement}")).await.expect(200);
+    assert_eq!(wall.rows("TABLE payroll").await, json!([["Ada"]]));
+}
+
+#[tokio::test]
 async fn branches_of_unions_are_counted_through_the_views_that_a_role_cannot_see() {
     let depot = Depot::open().await;
     let branches = (0..50).map(|hub| format!("SELECT parcel FROM scans WHERE hub = {hub}")).join(" UNION ALL ");

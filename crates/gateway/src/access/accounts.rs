@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, watch};
 use super::rates::LeakyBucket;
 use super::secret;
 use super::signed::SignedTokenUses;
+use crate::statement_memory::TokenStatementMemory;
 
 /// How many of one token's statements may be parsed or bound at once.
 const PERMITS: usize = 2;
@@ -39,6 +40,7 @@ pub(super) struct Account {
     pub(super) scanning_permits: Arc<Semaphore>,
     pub(super) answer_bytes: Arc<AtomicUsize>,
     pub(super) sql_bytes: Arc<AtomicUsize>,
+    pub(super) statement_memory: TokenStatementMemory,
     pub(super) permits: Arc<Semaphore>,
     /// The buckets for requests and for rows.
     pub(super) rates: Mutex<[LeakyBucket; 2]>,
@@ -58,6 +60,7 @@ impl Accounts {
                 decoding_permits,
                 answer_bytes: Arc::default(),
                 sql_bytes: Arc::default(),
+                statement_memory: TokenStatementMemory::default(),
                 permits,
                 rates: Mutex::default(),
             })

@@ -62,6 +62,18 @@ impl Gateway {
         })
     }
 
+    /// Charges the gateway's memory for statements, and the caller's share of it.
+    pub(crate) fn charge_statement(&self, caller: &Principal, bytes: usize) -> Result<Vec<AccountCharge>> {
+        let account = caller.limited().map(|token| self.authenticator.accounts.of(token));
+        self.statement_memory.charge(bytes, account.as_ref().map(|account| &account.statement_memory))
+    }
+
+    /// Fails if a transaction or a connection of the caller that keeps `count` statements may not keep another.
+    pub(crate) fn check_room_to_keep(&self, caller: &Principal, count: usize) -> Result<()> {
+        let account = caller.limited().map(|token| self.authenticator.accounts.of(token));
+        self.statement_memory.check_room_to_keep(count, account.as_ref().map(|account| &account.statement_memory))
+    }
+
     /// Runs `work`, which passes over the rows of a view, on a blocking thread. The passes of limited roles have their own
     /// permits, so they cannot keep an administrator waiting, and one token has only a few of those.
     pub(crate) async fn scan<T: Send + 'static>(

@@ -43,7 +43,10 @@ impl Rights {
                 }
                 Ok(Statement::Define { tag, edits })
             }
-            (statement, _) => self.check_statement(&statement, visible).map(|()| statement),
+            (statement, _) => {
+                self.check_statement(&statement, visible)?;
+                check_replacement_for_owner(&statement, whole).map(|()| statement)
+            }
         }
     }
 
@@ -91,6 +94,25 @@ impl Rights {
         }
         Ok(())
     }
+}
+
+/// Fails if an administrator's `statement` gives a role's view a query that the role could not have given it. The role
+/// would go on owning and reading the view, and may have taken the name for that purpose.
+fn check_replacement_for_owner(statement: &Statement, catalog: &Catalog) -> Result<()> {
+    let Statement::Define { tag: "CREATE MATERIALIZED VIEW", edits } = statement else { return Ok(()) };
+    // Any later replacements are of the views that depend on the first, which keep their queries.
+    let Some(view) = edits.iter().find_map(|edit| if let Edit::Replace(view) = edit { Some(view) } else { None })
+    else {
+        return Ok(());
+    };
+    for (name, role) in catalog.access().roles().iter().filter(|(_, role)| role.may(Privilege::Own, &view.name)) {
+        if let Some(hidden) = view.dependencies.iter().find(|read| !role.may(Privilege::Select, read)) {
+            let message = format!("\"{}\" is owned by role \"{name}\", which may not read \"{hidden}\"", view.name);
+            return Err(Error::new(Code::Forbidden, message)
+                .with_hint("Drop the view first, or grant that role SELECT on all that the query reads."));
+        }
+    }
+    Ok(())
 }
 
 /// Checks the views that `edits` define against the whole catalog. The role with this `name` is `owner` after them.

@@ -39,7 +39,7 @@ impl Connection {
                 )
                 .into());
             }
-            _ => self.gateway.statement_memory.check_room_to_keep(self.statements.len())?,
+            _ => self.gateway.check_room_to_keep(&self.session.caller, self.statements.len())?,
         }
         let declared: Vec<_> = message.type_oids.iter().map(|&oid| types::from_oid(oid)).collect::<Result<_>>()?;
         let prepared = match &self.session.parse(message.query).await?[..] {

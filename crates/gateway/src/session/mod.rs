@@ -107,7 +107,7 @@ impl SqlSession {
             self.transaction.now = Some(bound.invocation.now);
         }
         if !matches!(bound.statement, Statement::Session(_)) {
-            self.gateway.statement_memory.check_room_to_keep(self.transaction.calls())?;
+            self.gateway.check_room_to_keep(&self.caller, self.transaction.calls())?;
         }
         match bound.statement {
             Statement::Define { .. }

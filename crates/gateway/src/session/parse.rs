@@ -52,7 +52,7 @@ impl SqlSession {
 
     fn room_for(&self, for_role: usize, for_gateway: usize) -> Result<Vec<Arc<AccountCharge>>> {
         let of_role = self.gateway.keep(&self.caller, CALL_BYTES + for_role)?;
-        let of_gateway = self.gateway.statement_memory.charge(CALL_BYTES + for_gateway)?;
-        Ok(of_role.into_iter().chain([of_gateway]).map(Arc::new).collect())
+        let of_gateway = self.gateway.charge_statement(&self.caller, CALL_BYTES + for_gateway)?;
+        Ok(of_role.into_iter().chain(of_gateway).map(Arc::new).collect())
     }
 }
