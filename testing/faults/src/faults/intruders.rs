@@ -1,6 +1,8 @@
 //! Stolen tokens send the costliest requests that we know of, amid the ordinary load.
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
+use itertools::Itertools;
 
 use super::Nemesis;
 use super::clients::execute;
@@ -11,6 +13,10 @@ use crate::record::{Promise, Violation, clock};
 const SLOW_SUBSCRIBERS: usize = 100;
 /// Few enough to fit, with the subscribers, under the usual limit of 1,024 open files.
 const STRANGERS: usize = 500;
+/// As many as a token may have by default. Together their messages take half as much again as a process may grow by.
+const UNFINISHED_MESSAGES: usize = 100;
+/// How many of the large lookups are sent at once.
+const LOOKUPS: usize = 8;
 /// How far the attacks may raise any process's peak of resident memory. A copy of the view for each slow subscriber
 /// would take three times this.
 const MAX_GROWTH_BYTES: u64 = 1 << 30;
@@ -35,13 +41,34 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
             CREATE ROLE IF NOT EXISTS nobody_{id} LOGIN"
         ),
     )?;
+    let branches = (0..200).map(|v| format!("SELECT hub AS k FROM equal_{id} WHERE v = {v} + 2")).join(" UNION ALL ");
+    execute(
+        nemesis,
+        &format!(
+            "CREATE TABLE IF NOT EXISTS equal_{id} (hub int, v int); CREATE INDEX IF NOT EXISTS by_hub_{id} ON equal_{id} (hub);
+            CREATE MATERIALIZED VIEW IF NOT EXISTS hidden_{id} AS {branches};
+            CREATE MATERIALIZED VIEW IF NOT EXISTS shown_{id} AS SELECT k FROM hidden_{id}; GRANT SELECT ON shown_{id} TO reader_{id};
+            CREATE ROLE IF NOT EXISTS analyst_{id} LOGIN; GRANT SELECT ON equal_{id} TO analyst_{id}"
+        ),
+    )?;
+    let equal_rows = format!("SELECT 1, 1 FROM generate_series(1, 1800) WHERE NOT EXISTS (SELECT FROM equal_{id})");
+    execute(nemesis, &format!("INSERT INTO equal_{id} {equal_rows}"))?;
     let rows = "SELECT n, repeat(md5(n::text), 10) FROM generate_series(1, 100000) n";
     execute(nemesis, &format!("INSERT INTO bulky_{id} {rows} ON CONFLICT DO NOTHING"))?;
     let scanner = issue_token(nemesis, &format!("scanner_{id}"))?;
     let dashboard = issue_token(nemesis, &format!("dashboard_{id}"))?;
     let reader = issue_token(nemesis, &format!("reader_{id}"))?;
     let nobody = issue_token(nemesis, &format!("nobody_{id}"))?;
+    let analyst = issue_token(nemesis, &format!("analyst_{id}"))?;
     let peaks_before = Vec::from_iter(nemesis.system.nodes.iter().map(|node| node.peak_resident_bytes()));
+
+    let unfinished = nemesis.load.within_timeout("unfinished messages to be sent", async |client| {
+        client.send_unfinished_messages(&nobody, UNFINISHED_MESSAGES).await
+    })?;
+    let what = "a role with LOGIN was not let in by PostgreSQL's protocol".to_owned();
+    ensure!(!unfinished.is_empty(), Violation { promise: Promise::Access, what });
+    nemesis.load.await_progress("amid unfinished messages")?;
+    drop(unfinished);
 
     // The subscribers and the strangers stay connected while the other attacks are made.
     let held = nemesis.load.within_timeout("slow subscribers and strangers to connect", async |client| {
@@ -58,6 +85,10 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     for (path, read) in attacks::reads(&format!("priced_{id}")) {
         send(nemesis, &reader, &path, &read)?;
     }
+    let (path, read) = attacks::hidden_branches(&format!("shown_{id}"));
+    send(nemesis, &reader, &path, &read)?;
+    let lookup = attacks::large_lookup(&format!("equal_{id}"));
+    send_at_once(nemesis, &analyst, "/v1/sql", &lookup, LOOKUPS)?;
     nemesis.load.await_every_gateway("amid hostile tokens")?;
     for (node, before) in nemesis.system.nodes.iter().zip(peaks_before) {
         let growth_bytes = node.peak_resident_bytes().saturating_sub(before);
@@ -66,22 +97,28 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     }
     drop(held);
 
-    let roles = ["scanner", "dashboard", "reader", "nobody"]
+    let roles = ["scanner", "dashboard", "reader", "nobody", "analyst"]
         .map(|role| format!("DROP ROLE IF EXISTS {role}_{id} CASCADE;"))
         .concat();
-    execute(nemesis, &format!("{roles} DROP TABLE IF EXISTS exposed_{id}, bulky_{id}, keyed_{id} CASCADE")).map(drop)
+    execute(nemesis, &format!("{roles} DROP TABLE IF EXISTS exposed_{id}, bulky_{id}, keyed_{id}, equal_{id} CASCADE"))
+        .map(drop)
 }
 
 /// Checks that every gateway answers the attack, that no process has ended, and that the ordinary load is still served.
 fn send(nemesis: &Nemesis, token: &str, path: &str, attack: &Attack) -> Result<()> {
+    send_at_once(nemesis, token, path, attack, 1)
+}
+
+/// Like [`send`], but from this many `clients` at once.
+fn send_at_once(nemesis: &Nemesis, token: &str, path: &str, attack: &Attack, clients: usize) -> Result<()> {
     let name = attack.name;
-    let answers =
-        nemesis.load.within_timeout(name, async |mut client| client.attack_each_gateway(token, path, attack).await)?;
+    let send_one = async |_| nemesis.load.client().attack_each_gateway(token, path, attack).await;
+    let answers = nemesis.load.within_timeout(name, async |_| join_all((0..clients).map(send_one)).await)?;
     if let Some(node) = nemesis.system.nodes.iter().find(|node| !node.is_alive()) {
         let what = format!("{} died of {name}: {}", node.name, node.last_words());
         return Err(Violation { promise: Promise::NoCrash, what }.into());
     }
-    for answer in answers {
+    for answer in answers.into_iter().flatten() {
         let what = format!("{name} was answered {:?} {:.300}", answer.status, answer.body.to_string());
         ensure!(!answer.is_in_doubt(), Violation { promise: Promise::Progress, what });
         // A token that is not let in would make the attack prove nothing.

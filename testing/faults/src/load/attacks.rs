@@ -67,10 +67,6 @@ pub(crate) fn scripts() -> Vec<Attack> {
 
 /// What a dashboard asks for, each with its path. It may read the `view`, which has 100,000 rows with a numeric `amount`.
 pub(crate) fn reads(view: &str) -> Vec<(String, Attack)> {
-    let subscribe = |query: String| {
-        let url = reqwest::Url::parse_with_params("http://any/", [("query", query)]).expect("the URL is well formed");
-        format!("/v1/subscribe?{}", url.query().unwrap_or_default())
-    };
     let long = "SELECT string_agg(repeat('x', 100000), '') s FROM generate_series(1, 150)";
     let repeated_value = format!("SELECT {} FROM ({long}) x", ["s"; 1000].join(","));
     let repeated_name =
@@ -85,6 +81,28 @@ pub(crate) fn reads(view: &str) -> Vec<(String, Attack)> {
         read("a filter of huge numbers", format!("/v1/views/{view}?where.amount=in.{huge_numbers}"), true),
         read("a cursor after a million ties", format!("/v1/views/{view}?limit=1&order=padding&cursor=AQDAhD0"), false),
     ]
+}
+
+/// A subscription that doubles the `view` 13 times, with its path. Beneath the view lies one that the dashboard cannot
+/// see, which has 200 branches.
+pub(crate) fn hidden_branches(view: &str) -> (String, Attack) {
+    let level = |n| format!(", w{} AS (SELECT k + {n} AS k FROM w{n} UNION ALL SELECT k * 2 FROM w{n})", n + 1);
+    let query = format!("WITH w0 AS (SELECT k FROM {view}){} SELECT count(*) FROM w13", (0..13).map(level).join(""));
+    let name = "a query that doubles a hidden union";
+    (subscribe(query), Attack { name, content_type: "text/plain", body: Vec::new(), must_be_refused: true })
+}
+
+/// A query that an index serves, and that numbers three million rows. The `table` has 1,800 equal rows.
+pub(crate) fn large_lookup(table: &str) -> Attack {
+    let numbered =
+        format!("SELECT row_number() OVER (ORDER BY a.v) r FROM {table} a JOIN {table} b USING (hub) WHERE a.hub = 1");
+    let body = format!("SELECT max(r) FROM ({numbered}) x").into();
+    Attack { name: "lookups of a self-join", content_type: "text/plain", body, must_be_refused: false }
+}
+
+fn subscribe(query: String) -> String {
+    let url = reqwest::Url::parse_with_params("http://any/", [("query", query)]).expect("the URL is well formed");
+    format!("/v1/subscribe?{}", url.query().unwrap_or_default())
 }
 
 /// A batch for a table with the key `(a bigint, b bigint)`, all of whose keys have one hash.

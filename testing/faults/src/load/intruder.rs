@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use reqwest::{Method, Response};
 use rustls::pki_types::ServerName;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_postgres::config::SslMode;
+use tokio_postgres::{Config, NoTls};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -50,6 +52,35 @@ impl Client {
             }
         }
         subscriptions
+    }
+
+    /// Logs in `count` times at one gateway by PostgreSQL's protocol, and sends on each connection most of a message of
+    /// 16 MiB. Returns the connections that were let in.
+    pub(crate) async fn send_unfinished_messages(&self, token: &str, count: usize) -> Vec<TlsStream<TcpStream>> {
+        const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
+        let (host, port) = self.shared.gateways[self.gateway].rsplit_once(':').expect("an address has a port");
+        let port = port.parse::<u16>().expect("a port is a number") + 1;
+        let name = ServerName::try_from(host.to_owned()).expect("a gateway has a host");
+        let connector = TlsConnector::from(Arc::new(self.shared.credentials.tls.clone()));
+        let mut config = Config::new();
+        let (user, _) = token.split_once('~').expect("a token begins with its name");
+        config.user(user).password(token).ssl_mode(SslMode::Disable);
+        let message = [&b"Q"[..], &(16_u32 << 20).to_be_bytes(), &vec![b' '; 15 << 20]].concat();
+        let mut connections = Vec::new();
+        for _ in 0..count {
+            let send = async {
+                let mut stream = TcpStream::connect((host, port)).await?;
+                stream.write_all(&SSL_REQUEST).await?;
+                stream.read_u8().await?;
+                let mut stream = connector.connect(name.clone(), stream).await?;
+                drop(config.connect_raw(&mut stream, NoTls).await?);
+                // The gateway may close the connection at any point of the message.
+                stream.write_all(&message).await.ok();
+                anyhow::Ok(stream)
+            };
+            connections.extend(send.await.ok());
+        }
+        connections
     }
 
     /// Makes `count` connections to one gateway, and sends on each a header that never ends. Returns those still open.

@@ -206,7 +206,7 @@ impl Load {
         if is_complete { Ok(()) } else { Err(stalled(&format!("stamp {stamp} to be complete {when}"))) }
     }
 
-    fn client(&self) -> Client {
+    pub(crate) fn client(&self) -> Client {
         Client::new(self.shared.clone(), self.rng.lock().fork())
     }
 }
