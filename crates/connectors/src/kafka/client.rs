@@ -15,7 +15,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
-use rdkafka::{ClientConfig, ClientContext, Offset, Statistics, TopicPartitionList};
+use rdkafka::{ClientConfig, ClientContext, Message, Offset, Statistics, TopicPartitionList};
 
 use crate::secrets::reveal;
 
@@ -50,6 +50,15 @@ pub(super) struct Context {
     ends: Mutex<BTreeMap<usize, i64>>,
     /// The last id that the client has found its topic to have.
     topic_id: Mutex<Option<String>>,
+    pub(super) written: Mutex<WrittenOffsets>,
+}
+
+/// How far a producer knows the partitions of its topic to reach.
+#[derive(Default)]
+pub(super) struct WrittenOffsets {
+    pub ends: BTreeMap<usize, i64>,
+    /// Whether a record has been given an offset before the end of its partition.
+    pub has_gone_back: bool,
 }
 
 /// Creates a producer or a consumer with the settings that all clients share, overridden by its `own` settings.
@@ -215,10 +224,18 @@ impl ConsumerContext for Context {}
 impl ProducerContext for Context {
     type DeliveryOpaque = ();
 
-    /// Remembers why a record could not be delivered, for the error message. The failure itself aborts the transaction.
+    /// Notes a record's offset, or why it could not be delivered. That is only for the error message, since the failure
+    /// itself aborts the transaction.
     fn delivery(&self, outcome: &DeliveryResult<'_>, (): ()) {
-        if let Err((error, _)) = outcome {
-            self.last_error.lock().get_or_insert_with(|| error.to_string());
+        match outcome {
+            Err((error, _)) => _ = self.last_error.lock().get_or_insert_with(|| error.to_string()),
+            // The broker may not recall the offset of a record that was sent twice.
+            Ok(record) if record.offset() < 0 => {}
+            Ok(record) => {
+                let mut written = self.written.lock();
+                let end = written.ends.insert(record.partition() as usize, record.offset() + 1);
+                written.has_gone_back |= end.is_some_and(|end| record.offset() < end);
+            }
         }
     }
 }

@@ -64,6 +64,24 @@ async fn a_sink_fences_a_rival_and_its_successor_carries_on_from_it() {
 }
 
 #[tokio::test]
+async fn a_topic_that_is_made_again_under_a_running_sink_gets_the_whole_view() {
+    let broker = Broker::with(&["changes", "upserts"]).await;
+    let Engine { sql, .. } = &broker.engine();
+    sql.run(SCHEMA).await;
+    for (sink, options) in [("changes", ""), ("upserts", ", format = 'upsert', key = 'hub'")] {
+        let create = format!("CREATE SINK {sink} FROM loads INTO KAFKA ({}{options})", broker.topic(sink));
+        sql.has_delivered(sink, sql.run(&create).await).await;
+        broker.recreate(sink, 3).await;
+    }
+    sql.has_delivered("changes", sql.run("INSERT INTO parcels VALUES (5, 7, 1)").await).await;
+    let content = Topic::read(&broker, "changes").content();
+    assert_eq!(content, json!([load(1, 7, 3), load(1, 8, 1), load(1, 9, 1)]));
+    let source = format!("CREATE SOURCE s INTO copied FROM KAFKA ({})", broker.topic("upserts"));
+    sql.run(&format!("CREATE TABLE copied (hub int PRIMARY KEY, parcels int); {source}")).await;
+    sql.comes_to("SELECT * FROM copied ORDER BY hub", json!([[7, 3], [8, 1], [9, 1]])).await;
+}
+
+#[tokio::test]
 async fn a_sink_ends_a_transaction_that_the_broker_left_hanging() {
     let hanging: [(&str, &[usize]); 2] = [("everywhere", &[0, 1, 2]), ("in_part", &[1, 2])];
     let mut broker = Broker::with(&hanging.map(|(sink, _)| sink)).await;

@@ -3,6 +3,9 @@
 //! Invariant: once [`TopicProducer::acquire`] returns, any transaction that an earlier producer had open has been
 //! committed or aborted, and the broker refuses whatever else that producer sends. After an error, a producer must be
 //! dropped.
+//!
+//! Invariant: no transaction commits once a partition is seen to have become shorter. The brokers let a producer carry
+//! on in a topic that has been deleted and made again, although that lacks all that went before.
 
 use std::fmt::Display;
 use std::time::{Duration, Instant};
@@ -16,9 +19,10 @@ use rdkafka::producer::{BaseProducer, BaseRecord, Producer};
 use super::progress::SinkProgress;
 use super::records::{Change, KafkaMark, SinkTransaction};
 use super::replay;
-use crate::kafka::client::{BROKER_TIMEOUT, Context, connect, count_partitions};
+use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Context, connect, count_partitions};
 
 const COUNT_PARTITIONS_EVERY: Duration = Duration::from_secs(10);
+const GONE_BACK: &str = "it has lost records, as it does if it is made again";
 /// How often the producer is polled while we wait for the broker. The client's own `flush` sleeps for 100 ms at a time.
 const POLL: Duration = Duration::from_millis(1);
 
@@ -34,6 +38,13 @@ impl TopicProducer {
     /// Fences every earlier producer of this topic, and aborts any transaction of theirs that the broker has left
     /// hanging.
     pub(super) fn acquire(sink: &Connector) -> Result<Self> {
+        let topic_producer = Self::take_over(sink)?;
+        let ends = Consumer::new(sink, &[])?.extents()?.into_iter().map(|(_, end)| end);
+        topic_producer.producer.context().written.lock().ends.extend(ends.enumerate());
+        Ok(topic_producer)
+    }
+
+    fn take_over(sink: &Connector) -> Result<Self> {
         let topic_producer = Self::fence(sink)?;
         let hanging = replay::partitions_with_open_transactions(sink)?;
         if hanging.is_empty() {
@@ -106,13 +117,24 @@ impl TopicProducer {
 
     /// Commits the records that `send` sends as one transaction.
     pub(super) fn transact(&self, send: impl FnOnce(&Self) -> KafkaResult<()>) -> Result<()> {
-        let transact = || {
-            self.producer.begin_transaction()?;
-            send(self)?;
-            self.drain()?;
-            self.producer.commit_transaction(BROKER_TIMEOUT)
-        };
-        transact().map_err(|error| self.failure(error))
+        let written = self.producer.begin_transaction().and_then(|()| send(self)).and_then(|()| self.drain());
+        written.map_err(|error| self.failure(error))?;
+        if self.producer.context().written.lock().has_gone_back {
+            return Err(self.failure(GONE_BACK));
+        }
+        self.producer.commit_transaction(BROKER_TIMEOUT).map_err(|error| self.failure(error))
+    }
+
+    /// Fails if a partition has become shorter. A transaction shows that only of the partitions that it writes to.
+    pub(super) fn check_ends(&self) -> Result<()> {
+        let ends = self.producer.context().written.lock().ends.clone();
+        for (partition, known_end) in ends {
+            let extent = self.producer.client().fetch_watermarks(&self.topic, partition as i32, BROKER_TIMEOUT);
+            if extent.map_err(|error| self.failure(error))?.1 < known_end {
+                return Err(self.failure(GONE_BACK));
+            }
+        }
+        Ok(())
     }
 
     fn count_partitions(&mut self) -> KafkaResult<()> {

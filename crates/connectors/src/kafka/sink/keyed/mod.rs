@@ -13,6 +13,7 @@ mod topic;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, Outflow};
 use deltaflow_cluster::{FeedSubscription, RowSet, ViewFeed};
@@ -28,6 +29,8 @@ use crate::thread::DedicatedThread;
 
 /// The view's keys, and the rows of one transaction, may each take this fraction of the process's memory.
 const MEMORY_FRACTION: usize = 8;
+/// How often the brokers are asked whether the topic still has what was sent, since the view may seldom change.
+const CHECK_TOPIC_EVERY: Duration = Duration::from_secs(5);
 
 /// One instance of a sink, which has fenced all earlier instances.
 struct KeyedSink<'a> {
@@ -65,7 +68,12 @@ pub(super) async fn run(
         Some(subscription) => subscription,
         None => sink.reconcile().await?,
     };
+    let mut checked_at = Instant::now();
     loop {
+        if checked_at.elapsed() > CHECK_TOPIC_EVERY {
+            sink.state.call(|(topic, _)| topic.check_ends()).await?;
+            checked_at = Instant::now();
+        }
         reporter.delivered(subscription.position());
         if !sink.advance(&mut subscription).await? {
             subscription = sink.reconcile().await?;

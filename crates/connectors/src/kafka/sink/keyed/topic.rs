@@ -84,6 +84,11 @@ impl KeyedTopic {
         Ok(())
     }
 
+    /// Fails if the topic has lost its latest records.
+    pub(super) fn check_ends(&self) -> Result<()> {
+        self.producer.check_ends()
+    }
+
     /// Sends `changes` in one transaction. After an error, the topic must be dropped.
     pub(super) fn deliver(&mut self, changes: Vec<KeyedChange>) -> Result<()> {
         let Self { producer, encoder, checksums, correction, last_time } = self;
