@@ -370,12 +370,12 @@ async fn a_role_that_takes_a_name_first_does_not_get_what_an_administrator_puts_
     let depot = Depot::open().await;
     depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 9").await.expect(200);
     let wall = depot.client("wall", "dashboard").await;
-    wall.sql("CREATE MATERIALIZED VIEW payroll AS SELECT 'Eve' AS person").await.expect(200);
-    let replacement = "CREATE OR REPLACE MATERIALIZED VIEW payroll AS SELECT person FROM wages";
+    wall.sql("CREATE MATERIALIZED VIEW staff AS SELECT 'Eve' AS person").await.expect(200);
+    let replacement = "CREATE OR REPLACE MATERIALIZED VIEW staff AS SELECT person FROM wages";
     depot.owner.sql(replacement).await.fails(403, "forbidden");
-    assert_eq!(wall.rows("TABLE payroll").await, json!([["Eve"]]));
+    assert_eq!(wall.rows("TABLE staff").await, json!([["Eve"]]));
     depot.owner.sql(&format!("GRANT SELECT ON wages TO dashboard; {replacement}")).await.expect(200);
-    assert_eq!(wall.rows("TABLE payroll").await, json!([["Ada"]]));
+    assert_eq!(wall.rows("TABLE staff").await, json!([["Ada"]]));
 }
 
 #[tokio::test]

@@ -89,7 +89,7 @@ async fn a_truncation_hides_no_unlogged_change_of_its_own_transaction() {
         let (database, engine) = replicating(schema, published).await;
         for script in scripts {
             println!("{published}: {script}");
-            database.run(&format!("TRUNCATE t; INSERT INTO t VALUES (2, 2), (12, 12); {script}")).await;
+            database.run(&format!("BEGIN; TRUNCATE t; INSERT INTO t VALUES (2, 2), (12, 12); {script}; COMMIT")).await;
             database.is_replicated(&engine.sql, "t", "id n").await;
         }
     }

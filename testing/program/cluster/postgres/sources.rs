@@ -75,8 +75,8 @@ async fn tables_follow_every_kind_of_change_without_another_snapshot() {
     println!("TRUNCATE, within a transaction and across a crash");
     engine.crash_and_restart().await;
     let truncation = "
-        INSERT INTO visits VALUES (7, 'gone'); TRUNCATE visits, fleet.legs; INSERT INTO visits VALUES (1, 'x'), (1, 'x');
-        INSERT INTO fleet.legs VALUES (12, 0)";
+        INSERT INTO visits VALUES (7, 'gone'); TRUNCATE visits, manifests; INSERT INTO visits VALUES (1, 'x'), (1, 'x');
+        INSERT INTO manifests VALUES (12, 0, repeat(md5('x'), 5000))";
     database.run(truncation).await;
     all_agree(&engine.sql).await;
 
@@ -99,6 +99,10 @@ async fn tables_follow_every_kind_of_change_without_another_snapshot() {
     let passed = format!("SELECT confirmed_flush_lsn >= '{wal_end}' FROM pg_replication_slots");
     database.comes_to(&passed, &json!([["t"]])).await;
     assert_eq!(slot(&engine.sql).await, first_slot);
+
+    println!("only the truncation of a partitioned table needs a snapshot");
+    database.run("TRUNCATE visits, fleet.legs; INSERT INTO fleet.legs VALUES (12, 0)").await;
+    all_agree(&engine.sql).await;
     assert_eq!(engine.sql.rows("SELECT * FROM erp_refused").await, json!([]));
 
     println!("a dropped source leaves its tables, and no slot");
