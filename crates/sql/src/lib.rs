@@ -25,7 +25,7 @@ mod types;
 mod write;
 
 pub use copy::{CopyIn, Quotes, Spelling};
-pub use live_query::bind_live_query;
+pub use live_query::{bind_live_query, bind_live_query_beside};
 pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
 pub use parse::{Parsed, parse};
 pub use settings::{MAX_STALENESS, Settings, parse_staleness};

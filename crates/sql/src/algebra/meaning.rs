@@ -1,4 +1,4 @@
-//! Hashes what a query computes, in a way that ignores the columns of its tables that it does not read.
+//! Restates what a query computes, in a way that ignores the columns of its tables that it does not read.
 //!
 //! So `SELECT a FROM t` keeps its digest when `t` gains a column, and `SELECT * FROM t` does not.
 
@@ -14,9 +14,9 @@ use super::{Variable, position_or_push};
 #[derive(Default)]
 struct NarrowedParts(HashMap<(Relation, Vec<usize>), Relation>);
 
-/// A hash that two relations share only if they have the same rows and errors. They may have free variables.
-pub(crate) fn digest_of_meaning(relation: &Relation) -> u128 {
-    NarrowedParts::default().narrowed(relation, (0..relation.width()).collect()).digest()
+/// A form that two relations share only if they have the same rows and errors. They may have free variables.
+pub(crate) fn meaning_of(relation: &Relation) -> Relation {
+    NarrowedParts::default().narrowed(relation, (0..relation.width()).collect())
 }
 
 impl NarrowedParts {

@@ -1,10 +1,12 @@
-//! The choices that release 0.1.0 recorded name nodes by other ids, and must still give the same plans.
+//! Release 0.1.0 gave other hashes to nodes and live queries. Its choices must still give the same plans, and its live
+//! queries must still be found.
 
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Edit};
+use deltaflow_catalog::{ADMIN, Catalog, Edit, LiveQuery};
 use deltaflow_ir::{Choice, LegacyIds};
 use deltaflow_plan::Planner;
+use deltaflow_sql::bind_live_query_beside;
 use itertools::Itertools;
 
 use crate::database::Database;
@@ -32,4 +34,27 @@ fn views_go_on_sharing_the_nodes_that_their_choices_name_by_legacy_ids() {
     let as_recorded = nodes_with(&|choice| choice);
     assert_eq!(nodes_with(&with_legacy_ids), as_recorded);
     assert_ne!(nodes_with(&|choice| Choice { shared: Default::default(), ..choice }), as_recorded);
+}
+
+#[test]
+fn a_live_query_is_shared_with_the_first_release_unless_its_digest_was_forged() {
+    let empty = Database::with("CREATE TABLE t (k int, a int)").catalog;
+    let text = "SELECT a FROM t WHERE k = $1";
+    let bind = |text, catalog: &Catalog, may_roll_back| {
+        bind_live_query_beside(text, &[], ADMIN, catalog, catalog, may_roll_back).unwrap()
+    };
+    let is_found_as = |running: LiveQuery, may_roll_back| {
+        let mut catalog = empty.clone();
+        catalog.edit(&Edit::AddLiveQuery(Arc::new(running))).unwrap();
+        catalog.live_query_like(&bind(text, &catalog, may_roll_back)).is_some()
+    };
+    let legacy = bind(text, &empty, true);
+    let current = bind(text, &empty, false);
+    assert_ne!(legacy.digest, current.digest);
+    let forged = LiveQuery { digest: legacy.digest, ..bind("SELECT a FROM t WHERE k > $1", &empty, true) };
+    for may_roll_back in [true, false] {
+        assert!(is_found_as(legacy.clone(), may_roll_back));
+        assert!(is_found_as(current.clone(), may_roll_back));
+        assert!(!is_found_as(forged.clone(), may_roll_back));
+    }
 }
