@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) use self::current::Connections;
 pub use self::current::CurrentLayout;
 pub use self::ticks::TicksWithLayout;
+pub(crate) use self::ticks::content_of_tick;
 use crate::Witnesses;
 use crate::blobs::COPIES;
 

@@ -105,6 +105,20 @@ async fn the_cluster_version_rises_only_when_it_is_asked_to_and_then_shuts_out_t
     assert_eq!(old.read(2).await.unwrap_err().code, Code::UnknownVersion);
 }
 
+#[tokio::test]
+async fn the_first_release_can_read_the_cluster_version_of_a_chained_tick() {
+    let ticks = InMemory::default();
+    let (sequencer, _) = node(&ticks, first_layout());
+    for index in 0..2 {
+        sequencer.append(index, "tick".into()).await.unwrap();
+    }
+    assert_eq!(sequencer.read(0).await.unwrap(), ["tick", "tick"]);
+    let stored = ticks.0.lock()[1].clone();
+    let format = deltaflow_wire::Format::tagged("tick with its layout");
+    let (layout, _): (ClusterLayout, Bytes) = format.decode(&stored).unwrap();
+    assert_eq!(layout.check_release(1).unwrap_err().code, Code::UnknownVersion);
+}
+
 #[test]
 fn a_change_that_could_lose_data_is_refused() {
     let refusal = |edit: fn(&mut ClusterLayout)| {

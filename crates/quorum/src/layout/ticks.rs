@@ -108,13 +108,12 @@ impl ClusterLayout {
 
 #[async_trait]
 impl<T: TickStore> TickStore for TicksWithLayout<T> {
-    async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
+    async fn append(&self, index: TickIndex, mut tick: Bytes) -> Result<Appended> {
         let mut layout = self.next_layout();
         if index == 0 {
             Arc::make_mut(&mut layout).cluster_version = self.release;
         }
         layout.check_release(self.release)?;
-        let mut stored = FORMAT.encode(&(&*layout, tick));
         if let Some(previous) = index.checked_sub(1).filter(|_| layout.cluster_version >= CHAINED_SINCE_VERSION) {
             let latest = self.latest.lock().clone();
             let previous = match latest {
@@ -125,14 +124,14 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
                     Err(error) => return Err(error),
                 },
             };
-            stored = ChainLink::after(&previous).attach(stored);
+            tick = ChainLink::after(&previous).attach(tick);
         }
-        self.ticks.append(index, stored).await
+        self.ticks.append(index, FORMAT.encode(&(&*layout, tick))).await
     }
 
     async fn read(&self, from: TickIndex) -> Result<Vec<Bytes>> {
         let open = |stored: &Bytes| {
-            let (recorded, tick) = decode(stored)?;
+            let (recorded, content) = decode(stored)?;
             let mut standing = self.standing.lock();
             if standing.as_ref().is_none_or(|standing| !standing.is_later_than(&recorded) && *standing != recorded) {
                 recorded.check_release(self.release)?;
@@ -140,7 +139,7 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
                 self.layout.adopt(&recorded);
                 *standing = Some(recorded);
             }
-            Ok(tick)
+            Ok(chain::split(&content).map_or(content, |(_, tick)| tick))
         };
         let stored = self.ticks.read(from).await?;
         let last = (from..).zip(&stored).last().map(|(index, tick)| (index, tick.clone()));
@@ -162,10 +161,14 @@ impl<T: TickStore> TickStore for TicksWithLayout<T> {
     }
 }
 
+/// All that a stored tick holds besides its layout.
+pub(crate) fn content_of_tick(stored: &[u8]) -> Option<Bytes> {
+    decode(stored).ok().map(|(_, content)| content)
+}
+
 /// The witnesses have checked the bytes, so a tick that can't be decoded was written by another release.
 fn decode(stored: &[u8]) -> Result<(ClusterLayout, Bytes)> {
-    let unchained = chain::split(stored).map(|(_, tick)| tick);
-    FORMAT.decode(unchained.as_deref().unwrap_or(stored)).map_err(|error| {
+    FORMAT.decode(stored).map_err(|error| {
         Error::new(Code::UnknownVersion, format!("cannot read the cluster's log: {error}"))
             .with_hint("Run the release that wrote it.")
     })

@@ -2,11 +2,16 @@
 //!
 //! Invariant: a sequencer proposes a tick only after it has read the one before, so a tick's link proves which tick
 //! stood at the index before. The first tick of a log has no link, and nor has any tick of cluster version 1.
+//!
+//! The link goes with the tick's content, and leaves its layout where every release looks for it. A release that cannot
+//! read the link thus learns that the cluster's version is beyond it.
 
 use bytes::Bytes;
 use deltaflow_wire::Format;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::layout::content_of_tick;
 
 const FORMAT: Format = Format::tagged("chained tick");
 /// The first cluster version whose releases can read a chained tick.
@@ -30,18 +35,18 @@ impl ChainLink {
 
     /// The link of a stored tick, if it has one.
     pub(super) fn of(stored: &[u8]) -> Option<Self> {
-        split(stored).map(|(link, _)| link)
+        split(&content_of_tick(stored)?).map(|(link, _)| link)
     }
 
-    /// The stored form of `tick` with this link.
+    /// The content that is stored for `tick` with this link.
     pub(crate) fn attach(self, tick: Bytes) -> Bytes {
         FORMAT.encode(&(self, tick))
     }
 }
 
-/// The link and the content of a stored tick, if it has a link.
-pub(crate) fn split(stored: &[u8]) -> Option<(ChainLink, Bytes)> {
-    FORMAT.decode(stored).ok()
+/// The link and the tick in a stored tick's `content`, if it has a link.
+pub(crate) fn split(content: &[u8]) -> Option<(ChainLink, Bytes)> {
+    FORMAT.decode(content).ok()
 }
 
 /// Whether `next` may directly follow `previous`.
