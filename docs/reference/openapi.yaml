@@ -532,7 +532,7 @@ components:
         time: { $ref: "#/components/schemas/Time" }
         columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
         notices:
-          description: Warnings about the cost of the views that the script created. It is absent if there are none.
+          description: Warnings about the cost of the views that the script created, or about rows that a purge kept. It is absent if there are none.
           type: array
           items:
             type: object

@@ -12,7 +12,7 @@
 use std::sync::Arc;
 
 use deltaflow_model::{Chunk, Column, Op, Table, ValueRef};
-use deltaflow_scalar::{Expr, Map, PreparedMap, forget_patterns, meter, work};
+use deltaflow_scalar::{Expr, Function, Map, PreparedMap, TextFunction, forget_patterns, meter, work};
 use serde::{Deserialize, Serialize};
 
 /// The most that the values computed for a piece of several rows may take.
@@ -39,9 +39,32 @@ impl Purge {
         rows.filter(|row| !is_purged[row])
     }
 
-    /// For each of the `rows`, whether the condition is true. A piece of rows that proves too costly is tried again in
-    /// smaller ones, so only a row that is too costly by itself counts as failing.
+    /// Whether the condition does more to a long value than compare or measure it. No other can be too costly for a row.
+    pub fn may_be_too_costly(&self) -> bool {
+        let mut condition = self.condition.clone();
+        condition.rewrite(&mut |part| {
+            if let Expr::Call(Function::Text(TextFunction::Length | TextFunction::OctetLength), arguments, ty) = part
+                && let [Expr::Column(..)] = arguments[..]
+            {
+                *part = Expr::null(*ty);
+            }
+        });
+        condition.is_costly()
+    }
+
+    /// Whether the purge keeps any of the `rows` only because the condition is too costly for it.
+    pub fn is_too_costly_for(&self, rows: &Chunk) -> bool {
+        self.matches_or(&rows.project(0..rows.width().min(self.table.fields.len())), None).is_none()
+    }
+
+    /// For each of the `rows`, whether the condition is true.
     fn matches(&self, rows: &Chunk) -> Vec<bool> {
+        self.matches_or(rows, Some(false)).expect("every row has a verdict")
+    }
+
+    /// The same, with the verdict for a row that is too costly by itself. If there is none, such a row ends the work. A
+    /// piece of rows that proves too costly is tried again in smaller ones.
+    fn matches_or(&self, rows: &Chunk, if_too_costly: Option<bool>) -> Option<Vec<bool>> {
         let filter = Map { filter: vec![self.condition.clone()], project: Vec::new() }.prepare();
         let mut matches = Vec::with_capacity(rows.len());
         let mut piece_rows = rows.len();
@@ -55,7 +78,8 @@ impl Purge {
                     // The row is built afresh, since the meter would count any memory that it shares with others.
                     let values = Vec::from_iter(rows.row(start).map(ValueRef::to_value));
                     let row = Chunk::from_rows(&rows.layouts(), [(values, 1)]);
-                    try_filter(&filter, &row, ROW_BYTES + ROW_COPIES * row.value_bytes()).or(Some(vec![false]))
+                    let outcome = try_filter(&filter, &row, ROW_BYTES + ROW_COPIES * row.value_bytes());
+                    Some(outcome.or(if_too_costly.map(|verdict| vec![verdict]))?)
                 };
                 match outcome {
                     Some(outcome) => {
@@ -67,7 +91,7 @@ impl Purge {
                 }
             }
         }
-        matches
+        Some(matches)
     }
 
     /// The batches to apply in place of one that came before the purge, so that the table never holds a purged row.

@@ -252,3 +252,17 @@ async fn a_server_that_keeps_dying_in_one_view_starts_without_it_but_one_that_is
     client.sql("ALTER MATERIALIZED VIEW fatal RESUME").await.expect(200);
     assert_eq!(client.rows("TABLE fatal").await, json!([[1]]));
 }
+
+#[tokio::test]
+async fn a_purge_warns_of_the_rows_that_it_keeps_as_too_costly() {
+    let engine = Engine::with("CREATE TABLE notes (id int, body text)").await;
+    engine.csv("notes", &format!("id,body\n1,short\n2,{}\n", "a".repeat(500_000))).await.expect(200);
+    let purge = format!("PURGE FROM notes WHERE body NOT LIKE '%{}b%'", "a_".repeat(1000));
+    let answer = engine.sql(&purge).await.expect(200);
+    assert!(answer["notices"].to_string().contains("kept rows of"), "{answer}");
+    assert_eq!(engine.rows("SELECT id FROM notes").await, json!([[2]]));
+
+    let answer = engine.sql("PURGE FROM notes WHERE length(body) > 1000").await.expect(200);
+    assert_eq!(answer.get("notices"), None);
+    assert_eq!(engine.rows("SELECT id FROM notes").await, json!([]));
+}

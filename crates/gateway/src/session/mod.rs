@@ -14,6 +14,7 @@ mod initial_rows;
 mod overlay;
 mod parse;
 mod prepared;
+mod purge;
 mod read_set;
 mod rows;
 mod savepoints;
@@ -123,8 +124,10 @@ impl SqlSession {
             Statement::Define { tag, edits } if !call.parsed.fills_table() => {
                 // A purge removes only committed rows, so it would neither see the transaction's other statements nor
                 // be seen by them.
-                let is_purge = edits.iter().any(|edit| matches!(edit, Edit::Purge(_)));
-                if is_purge && (self.block != Block::Outside || !self.transaction.is_empty()) {
+                let purge =
+                    edits.iter().find_map(|edit| if let Edit::Purge(purge) = edit { Some(purge) } else { None });
+                let purge = purge.map(|purge| (purge.clone(), self.transaction.head().catalog.clone()));
+                if purge.is_some() && (self.block != Block::Outside || !self.transaction.is_empty()) {
                     return Err(Error::new(Code::NotSupported, "PURGE cannot run inside a transaction")
                         .with_hint("Send it by itself."));
                 }
@@ -132,8 +135,10 @@ impl SqlSession {
                 self.transaction.define(call.clone(), edits)?;
                 self.transaction.note(Step::Define(call.clone()))?;
                 self.notices.extend(notices);
-                if is_purge {
+                if let Some((purge, before)) = purge {
                     self.finish().await?;
+                    let notice = self.purge_notice(&purge, &before).await;
+                    self.notices.extend(notice);
                 }
                 Ok(StatementOutcome::Done(tag.into()))
             }
