@@ -59,6 +59,32 @@ async fn a_cluster_of_one_shard_gets_out_of_a_poisoned_log() {
     recover_cluster("--nodes 12").await;
 }
 
+/// The view is never computed after the first purge, and no replica is ready for longer than a read would wait.
+#[tokio::test]
+async fn a_connected_subscriber_waits_for_its_view_however_long_no_replica_is_ready_after_a_purge() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let api = Api::new(&cluster.listing().http[0]);
+    api.sql(SCHEMA).await;
+    api.sql(
+        "CREATE MATERIALIZED VIEW heavy AS SELECT count(*) FROM routes, generate_series(1, id) n
+         WHERE md5(repeat(n::text, 30000)) <> ''",
+    )
+    .await;
+    let before = api.sql("TABLE heavy").await["time"].as_u64().unwrap();
+    let mut subscriber = api.subscribe("heavy").await;
+    assert_eq!(subscriber.read_through(before).await, ["[6]"]);
+
+    api.sql("INSERT INTO routes VALUES (200000, 'poison')").await;
+    api.sql("PURGE FROM routes WHERE id = 2").await;
+    // Once another view answers, the gateway knows that this one has been replaced.
+    assert_eq!(api.rows("TABLE counted").await, json!([[200]]));
+    cluster.kill(&["worker-0", "worker-1"]).await;
+    sleep(Duration::from_secs(7)).await;
+    let stamp = api.sql("PURGE FROM routes WHERE region = 'poison'").await["time"].as_u64().unwrap();
+    cluster.run("up", &[]).await;
+    assert_eq!(subscriber.read_through(stamp).await, ["[4]"]);
+}
+
 async fn recover_cluster(shape: &str) {
     let cluster = Cluster::up(shape, &[]).await;
     let api = Api::new(&cluster.listing().http[0]);

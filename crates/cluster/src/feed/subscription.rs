@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use deltaflow_model::containment::contain;
-use deltaflow_model::{CommitTime, Result};
+use deltaflow_model::{Code, CommitTime, Result};
 
+use super::content::DeferredContent;
 use super::{HistoryPin, Update, ViewFeed};
 use crate::reading::unreadable;
 use crate::threads::blocking;
@@ -87,27 +88,41 @@ impl FeedSubscription {
     /// with the number of leading columns that it shares with the view that it replaces.
     ///
     /// The step goes to `at_least` or later, and declares no time before that complete. For a replaced view it holds
-    /// one update: the difference between the old view's last content and the new view's content.
+    /// one update: the difference between the old view's last content and the new view's content. So it does for any
+    /// other view whose changes could not be kept for as long as the replacements took.
     pub async fn hand_over(&mut self, views: Vec<(Arc<ViewFeed>, usize)>, at_least: CommitTime) -> Result<Advance> {
         let (views, widths): (_, Vec<usize>) = views.into_iter().unzip();
+        self.keep_history();
+        // A pin has limits, so each view's content is held as well. That copies no rows.
+        let hold =
+            |view: &Arc<ViewFeed>| view.with_history(self.after, |history| history.deferred_read(self.after)).ok();
+        let contents: Vec<Option<DeferredContent>> = self.views.iter().map(hold).collect();
         let mut next = Self::open(views, at_least.max(self.after.next())).await?;
         next.keep_history();
         let complete = next.after;
         let mut updates = Vec::new();
-        for (position, (old, new)) in self.views.iter().zip(&next.views).enumerate() {
+        for (position, ((old, new), held)) in self.views.iter().zip(&next.views).zip(contents).enumerate() {
             if old.id() == new.id() {
-                old.with_history(self.after, |history| {
+                let kept = old.with_history(self.after, |history| {
                     updates.extend(history.between(self.after, complete).map(|update| (position, update.clone())));
-                })?;
-            } else {
-                let before = old.read_as_of(self.after).await?;
-                let after = new.read_as_of(complete).await?;
-                let width = widths[position];
-                let store = new.store.clone();
-                let difference = move || Update::new(complete, &after.less(before, width, &store), 0);
-                let update = blocking(move || contain(difference)).await.map_err(unreadable)?;
-                updates.push((position, Arc::new(update)));
+                });
+                match kept {
+                    Ok(()) => continue,
+                    Err(error) if error.code == Code::HistoryGone => {}
+                    Err(error) => return Err(error),
+                }
             }
+            let store = old.store.clone();
+            let before = match held {
+                Some(held) => blocking(move || contain(|| held.read(&store))).await.map_err(unreadable)?,
+                None => old.read_as_of(self.after).await?,
+            };
+            let after = new.read_as_of(complete).await?;
+            let width = widths[position];
+            let store = new.store.clone();
+            let difference = move || Update::new(complete, &after.less(before, width, &store), 0);
+            let update = blocking(move || contain(difference)).await.map_err(unreadable)?;
+            updates.push((position, Arc::new(update)));
         }
         updates.sort_by_key(|(_, update)| update.time());
         *self = next;

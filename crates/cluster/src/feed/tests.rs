@@ -164,6 +164,38 @@ async fn a_subscription_is_handed_over_to_a_replacement_that_two_pools_report() 
     assert_eq!(BTreeMap::from_iter(changes), [(START, -1), (START + 50, 1)].into());
 }
 
+/// A pin keeps two minutes of changes, but not two hours.
+#[tokio::test]
+async fn a_subscription_keeps_its_other_views_however_long_a_replacement_takes() {
+    for (minutes, changes) in [(2, 120), (120, 1)] {
+        let (_feed, views) = counters(2);
+        let mut subscription = FeedSubscription::open(views.clone(), CommitTime(START)).await.unwrap();
+        let replacement = Arc::new(ViewFeed::new(ViewId(2), RowStore::unbounded()));
+        let successors = vec![(views[0].clone(), 1), (replacement.clone(), 1)];
+        let mut handing_over = std::pin::pin!(subscription.hand_over(successors, CommitTime(START + 50)));
+        assert!(futures::poll!(&mut handing_over).is_pending());
+
+        let end = START + minutes * 60_000;
+        for time in (START..=end).step_by(1000).skip(1) {
+            step(&views[0], time);
+            if time % 10_000 == 0 {
+                compact_now(&views[0]);
+            }
+        }
+        replacement.begin(CommitTime(end), rows(&[(end, 1)]));
+        let advance = handing_over.await.unwrap();
+        assert_eq!(advance.complete, CommitTime(end));
+        let mut sums = BTreeMap::from([(START as i64, 1)]);
+        let updates = Vec::from_iter(advance.updates.iter().filter(|(view, _)| *view == 0));
+        for rows in updates.iter().map(|(_, update)| update.changes().rows.to_chunk()) {
+            let changes = rows.column(0).words().iter().zip(rows.diffs());
+            changes.for_each(|(&word, diff)| *sums.entry(word).or_default() += diff);
+        }
+        sums.retain(|_, copies| *copies != 0);
+        assert_eq!((updates.len(), sums), (changes, [(end as i64, 1)].into()));
+    }
+}
+
 #[tokio::test]
 async fn a_change_is_encoded_once_while_it_is_recent_and_not_kept_after() {
     let (_feed, views) = counters(1);

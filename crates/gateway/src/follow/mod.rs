@@ -353,6 +353,7 @@ impl ViewFollower {
     /// new views and queues one step that leads from the old contents to the new. Otherwise it returns the error.
     async fn hand_over(&mut self, mut ending: Error) -> Result<()> {
         let subscription = self.subscription.as_mut().expect("only a view can end");
+        subscription.keep_history();
         loop {
             let head;
             (head, self.views) = successors(&self.gateway, &self.views, &self.origins, ending).await?;
@@ -362,7 +363,8 @@ impl ViewFollower {
                 let widths = self.views.iter().map(|view| view.fields.len());
                 subscription.hand_over(self.feeds.iter().cloned().zip(widths).collect(), head.time).await
             };
-            match self.gateway.replicas.while_live(step).await {
+            // After a purge no replica has caught up until every view has been computed, so this wait has no limit.
+            match step.await {
                 Ok(advance) => {
                     self.position = advance.complete;
                     self.due.extend(advance.updates.into_iter().map(|(view, update)| Line::Update(view, update)));

@@ -90,7 +90,7 @@ impl LiveCursor {
         }
         let (source, position) = match after {
             Some(after) => (LiveSource::resume(gateway, head, &query, &values, after).await?, after),
-            None => LiveSource::open(gateway, caller, head.clone(), &text, query, &values).await?,
+            None => LiveSource::open(gateway, caller, head.clone(), &text, query, &values, false).await?,
         };
         let mut cursor = Self {
             gateway: gateway.clone(),
@@ -168,7 +168,7 @@ impl LiveCursor {
         let query = self.gateway.bind_live(&self.caller, &head, &self.text).await?;
         check_parameters(&query, &self.source.router.query)?;
         let (source, time) =
-            LiveSource::open(&self.gateway, &self.caller, head, &self.text, query, &self.values).await?;
+            LiveSource::open(&self.gateway, &self.caller, head, &self.text, query, &self.values, true).await?;
         let has_same_columns = have_same_columns(&self.source.view.fields, &source.view.fields);
         if !has_same_columns || source.view.dependencies != self.source.view.dependencies {
             return Err(start_again("what the query reads has been replaced by something different".into()));
@@ -230,7 +230,8 @@ impl LiveSource {
         Some(Self { view: bound.view.clone(), answer: router.answer(values), router })
     }
 
-    /// Has the answer maintained, and returns a complete time at which it is, no earlier than `head`.
+    /// Has the answer maintained, and returns a complete time at which it is, no earlier than `head`. A subscription that
+    /// `is_under_way` waits for as long as no replica has caught up, as after a purge.
     async fn open(
         gateway: &Gateway,
         caller: &Principal,
@@ -238,13 +239,17 @@ impl LiveSource {
         text: &QueryText,
         mut query: Arc<LiveQuery>,
         values: &[Value],
+        is_under_way: bool,
     ) -> Result<(Self, CommitTime)> {
         let first = query.clone();
         loop {
             match Self::new(gateway, &head, &query, values) {
                 None => gateway.create_live(query, &head, &gateway.rights(caller)?).await?,
                 Some(source) => {
-                    match gateway.replicas.while_live(source.maintained(gateway, values, head.time)).await {
+                    let maintained = source.maintained(gateway, values, head.time);
+                    let outcome =
+                        if is_under_way { maintained.await } else { gateway.replicas.while_live(maintained).await };
+                    match outcome {
                         Err(error) if error.code == Code::UndefinedTable => {}
                         time => return time.map(|time| (source, time)),
                     }
