@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
-use deltaflow_dataflow::NodeStats;
+use deltaflow_dataflow::{NodeStats, RowStore};
 use deltaflow_ir::NodeId;
 use deltaflow_log::flow_control::STRAGGLING_AFTER;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
@@ -31,9 +31,10 @@ impl Driver {
             failed_starts::note_lasting_start(&self.host);
         }
 
-        // An ad-hoc or live query can be run again, so it is stopped at once, and never makes a replica resign. What
+        // An ad-hoc or live query can be run again, so it is stopped at once, unless it only lacks room here. What
         // happens to a view depends on the other replicas, and is decided in `suspension`.
         let left_behind = self.live_queries_left_behind(done);
+        let for_review = self.take_queries_short_of_room(&mut troubles);
         let queries = troubles.extract_if(.., |&id, _| !self.is_named_view(id));
         let queries =
             queries.filter(|(_, trouble)| trouble.cause > Cause::Lagging).map(|(id, trouble)| (id, trouble.reason));
@@ -46,6 +47,7 @@ impl Driver {
                 self.end_query(query, Error::new(Code::TooLarge, format!("the query was stopped: {reason}")));
             }
         }
+        troubles.extend(for_review);
         if self.host.is_serving() {
             self.queries.sweep(&self.position.catalog, self.running);
         }
@@ -65,6 +67,22 @@ impl Driver {
         condition.has_only_stragglers = has_only_stragglers;
         condition.fresh = fresh;
         condition.troubles = troubles;
+    }
+
+    /// Takes out of `troubles` those of queries that may be due to this machine alone, and so must not stop a query on
+    /// every replica. It returns those of live queries, which are reviewed as those of views are.
+    fn take_queries_short_of_room(&mut self, troubles: &mut BTreeMap<ViewId, Trouble>) -> Vec<(ViewId, Trouble)> {
+        let catalog = self.position.catalog.clone();
+        let is_ad_hoc = |id| self.queries.is_awaited(id) || catalog.ad_hoc_queries().contains_key(&id);
+        let (live, ad_hoc) = take_short_of_room(troubles, |id| catalog.live_queries().contains_key(&id), is_ad_hoc);
+        // The detail has the gateway ask the other replica. A query that was sent elsewhere goes on in memory.
+        for (query, Trouble { reason, .. }) in ad_hoc {
+            if self.queries.is_awaited(query) {
+                let error = Error::new(Code::TooLarge, format!("the query was stopped: {reason}"));
+                self.end_query(query, error.with_detail(RowStore::NO_ROOM));
+            }
+        }
+        live
     }
 
     /// The most severe trouble of each view and query that has any.
@@ -199,6 +217,18 @@ impl Driver {
     }
 }
 
+type Troubles = Vec<(ViewId, Trouble)>;
+
+/// Takes out the troubles of live queries that lack disk or memory, and those of ad-hoc queries that lack disk.
+fn take_short_of_room(
+    troubles: &mut BTreeMap<ViewId, Trouble>,
+    is_live: impl Fn(ViewId) -> bool,
+    is_ad_hoc: impl Fn(ViewId) -> bool,
+) -> (Troubles, Troubles) {
+    let live = troubles.extract_if(.., |&id, it| is_live(id) && matches!(it.cause, Cause::Disk | Cause::Memory));
+    (live.collect(), troubles.extract_if(.., |&id, it| is_ad_hoc(id) && it.cause == Cause::Disk).collect())
+}
+
 /// Whether, of views with these `lags`, at least half are fresh and all the others are far enough behind to count as
 /// trouble.
 fn has_only_stragglers(lags: &[Duration]) -> bool {
@@ -214,4 +244,20 @@ fn by_node<'a>(
     let mut sums = HashMap::new();
     shares.into_iter().for_each(|share| *sums.entry(share.node).or_default() += figure(share));
     sums
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_query_that_only_lacks_room_on_one_worker_is_not_stopped_everywhere_at_once() {
+        use Cause::{Disk, Failed, Memory};
+        // The first three are live queries, and the others are ad hoc.
+        let causes = (0..).map(ViewId).zip([Disk, Memory, Failed, Disk, Memory, Failed]);
+        let mut troubles = causes.map(|(id, cause)| (id, Trouble { cause, reason: String::new() })).collect();
+        let (live, ad_hoc) = take_short_of_room(&mut troubles, |id| id.0 < 3, |id| id.0 >= 3);
+        let ids = |troubles: Troubles| Vec::from_iter(troubles.into_iter().map(|(id, _)| id.0));
+        assert_eq!([ids(live), ids(ad_hoc), ids(Vec::from_iter(troubles))], [vec![0, 1], vec![3], vec![2, 4, 5]]);
+    }
 }
