@@ -32,6 +32,8 @@ use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use crate::replica::Replica;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// How often a replica notes in its health which of the other shards it hears.
+const SURVEY_EVERY: Duration = Duration::from_millis(250);
 /// How long to look for a shard's other replica, once one replica has released the messages that this one needs.
 const SEEK_OTHER_REPLICA_FOR: Duration = Duration::from_secs(10);
 
@@ -60,7 +62,9 @@ struct FetchRefusal {
 }
 
 /// Fetches a replica's messages from all other shards. Returns only when messages that it needs are lost.
-pub(crate) async fn collect(exchange: &ExchangeEndpoint, topology: &watch::Receiver<Topology>) -> MessagesLost {
+pub(crate) async fn collect(replica: &Replica, topology: &watch::Receiver<Topology>) -> MessagesLost {
+    let exchange = &replica.exchange;
+    let mut shards = Vec::new();
     let place = exchange.place();
     let mut fetchers = JoinSet::new();
     let (lost, mut first_lost) = mpsc::channel(1);
@@ -78,10 +82,20 @@ pub(crate) async fn collect(exchange: &ExchangeEndpoint, topology: &watch::Recei
             lost: lost.clone(),
         });
         let leaders = fetcher.leaders.clone();
+        shards.push((shard, leaders.clone()));
         fetchers
             .spawn(leaders.keep_listening(topology.clone(), shard, move |leader| fetcher.clone().fetch_from(leader)));
     }
-    first_lost.recv().await.expect("we hold a sender")
+    loop {
+        if let Ok(lost) = tokio::time::timeout(SURVEY_EVERY, first_lost.recv()).await {
+            return lost.expect("we hold a sender");
+        }
+        let at_work = shards.iter().filter(|(_, leaders)| leaders.current() > 0).map(|&(shard, _)| shard).collect();
+        let misses_one = shards.iter().any(|(_, leaders)| leaders.heard().is_empty());
+        let mut health = replica.health.lock();
+        health.condition.shards_at_work = at_work;
+        health.seeks_shard_since = misses_one.then(|| health.seeks_shard_since.unwrap_or_else(Instant::now));
+    }
 }
 
 /// Streams this replica's messages for the shard `to`, until the receiver disconnects or falls behind their release.
@@ -131,7 +145,7 @@ impl ShardFetcher {
             match responses.next().await? {
                 Some(WorkerResponse::Message(message)) => self.exchange.deliver(message).await,
                 Some(WorkerResponse::Saved { through, caught_up }) => {
-                    leader.note(through, caught_up);
+                    leader.note(through, caught_up, false);
                     self.note_saved(&leader, through);
                 }
                 Some(WorkerResponse::TooOld) if self.is_lost(&leader, after) => {

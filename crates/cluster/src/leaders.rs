@@ -28,6 +28,10 @@ const RECHECK_EVERY: Duration = Duration::from_secs(1);
 /// A replica that has been silent for this long counts as stuck.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
 
+/// A worker that leads no replica closes the stream at once. One that has not replied after this long may hang, so the
+/// search goes on beside it.
+const MAX_WAIT_FOR_REPLY: Duration = Duration::from_millis(500);
+
 /// The workers of one shard that are being listened to or tried, by name. Clones refer to the same set.
 #[derive(Clone, Default)]
 pub(crate) struct Leaders(Arc<Mutex<HashMap<String, Arc<ReplicaLeader>>>>);
@@ -36,6 +40,7 @@ pub(crate) struct Leaders(Arc<Mutex<HashMap<String, Arc<ReplicaLeader>>>>);
 pub(crate) struct ReplicaLeader {
     pub(crate) name: String,
     pub(crate) client: Client<WorkerProtocol>,
+    tried_at: Instant,
     heard: Mutex<Option<Heard>>,
 }
 
@@ -45,7 +50,9 @@ pub(crate) struct Heard {
     pub(crate) at: Instant,
     /// The time that the leader said its replica had reached.
     pub(crate) time: CommitTime,
-    caught_up: bool,
+    pub(crate) caught_up: bool,
+    /// Whether the replica has lost touch with the log or with another shard.
+    pub(crate) is_cut_off: bool,
 }
 
 impl Leaders {
@@ -91,7 +98,7 @@ impl Leaders {
         self.heard().iter().filter(|(_, heard)| heard.caught_up && heard.at.elapsed() < MAX_SILENCE).count()
     }
 
-    /// Adds and returns the next worker to try, if a replica is missing and no attempt is pending. `rank` is where the
+    /// Adds and returns the next worker to try, if a replica is missing and no recent attempt is pending. `rank` is where the
     /// last search left off.
     fn next_to_try(&self, topology: &Topology, shard: usize, rank: &mut usize) -> Option<Arc<ReplicaLeader>> {
         if self.current() >= REPLICAS {
@@ -99,7 +106,7 @@ impl Leaders {
         }
         let mut leaders = self.0.lock();
         let workers = Vec::from_iter(topology.shard(shard));
-        if leaders.values().any(|leader| leader.heard().is_none()) {
+        if leaders.values().any(|leader| leader.heard().is_none() && leader.tried_at.elapsed() < MAX_WAIT_FOR_REPLY) {
             return None;
         }
         let mut in_turn = (*rank..).take(workers.len()).map(|rank| rank % workers.len());
@@ -107,18 +114,14 @@ impl Leaders {
         *rank = untried + 1;
         let name = workers[untried].name.clone();
         let client = workers[untried].client(topology.cluster);
-        Some(
-            leaders
-                .entry(name.clone())
-                .or_insert(Arc::new(ReplicaLeader { name, client, heard: Mutex::default() }))
-                .clone(),
-        )
+        let leader = ReplicaLeader { name: name.clone(), client, tried_at: Instant::now(), heard: Mutex::default() };
+        Some(leaders.entry(name).or_insert(Arc::new(leader)).clone())
     }
 }
 
 impl ReplicaLeader {
-    pub(crate) fn note(&self, time: CommitTime, caught_up: bool) {
-        *self.heard.lock() = Some(Heard { at: Instant::now(), time, caught_up });
+    pub(crate) fn note(&self, time: CommitTime, caught_up: bool, is_cut_off: bool) {
+        *self.heard.lock() = Some(Heard { at: Instant::now(), time, caught_up, is_cut_off });
     }
 
     pub(crate) fn heard(&self) -> Option<Heard> {

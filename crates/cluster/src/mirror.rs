@@ -4,11 +4,12 @@
 //! first.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deltaflow_dataflow::{Changes, TableSketch};
+use deltaflow_dataflow::{Changes, RowStore, TableSketch};
 use deltaflow_ir::{Relation, Sharding};
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use futures::StreamExt;
@@ -18,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::feed::{Content, Feed, FeedMessage, FeedReceiver, ViewDirectory};
-use crate::leaders::{Leaders, ReplicaLeader};
+use crate::leaders::{Heard, Leaders, ReplicaLeader};
 use crate::lookup::TableClient;
 use crate::protocol::{WorkerRequest, WorkerResponse};
 use crate::stats::ProcessStats;
@@ -42,7 +43,7 @@ pub(crate) struct Mirror {
     pub(crate) sharding: Sharding,
     pub(crate) tables: TableClient,
     /// The mirrored feed and the leaders of each owner shard.
-    owners: Vec<(Feed, Leaders)>,
+    pub(crate) owners: Vec<(Feed, Leaders)>,
     /// Counts ad-hoc queries, so that they go to the owner shards in turn.
     queries: AtomicUsize,
     _tasks: JoinSet<()>,
@@ -75,8 +76,8 @@ impl Mirror {
         self.owners.iter().map(|(feed, _)| feed.listing().time).max().unwrap_or_default()
     }
 
-    /// Runs an ad-hoc query on the next owner shard. It asks the replica that is furthest along, and then the other if
-    /// the first is lost or falls silent.
+    /// Runs an ad-hoc query on the next owner shard. It asks the fit replica that is furthest along, and then the other if
+    /// the first is lost, falls silent, ceases to be fit, or fails for a reason of its own.
     pub(crate) async fn query(
         &self,
         relation: Relation,
@@ -86,22 +87,30 @@ impl Mirror {
         let (feed, leaders) = &self.owners[self.queries.fetch_add(1, Ordering::Relaxed) % self.owners.len()];
         feed.listed(at_least).await;
         let mut replicas = leaders.heard();
-        replicas.sort_by_key(|(_, heard)| Reverse(heard.time));
+        replicas.sort_by_key(|(_, heard)| Reverse((is_fit(heard), heard.time)));
+        let mut unasked = VecDeque::from_iter(replicas.iter().map(|(leader, _)| &**leader));
         let request = &WorkerRequest::Query { relation, at_least, max_bytes };
         let mut asked = FuturesUnordered::new();
-        for (leader, _) in &replicas {
-            asked.push(ask(leader, request));
+        let mut failure = Error::new(Code::Unavailable, "no replica could run the query").with_hint("Try again.");
+        loop {
+            let leader = unasked.pop_front();
+            asked.extend(leader.map(|leader| ask(leader, request)));
+            let hedge = async {
+                match leader.zip(unasked.front()) {
+                    Some((leader, next)) => falter(leader, next).await,
+                    None => std::future::pending().await,
+                }
+            };
             tokio::select! {
-                Some(outcome) = asked.next() => if let Some(answer) = outcome {
-                    return answer;
+                outcome = asked.next() => match outcome {
+                    Some(Some(Err(error))) if is_replicas_own(&error) => failure = error,
+                    Some(Some(answer)) => return answer,
+                    Some(None) => {}
+                    None => return Err(failure),
                 },
-                () = fall_quiet(leader) => {}
+                () = hedge => {}
             }
         }
-        let answer = asked.filter_map(std::future::ready).next().await;
-        answer.unwrap_or_else(|| {
-            Err(Error::new(Code::Unavailable, "no replica could run the query").with_hint("Try again."))
-        })
     }
 
     pub(crate) fn is_ready(&self) -> bool {
@@ -161,10 +170,10 @@ async fn follow(leader: Arc<ReplicaLeader>, feed: Feed) -> Result<(), deltaflow_
     loop {
         match messages.next().await? {
             Some(WorkerResponse::Piece(piece)) => encoded.extend_from_slice(&piece),
-            Some(WorkerResponse::FeedMessage { end, caught_up }) => {
+            Some(WorkerResponse::FeedMessage { end, caught_up, is_cut_off }) => {
                 encoded.extend_from_slice(&end);
                 let message = FeedMessage::decode(std::mem::take(&mut encoded)).await?;
-                leader.note(message.listed, caught_up);
+                leader.note(message.listed, caught_up, is_cut_off);
                 receiver = blocking_if(message.has_parts(), move || {
                     receiver.apply(message);
                     receiver
@@ -203,9 +212,22 @@ async fn ask(leader: &ReplicaLeader, query: &WorkerRequest) -> Option<Result<Con
     }
 }
 
-/// Resolves once `leader` has been silent for [`HEDGE_AFTER`].
-async fn fall_quiet(leader: &ReplicaLeader) {
-    while let Some(heard) = leader.heard().filter(|heard| heard.at.elapsed() < HEDGE_AFTER) {
+/// Whether a query has failed for a reason that another replica need not have.
+fn is_replicas_own(error: &Error) -> bool {
+    error.code == Code::Overloaded
+        || error.detail.iter().chain([&error.message]).any(|it| it.contains(RowStore::NO_ROOM))
+}
+
+/// Whether the replica can be expected to finish a query.
+fn is_fit(heard: &Heard) -> bool {
+    heard.caught_up && !heard.is_cut_off && heard.at.elapsed() < HEDGE_AFTER
+}
+
+/// Resolves once `leader` has been silent for [`HEDGE_AFTER`], or is not fit while the `next` replica is.
+async fn falter(leader: &ReplicaLeader, next: &ReplicaLeader) {
+    while let Some(heard) = leader.heard().filter(|heard| heard.at.elapsed() < HEDGE_AFTER)
+        && (is_fit(&heard) || !next.heard().is_some_and(|next| is_fit(&next)))
+    {
         tokio::time::sleep_until((heard.at + HEDGE_AFTER).into()).await;
     }
 }

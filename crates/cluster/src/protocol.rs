@@ -89,6 +89,8 @@ pub(crate) enum WorkerResponse {
     FeedMessage {
         end: Bytes,
         caught_up: bool,
+        /// Whether the replica has lost touch with the log or with another shard, so that a query might not finish.
+        is_cut_off: bool,
     },
     Message(OutboxMessage),
     /// The replica needs no exchange message of this time or earlier, even if it restarts.
@@ -110,7 +112,7 @@ pub(crate) enum WorkerResponse {
 /// What a worker is doing, as seen by the other workers of its shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WorkerStatus {
-    /// The worker did not answer, so it is dead, paused or cut off.
+    /// The worker did not answer, so it is dead, paused or cut off. An idle worker whose disk hangs says this too.
     Absent,
     /// The worker is in no replica.
     Idle,
@@ -122,6 +124,8 @@ pub enum WorkerStatus {
         members: Vec<usize>,
         /// How far the replica trails the log, or `None` if it has not caught up.
         trails: Option<Duration>,
+        /// Whether the replica has long been cut off from the log or from another shard, or one of its disks hangs.
+        is_stuck: bool,
     },
 }
 
@@ -145,6 +149,10 @@ pub(crate) enum MemberReport {
     /// The member has finished with its part of the latest checkpoint, whether or not it was saved.
     PartSaved,
     Usage(Usage),
+    /// The member's disk has begun or ceased to hang.
+    DiskHangs(bool),
+    /// The member cannot connect to this process of the replica.
+    CannotReach(usize),
 }
 
 impl WorkerAddress {

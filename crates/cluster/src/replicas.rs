@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use deltaflow_dataflow::{RowStore, statistics_of};
 use deltaflow_ir::{Relation, Sharding, Statistics};
+use deltaflow_log::Writer;
 use deltaflow_model::{CommitTime, Error, Result, TableId, ViewId};
 use tokio::sync::watch;
 
@@ -51,7 +52,8 @@ impl Replicas {
                 health.lock().condition = Default::default();
                 let damaged_reads = host.memory.damaged_reads();
                 let restored = restore_best(&host, incarnation, &health).await;
-                let ending = runner.lead(&host, incarnation, host.shape(threads), restored, None).await;
+                let writer = Writer::start(host.log.clone(), host.link.clone());
+                let ending = runner.lead(&host, writer, incarnation, host.shape(threads), restored, None).await;
                 if host.memory.damaged_reads() > damaged_reads {
                     // The damaged file has been deleted, so the next start uses another checkpoint or the log.
                     tracing::warn!("starting again, since {ending}");
@@ -86,6 +88,13 @@ impl Replicas {
             panic!("only a local replica has an exchange endpoint")
         };
         replica.exchange.clone()
+    }
+
+    /// How many replicas of the first owner shard a gateway hears.
+    #[cfg(test)]
+    pub(crate) fn replicas_heard(&self) -> usize {
+        let ReplicaLocation::Remote(pools) = &*self.location else { return 1 };
+        pools.serving().owners[0].1.heard().len()
     }
 
     /// How the computation is divided among shards.

@@ -88,6 +88,12 @@ pub(crate) struct HealthReadings {
     pub(crate) is_degraded: bool,
     /// Whether only stragglers were behind at the last review of troubles, so that `is_degraded` accounts for them all.
     pub(crate) are_stragglers_reviewed: bool,
+    /// In a leader, since when it has been trying to reach the log.
+    pub(crate) seeks_log_since: Option<Instant>,
+    /// In a leader, since when there has been another shard of which it hears no replica.
+    pub(crate) seeks_shard_since: Option<Instant>,
+    /// In a leader, the other processes of the replica whose disks hang.
+    pub(crate) hung_members: HashSet<usize>,
 }
 
 impl HealthReadings {
@@ -111,6 +117,11 @@ impl HealthReadings {
             (None, None) => Some("has no checkpoint of its own yet".into()),
             (None, Some(_)) => None,
         }
+    }
+
+    /// How long the replica has been out of touch with the log or with another shard.
+    pub(crate) fn cut_off_for(&self) -> Duration {
+        self.seeks_log_since.into_iter().chain(self.seeks_shard_since).min().map_or(Duration::ZERO, |it| it.elapsed())
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {

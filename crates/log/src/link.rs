@@ -18,7 +18,11 @@ const CALLS_IN_FLIGHT: usize = 64;
 
 /// A connection to every sequencer. It is cheap to clone.
 #[derive(Clone)]
-pub struct SequencerLink(Arc<[mpsc::Sender<Message>]>);
+pub struct SequencerLink {
+    queues: Arc<[mpsc::Sender<Message>]>,
+    /// A client for each sequencer that is in another process.
+    clients: Arc<[Client<Notices>]>,
+}
 
 /// What a sequencer can be told.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,12 +43,18 @@ impl Protocol for Notices {
 impl SequencerLink {
     /// A link to the sequencers that [`serve`](Self::serve) at these addresses.
     pub fn connect(addresses: impl IntoIterator<Item = String>, cluster: ClusterId) -> Self {
-        let dial = |address| {
+        let clients: Arc<[_]> = addresses.into_iter().map(|address| Client::on_demand(address, cluster)).collect();
+        let queue = |client: &Client<Notices>| {
             let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
-            tokio::spawn(forward(receiver, Client::on_demand(address, cluster)));
+            tokio::spawn(forward(receiver, client.clone()));
             sender
         };
-        Self(addresses.into_iter().map(dial).collect())
+        Self { queues: clients.iter().map(queue).collect(), clients }
+    }
+
+    /// Whether the connection to every sequencer has failed. That shows only while messages are being sent.
+    pub fn is_cut_off(&self) -> bool {
+        !self.clients.is_empty() && self.clients.iter().all(Client::has_failed)
     }
 
     /// Passes on whatever other processes send to `listener`. Never returns.
@@ -59,11 +69,11 @@ impl SequencerLink {
     /// A link within this process, and the receiver for its sequencer.
     pub(crate) fn local() -> (Self, mpsc::Receiver<Message>) {
         let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
-        (Self(Arc::new([sender])), receiver)
+        (Self { queues: Arc::new([sender]), clients: Arc::new([]) }, receiver)
     }
 
     pub(crate) fn send(&self, message: &Message) {
-        for sequencer in self.0.iter() {
+        for sequencer in self.queues.iter() {
             sequencer.try_send(message.clone()).ok();
         }
     }

@@ -69,6 +69,11 @@ impl<P: Protocol> Client<P> {
         matches!(*self.state.borrow(), Some(Ok(_)))
     }
 
+    /// Whether the link has failed, and is being redialled. That of an idle on-demand client has not.
+    pub fn has_failed(&self) -> bool {
+        matches!(*self.state.borrow(), Some(Err(_)))
+    }
+
     /// Waits, with no timeout, until the link is up.
     pub async fn connected(&self) {
         let _demand = self.demand.as_ref().map(Demand::raise);

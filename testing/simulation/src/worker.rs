@@ -71,7 +71,7 @@ impl Worker {
     pub(crate) fn status(&self) -> WorkerStatus {
         match self.leading.lock().clone() {
             Some(Replica { members, caught_up, .. }) => {
-                WorkerStatus::Leading { members, trails: caught_up.then(Default::default) }
+                WorkerStatus::Leading { members, trails: caught_up.then(Default::default), is_stuck: false }
             }
             None => self.slot_assignment.status(),
         }
@@ -126,6 +126,8 @@ impl LeaderActions for Worker {
         self.gather(&members).await;
         Error::new(Code::Unavailable, "a member was lost")
     }
+
+    async fn reach_log(&self) {}
 
     fn step_down(&self) {
         *self.leading.lock() = None;

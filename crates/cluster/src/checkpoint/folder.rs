@@ -19,6 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
 use super::PartId;
+use super::disk_watch::DiskWatch;
 use super::leases::Leases;
 use super::manifest::{CheckpointManifest, Extent, FileId, MANIFEST};
 use crate::threads::blocking;
@@ -41,6 +42,7 @@ pub(super) struct OpenPart {
     pub(super) manifest: Bytes,
     pub(super) extents: Vec<(Arc<PageFile>, Extent)>,
     _leases: Vec<Arc<Lease>>,
+    disk: DiskWatch,
 }
 
 /// Reads, writes and deletes the manifests and data files in one node's checkpoint folder.
@@ -49,6 +51,7 @@ pub(crate) struct CheckpointFolder {
     /// Allows one save at a time. A replica's last save may outlive it, and overlap with the next replica's first.
     writer: Mutex<()>,
     pub(super) leases: Leases,
+    pub(crate) disk: DiskWatch,
 }
 
 /// A data file being written.
@@ -59,11 +62,12 @@ pub(super) struct DataFile {
     /// Where the last piece that was written ends.
     end: u64,
     unsynced_bytes: u64,
+    disk: DiskWatch,
 }
 
 impl CheckpointFolder {
     pub(crate) fn new(path: PathBuf) -> Arc<Self> {
-        Arc::new(Self { path, writer: Mutex::new(()), leases: Leases::default() })
+        Arc::new(Self { path, writer: Mutex::new(()), leases: Leases::default(), disk: DiskWatch::default() })
     }
 
     /// Lists the parts whose manifests are in the folder, without checking that they can be read.
@@ -111,12 +115,13 @@ impl CheckpointFolder {
             manifest: sealed,
             extents: manifest.extents().map(|&extent| (files[&extent.file].clone(), extent)).collect(),
             _leases: page_extents.map(|&extent| self.leases.grant(&files[&extent.file], extent)).collect(),
+            disk: self.disk.clone(),
         })
     }
 
     /// Reads the manifest of `part`, and returns it both encoded and decoded.
     pub(super) fn manifest(&self, part: PartId) -> io::Result<(Bytes, CheckpointManifest)> {
-        let sealed = fs::read(self.path.join(part.name()))?;
+        let sealed = self.disk.time(|| fs::read(self.path.join(part.name())))?;
         let manifest = MANIFEST.decode(&sealed).map_err(io::Error::other)?;
         Ok((sealed.into(), manifest))
     }
@@ -140,8 +145,10 @@ impl CheckpointFolder {
     pub(super) fn open_for_writing(&self, id: FileId) -> io::Result<DataFile> {
         fs::create_dir_all(&self.path)?;
         let path = self.path.join(id.name());
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
-        Ok(DataFile { id, folder: self.path.clone(), file: PageFile::new(file, path), end: 0, unsynced_bytes: 0 })
+        let file =
+            self.disk.time(|| File::options().read(true).write(true).create(true).truncate(false).open(&path))?;
+        let file = PageFile::new(file, path);
+        Ok(DataFile { id, folder: self.path.clone(), file, end: 0, unsynced_bytes: 0, disk: self.disk.clone() })
     }
 
     /// Writes and syncs the manifest, which makes its part visible. The part's data files must have been finished.
@@ -151,9 +158,9 @@ impl CheckpointFolder {
         let draft_path = self.path.join(draft.id.name());
         draft.finish()?;
         let folder = File::open(&self.path)?;
-        folder.sync_all()?;
-        fs::rename(draft_path, self.path.join(manifest.part.name()))?;
-        folder.sync_all()
+        self.disk.time(|| folder.sync_all())?;
+        self.disk.time(|| fs::rename(draft_path, self.path.join(manifest.part.name())))?;
+        self.disk.time(|| folder.sync_all())
     }
 
     /// Deletes all checkpoint files that are not in `kept`, and frees the parts of the others that no one may read.
@@ -177,11 +184,8 @@ impl CheckpointFolder {
 
     /// The names of the files in the folder. A folder that cannot be listed counts as empty.
     pub(super) fn names(&self) -> impl Iterator<Item = String> {
-        fs::read_dir(&self.path)
-            .into_iter()
-            .flatten()
-            .flatten()
-            .filter_map(|entry| entry.file_name().into_string().ok())
+        let entries = self.disk.time(|| fs::read_dir(&self.path).into_iter().flatten().flatten().collect_vec());
+        entries.into_iter().filter_map(|entry| entry.file_name().into_string().ok())
     }
 }
 
@@ -193,7 +197,7 @@ impl OpenPart {
         tokio::task::spawn_blocking(move || {
             // The whole part is moved here, so that its leases last until the reading ends.
             let part = self;
-            let pieces = (0..part.extents.len()).map(|at| read(&part.extents, at));
+            let pieces = (0..part.extents.len()).map(|at| part.disk.time(|| read(&part.extents, at)));
             let mut pieces = [Ok(part.manifest.clone())].into_iter().chain(pieces).take_while_inclusive(Result::is_ok);
             pieces.try_for_each(|piece| pass_on.blocking_send(piece))
         });
@@ -217,7 +221,7 @@ impl DataFile {
         }
         // Checkpoints can be recomputed and the log cannot, so the last free space on the disk is left to the log.
         deltaflow_log::local::check_room(&self.folder, bytes.len() as u64)?;
-        self.file.handle.write_all_at(bytes, offset)?;
+        self.disk.time(|| self.file.handle.write_all_at(bytes, offset))?;
         self.end = offset + bytes.len() as u64;
         self.unsynced_bytes += bytes.len() as u64;
         if self.unsynced_bytes >= SYNC_EVERY_BYTES { self.sync() } else { Ok(()) }
@@ -229,7 +233,7 @@ impl DataFile {
 
     /// Syncs the file and drops it from the system's cache. What is worth having in memory is kept within the budget.
     fn sync(&mut self) -> io::Result<()> {
-        self.file.handle.sync_data()?;
+        self.disk.time(|| self.file.handle.sync_data())?;
         self.file.uncache(0..self.end);
         self.unsynced_bytes = 0;
         Ok(())

@@ -10,6 +10,7 @@
 //! and `journal/state-in-files.md`.
 
 mod choice;
+mod disk_watch;
 mod folder;
 mod leases;
 mod load;

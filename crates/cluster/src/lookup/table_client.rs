@@ -138,7 +138,7 @@ impl TableClient {
             let known = self.shards[shard].clone();
             tokio::spawn(async move {
                 let replica = match timeout(SURVEY_TIMEOUT, by_rank[rank].call(&WorkerRequest::Status)).await {
-                    Ok(Ok(WorkerResponse::Status(WorkerStatus::Leading { members, trails }))) => {
+                    Ok(Ok(WorkerResponse::Status(WorkerStatus::Leading { members, trails, .. }))) => {
                         let processes =
                             members.iter().map(|&member| by_rank.get(member).cloned()).collect::<Option<_>>();
                         processes.map(|processes| KnownReplica { processes, is_caught_up: trails.is_some() })

@@ -1,9 +1,10 @@
 //! Forms a replica out of several workers' processes, as its leader or as an invited member.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_dataflow::Shape;
+use deltaflow_log::Writer;
 use deltaflow_model::{Code, Error};
 use deltaflow_wire::Replies;
 use futures::stream::FuturesUnordered;
@@ -11,13 +12,14 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 
+use super::mesh::MeshFailure;
 use super::recovery::{self, SkippedCheckpoints};
 use super::{LeaderActions, WorkerNode, mesh};
 use crate::WorkerAddress;
-use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
+use crate::checkpoint::{CheckpointChoice, Incarnation, PartId, nonce};
 use crate::exchange_client::{self, MessagesLost};
 use crate::protocol::{MemberReport, ReplicaConfig, RestoreFailure, WorkerProtocol, WorkerRequest, WorkerResponse};
-use crate::replica::{Condition, Process, Replica, Restored, STATS_EVERY, rebuild, restore};
+use crate::replica::{Condition, Process, Replica, Restored, STATS_EVERY, head, restore};
 use crate::stats::Usage;
 
 /// How long a worker that has resigned waits before it forms a replica again. A spare, if there is one, takes its place
@@ -29,21 +31,57 @@ const CONDITION_TIMEOUT: Duration = Duration::from_secs(1);
 /// The reason why a replica ended, or never started.
 enum Ending {
     CannotRestore(RestoreFailure),
+    /// The process `from` cannot connect to the process `to`.
+    CannotReach {
+        from: usize,
+        to: usize,
+    },
     Failed(Error),
 }
 
 /// Forms a replica of `members` and leads it. Returns the reason why it ended.
 pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheckpoints) -> Error {
+    // The health readings may still be those of a replica in which this worker was a member.
+    *node.health.lock() = Default::default();
+    let writer = Writer::start(node.host.log.clone(), node.host.link.clone());
+    let ending = tokio::select! {
+        ending = lead(node, members, skipped, &writer) => ending,
+        never = watch_log(node, &writer) => never,
+    };
+    if ending.code == Code::Overloaded {
+        // The worker keeps its slot while it waits, so that the others do not choose it as a leader or a member.
+        tracing::warn!("{ending}");
+        drop(writer);
+        node.step_down();
+        sleep(REST_AFTER_RESIGNING).await;
+    }
+    ending
+}
+
+/// Keeps noting whether the log's stores and sequencers answer. This is watched apart from the replica, which may wait for anything.
+async fn watch_log(node: &WorkerNode, writer: &Writer) -> Error {
+    loop {
+        node.health.lock().seeks_log_since.get_or_insert_with(Instant::now);
+        head(writer).await;
+        if !node.host.link.is_cut_off() {
+            node.health.lock().seeks_log_since = None;
+        }
+        sleep(STATS_EVERY).await;
+    }
+}
+
+async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheckpoints, writer: &Writer) -> Error {
     let shard = node.shard();
     if members.iter().any(|&member| member >= shard.len()) {
         return Error::new(Code::Cancelled, "workers have been removed");
     }
-    // The health readings may still be those of a replica in which this worker was a member.
-    *node.health.lock() = Default::default();
     let (replica, mut runner) = Replica::new(&node.host, node.health.clone());
     node.leading.send_replace(Some((replica.clone(), members.clone())));
     let incarnation = Incarnation::new(members.len(), node.topology.borrow().threads);
-    let start_from = recovery::choose_start(node, incarnation, &shard, &members, skipped).await;
+    let start_from = match recovery::choose_start(node, writer, incarnation, &shard, &members, skipped).await {
+        Ok(start_from) => start_from,
+        Err(error) => return error,
+    };
     let config = ReplicaConfig { incarnation, shard, members, start_from };
     match &config.start_from {
         Some(CheckpointChoice { checkpoint, sources }) => {
@@ -56,36 +94,37 @@ pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut S
     let parts_saved = runner.parts_saved.clone();
     let mut member_streams: FuturesUnordered<_> =
         (1..incarnation.processes).map(|process| invite(node, &config, process, &parts_saved)).collect();
-    let others = || other_replicas(node).boxed();
+    let others = || conditions(node, node.shard()).boxed();
     let leading = async {
         match take_place(node, &config, 0).await {
-            Ok((shape, restored)) => {
-                Ending::Failed(runner.lead(&node.host, incarnation, shape, restored, Some(&others)).await)
-            }
+            Ok((shape, restored)) => Ending::Failed(
+                runner.lead(&node.host, writer.clone(), incarnation, shape, restored, Some(&others)).await,
+            ),
             Err(ending) => ending,
         }
     };
     let ending = tokio::select! {
         ending = leading => ending,
         Some(ending) = member_streams.next() => ending,
-        MessagesLost { shard, after } = exchange_client::collect(&replica.exchange, &node.topology) => {
+        MessagesLost { shard, after } = exchange_client::collect(&replica, &node.topology) => {
             skipped.messages_lost_after = Some(after);
-            if config.start_from.is_none() && let Err(error) = rebuild(&node.host, replica.exchange.build().await).await {
-                return error;
+            if config.start_from.is_none() {
+                skipped.unjoinable = Some(replica.exchange.build().await);
             }
             return Error::new(Code::HistoryGone, format!("shard {shard} no longer has its exchange messages after {after}"));
         }
     };
     match ending {
-        Ending::Failed(error) if error.code == Code::Overloaded => {
-            // The worker keeps its slot while it waits, so that the others do not choose it as a leader or a member.
-            tracing::warn!("{error}");
-            drop((member_streams, runner, replica));
-            node.step_down();
-            sleep(REST_AFTER_RESIGNING).await;
-            error
-        }
         Ending::Failed(error) => error,
+        Ending::CannotReach { from, to } => {
+            // Either may be at fault, so chance decides which is left out. If the other was, the next attempt shows it.
+            let reason = format!("{} cannot reach {}", config.member(from).name, config.member(to).name);
+            match [from, to][nonce() as usize % 2] {
+                0 => return Error::new(Code::Overloaded, format!("this replica resigns, since {reason}")),
+                process => node.slot_assignment.pass_over(config.members[process]),
+            }
+            Error::new(Code::Unavailable, reason)
+        }
         Ending::CannotRestore(RestoreFailure { reason, obstacle }) => {
             config.start_from.as_ref().inspect(|choice| skipped.note_failure(choice.checkpoint, obstacle));
             Error::new(Code::Unavailable, format!("skipping a checkpoint: {reason}"))
@@ -93,8 +132,8 @@ pub(super) async fn form(node: &WorkerNode, members: Vec<usize>, skipped: &mut S
     }
 }
 
-/// The condition of each other replica of the shard whose leader answers in time.
-async fn other_replicas(node: &WorkerNode) -> Vec<Condition> {
+/// The condition of each other replica whose leader is among `workers` and answers in time.
+pub(super) async fn conditions(node: &WorkerNode, workers: Vec<WorkerAddress>) -> Vec<Condition> {
     let ask = async |worker: WorkerAddress| match timeout(
         CONDITION_TIMEOUT,
         node.peer(&worker).call(&WorkerRequest::Condition),
@@ -104,7 +143,7 @@ async fn other_replicas(node: &WorkerNode) -> Vec<Condition> {
         Ok(Ok(WorkerResponse::Condition(condition))) => Some(condition),
         _ => None,
     };
-    let others = node.shard().into_iter().filter(|worker| worker.name != node.name);
+    let others = workers.into_iter().filter(|worker| worker.name != node.name);
     futures::future::join_all(others.map(ask)).await.into_iter().flatten().collect()
 }
 
@@ -113,11 +152,32 @@ pub(super) async fn join(node: &WorkerNode, config: ReplicaConfig, process: usiz
     let Some(_slot) = node.slot_assignment.take_slot() else { return };
     tracing::info!(members = ?config.members, process, "joining a replica");
     *node.health.lock() = Default::default();
+    let watch_disk = async {
+        let mut hangs = false;
+        loop {
+            sleep(STATS_EVERY).await;
+            if hangs != node.host.folder.disk.is_hung() {
+                hangs = !hangs;
+                replies.send(&WorkerResponse::MemberReport(MemberReport::DiskHangs(hangs))).await.ok();
+            }
+        }
+    };
+    tokio::select! {
+        () = assist(node, config, process, &replies) => {}
+        () = watch_disk => {}
+    }
+}
+
+async fn assist(node: &WorkerNode, config: ReplicaConfig, process: usize, replies: &Replies<WorkerProtocol>) {
     let tell = async |reports| replies.send(&WorkerResponse::MemberReport(reports)).await.is_ok();
     let (shape, Restored { part, ledger, .. }) = match take_place(node, &config, process).await {
         Ok(place) => place,
         Err(Ending::CannotRestore(failure)) => {
             tell(MemberReport::CannotRestore(failure)).await;
+            return;
+        }
+        Err(Ending::CannotReach { to, .. }) => {
+            tell(MemberReport::CannotReach(to)).await;
             return;
         }
         Err(Ending::Failed(error)) => return tracing::warn!("cannot join the replica: {error}"),
@@ -155,6 +215,13 @@ async fn invite(node: &WorkerNode, config: &ReplicaConfig, process: usize, parts
             Ok(Some(WorkerResponse::MemberReport(MemberReport::CannotRestore(failure)))) => {
                 return Ending::CannotRestore(failure);
             }
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::CannotReach(to)))) if to < process => {
+                return Ending::CannotReach { from: process, to };
+            }
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::DiskHangs(hangs)))) => {
+                let hung_members = &mut node.health.lock().hung_members;
+                _ = if hangs { hung_members.insert(process) } else { hung_members.remove(&process) };
+            }
             Ok(_) => return lost("it left, or is in another replica".into()),
             Err(error) => return lost(error.to_string()),
         }
@@ -176,8 +243,11 @@ async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -
             })?
         }
     };
-    let peers = mesh::connect(node, config, process).await.map_err(|error| {
-        Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the replica's processes: {error}")))
+    let peers = mesh::connect(node, config, process).await.map_err(|failure| match failure {
+        MeshFailure::CannotReach(to) => Ending::CannotReach { from: process, to },
+        MeshFailure::Io(error) => {
+            Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the replica's processes: {error}")))
+        }
     })?;
     Ok((Shape { process, peers, ..node.host.shape(config.incarnation.threads) }, restored))
 }

@@ -26,6 +26,7 @@ struct ObservedReplica<'a> {
     members: &'a [usize],
     caught_up: bool,
     trails: Option<Duration>,
+    is_stuck: bool,
     /// Whether the replica has the current shape. If not, it formed before workers were added or drained.
     fits: bool,
 }
@@ -42,6 +43,19 @@ impl ShardMembership {
             return Some(members);
         }
         self.temporary_replica().filter(|members| members[0] == me)
+    }
+
+    /// The first worker whose turn it is to form a replica, if any.
+    pub(super) fn next_leader(&self) -> Option<usize> {
+        (0..self.statuses.len()).find(|&worker| self.is_idle(worker) && self.replica_to_form(worker).is_some())
+    }
+
+    /// The membership as it would be if those of `workers` that are idle were absent.
+    pub(super) fn without(&self, workers: &[usize]) -> Self {
+        let mut without = self.clone();
+        let gone = workers.iter().filter(|&&worker| self.statuses.get(worker) == Some(&WorkerStatus::Idle));
+        gone.for_each(|&worker| without.statuses[worker] = WorkerStatus::Absent);
+        without
     }
 
     /// The members of a temporary replica of any shape, its leader first, that would let the only replica of an old
@@ -77,7 +91,7 @@ impl ShardMembership {
         let Some(mine) = self.replica_of(me) else { return false };
         let precedence = |replica: &ObservedReplica<'_>| (!replica.fits, !replica.caught_up, replica.leader);
         let is_better = |replica: &ObservedReplica<'_>| {
-            replica.fits && replica.caught_up && precedence(replica) < precedence(&mine)
+            replica.fits && replica.caught_up && !replica.is_stuck && precedence(replica) < precedence(&mine)
         };
         self.replicas_beside(me).filter(is_better).count() >= self.slots.replicas_a_side()
     }
@@ -111,9 +125,15 @@ impl ShardMembership {
     }
 
     /// Whether the shard has a replica that takes precedence over that of `me`: one that has caught up, or whose leader
-    /// has a lower rank.
+    /// has a lower rank. One that is stuck does not count.
     pub(super) fn has_senior(&self, me: usize) -> bool {
-        self.replicas().any(|replica| replica.leader < me || replica.caught_up)
+        self.replicas().any(|replica| !replica.is_stuck && (replica.leader < me || replica.caught_up))
+    }
+
+    /// Whether the replica that `me` leads is stuck while another is well, so that the fault is not the cluster's.
+    pub(super) fn is_stuck_alone(&self, me: usize) -> bool {
+        self.replica_of(me).is_some_and(|mine| mine.is_stuck)
+            && self.replicas().any(|replica| replica.caught_up && !replica.is_stuck)
     }
 
     pub(super) fn any_caught_up(&self) -> bool {
@@ -129,7 +149,7 @@ impl ShardMembership {
         }
         // A leader takes some seconds to notice that a member has lost its power and started again.
         let assists = |member: &usize| self.statuses.get(*member) == Some(&WorkerStatus::Assisting);
-        let intact = self.replicas().filter(|replica| replica.members[1..].iter().all(assists));
+        let intact = self.replicas().filter(|replica| !replica.is_stuck && replica.members[1..].iter().all(assists));
         match intact.filter_map(|replica| replica.trails).k_smallest(wanted).collect_vec()[..] {
             ref caught_up if caught_up.len() < wanted => {
                 Err(format!("{} of {wanted} replicas have caught up with the log", caught_up.len()))
@@ -142,12 +162,13 @@ impl ShardMembership {
     }
 
     fn replica_of(&self, leader: usize) -> Option<ObservedReplica<'_>> {
-        let WorkerStatus::Leading { members, trails } = self.statuses.get(leader)? else { return None };
+        let WorkerStatus::Leading { members, trails, is_stuck } = self.statuses.get(leader)? else { return None };
         Some(ObservedReplica {
             leader,
             members,
             caught_up: trails.is_some(),
             trails: *trails,
+            is_stuck: *is_stuck,
             fits: self.slots.fit(members),
         })
     }

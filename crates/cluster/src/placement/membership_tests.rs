@@ -13,6 +13,7 @@ fn membership(drawing: &str, machines: &str, processes_per_replica: usize) -> Sh
         _ => WorkerStatus::Leading {
             members: drawing.match_indices(letter).map(|(member, _)| member).collect(),
             trails: letter.is_uppercase().then_some(Duration::ZERO),
+            is_stuck: false,
         },
     };
     let machine = |worker| machines.get(worker..=worker).unwrap_or("z");
@@ -73,8 +74,11 @@ fn of_three_replicas_one_makes_way_and_only_for_two_that_are_caught_up() {
 #[test]
 fn a_shard_is_whole_only_once_its_replicas_are_level_however_overloaded_both_are() {
     let is_whole = |trails_ms: [u64; 2]| {
-        let lead =
-            |(leader, ms)| WorkerStatus::Leading { members: vec![leader], trails: Some(Duration::from_millis(ms)) };
+        let lead = |(leader, ms)| WorkerStatus::Leading {
+            members: vec![leader],
+            trails: Some(Duration::from_millis(ms)),
+            is_stuck: false,
+        };
         let statuses = trails_ms.into_iter().enumerate().map(lead).collect();
         ShardMembership { statuses, ..membership("AB", "mm", 1) }.is_whole().is_ok()
     };

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use deltaflow_wire::tls::{self, Secured};
 use deltaflow_wire::{Duplex, Format};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::WorkerNode;
 use crate::protocol::ReplicaConfig;
@@ -22,32 +23,58 @@ const GREETING: Format = Format::new("exchange greeting", 3);
 const WELCOME: u8 = 1;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
+/// A process gives up once this many attempts to connect have failed, over at least [`DIAL_FOR`]. An attempt does not
+/// fail because its peer is still loading its state, since the system accepts the connection meanwhile.
+const MIN_DIALS: u32 = 5;
+const DIAL_FOR: Duration = Duration::from_secs(5);
+/// A connection fails once the peer's system has acknowledged nothing for this long, which ends the replica. The system
+/// acknowledges however busy the process is.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+/// Why a process could not be connected to the others.
+pub(super) enum MeshFailure {
+    /// The process with this number could not be reached.
+    CannotReach(usize),
+    Io(io::Error),
+}
 
 /// Connects `process` to the replica's other processes. Returns blocking sockets by process, with none for this one.
 ///
-/// There is no timeout, since the leader ends the replica if a member is lost meanwhile.
+/// It waits for as long as the others take to load their state. The leader ends the replica if one is lost meanwhile.
 pub(super) async fn connect(
     node: &WorkerNode,
     config: &ReplicaConfig,
     process: usize,
-) -> io::Result<Vec<Option<Duplex>>> {
-    let earlier = futures::future::join_all((0..process).map(|earlier| async move {
+) -> Result<Vec<Option<Duplex>>, MeshFailure> {
+    let earlier = futures::future::try_join_all((0..process).map(|earlier| async move {
         let address = &config.member(earlier).exchange;
-        loop {
+        let began = Instant::now();
+        let mut dials = 0;
+        while dials < MIN_DIALS || began.elapsed() < DIAL_FOR {
             match dial(address, &greeting(node, config, process)).await {
-                Ok(socket) => return Some(socket),
+                Ok(socket) => return Ok(Some(socket)),
                 Err(_) => sleep(REDIAL_AFTER).await,
             }
+            dials += 1;
         }
+        Err(MeshFailure::CannotReach(earlier))
     }));
-    let (earlier, later) = tokio::join!(earlier, welcome(node, config, process + 1));
-    let sockets = earlier.into_iter().chain([None]).chain(later?);
-    sockets.map(|socket| socket.map(Duplex::blocking).transpose()).collect()
+    let (earlier, later) = tokio::try_join!(earlier, welcome(node, config, process + 1).map_err(MeshFailure::Io))?;
+    let sockets = earlier.into_iter().chain([None]).chain(later);
+    sockets.map(|socket| socket.map(Duplex::blocking).transpose().map_err(MeshFailure::Io)).collect()
+}
+
+fn configure(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = SockRef::from(socket);
+    socket.set_tcp_user_timeout(Some(MAX_SILENCE))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY))
 }
 
 async fn dial(address: &str, greeting: &[u8]) -> io::Result<Secured<TcpStream>> {
     let socket = timeout(GREETING_TIMEOUT, TcpStream::connect(address)).await??;
-    socket.set_nodelay(true)?;
+    configure(&socket)?;
     let mut socket = tls::call(socket, address).await?;
     socket.write_all(greeting).await?;
     socket.flush().await?;
@@ -85,7 +112,7 @@ async fn welcome(
 }
 
 async fn read_greeting(socket: TcpStream, greeting_bytes: usize) -> io::Result<(Secured<TcpStream>, Vec<u8>)> {
-    socket.set_nodelay(true)?;
+    configure(&socket)?;
     let mut socket = tls::answer(socket).await?;
     let mut heard = vec![0; greeting_bytes];
     socket.read_exact(&mut heard).await?;

@@ -5,6 +5,9 @@
 //! for exactly as long as the connection of its invitation lasts. So a member that dies, pauses or is cut off ends the
 //! replica, and the other members become idle again.
 //!
+//! A worker that answers but does nothing is not waited for. An idle one that lets its turn pass is passed over, and a
+//! replica that is stuck ends once the other has caught up, so that a spare can take its place.
+//!
 //! Placement needs neither consensus nor a disk. All replicas compute the same results from the same log, so a wrong
 //! number of replicas costs only time or cores. The one requirement is that two replicas' processes never mix: a worker
 //! has one slot, and every socket and checkpoint names its incarnation. See `journal/two-replicas.md`.
@@ -21,6 +24,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_log::Writer;
 use deltaflow_model::Error;
 use deltaflow_wire::{Client, ClusterId};
 use tokio::net::TcpListener;
@@ -30,10 +34,16 @@ use self::recovery::SkippedCheckpoints;
 pub use self::slot_assignment::{LeaderActions, SlotAssignment};
 pub use self::slots::Slots;
 use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
-use crate::replica::Replica;
+use crate::replica::{Replica, head};
 use crate::stats::SharedHealth;
 use crate::threads::BackgroundTask;
 use crate::{Host, Topology, WorkerAddress};
+
+/// A replica that has been out of touch with the log or with another shard for this long is stuck. That is longer than
+/// a failover of either takes.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// What is wrong with a worker whose disk hangs, as the predicate of a sentence.
+const DISK_HANGS: &str = "has a disk that does not answer";
 
 /// The listening sockets at a worker's two addresses.
 pub struct Listeners {
@@ -91,6 +101,9 @@ impl ClusterWorker {
     /// own disk. The reason names the workers that are at fault, since this one may be healthy. In a
     /// standby pool every view must be fresh too, so that the pool could take over unnoticed.
     pub async fn caught_up(&self) -> Result<(), String> {
+        if self.node.host.folder.disk.is_hung() {
+            return Err(format!("{} {DISK_HANGS}", self.node.name));
+        }
         let shard = self.node.shard();
         let requests =
             shard.iter().map(async |worker| self.node.peer(worker).call(&WorkerRequest::CheckpointTrouble).await);
@@ -125,6 +138,11 @@ impl ClusterWorker {
         self.node.leading.borrow().as_ref().map(|(replica, _)| replica.feed.clone())
     }
 
+    #[cfg(test)]
+    pub(crate) fn host(&self) -> &Host {
+        &self.node.host
+    }
+
     /// Resolves if the log can't be read, for a reason that trying again won't cure. The process should then exit.
     pub async fn failed(&self) -> Error {
         self.task.failed().await
@@ -143,11 +161,17 @@ impl WorkerNode {
     }
 
     fn status(&self) -> WorkerStatus {
+        let disk_hangs = self.host.folder.disk.is_hung();
         match &*self.leading.borrow() {
             Some((replica, members)) => {
-                WorkerStatus::Leading { members: members.clone(), trails: replica.health.lock().trails() }
+                let health = replica.health.lock();
+                let is_stuck = disk_hangs || !health.hung_members.is_empty() || health.cut_off_for() > STUCK_AFTER;
+                WorkerStatus::Leading { members: members.clone(), trails: health.trails(), is_stuck }
             }
-            None => self.slot_assignment.status(),
+            None => match self.slot_assignment.status() {
+                WorkerStatus::Idle if disk_hangs => WorkerStatus::Absent,
+                status => status,
+            },
         }
     }
 
@@ -176,6 +200,10 @@ impl LeaderActions for WorkerNode {
 
     async fn lead(&self, members: Vec<usize>) -> Error {
         formation::form(self, members, &mut *self.skipped.lock().await).await
+    }
+
+    async fn reach_log(&self) {
+        head(&Writer::start(self.host.log.clone(), self.host.link.clone())).await;
     }
 
     fn step_down(&self) {

@@ -10,7 +10,7 @@ use deltaflow_wire::Replies;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep_until};
 
-use super::{WorkerNode, formation};
+use super::{DISK_HANGS, WorkerNode, formation};
 use crate::checkpoint::PartId;
 use crate::checkpoint::manifest::Extent;
 use crate::exchange_client;
@@ -25,6 +25,8 @@ use crate::threads::blocking_if;
 /// Limits the rate at which a checkpoint is sent, since its sender belongs to the only replica that is serving.
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
 const PIECE_BYTES: usize = 1 << 20;
+/// Gateways prefer the other replica once this one has been out of touch for this long. A false alarm costs little.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replies: Replies<WorkerProtocol>) {
     let response = match request {
@@ -38,15 +40,20 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
             WorkerStatus::Leading { .. } | WorkerStatus::Assisting => {
                 let standing_by = node.leading.borrow().clone().filter(|_| !node.host.is_serving());
                 let behind = standing_by.and_then(|(replica, _)| replica.why_not_fresh());
-                behind.or_else(|| node.health.lock().checkpoint_trouble())
+                let hangs = node.host.folder.disk.is_hung().then(|| DISK_HANGS.into());
+                hangs.or(behind).or_else(|| node.health.lock().checkpoint_trouble())
             }
             WorkerStatus::Idle | WorkerStatus::Absent => None,
         })),
-        WorkerRequest::Condition => node
-            .leading
-            .borrow()
-            .as_ref()
-            .map(|(replica, _)| WorkerResponse::Condition(replica.health.lock().condition())),
+        WorkerRequest::Condition => match node.status() {
+            WorkerStatus::Leading { is_stuck, .. } => {
+                let health = node.health.lock();
+                let mut condition = health.condition();
+                condition.shards_at_work.extend((health.lag.is_some() && !is_stuck).then_some(node.host.place.shard));
+                Some(WorkerResponse::Condition(condition))
+            }
+            _ => None,
+        },
         WorkerRequest::Sketches { tables, at_least } => Some(WorkerResponse::Sketches(match node.status() {
             WorkerStatus::Leading { .. } | WorkerStatus::Assisting => {
                 sketch_tables(&node.health, &tables, at_least).await
@@ -60,6 +67,7 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
                 None => None,
             }
         }
+        WorkerRequest::Parts if node.host.folder.disk.is_hung() => None,
         WorkerRequest::Parts => Some(WorkerResponse::Parts(node.host.folder.parts().await)),
         WorkerRequest::Fetch { part, held } => return send_part(&node, part, held, &replies).await,
         WorkerRequest::Join { config, process, state_version: STATE_VERSION } => {
@@ -117,7 +125,8 @@ async fn send_feed(
             replies.send(&WorkerResponse::Piece(rest.split_to(PIECE_BYTES))).await?;
         }
         let caught_up = replica.is_caught_up() && follower.has_caught_up();
-        replies.send(&WorkerResponse::FeedMessage { end: rest, caught_up }).await?;
+        let is_cut_off = replica.health.lock().cut_off_for() > CUT_OFF_AFTER;
+        replies.send(&WorkerResponse::FeedMessage { end: rest, caught_up, is_cut_off }).await?;
     }
     Ok(())
 }

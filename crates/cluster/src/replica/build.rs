@@ -25,7 +25,7 @@ pub(super) async fn latest(writer: &Writer, pool: usize) -> Build {
 }
 
 /// Returns the head of the log. It retries forever, since an error here might cause a good checkpoint to be skipped.
-pub(super) async fn head(writer: &Writer) -> Position {
+pub(crate) async fn head(writer: &Writer) -> Position {
     loop {
         match writer.head().await {
             Ok(head) => return head,
@@ -48,26 +48,21 @@ pub(crate) fn superseded() -> Error {
     Error::new(Code::Unavailable, "every replica is to start again from the log's tables")
 }
 
-/// Returns the latest build and the tables that it starts from. If the log no longer has those, it starts a new build.
+/// Returns the latest build and the tables that it starts from. It fails if the log no longer has those.
 pub(super) async fn join(host: &Host, writer: &Writer, progress: &Progress) -> Result<(Build, Base)> {
-    loop {
-        let build = latest(writer, host.pool()).await;
-        progress.keep_from(build.base);
-        match host.log.base_at(build.base).await? {
-            Some(base) => return Ok((build, base)),
-            None => rebuild(host, build).await?,
-        }
-    }
+    let build = latest(writer, host.pool()).await;
+    progress.keep_from(build.base);
+    let gone = || Error::new(Code::HistoryGone, "the log no longer has the tables that the other replicas began from");
+    Ok((build, host.log.base_at(build.base).await?.ok_or_else(gone)?))
 }
 
 /// Starts a new build in place of `old`, unless another replica already has.
-pub(crate) async fn rebuild(host: &Host, old: Build) -> Result<()> {
+pub(crate) async fn rebuild(host: &Host, writer: &Writer, old: Build) -> Result<()> {
     tracing::warn!("no checkpoint of this replica will do, so its whole pool must start from the log's tables");
-    let writer = Writer::start(host.log.clone(), host.link.clone());
     let progress = Progress::start(host.link.clone(), host.place.shard);
     let base = host.log.base().await?.position.next;
     progress.keep_from(base);
     let pool = host.pool();
-    amend(&writer, |catalog| (catalog.build(pool) == old).then_some(Edit::Rebuild { pool, base })).await;
+    amend(writer, |catalog| (catalog.build(pool) == old).then_some(Edit::Rebuild { pool, base })).await;
     Ok(())
 }

@@ -38,7 +38,7 @@ use deltaflow_log::{Progress, Writer};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
-pub(crate) use self::build::{rebuild, superseded};
+pub(crate) use self::build::{head, rebuild, superseded};
 use self::driver::{Driver, DriverRequest};
 pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{Process, STATS_EVERY};
@@ -146,6 +146,7 @@ impl ReplicaRunner {
     pub(crate) async fn lead(
         &mut self,
         host: &Host,
+        writer: Writer,
         incarnation: Incarnation,
         shape: Shape,
         restored: Restored,
@@ -155,7 +156,6 @@ impl ReplicaRunner {
         let Restored { part, ledger, progress } = restored;
         let is_from_tables = part.head.is_none();
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
-        let writer = Writer::start(host.log.clone(), host.link.clone());
         // If the replica is being led again, its feed has already let through queries that need this time.
         let reached_before = replica.feed.listing().time;
         let (publisher, publish) = Publisher::new(replica.feed.clone(), replica.exchange.clone());

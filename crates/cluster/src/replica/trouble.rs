@@ -28,6 +28,9 @@ pub(crate) struct Condition {
     pub(crate) has_only_stragglers: bool,
     /// Whether the replica is falling behind, with its views or with a backfill, so that slices should come less often.
     pub(crate) needs_rest: bool,
+    /// The shards that this replica knows to have their state: its own while it runs and is not stuck, and each other of
+    /// which it hears a replica that has caught up.
+    pub(crate) shards_at_work: BTreeSet<usize>,
 }
 
 /// What is wrong with one view on one replica.

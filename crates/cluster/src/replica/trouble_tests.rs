@@ -10,6 +10,7 @@ fn healthy() -> Condition {
         is_current: true,
         fresh: [VIEW, ViewId(2)].into(),
         troubles: BTreeMap::new(),
+        shards_at_work: BTreeSet::new(),
     }
 }
 

@@ -1,5 +1,7 @@
 //! Tests workers that talk over real sockets, each on its own runtime so that it can be killed or frozen alone.
 
+mod illness;
+
 use std::net::TcpListener;
 use std::sync::mpsc;
 

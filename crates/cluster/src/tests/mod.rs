@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{CatalogChange, Edit};
 use deltaflow_ir::Relation;
-use deltaflow_log::{Batch, Clock, Log, Origin, Position, Sequencer, SystemClock, Writer};
+use deltaflow_log::{Batch, Clock, Log, Origin, Position, Sequencer, SequencerLink, SystemClock, Writer};
 use deltaflow_model::{Chunk, Code, CommitTime, Layout, Op, Result, Value, ViewId};
 use deltaflow_sql::{SelectSource, Statement};
 use tempfile::TempDir;
@@ -34,6 +34,8 @@ struct TestWorld {
     directory: TempDir,
     log: Log,
     sequencer: Sequencer,
+    /// The link that each new host gets.
+    link: SequencerLink,
     writer: Writer,
     /// Each parcel's hub, as of each stamp.
     truth: BTreeMap<CommitTime, BTreeMap<i64, i64>>,
@@ -67,14 +69,14 @@ impl TestWorld {
         let log = Log::open(&directory.path().join("log")).unwrap();
         let sequencer = Sequencer::start(log.clone(), clock, 0);
         let writer = Writer::start(log.clone(), sequencer.link());
-        let world = Self { directory, log, sequencer, writer, truth: [Default::default()].into() };
+        let world =
+            Self { directory, log, link: sequencer.link(), sequencer, writer, truth: [Default::default()].into() };
         world.define(SCHEMA).await;
         world
     }
 
     fn host(&self, name: &str) -> Host {
-        let mut host =
-            Host::new(self.log.clone(), self.sequencer.link(), &self.directory.path().join(name), MEMORY_BYTES);
+        let mut host = Host::new(self.log.clone(), self.link.clone(), &self.directory.path().join(name), MEMORY_BYTES);
         host.checkpoint_every = Duration::from_millis(100);
         host
     }

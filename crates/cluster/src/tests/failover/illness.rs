@@ -1,0 +1,216 @@
+//! Tests workers that answer heartbeats and are of no use. Most are played by an impostor, which hangs on what it is not
+//! told how to answer.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use deltaflow_dataflow::RowStore;
+use deltaflow_log::SequencerLink;
+use deltaflow_model::Error;
+use deltaflow_wire::Replies;
+use tokio::task::JoinSet;
+
+use super::*;
+use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
+
+const TWO_SHARDS: Sharding = Sharding { leaves: 2, root_shards: 0 };
+/// Nothing listens on this port, and the system never hands it out.
+const NOWHERE: &str = "127.0.0.1:1";
+
+impl Cluster {
+    /// Serves requests for worker `index` at `port`, until the result is dropped.
+    fn impostor<F: Future<Output = ()> + Send + 'static>(
+        &self,
+        index: usize,
+        port: &TcpListener,
+        handle: impl Fn(WorkerRequest, Replies<WorkerProtocol>) -> F + Clone + Send + Sync + 'static,
+    ) -> JoinSet<()> {
+        port.set_nonblocking(true).unwrap();
+        let listener = tokio::net::TcpListener::from_std(port.try_clone().unwrap()).unwrap();
+        let topology = self.topology.borrow();
+        let id = topology.cluster.qualified(topology.workers[index].name.as_bytes());
+        JoinSet::from_iter([deltaflow_wire::serve::<WorkerProtocol, _, _>(listener, id, handle)])
+    }
+
+    /// Replaces a worker by one that reports this `status`, and does nothing else.
+    fn hang(&mut self, index: usize, status: WorkerStatus) -> JoinSet<()> {
+        self.kill(index);
+        self.impostor(index, &self.ports[index][0], move |request, replies| {
+            let status = status.clone();
+            async move {
+                match request {
+                    WorkerRequest::Status => drop(replies.send(&WorkerResponse::Status(status)).await),
+                    _ => std::future::pending().await,
+                }
+            }
+        })
+    }
+
+    /// Kills these workers and starts them again.
+    fn restart(&mut self, world: &TestWorld, workers: impl Iterator<Item = usize> + Clone) {
+        workers.clone().for_each(|index| self.kill(index));
+        workers.for_each(|index| self.revive(world, index));
+    }
+}
+
+async fn audit_through_new_gateway(world: &mut TestWorld, cluster: &Cluster) {
+    let gateway = cluster.gateway();
+    until(async || gateway.is_ready()).await;
+    Auditor::open(world, &gateway).await.audit(world).await;
+}
+
+/// The gateway tries the first worker first, and the replicas ask it for its checkpoints.
+#[tokio::test(flavor = "multi_thread")]
+async fn replicas_start_and_a_gateway_finds_them_beside_a_worker_that_hangs() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 3, 1).await;
+    let _hung = cluster.hang(0, WorkerStatus::Assisting);
+    cluster.restart(&world, 1..3);
+    audit_through_new_gateway(&mut world, &cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_worker_that_lets_its_turn_pass_is_passed_over() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 3, 2).await;
+    let _hung = cluster.hang(0, WorkerStatus::Idle);
+    cluster.restart(&world, 1..3);
+    audit_through_new_gateway(&mut world, &cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_wait_for_the_checkpoint_of_one_that_is_stuck() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
+    let _hung = cluster.hang(0, WorkerStatus::Leading { members: vec![0], trails: None, is_stuck: true });
+    let old = world.head().await.catalog.build(0);
+    crate::replica::rebuild(&world.host("worker-0"), &world.writer, old).await.unwrap();
+    let stamp = world.head().await.time;
+    let folder = world.host("worker-2").folder;
+    let before = folder.parts().await;
+    until(async || {
+        let is_new = |by| before.iter().all(|part| part.checkpoint.by != by);
+        folder.parts().await.iter().any(|part| part.checkpoint.time > stamp && is_new(part.checkpoint.by))
+    })
+    .await;
+    audit_through_new_gateway(&mut world, &cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_reaches_no_sequencer_says_that_its_replica_is_stuck() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    cluster.kill(0);
+    world.link = SequencerLink::connect([NOWHERE.into()], ClusterId::named("test"));
+    cluster.revive(&world, 0);
+    let client = cluster.topology.borrow().workers[0].client(ClusterId::named("test"));
+    until(async || {
+        let status = client.call(&WorkerRequest::Status).await;
+        matches!(status, Ok(WorkerResponse::Status(WorkerStatus::Leading { is_stuck: true, .. })))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spare_takes_the_place_of_a_worker_whose_disk_hangs() {
+    for (workers, processes) in [(3, 1), (5, 2)] {
+        let mut world = TestWorld::new().await;
+        let cluster = Cluster::start(&world, workers, processes).await;
+        let gateway = cluster.gateway();
+        let mut auditor = Auditor::open(&world, &gateway).await;
+        let victim = at_work(&gateway, 2 * processes, None).await[1];
+        cluster.nodes[victim].as_ref().unwrap().worker.host().folder.disk.feign_hang();
+        at_work(&gateway, 2 * processes, Some(victim)).await;
+        cluster.complains(victim, "has a disk that does not answer").await;
+        auditor.audit(&mut world).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_forms_without_a_member_that_the_others_cannot_connect_to() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 4, 3).await;
+    cluster.topology.send_modify(|topology| topology.workers[1].exchange = NOWHERE.into());
+    cluster.restart(&world, 0..4);
+    audit_through_new_gateway(&mut world, &cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_without_a_checkpoint_that_cannot_reach_its_peer_starts_no_new_build() {
+    let mut world = TestWorld::hurried().await;
+    let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
+    let gateway = cluster.gateway();
+    let mut auditor = Auditor::open(&world, &gateway).await;
+    let build = world.head().await.catalog.build(0);
+    until(async || {
+        auditor.audit(&mut world).await;
+        world.log.base_at(build.base).await.unwrap().is_none()
+    })
+    .await;
+
+    // The worker reaches the log and nobody else, and then everybody but its peer.
+    let mut astray = cluster.topology.borrow().clone();
+    [0, 1, 3].into_iter().for_each(|worker| astray.workers[worker].control = NOWHERE.into());
+    let real = std::mem::replace(&mut cluster.topology, watch::Sender::new(astray));
+    cluster.kill(2);
+    until(async || std::fs::remove_dir_all(world.checkpoints("worker-2")).is_ok()).await;
+    cluster.revive(&world, 2);
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster
+        .topology
+        .send_modify(|it| [1, 3].into_iter().for_each(|at| it.workers[at] = real.borrow().workers[at].clone()));
+    // This is longer than a new build waits for a worker that is silent.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    cluster.topology = real;
+    cluster.restart(&world, 2..3);
+    cluster.whole().await;
+    assert_eq!(world.head().await.catalog.build(0), build);
+}
+
+/// Both replicas are reached through impostors. The one that is asked first fails, or is cut off and never answers.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_goes_to_the_other_replica_if_the_first_is_cut_off_or_fails_for_a_reason_of_its_own() {
+    let mut world = TestWorld::new().await;
+    let stamp = world.churn().await;
+    let cluster = Cluster::start(&world, 2, 1).await;
+    let no_room = Error::new(Code::TooLarge, format!("the query was stopped: {}", RowStore::NO_ROOM));
+    for failure in [None, Some(no_room), Some(Error::new(Code::Overloaded, "no sequencer answers"))] {
+        let mut topology = cluster.topology.borrow().clone();
+        let has_been_asked = Arc::new(AtomicBool::new(false));
+        let mut impostors = Vec::new();
+        for (index, worker) in topology.workers.iter_mut().enumerate() {
+            let port = TcpListener::bind("127.0.0.1:0").unwrap();
+            let real = worker.client(topology.cluster);
+            worker.control = port.local_addr().unwrap().to_string();
+            let shared = (real, failure.clone(), has_been_asked.clone(), Arc::new(AtomicBool::new(false)));
+            impostors.push(cluster.impostor(index, &port, move |request, replies| {
+                let (real, failure, has_been_asked, is_ill) = shared.clone();
+                async move {
+                    if matches!(request, WorkerRequest::Query { .. }) && !has_been_asked.swap(true, Ordering::SeqCst) {
+                        is_ill.store(true, Ordering::SeqCst);
+                        let Some(failure) = failure else { return std::future::pending().await };
+                        return drop(replies.send(&WorkerResponse::Answer(Err(failure))).await);
+                    }
+                    let Ok(mut responses) = real.stream(&request).await else { return };
+                    while let Ok(Some(mut response)) = responses.next().await {
+                        if let WorkerResponse::FeedMessage { is_cut_off, .. } = &mut response {
+                            *is_cut_off = is_ill.load(Ordering::SeqCst);
+                        }
+                        replies.send(&response).await.ok();
+                    }
+                }
+            }));
+        }
+        let data = TempDir::new().unwrap();
+        let gateway = Replicas::remote(watch::channel(vec![topology]).1, data.path(), MEMORY_BYTES);
+        let relation = world.bind("SELECT hub, count(id) FROM parcels GROUP BY hub");
+        // Until the gateway has found both replicas, there is no other to ask.
+        until(async || {
+            until(async || gateway.replicas_heard() == 2).await;
+            match gateway.query(relation.clone(), stamp, None).await {
+                Err(error) if error.code == Code::Unavailable => false,
+                answer => add(RowCounts::new(), &answer.unwrap().rows) == world.loads_at(stamp),
+            }
+        })
+        .await;
+    }
+}
