@@ -4,6 +4,7 @@
 //! names in that catalog and answers at that time or later, so no gateway's answer is older than one that another
 //! gateway has already given. Only a client that [accepts stale answers](crate::recent_heads) is given an older head.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -139,9 +140,40 @@ impl Gateway {
         unbroken(self.replicas.while_live(self.replicas.query(relation, freshness.at_least, max_bytes)).await?)
     }
 
+    /// The catalog at the `time` of a read's answer.
+    pub(crate) async fn catalog_at(&self, freshness: Freshness, time: CommitTime) -> Result<Arc<Catalog>> {
+        // Workers are seldom ahead of a gateway. A stale read does not wait even then, as it must outlast a silent log.
+        let is_unread = self.writer.positions().borrow().time < time;
+        if is_unread && !freshness.may_be_stale {
+            self.writer.head().await?;
+        }
+        Ok(self.writer.catalog_at(time))
+    }
+
+    /// Fails if one of the `names` that a read resolved at `head` had passed to another table or view by the `time` of its
+    /// answer, which is then not true at that time. [`Self::was_overtaken`] says that such a read is to be made again.
+    pub(crate) async fn check_names_held(
+        &self,
+        head: &Position,
+        names: impl IntoIterator<Item = &String>,
+        freshness: Freshness,
+        time: CommitTime,
+    ) -> Result<()> {
+        let then = self.catalog_at(freshness, time).await?;
+        let has_passed =
+            |name: &String| head.catalog.get(name).zip(then.get(name)).is_some_and(|(a, b)| a.id() != b.id());
+        if then.version() > head.catalog.version() && names.into_iter().any(has_passed) {
+            return Err(name_has_passed());
+        }
+        Ok(())
+    }
+
     /// Whether a read may have failed only because a view was replaced or a table was replaced or revised after `head`, and so is
     /// worth making again.
     pub(crate) async fn was_overtaken(&self, head: &Position, error: &Error) -> bool {
+        if *error == name_has_passed() {
+            return true;
+        }
         let is_replaced = |later: &Catalog| {
             head.catalog.materialized_views().any(|view| {
                 later.successor(&view.name, head.catalog.origin(view.id)).is_some_and(|next| next.id != view.id)
@@ -161,6 +193,10 @@ impl Answer {
         let rows = Chunk::from_rows(&[Layout::Bytes], text.split('\n').map(|line| ([Value::from(line)], 1)));
         Self { time, fields: vec![Field { name: name.into(), ty: Type::Text, nullable: false }], rows: rows.into() }
     }
+}
+
+fn name_has_passed() -> Error {
+    Error::new(Code::UndefinedTable, "a table or view was replaced while it was being read")
 }
 
 /// Sorts a set of any size by `order`, through the disk if need be.

@@ -22,7 +22,7 @@ pub struct ViewNames {
     takeovers: BTreeMap<String, NameTakeover>,
     /// The last time at which a view was dropped, suspended or renamed.
     last_loss: CommitTime,
-    /// For each role, the last time at which that happened to a view that it could see, or it lost its grant on one.
+    /// For each role, the last time at which that happened to a view that it could see, or it gained or lost a grant on one.
     last_loss_by_role: BTreeMap<String, CommitTime>,
 }
 
@@ -53,7 +53,9 @@ impl Position {
             None => Some(names.last_loss),
         });
         match lost_at.filter(|&lost_at| time < lost_at) {
-            Some(at) => Err(history_gone(format!("a view was dropped, suspended, renamed or revoked at time {at}"))),
+            Some(at) => {
+                Err(history_gone(format!("a view was dropped, suspended, renamed, granted or revoked at time {at}")))
+            }
             None => Ok(()),
         }
     }
@@ -101,10 +103,13 @@ impl ViewNames {
                 self.last_loss_by_role.remove(name);
                 continue;
             };
-            let is_revoked =
-                |view: &String| !later.grants.contains_key(view) && followed_origin(before, view).is_some();
+            // A subscriber has no content for a view that it has been granted since, and so can do nothing with its changes.
+            let is_regranted = |view: &String| {
+                role.grants.contains_key(view) != later.grants.contains_key(view)
+                    && followed_origin(before, view).or(followed_origin(after, view)).is_some()
+            };
             if lost.iter().any(|&view| role.grants.contains_key(view))
-                || (!Arc::ptr_eq(role, later) && role.grants.keys().any(is_revoked))
+                || (!Arc::ptr_eq(role, later) && role.grants.keys().chain(later.grants.keys()).any(is_regranted))
             {
                 self.last_loss_by_role.insert(name.clone(), at);
             }

@@ -357,3 +357,17 @@ async fn a_role_resumes_all_views_unless_it_has_lost_one_of_its_own() {
     owner.sql("REVOKE SELECT ON b FROM watcher").await.expect(200);
     screen.get(&format!("/v1/subscribe?{resume}")).await.fails(410, "history_gone");
 }
+
+#[tokio::test]
+async fn a_role_does_not_resume_all_views_with_one_whose_content_it_never_had() {
+    let depot = Depot::open().await;
+    let schema = "CREATE MATERIALIZED VIEW a AS SELECT 1; CREATE MATERIALIZED VIEW b AS SELECT 2;
+        CREATE ROLE watcher; GRANT SELECT ON a TO watcher";
+    depot.owner.sql(schema).await.expect(200);
+    let screen = depot.client("screen", "watcher").await;
+    let before = screen.get("/v1/views/a").await.time();
+
+    let granted = depot.owner.sql("GRANT SELECT ON b TO watcher").await.time();
+    screen.get(&format!("/v1/subscribe?views=*&after={before}")).await.fails(410, "history_gone");
+    screen.subscribe(&format!("views=*&after={granted}")).await;
+}

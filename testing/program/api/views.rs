@@ -221,6 +221,30 @@ async fn nobody_resumes_or_reads_the_past_of_a_view_under_a_name_that_it_did_not
 }
 
 #[tokio::test]
+async fn a_read_that_a_swap_overtakes_answers_for_the_view_that_has_the_name_at_its_time() {
+    let engine = Engine::with("CREATE TABLE t (id int); CREATE MATERIALIZED VIEW next AS SELECT -1::bigint AS n").await;
+    engine.sql("INSERT INTO t SELECT generate_series(1, 120000)").await.expect(200);
+    // The reads wait for this backfill, and the swap commits meanwhile.
+    let slow = "SELECT count(*) AS n FROM t WHERE md5(repeat(id::text, 300)) <> ''";
+    engine.sql(&format!("CREATE MATERIALIZED VIEW v AS {slow}")).await.expect(200);
+    let swap = async {
+        engine.sql("INSERT INTO t VALUES (NULL)").await.expect(200);
+        engine.sql("ALTER MATERIALIZED VIEW v RENAME TO old; ALTER MATERIALIZED VIEW next RENAME TO v").await.time()
+    };
+    let (whole, page, table, query, swapped) = tokio::join!(
+        engine.get("/v1/views/v"),
+        engine.get("/v1/views/v?limit=1"),
+        engine.sql("TABLE v"),
+        engine.sql("SELECT n + 0 FROM v"),
+        swap,
+    );
+    for answer in [whole, page, table, query] {
+        let expected = if answer.time() < swapped { 120_000 } else { -1 };
+        assert_eq!(answer.expect(200)["rows"], json!([[expected]]));
+    }
+}
+
+#[tokio::test]
 async fn a_subscriber_to_all_views_does_not_resume_without_one_of_them() {
     let engine = Engine::with(SCHEMA).await;
     for loss in

@@ -69,7 +69,7 @@ pub(super) async fn view(
             let read = gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of);
             gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await
         };
-        match gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await {
+        match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             page => return options.respond(&gateway, &caller, page.map_err(HttpFailure::of_view)?).await,
         }
@@ -97,11 +97,25 @@ pub(super) async fn table(
             .await?;
         let read = gateway.read_page_of_table(&caller, &head, query, freshness);
         let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await;
-        match gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await {
+        match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             page => return options.respond(&gateway, &caller, page?).await,
         }
     }
+}
+
+/// Passes on a `page` of what had this `name` at `head`, unless the caller's rights or the name's meaning changed before the
+/// page's time.
+async fn unless_outdated(
+    gateway: &Gateway,
+    caller: &Principal,
+    head: &Position,
+    name: &String,
+    freshness: Freshness,
+    page: Result<RowsPage>,
+) -> Result<RowsPage> {
+    let page = gateway.unless_revoked(caller, head, freshness, page, |page| page.answer.time).await?;
+    gateway.check_names_held(head, [name], freshness, page.answer.time).await.map(|()| page)
 }
 
 impl ReadOptions {

@@ -86,6 +86,10 @@ impl SqlSession {
             Err(error) => Err(error),
         };
         let content = self.unless_revoked(content, |content| content.time).await?;
+        // The plan does not know its names, so any change of the catalog leaves them for the usual way to check.
+        if self.gateway.catalog_at(self.freshness(), content.time).await?.version() > generic.catalog_version {
+            return Ok(None);
+        }
         self.seen = self.seen.max(content.time);
         self.gateway.sorted(content, fields.clone(), order.clone()).await.map(Some)
     }

@@ -35,6 +35,7 @@ impl SqlSession {
                 let matters = self.note_read(&source, &mentions, locks, false);
                 let reads_rows = !matches!(source, SelectSource::Rows(_));
                 let answer = self.read(fields, source).await?;
+                self.check_names_held(&mentions, answer.time).await?;
                 if reads_rows {
                     self.seen = self.seen.max(answer.time);
                 }
@@ -46,6 +47,7 @@ impl SqlSession {
             Statement::CopyOut { fields, source, spelling } => {
                 let matters = self.note_read(&source, &mentions, false, false);
                 let answer = self.read(fields, source).await?;
+                self.check_names_held(&mentions, answer.time).await?;
                 self.seen = self.seen.max(answer.time);
                 (StatementOutcome::CopyOut(answer, spelling), matters)
             }

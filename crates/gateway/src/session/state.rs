@@ -1,5 +1,6 @@
 //! The state of a SQL session, and the outcomes of its statements.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -152,6 +153,11 @@ impl SqlSession {
     /// Passes on the `outcome` of a read, unless that was stale and the caller has lost a right meanwhile.
     pub(super) async fn unless_revoked<T>(&self, outcome: Result<T>, time_of: fn(&T) -> CommitTime) -> Result<T> {
         self.gateway.unless_revoked(&self.caller, self.transaction.head(), self.freshness(), outcome, time_of).await
+    }
+
+    /// Fails if one of the `names` in a statement had passed to another table or view by the `time` of its answer.
+    pub(super) async fn check_names_held(&self, names: &BTreeSet<String>, time: CommitTime) -> Result<()> {
+        self.gateway.check_names_held(self.transaction.head(), names, self.freshness(), time).await
     }
 
     /// Runs `read` until it ends, is cancelled, times out, or the caller's token is revoked. Commits must not use this:

@@ -3,6 +3,7 @@
 //! Invariant: a receipt is given only once a tick that admits the batch has been read back from the log. The log
 //! remembers what became of the batch's rows, so a resend, to any gateway, gets the same answer as the first attempt.
 
+mod former_catalogs;
 mod head;
 mod shell;
 mod table_lease;
@@ -10,7 +11,7 @@ mod table_lease;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltaflow_catalog::{CatalogChange, Edit, Item};
+use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item};
 use deltaflow_ir::Sharding;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::Expr;
@@ -18,6 +19,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::former_catalogs::FormerCatalogs;
 use self::head::Head;
 use self::shell::{SILENCE_LIMIT, WriterShell};
 pub use self::table_lease::{Reading, TableLease};
@@ -47,6 +49,7 @@ pub struct Writer(Arc<Shared>);
 struct Shared {
     requests: mpsc::Sender<(Arc<Request>, Caller)>,
     latest: watch::Receiver<Position>,
+    former_catalogs: FormerCatalogs,
     head: Head,
     log: Log,
     link: SequencerLink,
@@ -114,8 +117,9 @@ impl Writer {
         let (requests, arriving) = mpsc::channel(MAX_ARRIVING);
         let (publish, latest) = watch::channel(Position::default());
         let head = Head::start(log.ticks.clone(), latest.clone());
-        let shell = spawn(WriterShell::new(log.clone(), link.clone(), sharding, arriving, publish).run());
-        Self(Arc::new(Shared { requests, latest, head, log, link, _shell: shell }))
+        let shell = WriterShell::new(log.clone(), link.clone(), sharding, arriving, publish);
+        let former_catalogs = shell.former_catalogs.clone();
+        Self(Arc::new(Shared { requests, latest, former_catalogs, head, log, link, _shell: spawn(shell.run()) }))
     }
 
     /// Applies those rows of the batch that are neither late nor early. After `Unavailable` the batch may or may not
@@ -227,6 +231,13 @@ impl Writer {
     /// The latest position that this process has read, which may be stale.
     pub fn latest(&self) -> Position {
         self.0.latest.borrow().clone()
+    }
+
+    /// The catalog at `time`, or a later one if that has been forgotten. For a time that this process has yet to read, it
+    /// is the latest catalog.
+    pub fn catalog_at(&self, time: CommitTime) -> Arc<Catalog> {
+        let latest = self.0.latest.borrow().catalog.clone();
+        self.0.former_catalogs.at(time).unwrap_or(latest)
     }
 
     /// A channel that follows [`Self::latest`].

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::former_catalogs::FormerCatalogs;
 use crate::entry::TickEntry;
 use crate::flow_control::batcher::{Batcher, Caller, Effect, Event};
 use crate::link::Message;
@@ -32,6 +33,7 @@ pub(super) struct WriterShell {
     writes: JoinSet<(u64, Result<Notice>)>,
     requests: mpsc::Receiver<(Arc<Request>, Caller)>,
     latest: watch::Sender<Position>,
+    pub(super) former_catalogs: FormerCatalogs,
 }
 
 /// A tick, and the position after it.
@@ -52,7 +54,18 @@ impl WriterShell {
         latest: watch::Sender<Position>,
     ) -> Self {
         let batcher = Batcher::new(Position::default(), Instant::now());
-        Self { log, link, sharding, id: unique_id(), batcher, writes: JoinSet::new(), requests, latest }
+        let former_catalogs = FormerCatalogs::default();
+        Self {
+            log,
+            link,
+            sharding,
+            id: unique_id(),
+            batcher,
+            writes: JoinSet::new(),
+            requests,
+            latest,
+            former_catalogs,
+        }
     }
 
     pub(super) async fn run(mut self) {
@@ -68,7 +81,7 @@ impl WriterShell {
 
     async fn serve(&mut self) -> Result<Infallible> {
         let (mut ticks, position) = catch_up(&self.log).await?;
-        self.latest.send_replace(position.clone());
+        self.publish(&position);
         self.step(Event::Resumed(position));
         let mut silence = std::pin::pin!(sleep(SILENCE_LIMIT));
         loop {
@@ -81,7 +94,7 @@ impl WriterShell {
                     // Publish the position before anyone is answered, so that a client's next statement sees the table
                     // it just made.
                     if !is_mid_transaction {
-                        self.latest.send_replace(position.clone());
+                        self.publish(&position);
                     }
                     Event::Tick(entry, position)
                 }
@@ -101,6 +114,11 @@ impl WriterShell {
             };
             self.step(event);
         }
+    }
+
+    fn publish(&self, position: &Position) {
+        self.former_catalogs.note(&self.latest.borrow(), position);
+        self.latest.send_replace(position.clone());
     }
 
     fn step(&mut self, event: Event) {
