@@ -249,6 +249,11 @@ impl Catalog {
         view.dependencies.iter().find(is_suspended).map(|name| format!("it reads \"{name}\", which is suspended"))
     }
 
+    /// Whether the `reason` for a suspension is one that [`Self::inherited_suspension`] gave.
+    pub fn is_inherited(reason: &str) -> bool {
+        reason.starts_with("it reads \"") && reason.ends_with("\", which is suspended")
+    }
+
     /// Adds a table or a view, whose id must be [`Self::next_id`].
     pub(crate) fn create(&mut self, item: &Item) -> Result<()> {
         let name = item.name();

@@ -258,6 +258,10 @@ impl Catalog {
 
     /// Suspends a view and its dependents. Those have higher ids, so one pass in the order of ids finds them all.
     fn suspend(&mut self, id: ViewId, reason: &str) {
+        // A suspension that would end by itself gives way to a later one, such as an administrator's.
+        if self.suspension(id).and_then(deltaflow_model::containment::retry_pause).is_some() {
+            Arc::make_mut(&mut self.suspensions).remove(&id);
+        }
         for view in self.items.clone().range(id.0..).filter_map(|(_, item)| item.as_view()) {
             let reason = if view.id == id { Some(reason.to_owned()) } else { self.inherited_suspension(view) };
             if let Some(reason) = reason {

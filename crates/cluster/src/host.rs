@@ -11,10 +11,13 @@ use tokio::sync::watch;
 
 use crate::Topology;
 use crate::checkpoint::CheckpointFolder;
-use crate::stats::Usage;
+use crate::stats::{MemoryUse, Usage};
 
 /// The interval between checkpoints. A restart replays about this much of the log, which is most of its cost.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
+/// The most log that a late view may keep from being trimmed, however large the worker's disk is. The stores' disks may
+/// be smaller, and a restart replays it all. It is about a quarter of an hour of 400,000 narrow rows a second.
+pub(crate) const MAX_HELD_LOG_BYTES: u64 = 16 << 30;
 
 /// A node's connection to the log, its checkpoint folder and its memory budget.
 #[derive(Clone)]
@@ -26,6 +29,7 @@ pub struct Host {
     pub(crate) link: SequencerLink,
     pub(crate) folder: Arc<CheckpointFolder>,
     pub(crate) checkpoint_every: Duration,
+    pub(crate) max_held_log_bytes: u64,
     pub(crate) memory: Arc<MemoryBudget>,
     crash_record: PathBuf,
     /// The file that counts the starts of a replica since the last one that lasted.
@@ -46,6 +50,7 @@ impl Host {
             link,
             folder,
             checkpoint_every: CHECKPOINT_EVERY,
+            max_held_log_bytes: MAX_HELD_LOG_BYTES,
             memory,
             crash_record,
             failed_starts: data.join("failed-starts"),
@@ -80,9 +85,16 @@ impl Host {
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {
         Usage {
             nodes: workers.iter().flat_map(|worker| worker.nodes.clone()).collect(),
-            used_bytes: self.memory.used_bytes() as u64,
+            memory: self.memory_use(),
+            disk: self.memory.disk_space(),
+        }
+    }
+
+    pub(crate) fn memory_use(&self) -> MemoryUse {
+        MemoryUse {
             budget_bytes: self.memory.budget_bytes() as u64,
-            free_disk_bytes: self.memory.free_disk_bytes(),
+            resident_bytes: self.memory.resident_bytes() as u64,
+            unspillable_bytes: self.memory.unspillable_bytes() as u64,
         }
     }
 }

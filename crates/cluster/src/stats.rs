@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{NodeStats, TableSketch, TableSketches, TableSnapshots, WorkerStats};
-use deltaflow_model::{CommitTime, TableId, ViewId};
+use deltaflow_model::{CommitTime, DiskSpace, TableId, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -48,11 +48,18 @@ impl ProcessStats {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub(crate) nodes: Vec<NodeStats>,
-    /// The memory that the state takes. It passes the budget only if it cannot go to disk.
-    pub(crate) used_bytes: u64,
+    pub(crate) memory: MemoryUse,
+    /// The space on the process's disk, where the system says.
+    pub(crate) disk: Option<DiskSpace>,
+}
+
+/// How much of its budget a process takes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct MemoryUse {
     pub(crate) budget_bytes: u64,
-    /// The free space on the process's disk, where the system says.
-    pub(crate) free_disk_bytes: Option<u64>,
+    pub(crate) resident_bytes: u64,
+    /// The state that cannot go to disk, by its nature or because the disk is full.
+    pub(crate) unspillable_bytes: u64,
 }
 
 /// The health readings that a process's tasks share and update.

@@ -18,11 +18,13 @@
 //! `journal/when-a-view-is-suspended.md`.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use deltaflow_ir::NodeId;
 use deltaflow_model::{CommitTime, containment};
@@ -36,6 +38,8 @@ const MAX_SUSPECTS: usize = 128;
 /// A step is not taken again once this many processes are known to have died in it. One death may be a coincidence,
 /// since other workers are busy with other operators at that moment.
 const FATAL_DEATHS: u8 = 2;
+/// A fatal step lengthens the pause before a view is tried again after another, if that comes within this time.
+const DEATHS_REMEMBERED: Duration = Duration::from_secs(7 * 86_400);
 
 /// The records that this process has open.
 static OPEN_RECORDS: Mutex<Vec<Weak<CrashRecord>>> = Mutex::new(Vec::new());
@@ -151,10 +155,9 @@ impl StepRecorder {
     pub(crate) fn begin(&self, node: NodeId, time: CommitTime) -> Option<RecordedStep<'_>> {
         let record = self.record.as_ref()?;
         if record.fatal.contains(&(node, time)) {
-            containment::fail(
-                "its node died several times in a row while working on it, and has started without it. \
-                 Look in the node's log and the system's for a crash or a kill for memory",
-            );
+            let is_recent = |earlier: &CommitTime| *earlier < time && time.since(*earlier) < DEATHS_REMEMBERED;
+            let earlier = BTreeSet::from_iter(record.fatal.iter().map(|&(_, time)| time).filter(is_recent));
+            containment::fail(containment::reason_for_deaths(earlier.len()));
         }
         (record.is_recording && time <= record.replay_until).then(|| {
             self.write(CrashEntry::Taking((node, time)));
@@ -210,6 +213,20 @@ mod tests {
             std::mem::forget(recorders);
         }
         is_taken
+    }
+
+    #[test]
+    fn a_view_that_keeps_killing_its_node_is_tried_ever_less_often() {
+        let folder = tempfile::TempDir::new().unwrap();
+        let path = folder.path().join("crashes");
+        let node = Node::Constant { layouts: Vec::new(), rows: Vec::new() }.id();
+        let pause_after_deaths = |time| {
+            while live(&path, time, true) {}
+            let recorder = StepRecorder::new(CrashRecord::open(&path, CommitTime(100)).ok(), 0);
+            let reason = contain(|| drop(recorder.begin(node, CommitTime(time)))).unwrap_err();
+            containment::retry_pause(&reason).unwrap().as_secs()
+        };
+        assert_eq!([1, 2, 3, 4, 5, 6].map(pause_after_deaths), [15, 300, 3600, 21_600, 86_400, 86_400]);
     }
 
     #[test]

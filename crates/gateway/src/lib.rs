@@ -31,12 +31,14 @@ mod postgres;
 mod read;
 mod recent_heads;
 mod replan;
+mod retry;
 mod serve;
 mod session;
 mod statement_memory;
 mod tls;
 mod unauthenticated;
 mod verify;
+mod view_limit;
 
 pub use gateway::{Gateway, GatewayPlace, Neighbours, NodeProbe};
 pub use listener::Listener;

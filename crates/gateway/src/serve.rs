@@ -28,6 +28,7 @@ impl Gateway {
             self.audit.keep_recording_repeats(),
             self.keep_declared_indexes(),
             self.tend_live_queries(),
+            self.keep_retrying_views(),
             self.keep_plans_current()
         )
         .0

@@ -45,6 +45,26 @@ pub fn fail(reason: impl Into<String>) -> ! {
     resume_unwind(Box::new(Failure(reason.into())))
 }
 
+/// How long a view stays suspended after its node has kept dying in it, the first time, the second time and so on. A
+/// kill from outside cannot be told from one that the view caused, so the view is tried again, ever less often.
+const RETRY_PAUSES: [(u64, &str); 5] =
+    [(15, "15 seconds"), (300, "5 minutes"), (3600, "an hour"), (21_600, "6 hours"), (86_400, "a day")];
+
+/// The reason to give when a node keeps dying in a view, and has done so on this many `earlier` occasions.
+pub fn reason_for_deaths(earlier: usize) -> String {
+    let (_, pause) = RETRY_PAUSES[earlier.min(RETRY_PAUSES.len() - 1)];
+    format!(
+        "its node died several times in a row while working on it, and has started without it. It will be tried again \
+         after {pause}. Look in the node's log and the system's for a crash or a kill for memory"
+    )
+}
+
+/// How long a view that was suspended for this `reason` waits to be resumed, or `None` if only a user may resume it.
+pub fn retry_pause(reason: &str) -> Option<std::time::Duration> {
+    let earlier = (0..RETRY_PAUSES.len()).find(|&earlier| reason.contains(&reason_for_deaths(earlier)))?;
+    Some(std::time::Duration::from_secs(RETRY_PAUSES[earlier].0))
+}
+
 /// Unwinds through every [`contain`], for a failure that is no view's fault, such as that of a disk.
 #[cold]
 pub fn escalate(reason: impl Into<String>) -> ! {

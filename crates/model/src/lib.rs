@@ -31,7 +31,7 @@ pub use error::{Code, Error, Result};
 pub use order::{RowOrder, SortKey};
 pub use packed::{Packed, PackedWords, Unpacker, bounds};
 pub use prefetch::{prefetch, prefetch_at};
-pub use resources::{NodeLiveness, NodeUsage, ProcessResources};
+pub use resources::{DiskSpace, NodeLiveness, NodeUsage, ProcessResources};
 pub use size::{NARROW_ROW_BYTES, ranges_within, weight};
 pub use strings::Strings;
 pub use table::{Op, StoredExpr, Table, TableId, ViewId};

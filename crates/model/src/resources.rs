@@ -35,6 +35,23 @@ pub struct NodeUsage {
     pub certificate_expiry_s: Option<u64>,
 }
 
+/// The size of a file system, and what is left of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskSpace {
+    /// The size of the file system.
+    pub total_bytes: u64,
+    /// The space that is left.
+    pub free_bytes: u64,
+}
+
+impl DiskSpace {
+    /// The space that is reserved for the log's ticks and compaction. New rows and checkpoints leave all of it, and
+    /// spilled state leaves half. It is 256 MiB, or an eighth of a small disk.
+    pub fn reserve_bytes(self) -> u64 {
+        (self.total_bytes / 8).min(256 << 20)
+    }
+}
+
 /// Whether a node answers, which says nothing of whether it has caught up.
 #[derive(Clone, Copy, Debug)]
 pub enum NodeLiveness {

@@ -1,6 +1,7 @@
 //! Views that fail: each is stopped with a reason, harms no other, shows in the metrics, and can be resumed.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
@@ -9,7 +10,7 @@ use tempfile::TempDir;
 use tokio::process::Command;
 
 use crate::client::{Client, Engine};
-use crate::restart::launch;
+use crate::restart::{launch, launch_with};
 
 const TABLE: &str = "CREATE TABLE t (hub int, n int); CREATE MATERIALIZED VIEW bystander AS SELECT count(*) FROM t;";
 const TRIPLES: &str = "t a JOIN t b USING (hub) JOIN t c USING (hub)";
@@ -251,4 +252,87 @@ async fn a_server_that_keeps_dying_in_one_view_starts_without_it_but_one_that_is
     client.sql("PURGE FROM t WHERE n > 1000000").await.expect(200);
     client.sql("ALTER MATERIALIZED VIEW fatal RESUME").await.expect(200);
     assert_eq!(client.rows("TABLE fatal").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unless_an_administrator_objects() {
+    let data = TempDir::new().unwrap();
+    let serve = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
+    let (mut child, mut client) = serve().await;
+    let query = "SELECT count(*) FROM t WHERE md5(repeat(n::text, 10000)) <> ''";
+    let views = format!(
+        "CREATE MATERIALIZED VIEW busy AS {query}; CREATE MATERIALIZED VIEW twin AS {query};
+         CREATE MATERIALIZED VIEW above AS SELECT count + 1 FROM busy;
+         CREATE MATERIALIZED VIEW unwanted AS SELECT count + 2 FROM busy; ALTER MATERIALIZED VIEW unwanted SUSPEND"
+    );
+    client.sql(&format!("{TABLE} {views}")).await.expect(200);
+    client.rows("TABLE busy").await;
+    client.sql("INSERT INTO t SELECT 1, n FROM generate_series(1000000, 1300000) n").await.expect(200);
+
+    let mut lives = 0;
+    while gauged(&client, "view_suspended").await.len() < 4 {
+        child.kill().await.unwrap();
+        lives += 1;
+        assert!(lives < 30, "the server never learned which view it dies in");
+        (child, client) = serve().await;
+        client.rows("TABLE bystander").await;
+        tokio::time::sleep(Duration::from_millis(if lives >= 4 { 3000 } else { 100 })).await;
+    }
+    client.sql("ALTER MATERIALIZED VIEW twin SUSPEND").await.expect(200);
+    client.sql("DELETE FROM t WHERE n > 1000000").await.expect(200);
+
+    let deadline = Instant::now() + SUSPENDED_WITHIN;
+    while client.get("/v1/views/above").await.status != 200 {
+        assert!(Instant::now() < deadline, "the view was never resumed");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    assert_eq!(client.rows("TABLE above").await, json!([[2]]));
+    assert_eq!(gauged(&client, "view_suspended").await, ["twin", "unwanted"]);
+}
+
+#[tokio::test]
+async fn no_more_views_run_than_memory_has_room_for() {
+    let data = TempDir::new().unwrap();
+    let command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_child, client) = launch_with(command, data.path(), &["--memory=256MiB"]).await;
+    let create = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT count(*) FROM t;");
+    client.sql(TABLE).await.expect(200);
+    client.sql(&String::from_iter((1..1024).map(create))).await.expect(200);
+    client.sql(&create(1024)).await.fails(413, "too_large");
+
+    client.sql("CREATE TABLE other (n int); ALTER MATERIALIZED VIEW v1 SUSPEND").await.expect(200);
+    client.sql(&create(1024)).await.expect(200);
+    client.sql("ALTER MATERIALIZED VIEW v1 RESUME").await.fails(413, "too_large");
+    assert_eq!(client.rows("TABLE v1024").await, json!([[0]]));
+}
+
+#[tokio::test]
+async fn a_table_that_cannot_go_to_disk_is_refused_rows_until_there_is_room_and_its_view_goes_on() {
+    let data = TempDir::new().unwrap();
+    // Nothing can be spilled or saved where files are in the way of the folders.
+    ["spill", "checkpoints"].iter().for_each(|name| std::fs::write(data.path().join(name), "").unwrap());
+    let command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_child, client) = launch_with(command, data.path(), &["--memory=256MiB"]).await;
+    let wide = "CREATE TABLE wide (k int PRIMARY KEY, s text); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM wide";
+    client.sql(&format!("{TABLE} {wide}")).await.expect(200);
+
+    let noise = |seed: (i32, i32)| format!("{:016x}", BuildHasherDefault::<DefaultHasher>::default().hash_one(seed));
+    let row = |k| format!("{k},{}\n", String::from_iter((0..64).map(|word| noise((k, word)))));
+    let mut accepted = 0;
+    loop {
+        let rows = String::from_iter((accepted..accepted + 2000).map(row));
+        match client.csv("wide", &format!("k,s\n{rows}")).await.status {
+            200 => accepted += 2000,
+            429 if accepted > 40_000 => break,
+            status => assert!(matches!(status, 429 | 503), "{status}"),
+        }
+        assert!(accepted < 600_000, "the table has outgrown the budget");
+    }
+    assert!(client.rows("TABLE v").await[0][0].as_i64() >= Some(accepted.into()));
+
+    client.sql("DROP TABLE wide CASCADE").await.expect(200);
+    let deadline = Instant::now() + SUSPENDED_WITHIN;
+    while client.csv("t", "hub,n\n1,1\n").await.status != 200 {
+        assert!(Instant::now() < deadline, "rows are still refused");
+    }
 }

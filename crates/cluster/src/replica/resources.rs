@@ -3,27 +3,54 @@
 //! Being late is no reason to stop a view. But a late view costs space: its input waits on the worker's disk, and the
 //! log is kept from where the view stands. A view is stopped when that, or its state, no longer fits.
 //!
-//! Invariant: no view is blamed for less than [`MIN_BLAMED_BYTES`]. See `journal/when-a-view-is-suspended.md`.
+//! When state fills a process's memory, input is held back first. If that does not help, the costliest views are stopped,
+//! a few at a time, until there is room.
+//!
+//! Invariant: no view is blamed for a shortage unless the views hold more than the tables. See `journal/when-a-view-is-suspended.md`.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
+use deltaflow_dataflow::NodeStats;
 use deltaflow_ir::NodeId;
 use deltaflow_model::{CommitTime, ViewId};
 
 use super::trouble::{Cause, Trouble};
-use crate::stats::Usage;
+use crate::host::MAX_HELD_LOG_BYTES;
+use crate::stats::{MemoryUse, Usage};
 
 /// A node that cannot hold this much, on disk or in memory, has a problem that stopping a view would not cure. It is a
 /// few times the size of the program itself.
 const MIN_BLAMED_BYTES: u64 = 256 << 20;
-/// The most log that a late view may keep from being trimmed, however large the worker's disk is. The stores' disks may
-/// be smaller, and a restart replays it all. It is about a quarter of an hour of 400,000 narrow rows a second.
-const MAX_HELD_LOG_BYTES: u64 = 16 << 30;
 /// What a tick is counted as, besides its rows. This limits a view to a million ticks, which etcd can hold.
 const TICK_BYTES: u64 = MAX_HELD_LOG_BYTES >> 20;
 /// How finely [`LogVolume`] records the past.
 const MARK_EVERY: Duration = Duration::from_secs(1);
+/// How long memory must stay short, with input held back, before a view is blamed. Bursts and merges end sooner.
+const SHORT_FOR: Duration = Duration::from_secs(5);
+/// How long a view that was stopped is given to free its memory and disk, before another is blamed.
+const FREED_WITHIN: Duration = Duration::from_secs(3);
+/// The views that are blamed together hold at least this fraction of the state.
+const BLAMED_FRACTION: u64 = 10;
+
+/// How short of memory a process is, because of state that cannot go to disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Shortage {
+    /// The process should be given no more rows.
+    Short,
+    /// The process will soon be killed, unless state is freed.
+    Critical,
+}
+
+/// Chooses the views to stop when a replica runs out of memory or disk, and paces those choices.
+#[derive(Default)]
+pub(super) struct LastResort {
+    short_since: Option<Duration>,
+    /// The choice stands for as long as its cause does, since the replicas need some seconds to act on it.
+    blamed: Vec<(ViewId, Trouble)>,
+    rests_until: Duration,
+}
 
 /// How much log a replica has read, by time. Rows are counted at their size in memory, which is more than on disk.
 #[derive(Default)]
@@ -58,11 +85,17 @@ impl LogVolume {
 }
 
 /// The trouble of a view that is `lag` behind, if the process with this `usage` cannot let it fall further behind. The
-/// view consists of `nodes`, and keeps `log_bytes` of the log from being trimmed.
-pub(super) fn lag_trouble(usage: &Usage, nodes: &[NodeId], lag: Duration, log_bytes: u64) -> Option<Trouble> {
+/// view consists of `nodes`, and keeps `log_bytes` of the log from being trimmed, where `max_log_bytes` are allowed.
+pub(super) fn lag_trouble(
+    usage: &Usage,
+    nodes: &[NodeId],
+    lag: Duration,
+    log_bytes: u64,
+    max_log_bytes: u64,
+) -> Option<Trouble> {
     let own = usage.nodes.iter().filter(|stats| stats.waiting_bytes > 0 && nodes.contains(&stats.node));
     let held = log_bytes + own.map(|stats| stats.waiting_bytes as u64).sum::<u64>();
-    let excess = if log_bytes > MAX_HELD_LOG_BYTES {
+    let excess = if log_bytes > max_log_bytes {
         "is kept for any view"
     } else if exceeds_disk(usage, held) {
         "the disk has left"
@@ -78,44 +111,134 @@ pub(super) fn lag_trouble(usage: &Usage, nodes: &[NodeId], lag: Duration, log_by
     Some(Trouble { cause: Cause::Slow, reason })
 }
 
-/// The view to blame if the process with this `usage` is running out of memory or disk, given the nodes of each view.
-pub(super) fn state_trouble(usage: &Usage, footprints: &[(ViewId, &[NodeId])]) -> Option<(ViewId, Trouble)> {
-    let mut bytes = HashMap::<NodeId, u64>::new();
-    for stats in &usage.nodes {
-        *bytes.entry(stats.node).or_default() += (stats.bytes + stats.spilled_bytes + stats.waiting_bytes) as u64;
+/// How short of memory a process is, if it is.
+///
+/// Eviction aims well below the budget, so a process that is over it has little left to evict. A burst of other work can
+/// take it there too, but neither refusing rows nor stopping a view is called for unless state has a real part in it.
+pub(super) fn shortage(MemoryUse { budget_bytes, resident_bytes, unspillable_bytes }: MemoryUse) -> Option<Shortage> {
+    if budget_bytes < MIN_BLAMED_BYTES {
+        return (unspillable_bytes > MIN_BLAMED_BYTES).then_some(Shortage::Critical);
     }
-    let is_out_of_memory = usage.used_bytes > usage.budget_bytes.max(MIN_BLAMED_BYTES);
-    if !is_out_of_memory && !exceeds_disk(usage, bytes.values().sum()) {
+    let is_mostly_state = unspillable_bytes > budget_bytes / 2;
+    let overrun = resident_bytes.saturating_sub(budget_bytes);
+    if overrun > budget_bytes / 20 && unspillable_bytes > budget_bytes / 6 {
+        Some(if is_mostly_state { Shortage::Critical } else { Shortage::Short })
+    } else {
+        (overrun > 0 && is_mostly_state).then_some(Shortage::Short)
+    }
+}
+
+impl LastResort {
+    /// The troubles at `now` of a replica whose processes have these `usages`, given the nodes of each view. They include
+    /// one of [`Trouble::WHOLE_REPLICA`] if it has run out of room, whether or not any view is to blame.
+    ///
+    /// While a replica `is_replaying`, holding back input gives it no relief, so it does not count as having been tried.
+    pub(super) fn review(
+        &mut self,
+        now: Duration,
+        usages: &[Usage],
+        footprints: &[(ViewId, &[NodeId])],
+        is_replaying: bool,
+    ) -> Vec<(ViewId, Trouble)> {
+        if self.blamed.iter().any(|(blamed, _)| footprints.iter().all(|(view, _)| view != blamed)) {
+            *self = Self { rests_until: now + FREED_WITHIN, ..Self::default() };
+        }
+        let is_short = !is_replaying && usages.iter().any(|usage| shortage(usage.memory).is_some());
+        self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
+        let has_lasted = self.short_since.is_some_and(|since| now - since >= SHORT_FOR);
+
+        let exhausted = usages.iter().filter_map(|usage| exhaustion(usage, footprints, has_lasted));
+        let Some((trouble, blamed)) = exhausted.max_by_key(|(trouble, _)| trouble.cause) else {
+            self.blamed.clear();
+            return Vec::new();
+        };
+        if now >= self.rests_until && self.blamed.first().is_none_or(|(_, before)| before.cause != trouble.cause) {
+            let explain = |held: u64| {
+                let reason = format!(
+                    "it holds {} MiB on one node, and {}, or make the query keep fewer rows",
+                    held.div_ceil(1 << 20),
+                    trouble.reason
+                );
+                Trouble { cause: trouble.cause, reason }
+            };
+            self.blamed = blamed.into_iter().map(|(view, held)| (view, explain(held))).collect();
+        }
+        self.blamed.iter().cloned().chain([(Trouble::WHOLE_REPLICA, trouble)]).collect()
+    }
+}
+
+/// What the process with this `usage` has run out of, if anything, and the views to blame with the bytes that each holds.
+fn exhaustion(
+    usage: &Usage,
+    footprints: &[(ViewId, &[NodeId])],
+    has_lasted: bool,
+) -> Option<(Trouble, Vec<(ViewId, u64)>)> {
+    if let Some(shortage) = shortage(usage.memory).filter(|&it| has_lasted || it == Shortage::Critical) {
+        let cause = if shortage == Shortage::Critical { Cause::Memory } else { Cause::Disk };
+        let reason = "what cannot go to disk has filled --memory. Raise --memory, free some disk".into();
+        return Some((Trouble { cause, reason }, Shares::of(usage, footprints, |it| it.bytes).costliest()));
+    }
+    let disk = usage.disk?;
+    let all_bytes = |it: &NodeStats| it.bytes + it.spilled_bytes + it.waiting_bytes;
+    if !exceeds_disk(usage, usage.nodes.iter().map(all_bytes).sum::<usize>() as u64) {
         return None;
     }
-    let (view, held) = dominant_view(&bytes, footprints)?;
-    let (cause, problem) = if is_out_of_memory {
-        (Cause::Memory, "what cannot go to disk has filled --memory. Raise --memory, free some disk")
-    } else if exceeds_disk(usage, held) {
-        (Cause::Disk, "that is more than the disk has left. Give the workers more disk")
+    let shares = Shares::of(usage, footprints, all_bytes);
+    let &(_, most) = shares.views.first()?;
+    // One view that stands out is stopped early. The others are stopped only when rows are about to be refused, and not
+    // if something else has filled the disk.
+    let is_nearly_full = disk.free_bytes < disk.reserve_bytes() * 3 / 2;
+    let problem = if 2 * most > shares.total_bytes && exceeds_disk(usage, most) {
+        "that is more than the disk has left"
+    } else if is_nearly_full && shares.of_views() > MIN_BLAMED_BYTES.max(disk.total_bytes / 3) {
+        "the views have filled the disk"
     } else {
         return None;
     };
-    let reason = format!("it holds {} MiB on one node, and {problem}, or make the query keep fewer rows", held >> 20);
-    Some((view, Trouble { cause, reason }))
+    let reason = format!("{problem}. Give the workers more disk");
+    Some((Trouble { cause: Cause::Disk, reason }, shares.costliest())).filter(|(_, blamed)| !blamed.is_empty())
 }
 
 /// Whether `held_bytes` are more than the disk has left. So a view that grows is stopped when it has taken half of the
 /// room that it found, and the rest remains for merges, checkpoints and the log.
 fn exceeds_disk(usage: &Usage, held_bytes: u64) -> bool {
-    usage.free_disk_bytes.is_some_and(|free| held_bytes > free.max(MIN_BLAMED_BYTES))
+    usage.disk.is_some_and(|disk| held_bytes > disk.free_bytes.max(MIN_BLAMED_BYTES))
 }
 
-/// Returns the view that holds more state than everything else together, if there is one, and how many bytes it holds.
-///
-/// The bytes of a node are divided equally among the views that use it. If no view stands out, then the machine is too
-/// small, and stopping a view would not help.
-fn dominant_view(bytes: &HashMap<NodeId, u64>, footprints: &[(ViewId, &[NodeId])]) -> Option<(ViewId, u64)> {
-    let mut readers = HashMap::<NodeId, u64>::new();
-    footprints.iter().flat_map(|&(_, nodes)| nodes).for_each(|&node| *readers.entry(node).or_default() += 1);
-    let share = |node: &NodeId| bytes.get(node).map_or(0, |bytes| bytes / readers[node]);
-    let shares = footprints.iter().map(|(view, nodes)| (*view, nodes.iter().map(share).sum::<u64>()));
-    shares.max_by_key(|&(_, held)| held).filter(|&(_, held)| 2 * held > bytes.values().sum())
+/// How a process's state is divided among the views. The bytes of a node are divided equally among those that use it.
+struct Shares {
+    /// The costliest view comes first.
+    views: Vec<(ViewId, u64)>,
+    /// The bytes of the views and of the tables.
+    total_bytes: u64,
+}
+
+impl Shares {
+    fn of(usage: &Usage, footprints: &[(ViewId, &[NodeId])], figure: fn(&NodeStats) -> usize) -> Self {
+        let mut bytes = HashMap::<NodeId, u64>::new();
+        usage.nodes.iter().for_each(|stats| *bytes.entry(stats.node).or_default() += figure(stats) as u64);
+        let mut readers = HashMap::<NodeId, u64>::new();
+        footprints.iter().flat_map(|&(_, nodes)| nodes).for_each(|&node| *readers.entry(node).or_default() += 1);
+        let share = |node: &NodeId| bytes.get(node).map_or(0, |bytes| bytes / readers[node]);
+        let mut views = Vec::from_iter(footprints.iter().map(|(view, nodes)| (*view, nodes.iter().map(share).sum())));
+        views.sort_by_key(|&(view, held): &(ViewId, u64)| Reverse((held, view)));
+        Self { views, total_bytes: bytes.values().sum() }
+    }
+
+    fn of_views(&self) -> u64 {
+        self.views.iter().map(|&(_, held)| held).sum()
+    }
+
+    /// The views to stop next. There are none if the tables hold most of the state, since the machine is then too small.
+    fn costliest(mut self) -> Vec<(ViewId, u64)> {
+        let mut wanted = if 2 * self.of_views() > self.total_bytes { self.total_bytes / BLAMED_FRACTION } else { 0 };
+        self.views.retain(|&(_, held)| {
+            let is_wanted = wanted > 0;
+            wanted = wanted.saturating_sub(held);
+            is_wanted
+        });
+        self.views
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use deltaflow_model::{Code, Error, ViewId};
 use futures::future::BoxFuture;
 
 use super::amend::amend;
-use super::trouble::{Condition, SuspensionPolicy};
+use super::trouble::{Condition, SuspensionPolicy, Trouble};
 use crate::Host;
 use crate::stats::SharedHealth;
 
@@ -45,7 +45,7 @@ pub(super) async fn keep_reviewing(
         let mut own = if is_troubled { health.lock().condition() } else { Condition::default() };
         // A replica that is replaying meets again the failures of views that the log has since suspended or dropped.
         let catalog = writer.latest().catalog;
-        own.troubles.retain(|&view, _| is_running(&catalog, view));
+        own.troubles.retain(|&view, _| view == Trouble::WHOLE_REPLICA || is_running(&catalog, view));
 
         let verdict = policy.review(started.elapsed(), &own, others.as_deref());
         health.lock().is_degraded = verdict.is_degraded;

@@ -3,7 +3,8 @@
 //! One replica cannot tell a bad view from a bad machine. Comparing with the others can, since they run the same view
 //! on other machines.
 //!
-//! Invariant: a view is never suspended while another replica that has caught up with the log has no trouble with it.
+//! Invariant: a view is never suspended while another replica that has caught up with the log has room to spare and
+//! no trouble with it.
 //! This module uses no socket or clock. See `journal/containing-failures.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,18 +39,23 @@ pub(crate) struct Trouble {
     pub(crate) reason: String,
 }
 
+impl Trouble {
+    /// Stands for a view in the trouble of a replica that has run out of room. No view or query has this id.
+    pub(super) const WHOLE_REPLICA: ViewId = ViewId(u64::MAX - 1);
+}
+
 /// The kinds of trouble, ordered from the mildest to the most severe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Cause {
     /// The view is well behind, but may yet catch up.
     Lagging,
-    /// The view holds most of the state on a node with too little disk. It is still served, from memory.
+    /// The view is among the costliest on a node that has too little disk, or no memory for more rows. It is still served.
     Disk,
     /// The view is well behind, and there is no more room for the input that waits for it.
     Slow,
     /// The view has failed, or passed a limit on its work or its size.
     Failed,
-    /// The view holds most of the state on a node that is running out of memory.
+    /// The view is among the costliest on a node that is running out of memory.
     Memory,
 }
 
@@ -112,12 +118,15 @@ impl SuspensionPolicy {
                 PeerOutlook::Shared | PeerOutlook::Unknown => false,
             };
             if suspends {
-                verdict.suspend.push((view, reason.clone()));
+                verdict.suspend.extend((view != Trouble::WHOLE_REPLICA).then(|| (view, reason.clone())));
             } else if is_better_off_gone
                 && lasted >= RESIGN_AFTER
                 && others.into_iter().flatten().any(|other| other.outlasts(own))
             {
-                verdict.resign = Some(format!("it alone has trouble with view {}: {reason}", view.0));
+                verdict.resign = Some(match view {
+                    Trouble::WHOLE_REPLICA => format!("it alone has run out of room: {reason}"),
+                    _ => format!("it alone has trouble with view {}: {reason}", view.0),
+                });
             }
         }
         verdict
@@ -128,13 +137,19 @@ impl PeerOutlook {
     fn of(view: ViewId, cause: Cause, others: &[Condition]) -> Self {
         // A replica that is short of disk still serves the view, so it agrees only with one that is short of disk too.
         let least_shared = cause.clamp(Cause::Disk, Cause::Slow);
-        let shares = |other: &Condition| other.troubles.get(&view).is_some_and(|trouble| trouble.cause >= least_shared);
+        let has = |other: &Condition, view, least| other.troubles.get(&view).is_some_and(|it| it.cause >= least);
+        // Replicas that have both run out of room need not agree on which of many views are the costliest.
+        let is_as_full = |other: &Condition| {
+            matches!(cause, Cause::Disk | Cause::Memory) && has(other, Trouble::WHOLE_REPLICA, cause)
+        };
+        let shares = |other: &Condition| has(other, view, least_shared) || is_as_full(other);
+        let agrees = |other: &Condition| cause != Cause::Disk || other.has(view, Cause::Disk) || is_as_full(other);
         let able = || others.iter().filter(|other| other.is_current && !shares(other));
         if able().any(|other| other.fresh.contains(&view)) {
             Self::Served
         } else if able().next().is_some() {
             Self::Undecided
-        } else if others.iter().any(|other| shares(other) && (cause != Cause::Disk || other.has(view, Cause::Disk))) {
+        } else if others.iter().any(|other| shares(other) && agrees(other)) {
             Self::Shared
         } else {
             Self::Unknown

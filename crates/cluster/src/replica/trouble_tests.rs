@@ -86,3 +86,25 @@ fn of_two_replicas_that_fail_different_views_only_one_resigns() {
     assert_eq!(beside(Failed, other.clone()).0, "resigns");
     assert_eq!(outcome(&other, Some(&[troubled(Failed)])).0, "is degraded");
 }
+
+fn out_of_room(blamed: Option<ViewId>, cause: Cause) -> Condition {
+    let views = blamed.into_iter().chain([Trouble::WHOLE_REPLICA]);
+    Condition { troubles: views.map(|view| (view, Trouble { cause, reason: String::new() })).collect(), ..healthy() }
+}
+
+#[test]
+fn replicas_that_have_both_run_out_of_room_suspend_a_view_even_if_they_blame_different_ones() {
+    for (own, other) in [(Disk, Disk), (Disk, Memory), (Memory, Memory)] {
+        let others = [out_of_room(Some(ViewId(2)), other)];
+        assert_eq!(outcome(&out_of_room(Some(VIEW), own), Some(&others)), ("suspends", 0));
+    }
+}
+
+#[test]
+fn a_replica_whose_tables_have_filled_its_memory_resigns_only_if_the_other_has_room() {
+    let full = out_of_room(None, Memory);
+    assert_eq!(outcome(&full, Some(&[healthy()])).0, "resigns");
+    for others in [Some(&[full.clone()][..]), Some(&[]), None] {
+        assert_eq!(outcome(&full, others).0, "carries on");
+    }
+}

@@ -174,6 +174,24 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_new_view_that_keeps_too_much_of_the_log_before_it_has_any_content_is_suspended() {
+    let mut world = TestWorld::hurried().await;
+    let mut host = world.host("replica");
+    host.max_held_log_bytes = 4 << 20;
+    let replicas = Replicas::local(host, 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
+    auditor.audit(&mut world).await;
+
+    let query = "SELECT count(*) FROM parcels a, parcels b, generate_series(1, 4) n
+                 WHERE md5(repeat(md5((a.id * b.id + n)::text), 2000)) < '8'";
+    let created = world.define(&format!("CREATE MATERIALIZED VIEW slow AS {query}")).await;
+    let slow = world.view(&replicas, "slow").await.unwrap();
+    let refusal = with_timeout(slow.reach(created)).await.unwrap_err();
+    assert!(refusal.message.contains("more than is kept for any view"), "{}", refusal.message);
+    auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_that_the_log_has_left_behind_is_passed_over_for_the_tables() {
     let mut world = TestWorld::hurried().await;
     let replicas = start(&world, "replica", 2);

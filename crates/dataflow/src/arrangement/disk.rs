@@ -13,9 +13,10 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
+use deltaflow_model::DiskSpace;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
@@ -35,6 +36,8 @@ pub(super) struct SpillDisk {
     pub(super) unsynced_bytes: AtomicUsize,
     /// How many reads have found a checkpoint's file damaged.
     pub(super) damaged_reads: AtomicU64,
+    /// Whether the latest write failed.
+    pub(super) is_refusing: AtomicBool,
 }
 
 /// What takes too long for a worker to do.
@@ -129,15 +132,22 @@ impl SpillDisk {
             cleanup: Arc::default(),
             unsynced_bytes: AtomicUsize::new(0),
             damaged_reads: AtomicU64::new(0),
+            is_refusing: AtomicBool::new(false),
         }
     }
 
-    pub(super) fn write(&self, mut rows: Vec<u8>) -> Option<Spilled> {
+    pub(super) fn write(&self, rows: Vec<u8>) -> Option<Spilled> {
+        let spilled = self.write_given(rows, self.space());
+        self.is_refusing.store(spilled.is_none(), Relaxed);
+        spilled
+    }
+
+    fn write_given(&self, mut rows: Vec<u8>, space: Option<DiskSpace>) -> Option<Spilled> {
         let bytes = rows.len();
         let checksum = xxh3_64(&rows);
         // To write part of a block, the system would first read it.
         rows.resize(bytes.next_multiple_of(BLOCK_BYTES as usize), 0);
-        let (file, offset) = self.reserve(rows.len() as u64)?;
+        let (file, offset) = self.reserve(rows.len() as u64, space)?;
         let spilled = Spilled { file, offset, bytes, checksum, owner: Owner::Disk(Arc::clone(&self.cleanup)) };
         spilled.file.write_all_at(&rows, offset).ok()?;
         self.unsynced_bytes.fetch_add(rows.len(), Relaxed);
@@ -145,9 +155,10 @@ impl SpillDisk {
         Some(spilled)
     }
 
-    pub(super) fn free_bytes(&self) -> Option<u64> {
+    pub(super) fn space(&self) -> Option<DiskSpace> {
         let disk = rustix::fs::statvfs(&self.folder).ok()?;
-        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        Some(DiskSpace { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) })
     }
 
     /// Sees that the system soon drops what it has cached of the file that holds `spilled`.
@@ -184,9 +195,13 @@ impl SpillDisk {
         }
     }
 
-    fn reserve(&self, bytes: u64) -> Option<(Arc<File>, u64)> {
+    fn reserve(&self, bytes: u64, space: Option<DiskSpace>) -> Option<(Arc<File>, u64)> {
         if let Some((file, offset)) = self.cleanup.lock().unused.get_mut(&bytes).and_then(Vec::pop) {
             return Some((file.upgrade().expect("a file's unused blocks are forgotten before it is closed"), offset));
+        }
+        // The log may share the disk, and must still be able to write the tick that drops or suspends a view.
+        if space.is_some_and(|space| space.free_bytes < bytes + space.reserve_bytes() / 2) {
+            return None;
         }
         let mut open = self.open.lock();
         if open.as_ref().is_none_or(|&(_, end)| end >= FILE_BYTES) {
@@ -290,4 +305,17 @@ fn a_scratch_file_is_closed_once_its_last_page_is_gone() {
     disk.tidy();
     assert!(file.upgrade().is_none());
     assert_eq!(disk.write(vec![3; 100]).unwrap().read(&disk).unwrap(), [3; 100]);
+}
+
+#[test]
+fn spilling_leaves_half_of_the_reserve_but_may_use_its_own_blocks_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = SpillDisk::new(folder.path().into());
+    let write = |free_mib: u64| {
+        disk.write_given(vec![1; 100], Some(DiskSpace { total_bytes: 800 << 20, free_bytes: free_mib << 20 }))
+    };
+    let first = write(51).unwrap();
+    assert!(write(50).is_none());
+    drop(first);
+    assert!(write(0).is_some());
 }

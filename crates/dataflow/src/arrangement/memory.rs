@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant};
 
+use deltaflow_model::DiskSpace;
 use parking_lot::Mutex;
 
 use super::disk::{SpillDisk, Spilled};
@@ -41,6 +42,8 @@ pub struct MemoryBudget {
     /// The size of the bodies that are only on disk. Threads may report out of order, so for a moment it can be
     /// negative.
     cold_bytes: AtomicIsize,
+    /// The resident size of the process when the eviction thread last looked.
+    resident_bytes: AtomicUsize,
     /// Counts the pages that have joined `evictable`.
     clock: AtomicU64,
     /// Pages whose bodies are in memory, and some that are gone.
@@ -59,6 +62,7 @@ impl MemoryBudget {
             used_bytes: AtomicUsize::new(0),
             loose_bytes: AtomicUsize::new(0),
             cold_bytes: AtomicIsize::new(0),
+            resident_bytes: AtomicUsize::new(0),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
             disk: SpillDisk::new(folder),
@@ -88,6 +92,17 @@ impl MemoryBudget {
         self.used_bytes.load(Relaxed)
     }
 
+    /// The part of the used memory that eviction cannot free. While the disk refuses writes, that is all of it.
+    pub fn unspillable_bytes(&self) -> usize {
+        let spillable = if self.disk.is_refusing.load(Relaxed) { 0 } else { self.loose_bytes.load(Relaxed) };
+        self.used_bytes().saturating_sub(spillable)
+    }
+
+    /// The resident size of the whole process a moment ago, if it is being [watched](Self::watch_process).
+    pub fn resident_bytes(&self) -> usize {
+        self.resident_bytes.load(Relaxed)
+    }
+
     /// Writes `bytes` that are no arrangement's to disk, unless the disk will not have them.
     pub(crate) fn spill(self: &Arc<Self>, bytes: Vec<u8>) -> Option<Spilled> {
         self.watch_process();
@@ -107,9 +122,9 @@ impl MemoryBudget {
         spilled.read(&self.disk)
     }
 
-    /// The free space on the disk that takes what is spilled, where the system says.
-    pub fn free_disk_bytes(&self) -> Option<u64> {
-        self.disk.free_bytes()
+    /// The space on the disk that takes what is spilled, where the system says.
+    pub fn disk_space(&self) -> Option<DiskSpace> {
+        self.disk.space()
     }
 
     /// How many reads have found a checkpoint's file damaged. Each such file has been deleted.
@@ -195,6 +210,7 @@ impl MemoryBudget {
         let used = self.used_bytes();
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
         let sample = MemorySample { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
+        self.resident_bytes.store(sample.resident, Relaxed);
         *last_burst =
             sample.is_in_burst().then(Instant::now).or(last_burst.filter(|at| at.elapsed() < BURST_REMEMBERED));
         self.share_bytes.store(sample.next_share(self.share_bytes.load(Relaxed), last_burst.is_some()), Relaxed);

@@ -103,7 +103,7 @@ impl RowStore {
     /// Fails unless the disk has `bytes` free. A set checks this with its own size as it grows, so that it can be
     /// merged, and so that it never takes the last of a disk which the log shares.
     pub(crate) fn check_room(&self, bytes: usize) {
-        let is_short = || self.0.free_disk_bytes().is_some_and(|free| free < bytes as u64);
+        let is_short = || self.0.disk_space().is_some_and(|disk| disk.free_bytes < bytes as u64);
         if bytes > self.budget_bytes() / BUDGET_FRACTION && is_short() {
             containment::fail(Self::NO_ROOM);
         }

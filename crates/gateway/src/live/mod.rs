@@ -143,6 +143,7 @@ impl Gateway {
                  A query counts for about two minutes after its last subscriber has left.",
             ));
         }
+        self.check_room_for_live_query(&head.catalog)?;
         let _creating = self.live_queries.creating.lock().await;
         let version = head.catalog.version();
         if self.writer.latest().catalog.version() != version {

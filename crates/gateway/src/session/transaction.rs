@@ -394,6 +394,7 @@ impl Transaction {
         let mut draft = self.catalog.clone();
         let drop_edits = self.shadow_views.as_ref().map(|it| it.drop_edits(&draft)).unwrap_or_default();
         drop_edits.iter().try_for_each(|edit| draft.edit(edit))?;
+        self.gateway.check_room_for_views(&self.head.catalog, &draft)?;
         // A view that replaces a running one must begin at the very tick at which the other ends.
         let head = &self.head.catalog;
         let running = head

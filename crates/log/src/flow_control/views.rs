@@ -7,7 +7,9 @@
 //! - A view is **left behind** from its creation, or from when it is stuck on one tick or is a straggler, until it next
 //!   catches up. Input does not wait for it.
 //! - Input does not wait for the slowest view in a hundred either.
-//! - But input always waits for the median view, since a replica on which most views lag is overloaded.
+//! - But input waits for the median view, since a replica on which most views lag is overloaded.
+//! - A view is **set aside**, and counts for no median, while it has long been on one tick, few rows come for its tables
+//!   and some other view keeps up. Holding back the other tables' input would do nothing for it.
 //! - A bulk load has no deadline, so it also waits for every view that has some of it to work through and is not a
 //!   straggler.
 //!
@@ -40,6 +42,9 @@ const TIME_PER_WEIGHT: Duration = Duration::from_micros(20);
 const LONE_IN: usize = 100;
 /// A view is straggling if it has not completed a tick this long after the tick was sent.
 pub const STRAGGLING_AFTER: Duration = Duration::from_secs(10);
+/// A view that is on one tick for this long may be set aside. It has been a straggler for long enough that the replica
+/// knows whether another one serves it.
+const SET_ASIDE_AFTER: Duration = STRAGGLING_AFTER.saturating_add(Duration::from_secs(3));
 
 /// Turns the progress of a replica's views into the progress that the replica reports to the sequencers.
 ///
@@ -61,6 +66,7 @@ struct ViewProgress {
     is_left_behind: bool,
     /// Whether many rows of its own tables are waiting for the view.
     is_loaded: bool,
+    is_set_aside: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -141,7 +147,9 @@ impl ViewBackpressure {
         let before = std::mem::take(&mut self.views);
         let follow = |(view, complete)| {
             let is_loaded = complete < applied && complete < loaded_at(view);
-            (view, ViewProgress { is_loaded, ..self.follow(before.get(&view), complete, applied, overdue, now) })
+            let progress = self.follow(before.get(&view), complete, applied, overdue, now);
+            let is_set_aside = progress.is_set_aside && loaded_at(view) <= overdue;
+            (view, ViewProgress { is_loaded, is_set_aside, ..progress })
         };
         self.views = views.map(follow).collect();
 
@@ -154,7 +162,11 @@ impl ViewBackpressure {
         let count = self.views.len() + others.fresh_views;
         let keeping_up = nth_slowest(count.div_ceil(LONE_IN), &|view| !view.is_left_behind);
         let tables = self.at(applied.min(others.applied));
-        let done = self.at(keeping_up.min(nth_slowest(count / 2, &|_| true)).min(tables.time));
+        let has_prompt_view = others.fresh_views > 0 || self.views.values().any(|view| !view.is_left_behind);
+        let counts = |view: &ViewProgress| !(view.is_set_aside && has_prompt_view);
+        let median =
+            nth_slowest((self.views.values().filter(|it| counts(it)).count() + others.fresh_views) / 2, &counts);
+        let done = self.at(keeping_up.min(median).min(tables.time));
         let slow = self.at(nth_slowest(0, &|view| view.is_loaded && view.complete >= overdue).min(done.time));
 
         // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
@@ -187,7 +199,8 @@ impl ViewBackpressure {
         };
         let is_left_behind = applied.since(complete) > CAUGHT_UP_LAG
             && (before.is_none_or(|before| before.is_left_behind) || complete < overdue || is_stuck());
-        ViewProgress { complete, advanced_at, is_left_behind, is_loaded: false }
+        let is_set_aside = is_left_behind && now - advanced_at > SET_ASIDE_AFTER;
+        ViewProgress { complete, advanced_at, is_left_behind, is_loaded: false, is_set_aside }
     }
 
     /// The latest time that a view should have completed by now.

@@ -66,6 +66,22 @@ fn when_most_views_are_stuck_input_waits_but_ticks_do_not() {
 }
 
 #[test]
+fn most_views_being_stuck_on_an_old_load_does_not_hold_back_the_tables_of_one_that_keeps_up() {
+    let done_after = |seconds, first: fn(u64) -> u64| {
+        let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
+        let review = |second| {
+            let now = Duration::from_secs(second);
+            backpressure.note_sent(now, at(second), second, 50_000);
+            let views = (0..).map(ViewId).zip([first, STUCK, STUCK].map(|view| at(view(second))));
+            backpressure.review(now, at(second), views, |_| at(6), OtherShards::NONE).done
+        };
+        (1..=seconds).map(review).max().unwrap()
+    };
+    assert_eq!([15, 30].map(|seconds| done_after(seconds, PROMPT)), [at(5), at(30)]);
+    assert_eq!(done_after(30, STUCK), at(5), "the whole replica is at fault");
+}
+
+#[test]
 fn a_replica_that_is_stuck_as_a_whole_stops_taking_ticks() {
     let decision = run(300, STUCK, &[STUCK, STUCK]);
     assert!(!decision.has_room);

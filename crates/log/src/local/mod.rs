@@ -19,16 +19,13 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::Arc;
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, DiskSpace, Error, Result};
 
 pub use self::folder::Folder;
 pub use self::outage_copies::{copy_after_outage, expire_outage_copies};
 use self::tick_files::TickFiles;
 use crate::Log;
 
-/// The disk space that is reserved for ticks and compaction. On a small disk the reserve is an eighth of the disk
-/// instead.
-const RESERVE_BYTES: u64 = 256 << 20;
 const TICKS: &str = "ticks";
 
 impl Log {
@@ -110,7 +107,8 @@ fn check_room_leaving(folder: &Path, bytes: u64, left: impl FnOnce(u64) -> u64) 
 }
 
 fn reserve_of(disk: &rustix::fs::StatVfs) -> u64 {
-    RESERVE_BYTES.min(disk.f_blocks.saturating_mul(disk.f_frsize) / 8)
+    let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+    DiskSpace { total_bytes: bytes(disk.f_blocks), free_bytes: bytes(disk.f_bavail) }.reserve_bytes()
 }
 
 /// Syncs `folder` and every folder below it. A killed process may have left names there that are not yet durable.

@@ -1,6 +1,7 @@
 //! `ALTER MATERIALIZED VIEW ... SUSPEND`, `RESUME` and `REPLAN`. Each is safe to send again.
 
 use deltaflow_catalog::{Catalog, Edit, Item, View};
+use deltaflow_model::containment::retry_pause;
 use deltaflow_model::{Code, Error, Result, ViewId};
 use sqlparser::ast;
 
@@ -13,8 +14,8 @@ const TAG: &str = "ALTER MATERIALIZED VIEW";
 pub(crate) fn suspend_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<Statement> {
     let view = materialized_view(catalog, name)?;
     let edit = Edit::Suspend { view: view.id, reason: "an administrator suspended it".into() };
-    let is_running = catalog.suspension(view.id).is_none();
-    Ok(Statement::Define { tag: TAG, edits: Vec::from_iter(is_running.then_some(edit)) })
+    let would_run = catalog.suspension(view.id).is_none_or(|reason| retry_pause(reason).is_some());
+    Ok(Statement::Define { tag: TAG, edits: Vec::from_iter(would_run.then_some(edit)) })
 }
 
 /// Recomputes the view, and every view that reads it, and maintains them again.

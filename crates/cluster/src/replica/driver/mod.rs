@@ -10,7 +10,7 @@ use deltaflow_catalog::{AdHocQuery, Build, Edit};
 use deltaflow_dataflow::{Command, Opening, statistics_of};
 use deltaflow_ir::{Graph, Tier, ViewPlan};
 use deltaflow_log::flow_control::{BackpressureDecision, ViewBackpressure};
-use deltaflow_log::{LogReader, Position, Progress, Tick, Writer};
+use deltaflow_log::{AppliedTicks, LogReader, Position, Progress, Tick, Writer};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, TableId, ViewId};
 use deltaflow_plan::{Migration, Planner, tables_to_measure};
@@ -26,7 +26,7 @@ use super::opening::Opened;
 use super::process::{Process, STATS_EVERY};
 use super::publisher::Publisher;
 use super::queries::{Queries, QueryRequest};
-use super::resources::LogVolume;
+use super::resources::{LastResort, LogVolume, shortage};
 use super::slice_proposer::SliceProposer;
 use super::stall::BackfillProgress;
 use super::superseded;
@@ -65,6 +65,13 @@ pub(super) struct Driver {
     /// The last tick that loaded each table.
     loaded_at: HashMap<TableId, CommitTime>,
     log_volume: LogVolume,
+    last_resort: LastResort,
+    /// Whether another process of the replica was short of memory at the last periodic check.
+    is_member_short: bool,
+    /// The time at which the replica began.
+    opened_at: CommitTime,
+    /// For each view that has no content yet, the time of the tick that was the last when a periodic check first saw it.
+    begun_at: HashMap<ViewId, CommitTime>,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
     running: Duration,
     woke: Instant,
@@ -109,6 +116,10 @@ impl Driver {
             backpressure: ViewBackpressure::new(position.time, position.next),
             loaded_at: HashMap::new(),
             log_volume: LogVolume::default(),
+            last_resort: LastResort::default(),
+            is_member_short: false,
+            opened_at: position.time,
+            begun_at: views.iter().map(|&(view, _)| (view, position.time)).collect(),
             position,
             planner,
             build,
@@ -147,10 +158,14 @@ impl Driver {
         loop {
             let decision = self.review_backpressure();
             done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done);
-            if self.host.is_serving() {
-                progress.applied(decision.applied);
-            } else {
+            if !self.host.is_serving() {
                 progress.stand_by();
+            } else if self.is_member_short || shortage(self.host.memory_use()).is_some() {
+                // The sequencer admits no rows for a replica that is this far behind, unless the other one has room.
+                // Ticks go on, so views still answer, and what is dropped or expires is still freed.
+                progress.applied(AppliedTicks::before(0));
+            } else {
+                progress.applied(decision.applied);
             }
             // A checkpoint closes its time to the nodes that await slices, and a query might need one of those.
             let is_closed = self.checkpointed_at == self.position.time && self.planner.has_backfills();

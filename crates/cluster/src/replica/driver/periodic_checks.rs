@@ -20,6 +20,7 @@ impl Driver {
         self.process.note_stats();
         let usages: Vec<Usage> = {
             let health = self.health.lock();
+            self.is_member_short = health.members.values().any(|usage| resources::shortage(usage.memory).is_some());
             health.members.values().cloned().chain([self.host.usage(&health.workers)]).collect()
         };
         let stalls = self.survey_stalls(&usages);
@@ -34,7 +35,7 @@ impl Driver {
         // An ad-hoc or live query can be run again, so it is stopped at once, and never makes a replica resign. What
         // happens to a view depends on the other replicas, and is decided in `suspension`.
         let left_behind = self.live_queries_left_behind(done);
-        let queries = troubles.extract_if(.., |&id, _| !self.is_named_view(id));
+        let queries = troubles.extract_if(.., |&id, _| id != Trouble::WHOLE_REPLICA && !self.is_named_view(id));
         let queries =
             queries.filter(|(_, trouble)| trouble.cause > Cause::Lagging).map(|(id, trouble)| (id, trouble.reason));
         let queries = queries.chain(left_behind);
@@ -84,7 +85,8 @@ impl Driver {
         troubles.extend(self.lag_troubles(usages));
         troubles.extend(exploding.chain(failed).map(caused(Cause::Failed)));
         let footprints = Vec::from_iter(self.footprints.iter().map(|(&id, footprint)| (id, &footprint.nodes[..])));
-        troubles.extend(usages.iter().filter_map(|usage| resources::state_trouble(usage, &footprints)));
+        let is_replaying = self.writer.latest().time.since(self.position.time) > CAUGHT_UP_WITHIN;
+        troubles.extend(self.last_resort.review(self.running, usages, &footprints, is_replaying));
         // Collecting into a map keeps the last entry for each view, which after sorting is the most severe.
         troubles.sort_by_key(|(_, trouble)| trouble.cause);
         troubles.into_iter().collect()
@@ -167,13 +169,29 @@ impl Driver {
         let status = self.slice_proposer.status.borrow();
         let backfilling = status.views.iter().map(|(&view, backfill)| (view, backfill.frontier));
         views.extend(backfilling.filter(|&(view, _)| self.planner.is_backfilling(view)));
+        // So does one whose first content is computed at once, which stands at the time of its creation.
+        let is_unbegun = |view: &ViewId| {
+            self.footprints.contains_key(view)
+                && !self.planner.is_backfilling(*view)
+                && listed[view].complete().is_none()
+                && listed[view].ending().is_none()
+        };
+        let begun_at = |&view| (view, self.begun_at.get(&view).copied().unwrap_or(self.position.time));
+        self.begun_at = listed.keys().filter(|view| is_unbegun(view)).map(begun_at).collect();
+        views.extend(self.begun_at.iter().map(|(&view, &time)| (view, time)));
         let applied = self.publisher.exchange.applied_elsewhere().min(*self.publisher.applied.borrow());
         self.log_volume.forget_before(views.iter().map(|&(_, computed)| computed).fold(applied, CommitTime::min));
         let trouble = |(view, computed): (ViewId, CommitTime)| {
             let lag = Some(applied.since(computed)).filter(|&lag| lag > STRAGGLING_AFTER)?;
             let nodes = &self.footprints.get(&view)?.nodes;
+            // A replica that is rebuilt from the tables may take hours, which is no view's fault while the disk lasts.
+            let is_rebuilding = self.begun_at.get(&view) == Some(&self.opened_at);
+            let max_bytes = if is_rebuilding { u64::MAX } else { self.host.max_held_log_bytes };
             let log_bytes = self.log_volume.between(computed, applied);
-            Some((view, usages.iter().find_map(|usage| resources::lag_trouble(usage, nodes, lag, log_bytes))?))
+            Some((
+                view,
+                usages.iter().find_map(|usage| resources::lag_trouble(usage, nodes, lag, log_bytes, max_bytes))?,
+            ))
         };
         views.into_iter().filter_map(trouble).collect()
     }
