@@ -16,6 +16,7 @@ mod checkpoints;
 mod driver;
 mod failed_starts;
 mod footprint;
+mod held_errors;
 mod live_lags;
 mod lookahead;
 mod opening;
@@ -63,6 +64,8 @@ pub(crate) struct Replica {
     pub(crate) feed: Feed,
     pub(crate) exchange: ExchangeEndpoint,
     pub(crate) health: SharedHealth,
+    /// The pool of workers that the replica belongs to.
+    pool: usize,
     requests: mpsc::Sender<DriverRequest>,
     query_turns: Arc<Semaphore>,
 }
@@ -83,6 +86,7 @@ impl Replica {
             feed: Feed::new(&RowStore::new(&host.memory)),
             exchange: ExchangeEndpoint::new(host.place, &host.memory),
             health,
+            pool: host.pool(),
             requests,
             query_turns,
         };

@@ -177,7 +177,7 @@ async fn a_suspended_view_stays_so_across_a_restart_and_the_others_carry_on() {
 async fn a_new_view_that_keeps_too_much_of_the_log_before_it_has_any_content_is_suspended() {
     let mut world = TestWorld::hurried().await;
     let mut host = world.host("replica");
-    host.max_held_log_bytes = 4 << 20;
+    host.max_held_log_bytes = 2 << 20;
     let replicas = Replicas::local(host, 2);
     let mut auditor = Auditor::open(&world, &replicas).await;
     auditor.audit(&mut world).await;
@@ -189,6 +189,33 @@ async fn a_new_view_that_keeps_too_much_of_the_log_before_it_has_any_content_is_
     let refusal = with_timeout(slow.reach(created)).await.unwrap_err();
     assert!(refusal.message.contains("more than is kept for any view"), "{}", refusal.message);
     auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn errors_that_pile_up_over_many_ticks_and_a_restart_suspend_their_view_but_repeated_ones_do_not() {
+    let mut world = TestWorld::new().await;
+    // The 300 parcels of a round raise 10 MB of errors, so two rounds are within the limit and four are not.
+    let view = |name: &str, number: &str| {
+        let text = format!("{number} || '-' || n || repeat('x', 20)");
+        format!("CREATE MATERIALIZED VIEW {name} AS SELECT sum(({text})::int) FROM parcels, generate_series(1, 330) n")
+    };
+    world.define(&view("different", "id")).await;
+    world.define(&view("repeated", "id / 7 % 300")).await;
+    let mut stamp = CommitTime::default();
+    for _ in 0..2 {
+        let replicas = start(&world, "replica", 2);
+        let different = world.view(&replicas, "different").await.unwrap();
+        assert!(with_timeout(different.reach(stamp)).await.is_ok());
+        world.churn().await;
+        stamp = world.churn().await;
+        if let Err(refusal) = with_timeout(different.reach(stamp)).await {
+            assert!(refusal.message.contains("different errors"), "{refusal:?}");
+            let repeated = world.view(&replicas, "repeated").await.unwrap();
+            return assert!(with_timeout(repeated.reach(stamp)).await.is_ok());
+        }
+        world.checkpointed("replica", stamp).await;
+    }
+    panic!("the view was not suspended");
 }
 
 #[tokio::test(flavor = "multi_thread")]
