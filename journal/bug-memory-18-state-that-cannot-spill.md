@@ -12,4 +12,5 @@ suspended, costliest first, and then more until there is room. None is suspended
 `a_process_is_short_of_memory_only_if_it_is_over_its_budget_and_state_has_a_part_in_that` in
 `crates/cluster/src/replica/resources_tests.rs`.
 
-**Cost.** A process that used to run on over its budget now refuses rows and suspends views.
+**Cost.** A process that used to run on over its budget now refuses rows and suspends views. Before it does, it keeps as
+little as a sixteenth of its budget for pages, where it used to keep 64 MiB, and so reads more from disk.

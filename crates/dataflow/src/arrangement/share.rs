@@ -16,8 +16,9 @@ const HEADROOM_BYTES: usize = 256 << 20;
 /// Rows lose this many bytes of their minimum for each byte by which the process is over its budget. So they are down
 /// from a quarter of the budget to a sixteenth before the process is a twentieth over.
 const OVERRUN_PENALTY: usize = 4;
-/// An overrun does not take rows below this size, since less would spare little beside the size of the program itself.
-const LEAST_ROW_BYTES: usize = 64 << 20;
+/// Under a smaller budget than this an overrun takes nothing from rows, since that would spare little beside the size of
+/// the program itself.
+const LEAST_KEPT_BUDGET_BYTES: usize = 256 << 20;
 
 /// All in bytes.
 #[derive(Clone, Copy)]
@@ -60,7 +61,7 @@ impl MemorySample {
     /// budget, since being slow is better than being killed.
     fn row_floor(self) -> usize {
         let usual = min_row_bytes(self.budget);
-        let least = LEAST_ROW_BYTES.max(self.budget / 16).min(usual);
+        let least = if self.budget < LEAST_KEPT_BUDGET_BYTES { usual } else { self.budget / 16 };
         let overrun = self.resident.saturating_sub(self.budget);
         usual.saturating_sub(OVERRUN_PENALTY * overrun).max(least)
     }
@@ -100,6 +101,14 @@ mod tests {
             (0..1000).fold(usize::MAX, |share, _| sample.next_share(share, false)) >> 20
         };
         assert_eq!([2048, 2080, 2150, 4000].map(settled_mib), [700 + 512, 700 + 384, 700 + 128, 700 + 128]);
+    }
+
+    #[test]
+    fn under_a_small_budget_too_rows_give_way_before_the_process_is_a_twentieth_over() {
+        let floor_mib = |budget: usize, resident: usize| {
+            MemorySample { budget: budget << 20, resident: resident << 20, ..ROOMY }.row_floor() >> 20
+        };
+        assert_eq!([floor_mib(256, 256), floor_mib(256, 268), floor_mib(64, 268)], [64, 16, 16]);
     }
 
     #[test]
