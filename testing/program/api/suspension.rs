@@ -267,6 +267,11 @@ async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unle
     );
     client.sql(&format!("{TABLE} {views}")).await.expect(200);
     client.rows("TABLE busy").await;
+    // With a checkpoint, every start replays the same step.
+    let is_saved = |line: &str| line.starts_with("deltaflow_checkpoint_age_seconds") && !line.ends_with("Inf");
+    while !client.get("/metrics").await.text.lines().any(is_saved) {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
     client.sql("INSERT INTO t SELECT 1, n FROM generate_series(1000000, 1300000) n").await.expect(200);
 
     let mut lives = 0;
