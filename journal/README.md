@@ -17,3 +17,251 @@ the project has since replaced: [this table](words.md) translates them.
 | **Clients** | [the cost of input](gateway-input-cost.md) · [the cost of decoding](the-cost-of-decoding.md) · [lookups](lookups.md) · [subscribers pull](subscribers-pull.md) · [openings in pieces](openings-in-pieces.md) · [live queries](live-queries.md) · [signed tokens](signed-tokens.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [PostgreSQL in and out](postgres-connectors.md) · [archives](archives.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) |
 | **Shipping** | [packaging](packaging.md) · [an operator's tools](operating-tools.md) |
 | **Finding bugs** | [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) |
+
+## Bugs
+
+Each entry says how a bug showed, what caused it, how it was fixed and which test shows it. [The README](../README.md#known-issues) lists those that are still open.
+
+- [access-01](bug-access-01-view-text.md): A view was bound again from a print that meant something else
+- [access-02](bug-access-02-subscribe-text.md): `SUBSCRIBE (query)` ran the inside of a constant as SQL
+- [access-03](bug-access-03-grant-on-a-former-table.md): A role wrote to a renamed table on which it had no grant
+- [access-04](bug-access-04-repeated-values.md): One subscription exhausted the memory, and again at every start
+- [access-05](bug-access-05-catalog-size.md): A dashboard's live queries filled the catalog
+- [access-06](bug-access-06-costly-filters.md): A read's filters could freeze a gateway
+- [access-07](bug-access-07-forged-cursor.md): A made-up cursor made each read hold the whole view
+- [access-08](bug-access-08-scanner-exhausts-memory.md): A scanner's token exhausted a gateway's memory with batches that were refused
+- [access-09](bug-access-09-unfinished-messages.md): Unfinished PostgreSQL messages were charged to nobody
+- [access-10](bug-access-10-signed-connections.md): One signed page could take all its signer's connections
+- [access-11](bug-access-11-forged-node-id.md): A constant could pass for a table by its hash
+- [access-12](bug-access-12-open-while-starting.md): A gateway without the server's token was open until it had read the log
+- [access-13](bug-access-13-shares-by-role.md): One role could get another role's live query stopped
+- [access-14](bug-access-14-pages-skip-unchanged-rows.md): Pages skipped or repeated rows that had not changed
+- [access-15](bug-access-15-colliding-keys.md): Keys that were chosen to collide stopped every table
+- [access-16](bug-access-16-pages-skip-equal-values.md): Pages of an unchanging table lost rows
+- [access-17](bug-access-17-slow-live-queries.md): A slow live query was never stopped
+- [access-19](bug-access-19-write-gathered-before-its-size-is-checked.md): A write was gathered in memory before it was refused as too large
+- [cluster-01](bug-cluster-01-checkpoint-of-another-pool.md): A new pool of workers loaded an old pool's checkpoints
+- [cluster-02](bug-cluster-02-cut-off-spare-rebuilds.md): A spare that was cut off had every replica compute its views again
+- [cluster-03](bug-cluster-03-hung-listing.md): A spare's hung disk kept every replica from starting
+- [cluster-04](bug-cluster-04-stuck-senior.md): A healthy replica waited for one that was cut off from the stores
+- [cluster-05](bug-cluster-05-query-on-stuck-replica.md): Ad-hoc queries went to a replica that could not finish them
+- [cluster-07](bug-cluster-07-hung-syncs.md): A worker whose syncs hung was never replaced
+- [cluster-08](bug-cluster-08-purge-ends-subscriber.md): A purge ended a connected subscriber
+- [cluster-10](bug-cluster-10-full-worker-fails-queries.md): One worker's full disk failed queries
+- [cluster-12](bug-cluster-12-lookup-before-a-purge.md): A lookup lacked a row at a time before its purge
+- [cluster-14](bug-cluster-14-long-rebuild-loses-history.md): A subscription to two views ended if one took long to be built again
+- [cluster-15](bug-cluster-15-idle-worker-never-leads.md): A worker that could not call its peers kept replicas from forming
+- [cluster-16](bug-cluster-16-full-worker-stops-live-query.md): One worker's full disk stopped a live query
+- [commit-01](bug-commit-01-a-machine-forgets.md): One machine's old disk lost acknowledged batches
+- [commit-02](bug-commit-02-dead-clock-votes.md): The clock of a dead witness went on voting
+- [commit-03](bug-commit-03-trial-restore.md): A trial restore deleted the live cluster's files
+- [commit-04](bug-commit-04-skew.md): Two seconds of skew stopped the log in silence
+- [commit-05](bug-commit-05-stale-read-after-a-suspension.md): A gateway that woke from a suspension gave a staler answer than was allowed
+- [commit-06](bug-commit-06-clock-set-back.md): A clock that was set back all but stopped compaction
+- [commit-07](bug-commit-07-clock-source.md): A jump of one sequencer's clock source expired every row
+- [commit-08](bug-commit-08-start-behind.md): A server that started with its clock behind followed any jump
+- [commit-09](bug-commit-09-two-empty-machines.md): Two empty machines began a new log
+- [commit-10](bug-commit-10-bad-sector.md): A bad sector was taken for a torn tail
+- [connectors-01](bug-connectors-01-restored-upstream.md): A source followed a PostgreSQL that had been restored from a copy
+- [connectors-02](bug-connectors-02-retention-with-sink-loses-history.md): A retention in the transaction that created an archive lost its history
+- [connectors-03](bug-connectors-03-unseen-key.md): Updates duplicated rows where the source did not see the key
+- [connectors-04](bug-connectors-04-publication-changed-back.md): Changes were lost if a publication was changed and changed back
+- [connectors-05](bug-connectors-05-unlogged-row-changes.md): Statements that change rows without logging them went unnoticed
+- [connectors-06](bug-connectors-06-swapped-table.md): A table that was swapped by renaming was frozen
+- [connectors-07](bug-connectors-07-misapplied-before-stopping.md): A source misapplied changes for a moment before it stopped
+- [connectors-08](bug-connectors-08-one-row-stops-a-source.md): One row stopped a PostgreSQL source and its snapshots
+- [connectors-09](bug-connectors-09-old-column-types.md): A sink rounded values into a column's old type
+- [connectors-10](bug-connectors-10-broken-view-delivered.md): A keyed sink delivered a view that a row had broken
+- [connectors-11](bug-connectors-11-key-in-other-bytes.md): A keyed sink deleted a row whose key was written in other bytes
+- [connectors-12](bug-connectors-12-debezium-placeholder.md): Debezium's placeholder was stored as a value
+- [connectors-13](bug-connectors-13-avro-and-debezium-types.md): Some types of Avro and Debezium were refused or garbled
+- [connectors-14](bug-connectors-14-missing-schema-remembered.md): A schema that the registry lacked once was refused for ever
+- [connectors-15](bug-connectors-15-row-stays-missing.md): A row that had come to fit stayed missing
+- [connectors-16](bug-connectors-16-large-read-back.md): A large TRUNCATE or update stopped a source
+- [connectors-17](bug-connectors-17-gap-after-retention-restored.md): The view of all windows had a gap after a retention was shortened and restored
+- [connectors-18](bug-connectors-18-constraint-loses-unarchived-windows.md): A new constraint lost the windows that an archive had yet to store
+- [connectors-19](bug-connectors-19-topic-read-into-memory.md): A sink read its whole topic into memory
+- [connectors-21](bug-connectors-21-recreated-topic.md): A source skipped into a topic that had been made again
+- [connectors-22](bug-connectors-22-purged-row-returns-in-archive.md): A purged row came back in an archive
+- [connectors-23](bug-connectors-23-clients-store-other-values.md): The clients stored other values than they were given
+- [connectors-24](bug-connectors-24-reset-lateness.md): A source ended the process if its table once had a lateness
+- [connectors-25](bug-connectors-25-emptied-target.md): A sink resumed into a table that no longer had its rows
+- [connectors-26](bug-connectors-26-column-not-new.md): A column that had been filled was taken to be new and null
+- [connectors-27](bug-connectors-27-new-enum-label.md): A running source refused a label that had been added here
+- [connectors-28](bug-connectors-28-silent-connection.md): A sink stood still for a quarter of an hour on a silent connection
+- [connectors-29](bug-connectors-29-archive-ignores-constraints.md): An archive ignored the constraints of its table
+- [connectors-30](bug-connectors-30-column-left-out.md): A column that had been left out was half filled
+- [connectors-31](bug-connectors-31-partial-window-stops-archive.md): An error in part of a window stopped an archive for good
+- [connectors-32](bug-connectors-32-backlog-of-wide-rows.md): A backlog of small records for a wide table overran the memory
+- [connectors-33](bug-connectors-33-orphaned-slot.md): A restore left a replication slot behind
+- [connectors-34](bug-connectors-34-huge-schema-id.md): One record stopped an Avro source for good
+- [connectors-35](bug-connectors-35-cut-answer-is-not-resent.md): The Python producer did not resend after an answer was cut off
+- [found-01](bug-found-01-name-given-back.md): A view that got its name back lost its last minute
+- [found-02](bug-found-02-kills-drop-live-queries.md): A burst of kills dropped every live query
+- [found-10](bug-found-10-start-with-clock-ahead.md): A start with the clock far ahead expired rows for good
+- [found-11](bug-found-11-reader-of-swept-blob.md): A reader of a swept blob retried for ever
+- [found-12](bug-found-12-unsynced-names.md): Names that a killed process had not synced were taken as durable
+- [found-13](bug-found-13-recovery-under-an-old-layout.md): A witness could catch up under a layout that had been replaced
+- [found-14](bug-found-14-live-query-across-releases.md): A live query could not be resumed during an upgrade
+- [found-15](bug-found-15-old-release-after-finalize.md): The old release waited for ever on a finalized cluster
+- [found-16](bug-found-16-purge-keeps-rows-in-silence.md): A purge kept rows in silence
+- [found-20](bug-found-20-view-without-the-rows-of-its-transaction.md): A read `as_of` a constraint's own millisecond showed an empty view
+- [found-21](bug-found-21-late-delete-before-a-constraint.md): A late delete was accepted if a constraint followed it
+- [found-30](bug-found-30-resends-outgrow-a-tick.md): A flood of resends made a tick that etcd would refuse
+- [found-31](bug-found-31-producers-throw-on-already-applied.md): Both producers failed on `already_applied`
+- [found-40](bug-found-40-archive-reads-between-copy-and-rows.md): An archive could read its view in the millisecond before a copied table had its rows
+- [found-50](bug-found-50-checkpoint-loses-a-lease.md): A hole could be punched in a checkpoint that was still kept
+- [found-55](bug-found-55-read-overtaken-by-a-swap.md): A read named a time at which its name belonged to another view
+- [found-56](bug-found-56-resume-after-a-grant.md): Resuming `views=*` gave changes to a view that had just been granted
+- [found-70](bug-found-70-panics-while-binding.md): A panic in the parser or the binder would have ended the gateway
+- [found-71](bug-found-71-truncation-hides-a-rewrite.md): A `TRUNCATE` hid the unlogged changes of its own transaction
+- [found-72](bug-found-72-replacement-of-a-roles-view.md): A role read what an administrator put under a name that the role had taken first
+- [found-73](bug-found-73-one-token-takes-all-statement-memory.md): One token could take all of a gateway's memory for statements
+- [found-74](bug-found-74-kafka-default-time.md): A Kafka source took `DEFAULT now()` from its gateway's clock
+- [found-75](bug-found-75-load-passes-for-anothers.md): One token's batch could pass for another's load into a later table
+- [found-76](bug-found-76-sink-into-a-recreated-topic.md): A sink carried on in a topic that had been made again
+- [found-80](bug-found-80-checksum-of-a-lost-row.md): A keyed sink trusted a checksum that counted a lost row
+- [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
+- [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
+- [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
+- [http-04](bug-http-04-unclosed-quote-drops-rows.md): An unclosed quote in CSV swallowed the rest of a batch
+- [http-05](bug-http-05-key-changes-final-window.md): A primary key changed a window that was final
+- [http-06](bug-http-06-sealed-of-a-former-table.md): `sealed` came from a table that a view no longer read
+- [http-07](bug-http-07-batch-decoded-by-a-former-definition.md): A batch was decoded by a definition that was no longer in force
+- [http-08](bug-http-08-console-order.md): The console listed a view in another order
+- [http-09](bug-http-09-large-view-not-greyed-out.md): The console did not grey out a large view's old rows
+- [http-10](bug-http-10-arrow-floats-become-other-integers.md): An Arrow float was stored as another integer
+- [http-11](bug-http-11-delete-misses-an-equal-row.md): A batch that deleted 1.5 left a row with 1.50
+- [http-12](bug-http-12-resume-without-a-view.md): Resuming `views=*` left out a view in silence
+- [http-13](bug-http-13-verify-in-a-schema.md): `deltaflow verify` could not name a view in a schema
+- [http-14](bug-http-14-wrong-clock-dates-default-times.md): One gateway's wrong clock lost rows whose time was `DEFAULT now()`
+- [http-15](bug-http-15-enum-with-a-new-label.md): A subscription ended because an enum had gained a label
+- [http-16](bug-http-16-old-values-under-new-headings.md): The console showed one view's values under another's headings
+- [leads-01](bug-leads-01-sink-takes-a-users-table.md): A new sink deleted the rows of a user's own table
+- [leads-02](bug-leads-02-slow-purge-stops-views.md): A slow pattern in a purge stopped every view
+- [leads-03](bug-leads-03-slow-check.md): A slow `CHECK` froze a gateway
+- [leads-04](bug-leads-04-backup-inside-engine.md): A backup within an engine's folder was swept away
+- [leads-05](bug-leads-05-members-that-cannot-meet.md): A replica whose members could not reach each other stood still for ever
+- [leads-06](bug-leads-06-resume-across-a-replanning.md): A subscriber that resumed across a replanning kept an error for good
+- [leads-07](bug-leads-07-search-waits-for-hung-worker.md): A restarted gateway waited for a worker whose disk hung
+- [leads-08](bug-leads-08-search-path.md): A role's view could take the place of a table on an administrator's search path
+- [leads-09](bug-leads-09-protocol-mistakes-accepted.md): Four mistakes that PostgreSQL refuses were accepted
+- [leads-10](bug-leads-10-serializable-and-a-replaced-view.md): A serializable transaction ignored the replacement of a view
+- [leads-11](bug-leads-11-http-corners.md): Four small promises of the HTTP API were broken
+- [leads-12](bug-leads-12-late-sync.md): A single statement conflicted if its `Sync` came late
+- [leads-13](bug-leads-13-audit-listing.md): Long records pushed others out of `SHOW AUDIT LOG`
+- [leads-14](bug-leads-14-stale-reads-after-revocation.md): A revoked token went on reading with `max_staleness`
+- [leads-15](bug-leads-15-constraint-on-old-rows.md): A table with a lateness could not get a constraint
+- [leads-16](bug-leads-16-duckdb-names-differ-in-case.md): The DuckDB script showed one table under another's name
+- [leads-17](bug-leads-17-slips-around-a-restore.md): Two slips around a restore went wrong in silence
+- [leads-18](bug-leads-18-hidden-unions.md): A live query escaped the limit on unions through a hidden view
+- [leads-19](bug-leads-19-renewed-uses.md): Renewal made a member of a copy of `clients.pem`
+- [leads-20](bug-leads-20-shadow-names.md): A role could take the name of a replacement's shadow view
+- [leads-21](bug-leads-21-failing-leader-retakes-lease.md): A leader whose compaction failed took every next lease
+- [log-01](bug-log-01-resend-acknowledges-rows-never-applied.md): A resend was acknowledged with rows that were never applied
+- [log-02](bug-log-02-overlapping-backups.md): Two backups at once damaged their folder
+- [log-03](bug-log-03-load-again-doubles-rows.md): `deltaflow load` doubled rows when it was run again
+- [log-04](bug-log-04-resend-of-applied-batch-is-refused.md): A resend of an applied batch was refused
+- [log-05](bug-log-05-one-value-stops-compaction.md): One computed value stopped compaction and backups
+- [log-06](bug-log-06-small-numerics-exhaust-memory.md): Tiny numerics made compaction take gigabytes
+- [log-07](bug-log-07-failed-sync-in-compaction.md): A failed sync in compaction did not stop the process
+- [log-08](bug-log-08-duckdb-script-after-rename.md): The DuckDB script lost values after a column was renamed
+- [log-09](bug-log-09-sequencer-without-bucket-keeps-lease.md): A sequencer that the bucket refused kept the compaction lease
+- [log-10](bug-log-10-joint-quorum.md): One store's death during the move of a witness stopped all input
+- [log-11](bug-log-11-load-skips-an-equal-file.md): `deltaflow load` skipped a file that equalled another
+- [log-12](bug-log-12-added-columns-exhaust-memory.md): Old files were widened whole when a replica read them
+- [log-13](bug-log-13-constraint-loses-unarchived-windows.md): A new constraint lost the windows that an archive had yet to store
+- [log-14](bug-log-14-stalled-deletions.md): One stalled disk held up compaction
+- [log-15](bug-log-15-full-disk-not-freed-by-drop.md): Dropping a table freed nothing on a disk too full to rewrite another
+- [log-16](bug-log-16-stalled-third-write.md): One stalled disk made a gateway keep a minute of input
+- [log-17](bug-log-17-purge-condition-exhausts-memory.md): The condition of a purge took gigabytes
+- [log-18](bug-log-18-old-backup-forgets-producers.md): A backup that was over a week old forgot every producer
+- [memory-01](bug-memory-01-deleting-wide-rows.md): A small batch of deletes killed the server at every start
+- [memory-02](bug-memory-02-one-sparse-batch.md): One small batch for a wide table killed the server at every start
+- [memory-03](bug-memory-03-compaction-widens-whole-files.md): Compaction widened whole files after columns were added
+- [memory-04](bug-memory-04-purge-condition-exhausts-memory.md): The condition of a purge took gigabytes
+- [memory-05](bug-memory-05-views-fill-the-disk.md): Three large views filled the disk, and none was suspended
+- [memory-06](bug-memory-06-full-worker-disks.md): Input was accepted until workers with full disks died
+- [memory-07](bug-memory-07-errors-pile-up.md): A view's errors piled up without limit
+- [memory-09](bug-memory-09-thousands-of-views.md): Enough small views kept the server from starting
+- [memory-10](bug-memory-10-join-of-many-columns.md): A join of many columns made pieces of gigabytes
+- [memory-11](bug-memory-11-deaths-in-a-new-view.md): Deaths in a new view's first content never suspended it
+- [memory-12](bug-memory-12-slow-new-view.md): A slow new view kept the log from being trimmed, and stopped all input
+- [memory-13](bug-memory-13-slow-view-refuses-other-tables.md): A slow view with another on top of it held back other tables
+- [memory-14](bug-memory-14-suspended-for-other-rows.md): Cheap views were suspended for a hot key that they did not name
+- [memory-17](bug-memory-17-deferred-upserts-exhaust-memory.md): Compaction applied two million upserts at once, whatever the budget
+- [memory-18](bug-memory-18-state-that-cannot-spill.md): State that cannot spill grew past the budget, spread over many views
+- [memory-19](bug-memory-19-percentiles-of-wide-values.md): A percentile read the wide values of all its groups at once
+- [memory-21](bug-memory-21-lookups.md): A lookup could take 512 MiB on each thread
+- [memory-22](bug-memory-22-decoding-is-outside-the-budget.md): Batches that were decoded at once took several times the budget
+- [memory-23](bug-memory-23-check-of-a-whole-batch.md): A `CHECK` was computed for a whole batch at once
+- [memory-24](bug-memory-24-syntax-of-a-long-statement.md): One long `INSERT` took 200 times its size
+- [memory-25](bug-memory-25-write-gathered-before-its-size-is-checked.md): An `INSERT ... SELECT` took too much memory before it was refused
+- [memory-26](bug-memory-26-statements-of-an-open-transaction.md): An open transaction kept its statements outside any budget
+- [memory-28](bug-memory-28-very-wide-rows.md): A view of very wide rows took the process far past its budget
+- [memory-29](bug-memory-29-samples-of-dropped-tables.md): A gateway kept a sample of every table that it had ever written to
+- [memory-34](bug-memory-34-endless-first-content.md): An endless new view or query was never stopped
+- [operations-01](bug-operations-01-etcd-on-every-interface.md): etcd listened on every interface if its host was a name
+- [operations-06](bug-operations-06-pages-stay-green.md): The console's pages stayed green while nothing answered
+- [operations-08](bug-operations-08-audit-flood.md): Any token could keep everyone's refusals out of the audit log
+- [operations-10](bug-operations-10-token-file.md): A cluster lost the token that it was given in a file
+- [operations-11](bug-operations-11-lag-of-zero.md): A gateway reported no lag while no view answered
+- [pieces-01](bug-pieces-01-passing-pairs.md): Pairs that exist at no time stopped a view
+- [pieces-02](bug-pieces-02-ties-that-lose.md): Ties that lose suspended a rank with one row
+- [pieces-03](bug-pieces-03-passing-errors.md): Errors and work of pairs that exist at no time suspended a view
+- [pieces-04](bug-pieces-04-expired-winner-over-a-band-join.md): A LIMIT over a band join kept expired rows for ever
+- [plans-01](bug-plans-01-a-lookup-picks-two-rows.md): A lookup picked two different latest rows
+- [plans-02](bug-plans-02-final-windows-change.md): Alterations changed windows that were final
+- [plans-03](bug-plans-03-a-live-query-picks-two-rows.md): A live query picked two different rows
+- [plans-04](bug-plans-04-a-row-subquery-mixes-two-rows.md): A subquery of several columns mixed two rows
+- [plans-05](bug-plans-05-not-in-keeps-a-total.md): NOT IN kept the total of a ROLLUP
+- [plans-06](bug-plans-06-a-new-enum-label.md): A new enum label broke views
+- [plans-07](bug-plans-07-equal-numerics-in-recursion.md): A recursive UNION took 1.0 and 1.00 for different rows
+- [plans-08](bug-plans-08-a-column-with-now.md): A column with now() made a view compute all the others
+- [plans-09](bug-plans-09-constraint-on-old-rows.md): No constraint could be added to a table with a row older than its lateness
+- [promises-01](bug-promises-01-batches-refused-during-truncate.md): Good batches got 404 while their table was truncated twice
+- [promises-02](bug-promises-02-query-by-a-former-retention.md): A query answered by a table's former retention
+- [promises-03](bug-promises-03-update-revives-expired-rows.md): An update brought back rows that a shorter retention had removed
+- [promises-04](bug-promises-04-kills-suspend-a-view.md): Kills from outside left a healthy view suspended
+- [sql-01](bug-sql-01-view-text.md): A view was bound again from a print that meant something else
+- [sql-02](bug-sql-02-subscribe-text.md): `SUBSCRIBE (query)` ran the inside of a constant as SQL
+- [sql-03](bug-sql-03-copy-then-truncate.md): Copying a table and then truncating or dropping it lost rows
+- [sql-04](bug-sql-04-drop-after-one-read.md): A transaction that read once and dropped a table was not checked
+- [sql-05](bug-sql-05-create-table-as-then-delete.md): `CREATE TABLE AS` followed by `DELETE` lost rows
+- [sql-06](bug-sql-06-now-moves-in-a-transaction.md): `now()` moved within a transaction
+- [sql-07](bug-sql-07-failed-create-table-as-commits.md): A failed `CREATE TABLE AS` committed what came before it
+- [sql-08](bug-sql-08-insert-under-a-former-definition.md): An insert committed under a definition that was no longer in force
+- [sql-09](bug-sql-09-invalid-utf8.md): A statement that was not UTF-8 was stored as other text
+- [sql-10](bug-sql-10-committed-write-is-cancelled.md): A write that had committed was reported as cancelled
+- [sql-11](bug-sql-11-lock-inside-a-write.md): `FOR UPDATE` inside a write was ignored
+- [sql-12](bug-sql-12-repeatable-read-sees-definitions.md): `REPEATABLE READ` saw a later `TRUNCATE` or replacement
+- [sql-13](bug-sql-13-write-of-no-rows.md): Under `REPEATABLE READ`, a write of no rows read past the snapshot
+- [sql-14](bug-sql-14-second-run-changes-rows.md): A second run changed rows that the client had read back
+- [sql-15](bug-sql-15-pages-skip-equal-values.md): Pages lost rows whose values were equal but written differently
+- [sql-16](bug-sql-16-an-index-changes-pages.md): An index changed which tied rows a page had
+- [sql-17](bug-sql-17-order-of-an-insert.md): An `INSERT` ignored the order of its rows
+- [sql-18](bug-sql-18-prepared-in-list.md): A prepared `IN` list changed its answer
+- [sql-19](bug-sql-19-settings-dropped-in-silence.md): Settings were dropped in silence
+- [sql-20](bug-sql-20-table-filled-twice.md): Two `CREATE TABLE IF NOT EXISTS ... AS` filled one table twice
+- [sql-21](bug-sql-21-constraint-on-a-busy-table.md): A constraint could not be added to a table that was being written
+- [sql-22](bug-sql-22-small-silent-differences.md): Seventeen small statements had another answer than PostgreSQL's
+- [sql-23](bug-sql-23-constant-grouping-keys.md): A constant key of a ROLLUP made every equal constant null
+- [sql-24](bug-sql-24-order-of-an-answer.md): The check at a commit ignored the order of an answer
+- [sql-25](bug-sql-25-prepared-statement-and-a-new-label.md): A prepared statement refused a new label of an enum
+- [state-01](bug-state-01-rank-loses-ties.md): A rank lost ties when many rows expired at once
+- [state-02](bug-state-02-refill-reads-too-much.md): A LIMIT 10 was suspended when its best rows were deleted
+- [state-03](bug-state-03-window-overshoots-deleted-rows.md): A view with lag was suspended when a range of rows was deleted
+- [state-04](bug-state-04-list-keeps-every-version.md): A new list gathered every version of a busy row
+- [views-01](bug-views-01-expired-winner.md): A LIMIT over a join kept expired rows for ever
+- [views-02](bug-views-02-ties-in-a-dimension.md): A dimension with ties lost its rows
+- [views-03](bug-views-03-suspended-for-other-rows.md): Views were suspended for rows that they excluded
+- [views-04](bug-views-04-large-bounds-on-now.md): A large bound on now() broke a view
+- [views-05](bug-views-05-guards-beside-now.md): Guards did not protect what was compared with now()
+- [views-06](bug-views-06-a-failing-row-is-dropped.md): A failing row was left out in silence
+- [views-07](bug-views-07-a-view-on-a-shared-window.md): A view on a sliding window was suspended
+- [views-08](bug-views-08-odd-time-zones.md): The local hour was stale in a zone with an odd offset
+- [views-09](bug-views-09-where-guards-a-key.md): WHERE did not guard a join's key
+- [views-10](bug-views-10-a-bad-row-breaks-siblings.md): A row that no view selected broke all the views of a plan
+- [views-11](bug-views-11-equal-winners-across-shards.md): A top-k over several shards lost copies of equal rows
+- [views-12](bug-views-12-final-view-lacks-sealed-windows.md): A final view lacked windows that a former lateness had sealed
+- [views-13](bug-views-13-one-row-takes-two-places.md): One row took two places in a ranking
