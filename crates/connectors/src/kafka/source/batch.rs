@@ -79,9 +79,16 @@ impl SourceBatch {
         now: CommitTime,
     ) -> Self {
         let received = records.len() as u32;
-        let (runs, malformed) = Default::default();
-        let mut batch =
-            Self { records, received, now, runs, malformed, offsets, records_behind: behind, topic_id: None };
+        let mut batch = Self {
+            records,
+            received,
+            now,
+            runs: Vec::new(),
+            malformed: Vec::new(),
+            offsets,
+            records_behind: behind,
+            topic_id: None,
+        };
         batch.decode_some(0..received, inflow, table);
         batch
     }

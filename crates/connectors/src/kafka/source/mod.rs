@@ -102,7 +102,8 @@ pub(crate) async fn run(
                     return Err(Error::new(Code::Unavailable, "its table has been altered"));
                 }
                 if batches[0].has_stale_defaults(&tables.rows, head.time) {
-                    let (inflow, table) = (inflow.clone(), tables.rows.clone());
+                    let inflow = inflow.clone();
+                    let table = tables.rows.clone();
                     let decode_again = move || {
                         batches.iter_mut().for_each(|batch| batch.decode_again(&inflow, &table, head.time));
                         batches
