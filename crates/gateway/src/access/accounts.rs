@@ -12,7 +12,7 @@ use deltaflow_catalog::{Access, AccessToken, Verifier};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
-use super::rates::LeakyBucket;
+use super::rates::{LeakyBucket, PageRates};
 use super::secret;
 use super::signed::SignedTokenUses;
 use crate::statement_memory::TokenStatementMemory;
@@ -44,6 +44,7 @@ pub(super) struct Account {
     pub(super) permits: Arc<Semaphore>,
     /// The buckets for requests and for rows.
     pub(super) rates: Mutex<[LeakyBucket; 2]>,
+    pub(super) page_rates: Mutex<PageRates>,
 }
 
 impl Accounts {
@@ -63,6 +64,7 @@ impl Accounts {
                 statement_memory: TokenStatementMemory::default(),
                 permits,
                 rates: Mutex::default(),
+                page_rates: Mutex::default(),
             })
         };
         self.0.lock().entry(token.verifier.digest).or_insert_with(open).clone()

@@ -3,13 +3,14 @@
 //! Each rate is a leaky bucket that holds one second's worth. Work is let in while the bucket has any room, and may
 //! overfill it, so a batch of any size gets through, and the next waits for as long as that one was worth.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use deltaflow_catalog::{AccessToken, Limits};
 use deltaflow_model::{Code, Error, Result};
 use tokio::time::Instant;
 
-use super::Principal;
+use super::{Principal, SignedToken};
 use crate::Gateway;
 
 /// The longest sleep before a bucket is looked at again, so that a change to the role takes effect soon.
@@ -29,6 +30,21 @@ pub(crate) enum RateUnit {
 pub(super) struct LeakyBucket {
     level: f64,
     leaked_at: Option<Instant>,
+}
+
+/// The requests that the pages of one signer have lately made, by the digests of their signed tokens.
+#[derive(Default)]
+pub(super) struct PageRates(HashMap<[u8; 32], LeakyBucket>);
+
+impl PageRates {
+    /// Counts a request unless the page has used its part of the signer's rate, which is half, and says whether it did.
+    fn admit(&mut self, page: [u8; 32], signers_per_second: u64, now: Instant) -> bool {
+        // A bucket of requests is empty a second after its last use.
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|_, bucket| bucket.leaked_at.is_some_and(|then| now - then < Duration::from_secs(1)));
+        }
+        self.0.entry(page).or_default().add(1, signers_per_second.div_ceil(2), now).is_ok()
+    }
 }
 
 impl LeakyBucket {
@@ -73,6 +89,20 @@ impl Gateway {
         })
     }
 
+    /// Counts a request with a signed token against the rate of its signer, of which one page may not use all.
+    pub(crate) fn check_page_rate(&self, signed: &SignedToken) -> Result<()> {
+        let signer = signed.principal();
+        if let Some((token, limit)) = self.rate_of(&signer, RateUnit::Requests)
+            && !self.authenticator.accounts.of(token).page_rates.lock().admit(signed.digest, limit, Instant::now())
+        {
+            return Err(Error::new(
+                Code::Overloaded,
+                "a signed token may use only half of its signer's rate of requests",
+            ));
+        }
+        self.check_rate(&signer, RateUnit::Requests, 1)
+    }
+
     /// Waits until the caller is within its rate, and counts `amount` against it. SQL is slowed in this way, since its
     /// clients do not expect to send a statement again.
     pub(crate) async fn pace(&self, caller: &Principal, unit: RateUnit, amount: usize) {
@@ -95,6 +125,16 @@ impl Gateway {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_page_leaves_half_of_its_signers_rate() {
+        let start = Instant::now();
+        let mut pages = PageRates::default();
+        let mut admitted = |page, now| (0..100).filter(|_| pages.admit([page; 32], 20, now)).count();
+        assert!((0..50).all(|page| admitted(page, start) == 10));
+        assert_eq!(admitted(0, start), 0);
+        assert_eq!(admitted(0, start + Duration::from_millis(500)), 5);
+    }
 
     #[test]
     fn a_large_batch_gets_through_and_is_paid_for_afterwards() {

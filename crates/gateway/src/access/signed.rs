@@ -56,7 +56,7 @@ struct SignedHeader {
 pub(crate) struct SignedToken {
     pub(crate) signer: Arc<AccessToken>,
     pub(crate) claims: SignedClaims,
-    digest: [u8; 32],
+    pub(super) digest: [u8; 32],
     uses: SignedTokenUses,
 }
 

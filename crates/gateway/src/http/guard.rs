@@ -103,7 +103,7 @@ impl ConnectionGuard {
         if let Some(text) = signed_token(uri) {
             let signed = gateway.check_signed(&text).await?;
             // The connection is counted last. One that is refused would count against the signer, but not the page.
-            gateway.check_rate(&signed.principal(), RateUnit::Requests, 1).map_err(super::live::concealed)?;
+            gateway.check_page_rate(&signed).map_err(super::live::concealed)?;
             self.count_against(&signed.signer).map_err(super::live::concealed)?;
             *self.unauthenticated.lock() = None;
             self.session.log_in(&signed.principal(), application);
