@@ -83,11 +83,8 @@ impl Host {
     }
 
     pub(crate) fn usage(&self, workers: &[WorkerStats]) -> Usage {
-        Usage {
-            nodes: workers.iter().flat_map(|worker| worker.nodes.clone()).collect(),
-            memory: self.memory_use(),
-            disk: self.memory.disk_space(),
-        }
+        let nodes = workers.iter().flat_map(|worker| worker.nodes.clone()).collect();
+        Usage::new(nodes, self.memory_use(), self.memory.disk_space())
     }
 
     pub(crate) fn memory_use(&self) -> MemoryUse {

@@ -48,13 +48,36 @@ impl ProcessStats {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub(crate) nodes: Vec<NodeStats>,
-    pub(crate) memory: MemoryUse,
-    /// The space on the process's disk, where the system says.
-    pub(crate) disk: Option<DiskSpace>,
+    /// The state that cannot go to disk.
+    #[serde(rename = "used_bytes")]
+    unspillable_bytes: u64,
+    budget_bytes: u64,
+    /// The free space on the process's disk, where the system says.
+    free_disk_bytes: Option<u64>,
+    resident_bytes: u64,
+    total_disk_bytes: u64,
+}
+
+impl Usage {
+    pub(crate) fn new(nodes: Vec<NodeStats>, memory: MemoryUse, disk: Option<DiskSpace>) -> Self {
+        let MemoryUse { budget_bytes, resident_bytes, unspillable_bytes } = memory;
+        let free_disk_bytes = disk.map(|disk| disk.free_bytes);
+        let total_disk_bytes = disk.map_or(0, |disk| disk.total_bytes);
+        Self { nodes, unspillable_bytes, budget_bytes, free_disk_bytes, resident_bytes, total_disk_bytes }
+    }
+
+    pub(crate) fn memory(&self) -> MemoryUse {
+        let Self { budget_bytes, resident_bytes, unspillable_bytes, .. } = *self;
+        MemoryUse { budget_bytes, resident_bytes, unspillable_bytes }
+    }
+
+    pub(crate) fn disk(&self) -> Option<DiskSpace> {
+        Some(DiskSpace { total_bytes: self.total_disk_bytes, free_bytes: self.free_disk_bytes? })
+    }
 }
 
 /// How much of its budget a process takes.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct MemoryUse {
     pub(crate) budget_bytes: u64,
     pub(crate) resident_bytes: u64,

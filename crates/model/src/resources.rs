@@ -36,7 +36,7 @@ pub struct NodeUsage {
 }
 
 /// The size of a file system, and what is left of it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct DiskSpace {
     /// The size of the file system.
     pub total_bytes: u64,

@@ -261,7 +261,7 @@ async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unle
     let (mut child, mut client) = serve().await;
     let query = "SELECT count(*) FROM t WHERE md5(repeat(n::text, 10000)) <> ''";
     let views = format!(
-        "CREATE MATERIALIZED VIEW busy AS {query}; CREATE MATERIALIZED VIEW twin AS {query};
+        "CREATE MATERIALIZED VIEW busy AS {query}; CREATE MATERIALIZED VIEW paused AS {query};
          CREATE MATERIALIZED VIEW above AS SELECT count + 1 FROM busy;
          CREATE MATERIALIZED VIEW unwanted AS SELECT count + 2 FROM busy; ALTER MATERIALIZED VIEW unwanted SUSPEND"
     );
@@ -283,7 +283,7 @@ async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unle
         client.rows("TABLE bystander").await;
         tokio::time::sleep(Duration::from_millis(if lives >= 4 { 3000 } else { 100 })).await;
     }
-    client.sql("ALTER MATERIALIZED VIEW twin SUSPEND").await.expect(200);
+    client.sql("ALTER MATERIALIZED VIEW paused SUSPEND").await.expect(200);
     client.sql("DELETE FROM t WHERE n > 1000000").await.expect(200);
 
     let deadline = Instant::now() + SUSPENDED_WITHIN;
@@ -292,7 +292,7 @@ async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unle
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     assert_eq!(client.rows("TABLE above").await, json!([[2]]));
-    assert_eq!(gauged(&client, "view_suspended").await, ["twin", "unwanted"]);
+    assert_eq!(gauged(&client, "view_suspended").await, ["paused", "unwanted"]);
 }
 
 #[tokio::test]

@@ -143,7 +143,7 @@ impl LastResort {
         if self.blamed.iter().any(|(blamed, _)| footprints.iter().all(|(view, _)| view != blamed)) {
             *self = Self { rests_until: now + FREED_WITHIN, ..Self::default() };
         }
-        let is_short = !is_replaying && usages.iter().any(|usage| shortage(usage.memory).is_some());
+        let is_short = !is_replaying && usages.iter().any(|usage| shortage(usage.memory()).is_some());
         self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
         let has_lasted = self.short_since.is_some_and(|since| now - since >= SHORT_FOR);
 
@@ -173,17 +173,17 @@ fn exhaustion(
     footprints: &[(ViewId, &[NodeId])],
     has_lasted: bool,
 ) -> Option<(Trouble, Vec<(ViewId, u64)>)> {
-    if let Some(shortage) = shortage(usage.memory).filter(|&it| has_lasted || it == Shortage::Critical) {
+    if let Some(shortage) = shortage(usage.memory()).filter(|&it| has_lasted || it == Shortage::Critical) {
         let cause = if shortage == Shortage::Critical { Cause::Memory } else { Cause::Disk };
         let reason = "what cannot go to disk has filled --memory. Raise --memory, free some disk".into();
-        return Some((Trouble { cause, reason }, Shares::of(usage, footprints, |it| it.bytes).costliest()));
+        return Some((Trouble { cause, reason }, StateShares::of(usage, footprints, |it| it.bytes).costliest()));
     }
-    let disk = usage.disk?;
+    let disk = usage.disk()?;
     let all_bytes = |it: &NodeStats| it.bytes + it.spilled_bytes + it.waiting_bytes;
     if !exceeds_disk(usage, usage.nodes.iter().map(all_bytes).sum::<usize>() as u64) {
         return None;
     }
-    let shares = Shares::of(usage, footprints, all_bytes);
+    let shares = StateShares::of(usage, footprints, all_bytes);
     let &(_, most) = shares.views.first()?;
     // One view that stands out is stopped early. The others are stopped only when rows are about to be refused, and not
     // if something else has filled the disk.
@@ -202,18 +202,18 @@ fn exhaustion(
 /// Whether `held_bytes` are more than the disk has left. So a view that grows is stopped when it has taken half of the
 /// room that it found, and the rest remains for merges, checkpoints and the log.
 fn exceeds_disk(usage: &Usage, held_bytes: u64) -> bool {
-    usage.disk.is_some_and(|disk| held_bytes > disk.free_bytes.max(MIN_BLAMED_BYTES))
+    usage.disk().is_some_and(|disk| held_bytes > disk.free_bytes.max(MIN_BLAMED_BYTES))
 }
 
 /// How a process's state is divided among the views. The bytes of a node are divided equally among those that use it.
-struct Shares {
+struct StateShares {
     /// The costliest view comes first.
     views: Vec<(ViewId, u64)>,
     /// The bytes of the views and of the tables.
     total_bytes: u64,
 }
 
-impl Shares {
+impl StateShares {
     fn of(usage: &Usage, footprints: &[(ViewId, &[NodeId])], figure: fn(&NodeStats) -> usize) -> Self {
         let mut bytes = HashMap::<NodeId, u64>::new();
         usage.nodes.iter().for_each(|stats| *bytes.entry(stats.node).or_default() += figure(stats) as u64);

@@ -25,7 +25,7 @@ fn usage(free_disk_mib: u64, nodes: &[(u64, u64)]) -> Usage {
     };
     let nodes = nodes.iter().enumerate().map(stats).collect();
     let disk = Some(DiskSpace { total_bytes: 1 << 40, free_bytes: free_disk_mib * MIB });
-    Usage { nodes, memory: memory(4, 50, 1), disk }
+    Usage::new(nodes, memory(4, 50, 1), disk)
 }
 
 fn memory(budget_mib: u64, resident_mib: u64, unspillable_mib: u64) -> MemoryUse {
@@ -70,7 +70,7 @@ fn only_a_view_that_holds_most_of_the_state_and_more_than_is_left_is_blamed_for_
 #[test]
 fn a_small_view_is_not_blamed_for_a_full_disk_until_it_fills_memory() {
     assert_eq!(blamed(&usage(0, &[(1, 0), (40, 0)])), None);
-    let full = Usage { memory: memory(4, 350, 300), ..usage(0, &[(100, 0), (200, 0)]) };
+    let full = Usage::new(usage(0, &[(100, 0), (200, 0)]).nodes, memory(4, 350, 300), None);
     assert_eq!(blamed(&full), Some((3, Cause::Memory)));
 }
 
@@ -78,7 +78,7 @@ fn a_small_view_is_not_blamed_for_a_full_disk_until_it_fills_memory() {
 fn views_that_fill_the_disk_together_are_stopped_in_turn_but_not_if_something_else_has_filled_it() {
     let on_disk = |total_mib, free_mib| {
         let disk = Some(DiskSpace { total_bytes: total_mib * MIB, free_bytes: free_mib * MIB });
-        stopped(&Usage { disk, ..usage(0, &[(1, 0), (160, 0), (180, 0), (170, 0)]) }, 20, false)
+        stopped(&Usage::new(usage(0, &[(1, 0), (160, 0), (180, 0), (170, 0)]).nodes, memory(4, 50, 1), disk), 20, false)
     };
     assert_eq!(on_disk(600, 80), [(2, 0), (3, 4)]);
     assert_eq!(on_disk(800, 280), []);
@@ -96,9 +96,9 @@ fn a_process_is_short_of_memory_only_if_it_is_over_its_budget_and_state_has_a_pa
 
 #[test]
 fn views_are_stopped_for_memory_once_holding_back_input_has_not_helped_unless_the_tables_hold_more() {
-    let with = |table_mib, unspillable_mib| Usage {
-        memory: memory(256, 275, unspillable_mib),
-        ..usage(100_000, &[(table_mib, 0), (100, 0), (120, 0), (110, 0), (90, 0)])
+    let with = |table_mib, unspillable_mib| {
+        let nodes = usage(0, &[(table_mib, 0), (100, 0), (120, 0), (110, 0), (90, 0)]).nodes;
+        Usage::new(nodes, memory(256, 275, unspillable_mib), None)
     };
     assert_eq!(stopped(&with(1, 60), 12, false), [(2, 5), (3, 11)]);
     assert_eq!(stopped(&with(1, 60), 12, true), []);

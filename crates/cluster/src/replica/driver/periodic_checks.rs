@@ -20,7 +20,7 @@ impl Driver {
         self.process.note_stats();
         let usages: Vec<Usage> = {
             let health = self.health.lock();
-            self.is_member_short = health.members.values().any(|usage| resources::shortage(usage.memory).is_some());
+            self.is_member_short = health.members.values().any(|usage| resources::shortage(usage.memory()).is_some());
             health.members.values().cloned().chain([self.host.usage(&health.workers)]).collect()
         };
         let stalls = self.survey_stalls(&usages);
