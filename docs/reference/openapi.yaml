@@ -63,6 +63,7 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NotFound" }
+        "410": { $ref: "#/components/responses/Gone" }
         default: { $ref: "#/components/responses/Trouble" }
     post:
       tags: [data]
@@ -532,7 +533,7 @@ components:
         time: { $ref: "#/components/schemas/Time" }
         columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
         notices:
-          description: Warnings about the cost of the views that the script created. It is absent if there are none.
+          description: Warnings about the cost of the views that the script created, or about rows that a purge kept. It is absent if there are none.
           type: array
           items:
             type: object

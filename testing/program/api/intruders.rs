@@ -366,6 +366,19 @@ async fn a_roles_view_takes_no_name_that_an_administrator_relies_on() {
 }
 
 #[tokio::test]
+async fn a_role_that_takes_a_name_first_does_not_get_what_an_administrator_puts_under_it() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 9").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    wall.sql("CREATE MATERIALIZED VIEW staff AS SELECT 'Eve' AS person").await.expect(200);
+    let replacement = "CREATE OR REPLACE MATERIALIZED VIEW staff AS SELECT person FROM wages";
+    depot.owner.sql(replacement).await.fails(403, "forbidden");
+    assert_eq!(wall.rows("TABLE staff").await, json!([["Eve"]]));
+    depot.owner.sql(&format!("GRANT SELECT ON wages TO dashboard; {replacement}")).await.expect(200);
+    assert_eq!(wall.rows("TABLE staff").await, json!([["Ada"]]));
+}
+
+#[tokio::test]
 async fn branches_of_unions_are_counted_through_the_views_that_a_role_cannot_see() {
     let depot = Depot::open().await;
     let branches = (0..50).map(|hub| format!("SELECT parcel FROM scans WHERE hub = {hub}")).join(" UNION ALL ");
@@ -416,6 +429,22 @@ async fn a_row_that_repeats_a_long_value_too_often_stops_only_its_query() {
 }
 
 #[tokio::test]
+async fn a_burst_of_kills_costs_no_live_query() {
+    let data = TempDir::new().unwrap();
+    let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
+    let (mut server, mut client) = start().await;
+    while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
+    let subscribed = std::time::Instant::now();
+    for _ in 0..5 {
+        server.kill().await.unwrap();
+        (server, client) = start().await;
+        while client.get("/readyz").await.status != 200 {}
+        // A live query that has no subscriber is kept only for a minute.
+        assert!(client.rows("SHOW LIVE QUERIES").await != json!([]) || subscribed.elapsed().as_secs() > 50);
+    }
+}
+
+#[tokio::test]
 async fn a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries() {
     let data = TempDir::new().unwrap();
     let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
@@ -423,6 +452,11 @@ async fn a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries()
     while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
     for _ in 0..9 {
         server.kill().await.unwrap();
+        // The first of the starts that did not last is made to seem long ago.
+        let record = data.path().join("failed-starts");
+        if let Some((failed, _)) = std::fs::read_to_string(&record).unwrap_or_default().split_once(' ') {
+            std::fs::write(&record, format!("{failed} 0")).unwrap();
+        }
         (server, client) = start().await;
         while client.get("/readyz").await.status != 200 {}
         if client.rows("SHOW LIVE QUERIES").await == json!([]) {

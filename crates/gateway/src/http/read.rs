@@ -50,7 +50,7 @@ pub(super) async fn view(
 ) -> Result<Response, HttpFailure> {
     let _timer = gateway.monitor.latencies.reads.start_timer();
     let Path(name) = name?;
-    let options = ReadOptions::parse(options?, true)?;
+    let mut options = ReadOptions::parse(options?, true)?;
     loop {
         let (head, freshness, rights) = options.position(&gateway, &caller).await?;
         rights.check(Privilege::Select, &name)?;
@@ -69,8 +69,11 @@ pub(super) async fn view(
             let read = gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of);
             gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await
         };
-        match gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await {
+        match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
+            Err(error) if error.code == Code::HistoryGone && options.may_go_back() => {
+                options.as_of = Some(options.not_before);
+            }
             page => return options.respond(&gateway, &caller, page.map_err(HttpFailure::of_view)?).await,
         }
     }
@@ -97,11 +100,25 @@ pub(super) async fn table(
             .await?;
         let read = gateway.read_page_of_table(&caller, &head, query, freshness);
         let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await;
-        match gateway.unless_revoked(&caller, &head, freshness, page, |page| page.answer.time).await {
+        match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             page => return options.respond(&gateway, &caller, page?).await,
         }
     }
+}
+
+/// Passes on a `page` of what had this `name` at `head`, unless the caller's rights or the name's meaning changed before the
+/// page's time.
+async fn unless_outdated(
+    gateway: &Gateway,
+    caller: &Principal,
+    head: &Position,
+    name: &String,
+    freshness: Freshness,
+    page: Result<RowsPage>,
+) -> Result<RowsPage> {
+    let page = gateway.unless_revoked(caller, head, freshness, page, |page| page.answer.time).await?;
+    gateway.check_names_held(head, [name], freshness, page.answer.time).await.map(|()| page)
 }
 
 impl ReadOptions {
@@ -146,6 +163,12 @@ impl ReadOptions {
             );
         }
         Ok(options)
+    }
+
+    /// Whether a page whose cursor has lost its place may be read at the time of the page before.
+    fn may_go_back(&self) -> bool {
+        let has_no_later_time = self.request.cursor.as_ref().is_some_and(|cursor| cursor.time == self.not_before);
+        has_no_later_time && self.as_of.is_none() && self.max_staleness.is_none()
     }
 
     /// The position whose catalog the read uses, how recent its answer must be, and the caller's rights.
