@@ -106,6 +106,10 @@ def answers():
     check(200, "GET", "/v1/views/inverse?bigint=string")
     for status, table, limit in (200, "events", 1), (404, "nothing", 1), (400, "events", 0):
         check(status, "GET", f"/v1/tables/{table}/rows?limit={limit}")
+    sql("CREATE TABLE notes AS SELECT repeat('x', 3000) || n AS note FROM generate_series(1, 3) n")
+    cursor = check(200, "GET", "/v1/tables/notes/rows?limit=1")["next"]
+    sql("DELETE FROM notes WHERE note LIKE '%1'")
+    check(410, "GET", f"/v1/tables/notes/rows?limit=1&cursor={cursor}")
     for status, view, option in (404, "nothing", "1"), (410, "inverse", "1"), (400, "inverse", "soon"):
         check(status, "GET", f"/v1/views/{view}?as_of={option}")
         check(status, "GET", f"/v1/subscribe?views={view}&after={option}")
