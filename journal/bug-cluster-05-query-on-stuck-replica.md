@@ -10,4 +10,4 @@ It also asks the other as soon as only that one is, or if the first fails as `ov
 **Test.** `a_query_goes_to_the_other_replica_if_the_first_is_cut_off_or_fails_for_a_reason_of_its_own`
 in `crates/cluster/src/tests/failover/illness.rs`.
 
-**Cost.** A query may run on both replicas if the first falls behind meanwhile. The response `FeedMessage` has the new field `is_cut_off`.
+**Cost.** A query may run on both replicas if the first falls behind meanwhile. The responses `FeedMessage` and `Saved` have the new field `is_cut_off`.

@@ -27,7 +27,7 @@ use tokio::task::JoinSet;
 
 use crate::Topology;
 use crate::exchange::{ExchangeEndpoint, TooOld};
-use crate::leaders::{Leaders, ReplicaLeader};
+use crate::leaders::{Heard, Leaders, ReplicaLeader};
 use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse};
 use crate::replica::Replica;
 
@@ -90,7 +90,9 @@ pub(crate) async fn collect(replica: &Replica, topology: &watch::Receiver<Topolo
         if let Ok(lost) = tokio::time::timeout(SURVEY_EVERY, first_lost.recv()).await {
             return lost.expect("we hold a sender");
         }
-        let at_work = shards.iter().filter(|(_, leaders)| leaders.current() > 0).map(|&(shard, _)| shard).collect();
+        let has_state = |heard: &Heard| heard.caught_up || (heard.time > CommitTime::default() && !heard.is_cut_off);
+        let at_work = shards.iter().filter(|(_, leaders)| leaders.heard().iter().any(|(_, heard)| has_state(heard)));
+        let at_work = at_work.map(|&(shard, _)| shard).collect();
         let misses_one = shards.iter().any(|(_, leaders)| leaders.heard().is_empty());
         let mut health = replica.health.lock();
         health.condition.shards_at_work = at_work;
@@ -109,8 +111,11 @@ pub(crate) async fn hand_over(
     // Even a replica that is still starting must report, or the receiver would wait for it and never try the other
     // replica.
     let reporting = async {
-        let report =
-            || WorkerResponse::Saved { through: replica.exchange.saved(build), caught_up: replica.is_caught_up() };
+        let report = || WorkerResponse::Saved {
+            through: replica.exchange.saved(build),
+            caught_up: replica.is_caught_up(),
+            is_cut_off: replica.is_cut_off(),
+        };
         while replies.send(&report()).await.is_ok() {
             tokio::time::sleep(REPORT_EVERY).await;
         }
@@ -144,8 +149,8 @@ impl ShardFetcher {
         loop {
             match responses.next().await? {
                 Some(WorkerResponse::Message(message)) => self.exchange.deliver(message).await,
-                Some(WorkerResponse::Saved { through, caught_up }) => {
-                    leader.note(through, caught_up, false);
+                Some(WorkerResponse::Saved { through, caught_up, is_cut_off }) => {
+                    leader.note(through, caught_up, is_cut_off);
                     self.note_saved(&leader, through);
                 }
                 Some(WorkerResponse::TooOld) if self.is_lost(&leader, after) => {

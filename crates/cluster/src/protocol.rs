@@ -97,6 +97,8 @@ pub(crate) enum WorkerResponse {
     Saved {
         through: CommitTime,
         caught_up: bool,
+        /// Whether the replica has lost touch with the log or with another shard.
+        is_cut_off: bool,
     },
     /// The exchange messages that were asked for have been released.
     TooOld,

@@ -78,12 +78,12 @@ pub(super) async fn choose_start(
     // A replica whose disk takes no checkpoint can still compute its views, if that disturbs no other shard.
     let only_own_parts = std::mem::take(&mut skipped.lacks_disk) && node.host.place.is_whole();
     let mut has_waited = false;
-    let mut patience = USUAL_LISTING_TIME;
+    let mut max_wait = USUAL_LISTING_TIME;
     let mut lost_since = None;
     loop {
         // The log is asked first, so that what the workers say is not from before a partition that has since healed.
         let build = head(writer).await.catalog.build(node.host.pool());
-        let Holdings { mut held, is_complete, is_overdue } = parts_held(node, shard, patience).await;
+        let Holdings { mut held, is_complete, is_overdue } = parts_held(node, shard, max_wait).await;
         let is_surely_empty = is_complete && held.is_empty();
         held.retain(|(_, part)| Some(part.checkpoint.time) > skipped.messages_lost_after);
         if !is_overdue {
@@ -94,7 +94,7 @@ pub(super) async fn choose_start(
         held.retain(|(holder, part)| !only_own_parts || members.get(part.process) == Some(holder));
         if let Some(choice) = choose(replica, members, &held, &skipped.unusable) {
             return Ok(Some(choice));
-        } else if is_overdue && std::mem::replace(&mut patience, MAX_LISTING_TIME) < MAX_LISTING_TIME {
+        } else if is_overdue && std::mem::replace(&mut max_wait, MAX_LISTING_TIME) < MAX_LISTING_TIME {
             continue;
         } else if node.host.place.is_whole() {
             return Ok(None);
@@ -156,9 +156,9 @@ struct Holdings {
     is_overdue: bool,
 }
 
-/// Asks every worker of the shard which parts it holds. One that takes longer than `patience` counts as holding none.
-async fn parts_held(node: &WorkerNode, shard: &[WorkerAddress], patience: Duration) -> Holdings {
-    let ask = async |worker| timeout(patience, node.peer(worker).call(&WorkerRequest::Parts)).await;
+/// Asks every worker of the shard which parts it holds. One that takes longer than `max_wait` counts as holding none.
+async fn parts_held(node: &WorkerNode, shard: &[WorkerAddress], max_wait: Duration) -> Holdings {
+    let ask = async |worker| timeout(max_wait, node.peer(worker).call(&WorkerRequest::Parts)).await;
     let answers = futures::future::join_all(shard.iter().map(ask)).await;
     let mut holdings = Holdings { held: Vec::new(), is_complete: true, is_overdue: answers.iter().any(Result::is_err) };
     for (worker, answer) in answers.into_iter().enumerate() {

@@ -25,8 +25,6 @@ use crate::threads::blocking_if;
 /// Limits the rate at which a checkpoint is sent, since its sender belongs to the only replica that is serving.
 const FETCH_BYTES_PER_SECOND: f64 = 250e6;
 const PIECE_BYTES: usize = 1 << 20;
-/// Gateways prefer the other replica once this one has been out of touch for this long. A false alarm costs little.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replies: Replies<WorkerProtocol>) {
     let response = match request {
@@ -125,7 +123,7 @@ async fn send_feed(
             replies.send(&WorkerResponse::Piece(rest.split_to(PIECE_BYTES))).await?;
         }
         let caught_up = replica.is_caught_up() && follower.has_caught_up();
-        let is_cut_off = replica.health.lock().cut_off_for() > CUT_OFF_AFTER;
+        let is_cut_off = replica.is_cut_off();
         replies.send(&WorkerResponse::FeedMessage { end: rest, caught_up, is_cut_off }).await?;
     }
     Ok(())

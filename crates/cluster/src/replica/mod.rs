@@ -57,6 +57,8 @@ const QUERIES_AT_ONCE: usize = 32;
 /// A standby replica may take over while it trails the log by at most this much, and its views trail it by no more. The
 /// two add up to the second by which an answer may be late.
 const FRESH_WITHIN: Duration = Duration::from_millis(500);
+/// Gateways prefer the other replica once this one has been out of touch for this long. A false alarm costs little.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 /// A handle on a replica, in its first process.
 #[derive(Clone)]
@@ -113,6 +115,11 @@ impl Replica {
 
     pub(crate) fn is_caught_up(&self) -> bool {
         self.health.lock().is_caught_up()
+    }
+
+    /// Whether the replica has lost touch with the log or with another shard.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.health.lock().cut_off_for() > CUT_OFF_AFTER
     }
 
     /// Why readers would notice if they relied on this replica alone, as the predicate of a sentence.

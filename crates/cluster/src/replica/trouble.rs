@@ -29,7 +29,7 @@ pub(crate) struct Condition {
     /// Whether the replica is falling behind, with its views or with a backfill, so that slices should come less often.
     pub(crate) needs_rest: bool,
     /// The shards that this replica knows to have their state: its own while it runs and is not stuck, and each other of
-    /// which it hears a replica that has caught up.
+    /// which it hears a replica that has caught up, or that has a checkpoint and is not cut off.
     pub(crate) shards_at_work: BTreeSet<usize>,
 }
 
