@@ -20,9 +20,11 @@ use crate::Position;
 pub struct ViewNames {
     /// The names whose views have a history from before they took the name.
     takeovers: BTreeMap<String, NameTakeover>,
+    /// The names that renamed views have given up, and that no other materialized view has had since.
+    vacated: BTreeMap<String, VacatedName>,
     /// The last time at which a view was dropped, suspended or renamed.
     last_loss: CommitTime,
-    /// For each role, the last time at which that happened to a view that it could see, or it lost its grant on one.
+    /// For each role, the last time at which that happened to a view that it could see, or it gained or lost a grant on one.
     last_loss_by_role: BTreeMap<String, CommitTime>,
 }
 
@@ -31,6 +33,13 @@ struct NameTakeover {
     at: CommitTime,
     /// The first and the last of the earlier times at which the view is known to equal the name's former holder.
     agreed: Option<(CommitTime, CommitTime)>,
+}
+
+/// What a view gets back if it returns to a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct VacatedName {
+    by: ViewId,
+    takeover: Option<NameTakeover>,
 }
 
 impl Position {
@@ -53,15 +62,21 @@ impl Position {
             None => Some(names.last_loss),
         });
         match lost_at.filter(|&lost_at| time < lost_at) {
-            Some(at) => Err(history_gone(format!("a view was dropped, suspended, renamed or revoked at time {at}"))),
+            Some(at) => {
+                Err(history_gone(format!("a view was dropped, suspended, renamed, granted or revoked at time {at}")))
+            }
             None => Ok(()),
         }
     }
 
-    /// Takes note of the `change` that the last tick has made to the catalog `before`.
-    pub(crate) fn note_view_names(&mut self, before: &Catalog, change: &CatalogChange) {
+    /// Takes note of the `change` that the last tick has made to the catalog `before`. If it `has_rows`, those come with
+    /// the next tick.
+    pub(crate) fn note_view_names(&mut self, before: &Catalog, change: &CatalogChange, has_rows: bool) {
         let mut names = self.view_names.as_deref().cloned().unwrap_or_default();
         names.note_takeovers(before, &self.catalog, change, self.time);
+        if has_rows {
+            names.note_unfilled(before, &self.catalog, self.time);
+        }
         names.note_losses(before, &self.catalog, self.time);
         self.view_names = (names != ViewNames::default()).then(|| Arc::new(names));
     }
@@ -69,15 +84,24 @@ impl Position {
 
 impl ViewNames {
     fn note_takeovers(&mut self, before: &Catalog, after: &Catalog, change: &CatalogChange, at: CommitTime) {
+        for former in before.materialized_views().filter(|former| !former.is_shadow()) {
+            if after.view(former.id).is_some_and(|view| view.name != former.name) {
+                let takeover = self.takeovers.get(&former.name).copied();
+                self.vacated.insert(former.name.clone(), VacatedName { by: former.id, takeover });
+            }
+        }
         self.takeovers.retain(|name, _| origin_of(before, name) == origin_of(after, name));
         let compared = change.edits.iter().find_map(|edit| match *edit {
             Edit::PlansAgreed { from, through } => Some((from, through)),
             _ => None,
         });
-        // A view that has a new id has no earlier history, so only those that were there before matter.
         for view in after.materialized_views() {
+            let vacated = self.vacated.remove(&view.name);
+            // A view that has a new id has no earlier history, so only those that were there before matter.
             let Some(former) = before.view(view.id).filter(|former| former.name != view.name) else { continue };
-            if !former.is_shadow() {
+            if let Some(vacated) = vacated.filter(|vacated| vacated.by == view.id) {
+                self.takeovers.extend(vacated.takeover.map(|takeover| (view.name.clone(), takeover)));
+            } else if !former.is_shadow() {
                 self.takeovers.insert(view.name.clone(), NameTakeover { at, agreed: None });
             } else if let Some((from, through)) = compared {
                 let held_since = self.takeovers.get(&view.name).map(|earlier| earlier.at).unwrap_or_default();
@@ -85,6 +109,15 @@ impl ViewNames {
                 self.takeovers.insert(view.name.clone(), NameTakeover { at, agreed });
             }
         }
+        self.vacated.retain(|_, vacated| after.view(vacated.by).is_some());
+    }
+
+    /// The views that a transaction has defined `at` a time lack its rows until the next millisecond. If it has copied a
+    /// table to add a constraint, they lack all of that table.
+    fn note_unfilled(&mut self, before: &Catalog, after: &Catalog, at: CommitTime) {
+        let is_new = |view: &&Arc<View>| before.view(view.id).is_none_or(|former| former.name != view.name);
+        let takeover = NameTakeover { at: at.next(), agreed: None };
+        self.takeovers.extend(after.materialized_views().filter(is_new).map(|view| (view.name.clone(), takeover)));
     }
 
     fn note_losses(&mut self, before: &Catalog, after: &Catalog, at: CommitTime) {
@@ -101,10 +134,13 @@ impl ViewNames {
                 self.last_loss_by_role.remove(name);
                 continue;
             };
-            let is_revoked =
-                |view: &String| !later.grants.contains_key(view) && followed_origin(before, view).is_some();
+            // A subscriber has no content for a view that it has been granted since, and so can do nothing with its changes.
+            let is_regranted = |view: &String| {
+                role.grants.contains_key(view) != later.grants.contains_key(view)
+                    && followed_origin(before, view).or(followed_origin(after, view)).is_some()
+            };
             if lost.iter().any(|&view| role.grants.contains_key(view))
-                || (!Arc::ptr_eq(role, later) && role.grants.keys().any(is_revoked))
+                || (!Arc::ptr_eq(role, later) && role.grants.keys().chain(later.grants.keys()).any(is_regranted))
             {
                 self.last_loss_by_role.insert(name.clone(), at);
             }
