@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::{SqlNotice, SqlSession};
 use crate::offload::offload_untrusted;
 
-/// The longest that the answer waits for the check. That is well within the patience of the usual clients.
+/// The longest that the answer waits for the check. That is well within the timeouts of the usual clients.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl SqlSession {
