@@ -1,0 +1,54 @@
+# Checking the promises
+
+[The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
+These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was overloaded about five times.
+
+**On the mended code no acknowledged row was lost, no answer was wrong, no node crashed, and every recovery succeeded.** Two of the fixes had cost subscribers their place, and
+both have been mended. One run overran a small budget of memory, and in one an interrupted rolling restart could not be finished. Those two are open.
+
+## The verdicts
+
+The *first* checker is the one that judged a913bc48. The *extended* one also has the triggers of the bugs that were fixed, and is the one in the project. No check was ignored or weakened.
+
+| code | checker | options | faults | result |
+| --- | --- | --- | --- | --- |
+| about 81341ccf | first | `--shape cluster --seed 101 --seconds 150 --faults all --rate 4000` | 35 | No violation. |
+| about 81341ccf | first | `--shape serve --seed 102 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 7 | No violation. |
+| c6e29cec | extended | `--shape shards --seed 103 --seconds 150 --memory 256MiB --ddl-every 2 --rate 4000` | 30 | **`resume` 5**: [found-01](bug-found-01-name-given-back.md). |
+| c6e29cec | first | `--shape shards --seed 104 --seconds 150 --faults all --rate 4000` | 36 | **`live-resume` 1**: [found-02](bug-found-02-kills-drop-live-queries.md). |
+| c6e29cec | extended | `--shape cluster --seed 106 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 24 | No violation. |
+| c6e29cec | extended | `--shape serve --seed 108 --seconds 40 --faults pause,kill --overlap 1 --rate 2000 --check-seconds 15 --self-test` | 3 | **`resume` 2**: found-01. The self-test caught 27 of 28 lies. |
+| 3f7521df, mended | extended | `--shape shards --seed 109 --seconds 180 --faults all --memory 256MiB --ddl-every 1.5 --rate 5000` | 42 | No violation. |
+| 3f7521df, mended | extended | `--shape cluster --seed 110 --seconds 120 --faults none --ddl-every 1 --rate 8000` | 0 | No violation. |
+| 3f7521df, mended | extended | `--shape wide --seed 111 --seconds 180 --memory 256MiB --ddl-every 2 --rate 10000` | 52 | No violation. |
+| 3f7521df, mended | extended | `--shape serve --seed 112 --seconds 150 --memory 256MiB --ddl-every 1 --rate 12000` | 9 | **`memory` 1**: found-03, below. |
+| 210e1011, mended | extended | The same for 100 s, with `--check-seconds 5`, to compare its memory. | 7 | No violation. |
+| a913bc48 | extended | The same as the last, twice. | 7, 7 | **`altered-resend` 293 and 263, `resumed-name` 11 and 10, `rewritten` 5 and 5, `sweep` 16 and 15.** |
+| 210e1011, mended | first | `--shape cluster --seed 115 --seconds 150 --memory 256MiB --ddl-every 2 --rate 6000` | 52 | No violation. |
+| 210e1011, mended | extended | `--shape root-shards --seed 116 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 37 | No violation. |
+| f74c0869 | extended | `--shape shards --seed 117 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 23 | **A rolling restart could not be finished**: found-04, below. It was freed by hand after four minutes. No other violation. |
+| f74c0869 | extended | `--shape cluster --seed 118 --seconds 140 --ddl-every 2 --rate 6000` | 45 | No violation. |
+
+"Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran four times, with `--rate 3000`.
+
+| code | options | faults | result |
+| --- | --- | --- | --- |
+| c6e29cec | `--isolate --drives --seed 105` | 41 | No violation. |
+| c6e29cec | `--isolate --drives --seed 107 --shape shards` | 28 | No violation. |
+| 3f7521df, mended | `--isolate --drives --seed 113 --shape shards --seconds 150`, with the faults of the next row and `refound-etcd`. Only that one can be dealt with `--drives`. | 47 | No violation. |
+| 210e1011, mended | `--seed 114 --shape shards --seconds 150 --faults forgetful-machine,wrong-machine-clock,replace-store,move-etcd,reshard,upgrade` | 10 | No violation. |
+
+## What is left
+
+**found-03 is open.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views. It is probably the
+known overrun of small budgets, memory-33, but the cause was not proved. Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.
+
+**found-04 is open.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waits
+for all nodes and starts none (`crates/launcher/src/local/upkeep.rs`, which is as it was in a913bc48). `cluster start DIR NAME` gets round it.
+
+**Three of the new checks have caught real bugs**, as the runs on a913bc48 show. `rankings`, `same-choice` and `revoke-stale` found nothing there, on one server, and the fault `old-machine` was not tried there.
+`kept-place` compared nothing in the run without faults, since no subscription ended as `unavailable`.
+
+**The lie that the self-test missed** was a wrong answer to an ad-hoc query, of which its short sample happened to hold none. The checker now recomputes every ad-hoc query, and catches that lie in the same history.
+
+Thirty promises are still not covered, and the list marks them.
