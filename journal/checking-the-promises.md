@@ -4,7 +4,7 @@
 These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was overloaded about five times.
 
 **On the mended code no acknowledged row was lost, no answer was wrong, no node crashed, and every recovery succeeded.** Two of the fixes had cost subscribers their place, and
-both have been mended. One run overran a small budget of memory, and in one an interrupted rolling restart could not be finished. Those two are open.
+both have been mended. One run overran a small budget of memory, which is open. In another an interrupted rolling restart could not be finished, which has been mended too.
 
 ## The verdicts
 
@@ -43,8 +43,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 **found-03 is open.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views. It is probably the
 known overrun of small budgets, memory-33, but the cause was not proved. Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.
 
-**found-04 is open.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waits
-for all nodes and starts none (`crates/launcher/src/local/upkeep.rs`, which is as it was in a913bc48). `cluster start DIR NAME` gets round it.
+**[found-04](bug-found-04-interrupted-rolling-restart.md) has since been fixed.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waited
+for all nodes and started none, as it did in a913bc48.
 
 **Three of the new checks have caught real bugs**, as the runs on a913bc48 show. `rankings`, `same-choice` and `revoke-stale` found nothing there, on one server, and the fault `old-machine` was not tried there.
 `kept-place` compared nothing in the run without faults, since no subscription ended as `unavailable`.

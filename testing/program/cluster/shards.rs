@@ -53,6 +53,14 @@ async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
 }
 
 #[tokio::test]
+async fn a_rolling_restart_first_starts_a_node_that_an_interrupted_one_has_left_dead() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    cluster.kill(&["sequencer-1"]).await;
+    cluster.run("restart", &[]).await;
+    assert!(cluster.listing().nodes.iter().all(|node| node.process.is_alive()));
+}
+
+#[tokio::test]
 async fn a_resize_ends_though_workers_pause_and_die_during_it() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
     let load = Load::start(&cluster).await;

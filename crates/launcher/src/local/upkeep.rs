@@ -57,7 +57,8 @@ impl LocalCluster {
         self.check_layout().await?;
         self.certify()?;
         let names = self.names();
-        self.wait_for(&Vec::from_iter(self.config.nodes().map(|(name, _)| name))).await?;
+        // An earlier restart may have been interrupted between ending a node and starting it.
+        self.keep_running_until_caught_up(&Vec::from_iter(self.config.nodes().map(|(name, _)| name))).await?;
         let (workers, others): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.role == NodeRole::Worker);
         let pools = Vec::from_iter(self.config.pools());
         let rank = |&worker: &NodeName| pools.iter().find_map(|pool| Some(pool.index_of(worker)? / pool.shards()));
