@@ -12,7 +12,7 @@ must(server.addr, "CREATE TABLE t (n int)")
 body = "n\n" + "1\nx\n" * 5000
 deliver = lambda: send(server.addr, "t", body, "truck", 1, "?on_error=skip")
 status, first = deliver()
-assert status == 200, first
+assert first["accepted"] == 5000, status
 must(server.addr, "DROP TABLE t; CREATE TABLE t (n text)")
 status, second = deliver()
-verdict(status != 200 or second["accepted"] != first["accepted"], f"the resend got {status} {str(second)[:200]}")
+verdict(second.get("accepted") != 5000, f"the resend got {status} {str(second)[:200]}")
