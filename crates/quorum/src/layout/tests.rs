@@ -111,8 +111,8 @@ async fn the_first_release_can_read_the_cluster_version_of_a_chained_tick() {
     let (sequencer, _) = node(&ticks, first_layout());
     for index in 0..2 {
         sequencer.append(index, "tick".into()).await.unwrap();
+        assert_eq!(sequencer.read(index).await.unwrap(), ["tick"]);
     }
-    assert_eq!(sequencer.read(0).await.unwrap(), ["tick", "tick"]);
     let stored = ticks.0.lock()[1].clone();
     let format = deltaflow_wire::Format::tagged("tick with its layout");
     let (layout, _): (ClusterLayout, Bytes) = format.decode(&stored).unwrap();
