@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
-use crate::client::{Client, NOON, send};
+use crate::client::{Client, Engine, NOON, send};
 use crate::roles::Depot;
 
 /// Connects by the PostgreSQL protocol with a token.
@@ -67,6 +69,57 @@ async fn a_statement_is_cancelled_and_then_its_session_is_ended() {
     depot.owner.sql(&format!("CANCEL SESSION {id}")).await.expect(200);
     while !wall.is_closed() {
         tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Waits until a session of this `application` is running something, and returns its id.
+async fn active_session_of(client: &Client, application: &str) -> Value {
+    loop {
+        let sessions = listed(client, "SHOW SESSIONS").await;
+        if let Some(session) = sessions.iter().find(|it| it["application"] == application && it["state"] != "idle") {
+            return session["id"].clone();
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_batch_that_is_cancelled_while_it_arrives_is_not_applied() {
+    let engine = Engine::with("CREATE TABLE t (a int)").await;
+    let mut upload = TcpStream::connect(engine.server.http).await.unwrap();
+    let start = "POST /v1/tables/t/rows HTTP/1.1\r\nHost: localhost\r\nUser-Agent: truck\r\nContent-Type: text/csv\r\n\
+        Content-Length: 6\r\n\r\na\n1\n";
+    upload.write_all(start.as_bytes()).await.unwrap();
+    engine.sql(&format!("CANCEL QUERY {}", active_session_of(&engine, "truck").await)).await.expect(200);
+
+    // The connection goes on to serve the next request.
+    upload.write_all(b"2\nGET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").await.unwrap();
+    let mut answers = String::new();
+    upload.read_to_string(&mut answers).await.unwrap();
+    assert!(answers.starts_with("HTTP/1.1 400") && answers.contains("cancelled"), "{answers}");
+    assert!(answers.contains("HTTP/1.1 200"), "{answers}");
+    assert_eq!(engine.rows("TABLE t").await, json!([]));
+}
+
+#[tokio::test]
+async fn a_session_is_ended_although_its_client_reads_slowly() {
+    let engine = Engine::with("CREATE TABLE t (a int); INSERT INTO t VALUES (1)").await;
+    let mut socket = TcpStream::connect(engine.server.pg).await.unwrap();
+    let framed = |body: &[u8]| [&(body.len() as u32 + 4).to_be_bytes(), body].concat();
+    socket.write_all(&framed(b"\0\x03\0\0user\0deltaflow\0application_name\0deaf\0\0")).await.unwrap();
+    let query = format!("SELECT {} FROM t\0", ["repeat('x', 60000 + a)"; 400].join(", "));
+    socket.write_all(&[b"Q", &framed(query.as_bytes())[..]].concat()).await.unwrap();
+    // Once the row has begun to arrive, the rest of it is more than the sockets hold.
+    socket.read_exact(&mut vec![0; 64 << 10]).await.unwrap();
+    let id = active_session_of(&engine, "deaf").await;
+    engine.sql(&format!("CANCEL SESSION {id}")).await.expect(200);
+
+    // The client reads just enough for its connection not to count as stuck.
+    let mut read_bytes = 0;
+    while listed(&engine, "SHOW SESSIONS").await.iter().any(|session| session["id"] == id) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        read_bytes += socket.read(&mut vec![0; 32 << 10]).await.unwrap_or_default();
+        assert!(read_bytes < 10 << 20, "the session waits for its client to read the whole row");
     }
 }
 

@@ -3,6 +3,7 @@
 //! A body that we refuse is still read, and thrown away. Most clients write all of it before they look for an answer,
 //! and would otherwise see only a broken connection, which tells them to resend.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{BodyDataStream, HttpBody};
@@ -13,6 +14,7 @@ use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
 
 use crate::budget::Allowance;
+use crate::operations::SessionActivity;
 
 /// How long a client may stall in the middle of a body, and so hold its allowance, before the request fails.
 const MAX_SILENCE: Duration = Duration::from_secs(30);
@@ -22,7 +24,7 @@ const MAX_BYTES_ON_TRUST: usize = 256 << 10;
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 
 /// Reads a body of at most `limit_bytes`. It charges `allowance` as the bytes arrive, so that merely announcing a large
-/// body takes none of the budget.
+/// body takes none of the budget. It fails if the request is cancelled meanwhile.
 pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut Allowance) -> Result<Bytes> {
     let announced_bytes = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
     if announced_bytes > limit_bytes {
@@ -30,8 +32,19 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
         return Err(too_large(limit_bytes));
     }
     let mut body = Vec::with_capacity(announced_bytes.min(MAX_BYTES_ON_TRUST));
+    let session = request.extensions().get::<Arc<SessionActivity>>().expect("each request has a session").clone();
     let mut stream = request.into_body().into_data_stream();
-    while let Some(frame) = next_frame(&mut stream).await? {
+    loop {
+        let frame = tokio::select! {
+            biased;
+            cancellation = session.cancellation() => {
+                // The answer does not wait for the rest, which the client may be slow to send.
+                tokio::spawn(drain(stream));
+                return Err(cancellation);
+            }
+            frame = next_frame(&mut stream) => frame?,
+        };
+        let Some(frame) = frame else { return Ok(body.into()) };
         let fits = body.len() + frame.len() <= limit_bytes;
         if let Err(refusal) = if fits { allowance.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {
             drain(stream).await;
@@ -39,7 +52,6 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
         }
         body.extend_from_slice(&frame);
     }
-    Ok(body.into())
 }
 
 /// Reads and throws away the body of a request that has been refused.

@@ -28,6 +28,7 @@ use crate::Gateway;
 use crate::access::{Principal, RateUnit};
 use crate::budget::Allowance;
 use crate::offload::{QUICK_ROWS, offload_decoding, offload_if};
+use crate::operations::SessionActivity;
 
 const PRODUCER: &str = "Deltaflow-Producer";
 const SEQUENCE: &str = "Deltaflow-Sequence";
@@ -87,6 +88,7 @@ struct BatchHeaders {
 
 /// A batch as it was sent.
 struct Upload {
+    session: Arc<SessionActivity>,
     batch_headers: BatchHeaders,
     body: Bytes,
     /// How the log recognises a resend, if the batch has a producer.
@@ -100,6 +102,7 @@ struct Upload {
 pub(super) async fn accept(
     State(gateway): State<Gateway>,
     Extension(caller): Extension<Principal>,
+    Extension(session): Extension<Arc<SessionActivity>>,
     name: Name,
     options: Options<IngestOptions>,
     request: Request,
@@ -113,7 +116,7 @@ pub(super) async fn accept(
         }
     };
     let outcome = async {
-        let upload = Upload::receive(&gateway, &caller, &name, options, request).await?;
+        let upload = Upload::receive(&gateway, &caller, session, &name, options, request).await?;
         let _timer = gateway.monitor.latencies.batches.start_timer();
         upload.deliver(&gateway, &caller, &name).await
     };
@@ -198,6 +201,7 @@ impl Upload {
     async fn receive(
         gateway: &Gateway,
         caller: &Principal,
+        session: Arc<SessionActivity>,
         table: &str,
         options: Options<IngestOptions>,
         request: Request,
@@ -212,7 +216,7 @@ impl Upload {
         let mut allowance = gateway.allowance(caller);
         let body = body::read(request, MAX_BYTES, &mut allowance).await?;
         let recognition = batch_headers.recognition(table, body.clone()).await;
-        Ok(Self { batch_headers, body, recognition, allowance, is_counted: false })
+        Ok(Self { session, batch_headers, body, recognition, allowance, is_counted: false })
     }
 
     /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it again.
@@ -276,6 +280,7 @@ impl Upload {
             let hint = "Mend these rows, or add ?on_error=skip to apply the others.";
             return Err(HttpFailure::of_rows(summary(&batch.malformed, "malformed").with_hint(hint), batch.malformed));
         }
+        self.session.check_not_cancelled()?;
         let is_new = !std::mem::replace(&mut self.is_counted, true);
         if is_new {
             gateway.check_rate(caller, RateUnit::Rows, batch.rows.len())?;
@@ -287,8 +292,9 @@ impl Upload {
             gateway.intake.arrived(catalog, table.id, &batch.rows);
         }
         let receipt = if equal_rows::must_look_up(table, &batch) {
-            equal_rows::delete(gateway, caller, table, batch, || self.batch_headers.authorize(gateway, caller, name))
-                .await?
+            let may_go_on =
+                || self.session.check_not_cancelled().and(self.batch_headers.authorize(gateway, caller, name));
+            equal_rows::delete(gateway, caller, table, batch, may_go_on).await?
         } else {
             gateway.writer.submit(batch).await?
         };

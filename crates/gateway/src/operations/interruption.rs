@@ -8,6 +8,8 @@ use super::SessionActivity;
 use crate::Gateway;
 use crate::access::Principal;
 
+const USER_REQUEST: &str = "user request";
+
 impl Gateway {
     /// The shorter of the timeout of the caller's role and the one that its session has `set`.
     pub(crate) fn statement_timeout(&self, caller: &Principal, set: Option<Duration>) -> Option<Duration> {
@@ -27,16 +29,33 @@ impl Gateway {
     {
         let mut cancelled = session.cancelled.subscribe();
         let revoked = self.revocation(caller);
-        let cancel = |why| Err(Error::new(Code::Cancelled, format!("canceling statement due to {why}")));
+        let cancel = |why| Err(cancellation(why));
         async move {
             let expiry = tokio::time::sleep(timeout.unwrap_or_default());
             tokio::select! {
                 biased;
-                Ok(_) = cancelled.wait_for(|&cancelled| cancelled) => cancel("user request"),
+                Ok(_) = cancelled.wait_for(|&cancelled| cancelled) => cancel(USER_REQUEST),
                 outcome = read => outcome,
                 error = revoked => Err(error),
                 () = expiry, if timeout.is_some() => cancel("statement timeout"),
             }
         }
     }
+}
+
+impl SessionActivity {
+    /// Fails if what the session is running has been cancelled.
+    pub(crate) fn check_not_cancelled(&self) -> Result<()> {
+        if *self.cancelled.borrow() { Err(cancellation(USER_REQUEST)) } else { Ok(()) }
+    }
+
+    /// Waits until what the session is running is cancelled, and returns the error for it.
+    pub(crate) async fn cancellation(&self) -> Error {
+        self.cancelled.subscribe().wait_for(|&cancelled| cancelled).await.expect("the session holds the sender");
+        cancellation(USER_REQUEST)
+    }
+}
+
+fn cancellation(why: &str) -> Error {
+    Error::new(Code::Cancelled, format!("canceling statement due to {why}"))
 }

@@ -16,6 +16,9 @@ use super::socket::{Stop, error_info, fill, receive_checked};
 use crate::operations::SessionPhase;
 use crate::session::{Block, MAX_SCRIPT_BYTES};
 
+/// How long a session that has been ended tries to say why. Its client may have stopped reading.
+const LAST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
+
 impl Connection {
     /// Serves the client until it leaves, its token is revoked or its session is ended. Whatever it has not committed by
     /// then is rolled back.
@@ -29,7 +32,8 @@ impl Connection {
             }
             outcome = self.converse() => return outcome,
         };
-        Ok(self.socket.send(Backend::ErrorResponse(error_info("FATAL", ending).into())).await?)
+        let sending = self.socket.send(Backend::ErrorResponse(error_info("FATAL", ending).into()));
+        Ok(tokio::time::timeout(LAST_MESSAGE_TIMEOUT, sending).await.unwrap_or(Ok(()))?)
     }
 
     async fn converse(&mut self) -> PgWireResult<()> {
