@@ -142,3 +142,34 @@ edit("models/marts/parcels_per_hub.sql", "select hub,", "select depot as hub,")
 edit("models/marts/parcels_per_hub.sql", "by hub", "by depot")
 dbt("run", "--select", "parcel_status+", "--exclude", "boards", "--full-refresh")
 assert flow("TABLE marrow.parcels_per_hub") == [("YORK", 2)]
+
+# An input table with no options gains a column. Only the views that the column changes are replaced.
+Path("models/doors.sql").write_text("{{ config(materialized='input_table') }} door int")
+for name, query in {
+    "distinct_doors": "select count(*) from (select distinct * from {{ ref('doors') }}) d",
+    "doors_as_json": "select to_jsonb(d) as door from {{ ref('doors') }} d",
+    "doors_per_hub": "select name, count(*) from (select * from {{ ref('doors') }}) d join {{ ref('hubs') }} on door = hub_id group by 1",
+}.items():
+    Path(f"models/{name}.sql").write_text("{{ config(materialized='materialized_view') }} " + query)
+dbt("run", "--select", "doors+")
+edit("models/doors.sql", "door int", "door int, side int")
+assert [name for name, message in dbt("run", "--select", "doors+").items() if message == "UNCHANGED"] == ["doors_per_hub"]
+assert set(dbt("run", "--select", "doors+").values()) == {"UNCHANGED"}
+flow("INSERT INTO marrow.doors VALUES (1, 7), (1, 8)")
+assert flow("TABLE marrow.distinct_doors") == [(2,)]
+assert flow("SELECT door ->> 'side' FROM marrow.doors_as_json ORDER BY 1") == [("7",), ("8",)]
+
+# A full refresh keeps a seed whose columns are the same, and drops nothing that would take a sink with it.
+flow("CREATE SINK outside FROM marrow.doors_per_hub INTO KAFKA (brokers = '127.0.0.1:1', topic = 'doors')")
+flow("GRANT SELECT ON marrow.doors_per_hub TO dispatch")
+edit("seeds/hubs.csv", "York", "Hull")
+dbt("seed", "--full-refresh")
+assert flow("TABLE marrow.doors_per_hub") == [("Hull", 2)]
+assert ("dispatch", "marrow.doors_per_hub", "SELECT") in flow("SHOW GRANTS")
+edit("seeds/hubs.csv", "region", "area")
+dbt("seed", "--full-refresh", fails_with="would drop the sink")
+edit("models/doors_per_hub.sql", "'materialized_view'", "'view'")
+dbt("run", "--select", "doors_per_hub", "--full-refresh", fails_with="would drop the sink")
+flow("DROP SINK outside")
+dbt("seed", "--full-refresh")
+assert flow("SELECT count(area) FROM marrow.hubs") == [(3,)]

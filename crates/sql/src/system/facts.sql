@@ -12,7 +12,9 @@ CREATE TABLE pg_df_classes (
 -- Each way in which a query may write the name of a class or a type.
 CREATE TABLE pg_df_spellings (oid oid, is_type bool, spelled text);
 
-CREATE TABLE pg_df_dependencies (view_oid oid, class oid);
+-- For a table, `positions` lists the columns that the view reads. By them the dbt adapter knows whether an added column
+-- would change the view.
+CREATE TABLE pg_df_dependencies (view_oid oid, class oid, positions text);
 
 -- What the session's role may do, and the grants that it may know of.
 CREATE TABLE pg_df_privileges (class oid, privilege text);

@@ -46,7 +46,8 @@ CREATE VIEW pg_depend AS
 SELECT 'pg_rewrite'::regclass::oid AS classid, (view_oid + 1)::oid AS objid, 0 AS objsubid,
   'pg_class'::regclass::oid AS refclassid, class AS refobjid, 0 AS refobjsubid,
   CASE class WHEN view_oid THEN 'i' ELSE 'n' END::"char" AS deptype
-FROM (SELECT * FROM pg_df_dependencies UNION ALL SELECT oid, oid FROM pg_df_classes WHERE query IS NOT NULL) AS pairs;
+FROM (SELECT view_oid, class FROM pg_df_dependencies
+  UNION ALL SELECT oid, oid FROM pg_df_classes WHERE query IS NOT NULL) AS pairs;
 
 CREATE VIEW pg_index AS
 SELECT index_oid AS indexrelid, table_oid AS indrelid, cardinality(positions)::int2 AS indnatts,

@@ -10,6 +10,7 @@ use deltaflow_scalar::{Interval, array, postgres};
 use itertools::Itertools;
 
 use super::indexes::ListedIndex;
+use super::read_columns::read_columns;
 use super::{Definition, SCHEMAS, SYSTEM};
 use crate::Settings;
 use crate::bind::Query;
@@ -140,7 +141,11 @@ impl Class<'_> {
 
 fn dependencies(catalog: &Catalog, view: &View) -> impl Iterator<Item = Vec<Value>> {
     let read = view.dependencies.iter().filter_map(|name| catalog.get(name));
-    read.map(|item| vec![oid(view.id.0).into(), oid(item.id()).into()])
+    let columns = read_columns(&view.relation);
+    read.map(move |item| {
+        let mut positions = columns.iter().filter(|(table, _)| table.0 == item.id()).map(|(_, column)| column + 1);
+        vec![oid(view.id.0).into(), oid(item.id()).into(), text(&positions.join(","))]
+    })
 }
 
 /// What the session's role may do with a table or a view.

@@ -21,12 +21,27 @@
 
 {# A query for all that defines a table or a view, with a row for each column. #}
 {% macro deltaflow_describe(relation) %}
-  select attname as name, format_type(atttypid, atttypmod) as type, attnotnull, reloptions, pg_get_viewdef(attrelid) as query,
+  select attnum, attname as name, format_type(atttypid, atttypmod) as type, attnotnull, reloptions, pg_get_viewdef(attrelid) as query,
     (select adbin from pg_attrdef where adrelid = attrelid and adnum = attnum) as default_value,
     array(select pg_get_constraintdef(oid) from pg_constraint where conrelid = attrelid order by 1) as constraints
   from pg_attribute join pg_class on pg_class.oid = attrelid
-  where attrelid = {{ dbt.string_literal(dbt.escape_single_quotes(relation.render())) }}::regclass
+  where attrelid = {{ deltaflow_oid(relation) }}
   order by attnum
+{% endmacro %}
+
+{% macro deltaflow_oid(relation) -%}
+  {{ dbt.string_literal(dbt.escape_single_quotes(relation.render())) }}::regclass
+{%- endmacro %}
+
+{# Drops a table or a view and all that read it, but fails if that would take a sink, which would lose its position. #}
+{% macro deltaflow_drop_sparing_sinks(relation) %}
+  {% set left = adapter.rows_after(get_drop_sql(relation), 'show sinks') | map(attribute='name') | list %}
+  {% for sink in adapter.rows_after(none, 'show sinks') if sink.name not in left %}
+    {% do exceptions.raise_compiler_error(
+      'Dropping ' ~ relation ~ ' would drop the sink "' ~ sink.name ~ '", which would lose its position. Drop the sink yourself first.'
+    ) %}
+  {% endfor %}
+  {% do adapter.drop_relation(relation) %}
 {% endmacro %}
 
 {# An index is named after its definition, so one that is still wanted is kept. Those that dbt did not name are left alone. #}
@@ -54,6 +69,32 @@
 {# A seed is loaded again by deleting its rows, so the views that read it get only the difference. TRUNCATE would rebuild them. #}
 {% macro deltaflow__truncate_relation(relation) %}
   {% call statement('truncate_relation') %}delete from {{ relation }}{% endcall %}
+{% endmacro %}
+
+{# Even --full-refresh drops a seed only if its columns have changed, because the views that read it go with it. #}
+{% macro deltaflow__reset_csv_table(model, full_refresh, old_relation, agate_table) %}
+  {% if full_refresh %}
+    {% set trial = make_intermediate_relation(old_relation) %}
+    {% set creation %}
+      create table {{ trial }} (
+        {% for name in agate_table.column_names %}
+          {{ adapter.quote_seed_column(name | string, model.config.get('quote_columns')) }}
+          {{ model.config.get('column_types', {}).get(name, adapter.convert_type(agate_table, loop.index0)) }}{{ ',' if not loop.last }}
+        {% endfor %}
+      )
+    {% endset %}
+    {% set columns = 'select name, type from (%s) as described order by attnum' %}
+    {% if adapter.rows_after(creation, columns % deltaflow_describe(trial)) != adapter.rows_after(none, columns % deltaflow_describe(old_relation)) %}
+      {% do deltaflow_drop_sparing_sinks(old_relation) %}
+      {{ return(create_csv_table(model, agate_table)) }}
+    {% endif %}
+  {% endif %}
+  {{ return(default__reset_csv_table(model, false, old_relation, agate_table)) }}
+{% endmacro %}
+
+{# A seed that --full-refresh has kept has its indexes already. #}
+{% macro deltaflow__create_indexes(relation) %}
+  {% do deltaflow_keep_indexes(relation) %}
 {% endmacro %}
 
 {# There are no temporary tables. Ordinary ones serve, and are dropped once they have been used. #}

@@ -19,7 +19,16 @@
       {% do additions.append('add column ' ~ adapter.quote(column.name) ~ ' ' ~ column.type) %}
     {% endfor %}
     {% set alteration = 'alter table ' ~ relation ~ ' ' ~ additions | join(', ') if additions else none %}
-    {% if adapter.rows_after(alteration, deltaflow_describe(relation)) != wanted %}
+    {% set altered = adapter.rows_after(alteration, deltaflow_describe(relation)) %}
+    {# Adding a column keeps the rows where they are, and so gives the table a `partition_by` that its model may lack. #}
+    {% for column in (altered or []) + wanted %}
+      {% set options = [] %}
+      {% for option in column.reloptions or [] if 'partition_by' in config.get('options', {}) or not option.startswith('partition_by=') %}
+        {% do options.append(option) %}
+      {% endfor %}
+      {% do column.update(reloptions=options) %}
+    {% endfor %}
+    {% if altered != wanted %}
       {% do exceptions.raise_compiler_error(
         this ~ " differs from its model by more than plain columns at its end. Change it with ALTER TABLE, or drop it yourself."
       ) %}

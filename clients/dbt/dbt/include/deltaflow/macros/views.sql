@@ -42,7 +42,14 @@
   {% if existing and existing.type != type %}
     {% do deltaflow_drop_for_full_refresh(existing, "it changes between a view and a materialized view") %}
   {% elif existing %}
-    {% set description = deltaflow_describe(relation) %}
+    {# The same text may read other columns than it did, by an inner `*` or a whole row, if a table has gained some. #}
+    {% set description %}
+      select *, array(
+        select class::regclass::text || ' ' || positions from pg_df_dependencies where view_oid = {{ deltaflow_oid(relation) }} order by 1
+      ) as read_columns
+      from ({{ deltaflow_describe(relation) }}) as described
+      order by attnum
+    {% endset %}
     {% set wanted = adapter.rows_after(statement_text, description) %}
     {% if wanted is none %}
       {% do deltaflow_drop_for_full_refresh(existing, "a view that reads it would no longer be valid") %}
@@ -65,5 +72,5 @@
       existing ~ " cannot be replaced in place, because " ~ reason ~ ". Use --full-refresh to drop it and all that reads it."
     ) %}
   {% endif %}
-  {% do adapter.drop_relation(existing) %}
+  {% do deltaflow_drop_sparing_sinks(existing) %}
 {% endmacro %}
