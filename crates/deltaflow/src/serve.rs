@@ -73,6 +73,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
     options.token = token::given_or_read(options.token, options.token_file.as_deref())?;
     process::keep_files_private();
     backup::check_holds_no_backups(&options.data)?;
+    check_is_no_nodes_folder(&options.data)?;
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;
@@ -99,6 +100,16 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
         outcome = serve => outcome,
         outcome = process::interrupted() => outcome,
     }
+}
+
+/// Fails if a cluster's node has claimed `folder`, unless it holds the log of a server as well.
+fn check_is_no_nodes_folder(folder: &std::path::Path) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !folder.join("owner").is_file() || folder.join("lock").is_file(),
+        "{} holds the data of a cluster's node. Choose another folder",
+        folder.display()
+    );
+    Ok(())
 }
 
 impl ServeOptions {

@@ -95,3 +95,29 @@ async fn a_gateway_that_starts_while_no_worker_runs_reports_that_its_views_are_l
         () = until("the lag is over a second", lag) => {}
     }
 }
+
+#[tokio::test]
+async fn commands_leave_alone_the_folders_and_the_nodes_of_others() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let store = cluster.node("store-0");
+    let refusal = async |arguments: &[&str], folder: &std::path::Path| {
+        let output = crate::rig::deltaflow().args(arguments).arg(folder).output().await.unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let copy = tempfile::TempDir::new().unwrap();
+    for file in ["cluster.toml", "cluster.json"] {
+        std::fs::copy(cluster.config_file().with_file_name(file), copy.path().join(file)).unwrap();
+    }
+    assert!(refusal(&["cluster", "down"], copy.path()).await.contains("is a copy of"));
+    assert!(store.process.is_alive());
+
+    // The address is taken, so that neither command would run for ever if it accepted the folder.
+    let taken = &cluster.listing().http[0];
+    assert!(refusal(&["serve", "--http", taken, "--data"], &store.data).await.contains("a cluster's node"));
+    let servers = tempfile::TempDir::new().unwrap();
+    refusal(&["serve", "--http", taken, "--restore", "/nowhere", "--data"], servers.path()).await;
+    let config = cluster.config_file();
+    let node = ["node", "store-0", "--config", config.to_str().unwrap(), "--data"];
+    assert!(refusal(&node, servers.path()).await.contains("deltaflow serve"));
+}

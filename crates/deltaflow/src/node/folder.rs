@@ -22,6 +22,8 @@ impl FolderLock {
     pub(super) fn acquire(folder: &Path, cluster: &str, node: NodeName) -> Result<Self> {
         let place = folder.display();
         let us = format!("{node} of cluster {cluster}");
+        let is_servers = folder.join("lock").is_file() && !folder.join("owner").is_file();
+        ensure!(!is_servers, "{place} holds the data of `deltaflow serve`, not of {us}");
         let open = || {
             deltaflow_log::local::create_folder(folder)?;
             File::options().read(true).write(true).create(true).truncate(false).open(folder.join("owner"))

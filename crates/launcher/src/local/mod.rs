@@ -19,6 +19,7 @@ use std::collections::HashSet;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -73,7 +74,27 @@ impl LocalCluster {
         ensure!(config_file.exists(), "{} holds no cluster; `deltaflow cluster up` makes one", folder.display());
         let config = ClusterConfig::read(&config_file)?;
         config.check()?;
-        Ok(Self { folder: folder.canonicalize()?, network: IsolatedNetwork::of(&config), config })
+        let cluster = Self { folder: folder.canonicalize()?, network: IsolatedNetwork::of(&config), config };
+        cluster.check_is_no_copy()?;
+        Ok(cluster)
+    }
+
+    /// Fails if the folder is a copy of one whose nodes are running. Its listing and its configuration name their
+    /// processes and addresses, so any command would act on them. A folder that has been moved leaves no original.
+    fn check_is_no_copy(&self) -> Result<()> {
+        let inode = |folder: &Path| fs::metadata(folder).ok().map(|about| (about.dev(), about.ino()));
+        for original in self.listing()?.nodes.iter().filter_map(|node| node.data.parent()).unique() {
+            let is_running_elsewhere = inode(original) != inode(&self.folder)
+                && ClusterConfig::read(&original.join(CONFIG_FILE)).is_ok_and(|config| config.name == self.config.name)
+                && ClusterListing::read(original)?.nodes.iter().any(|node| node.process.is_alive());
+            ensure!(
+                !is_running_elsewhere,
+                "{} is a copy of {}, whose nodes are running\nhint: give that folder to act on them.",
+                self.folder.display(),
+                original.display()
+            );
+        }
+        Ok(())
     }
 
     /// Opens the cluster in `folder`, first creating one of this `shape` if there is none. Fails if an existing cluster
