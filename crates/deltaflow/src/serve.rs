@@ -236,10 +236,14 @@ pub(crate) fn watched_tls(certificates: &Certificates<'_>, host: &str, meter: &N
         let host = host.to_owned();
         move |folder: &Certificates<'_>| vec![folder.for_clients(&host)]
     };
+    let check = {
+        let host = host.to_owned();
+        move |folder: &Certificates<'_>| folder.check_for_clients(&host)
+    };
     let host = host.to_owned();
     let shared = tls.clone();
     let reload = move |folder: &Certificates<'_>| load_tls(folder, &host).map(|new| shared.replace_by(&new));
-    meter.hold(CertificateWatch::start(certificates, files, reload)?);
+    meter.hold(CertificateWatch::start(certificates, files, check, reload)?);
     Ok(tls)
 }
 

@@ -27,16 +27,19 @@ pub struct CertificateWatch {
 }
 
 impl CertificateWatch {
-    /// Calls `load` now, and again whenever the content of the `files` has changed. It needs a tokio runtime.
+    /// Calls `load` now, and again whenever the content of the `files` has changed and passes `check`. It needs a
+    /// tokio runtime.
     pub fn start(
         certificates: &Certificates<'_>,
         files: impl Fn(&Certificates<'_>) -> Vec<PathBuf> + Send + 'static,
+        check: impl Fn(&Certificates<'_>) -> Result<()> + Send + 'static,
         load: impl Fn(&Certificates<'_>) -> Result<()> + Send + 'static,
     ) -> Result<Self> {
         let read = move |certificates: &Certificates<'_>| {
             Vec::from_iter(files(certificates).iter().map(|file| fs::read(file).unwrap_or_default()))
         };
-        let mut seen = read(certificates);
+        let mut loaded = read(certificates);
+        let mut seen = loaded.clone();
         load(certificates)?;
         let expiry_s = Arc::new(AtomicU64::new(expiry_of(&seen)));
         let folder = certificates.0.to_owned();
@@ -48,16 +51,19 @@ impl CertificateWatch {
                     tracing::warn!("cannot renew the certificates: {error:#}");
                 }
                 let contents = read(&certificates);
-                if contents != seen {
-                    match load(&certificates) {
+                // A file that was refused is tried again, since another file or the time may have made it usable.
+                if contents != loaded {
+                    match check(&certificates).and_then(|()| load(&certificates)) {
                         Ok(()) => {
                             published.store(expiry_of(&contents), Relaxed);
                             tracing::info!("loaded the new certificates in {}", folder.display());
+                            loaded = contents.clone();
                         }
-                        Err(error) => tracing::warn!("keeping the old certificates: {error:#}"),
+                        Err(error) if contents != seen => tracing::warn!("keeping the old certificates: {error:#}"),
+                        Err(_) => {}
                     }
-                    seen = contents;
                 }
+                seen = contents;
                 tokio::time::sleep(CHECK_EVERY).await;
             }
         });

@@ -16,16 +16,19 @@ use std::io::{ErrorKind, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use deltaflow_wire::tls::Identity;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
-use rustls::client::verify_server_name;
-use rustls::pki_types::CertificateDer;
+use rustls::RootCertStore;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::server::ParsedCertificate;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use x509_cert::Certificate;
 use x509_cert::der::Decode;
 use x509_cert::der::oid::db::rfc5280::ID_KP_CLIENT_AUTH;
@@ -76,6 +79,37 @@ impl Certificates<'_> {
         identity.map(Identity::assume).map_err(|why| anyhow!("cannot use {}: {why}", self.of_host(host).display()))
     }
 
+    /// Fails unless other nodes that have this folder's authority would accept the certificate of `host` at present.
+    pub fn check_host(&self, host: &str) -> Result<()> {
+        let file = self.of_host(host);
+        let check = || {
+            let roots = roots(&self.read(&self.authority())?)?;
+            let chain: Vec<_> = CertificateDer::pem_file_iter(&file)?.collect::<Result<_, _>>()?;
+            let (own, intermediates) = chain.split_first().context("it holds no certificate")?;
+            verify_chain(own, intermediates, &roots, UnixTime::now())?;
+            verify_server_name(&ParsedCertificate::try_from(own)?, &bare(host).try_into()?)?;
+            let members = WebPkiClientVerifier::builder_with_provider(Arc::new(roots), Arc::new(default_provider()));
+            members.build()?.verify_client_cert(own, intermediates, UnixTime::now())?;
+            anyhow::Ok(())
+        };
+        check().with_context(|| format!("cannot use {}", file.display()))
+    }
+
+    /// Fails unless the certificate that a gateway at `host` presents to its clients can be used at present. Only the
+    /// dates can be checked of one that may be another authority's.
+    pub fn check_for_clients(&self, host: &str) -> Result<()> {
+        let file = self.for_clients(host);
+        if file != self.pem(CLIENTS) && self.authority().exists() {
+            return self.check_host(host);
+        }
+        let is_valid = parse(self.read(&file)?.as_bytes()).first().is_some_and(|own| {
+            let period = own.tbs_certificate().validity();
+            (period.not_before.to_system_time()..period.not_after.to_system_time()).contains(&SystemTime::now())
+        });
+        ensure!(is_valid, "{} holds no certificate that is valid at present", file.display());
+        Ok(())
+    }
+
     /// Creates the certificate authority, unless there is one.
     pub fn create_authority(&self) -> Result<()> {
         if self.authority().try_exists()? {
@@ -121,6 +155,7 @@ impl Certificates<'_> {
 
     /// Gives each certificate that this authority has signed a new key and this `validity`. Returns their files.
     pub fn renew_all(&self, validity: Duration) -> Result<Vec<PathBuf>> {
+        self.trusted_key()?;
         self.renew(|_| Some(validity))
     }
 
@@ -147,9 +182,10 @@ impl Certificates<'_> {
             if file.extension().is_none_or(|extension| extension != "pem") || file == self.authority() {
                 continue;
             }
-            let Some(old) = parse(&fs::read(&file).unwrap_or_default()).into_iter().next() else { continue };
-            let is_ours = old.tbs_certificate().issuer().to_string() == format!("CN={AUTHORITY_NAME}");
-            if let Some(validity) = validity_for(&old).filter(|_| is_ours)
+            let Ok(der) = CertificateDer::from_pem_file(&file) else { continue };
+            let Ok(old) = Certificate::from_der(&der) else { continue };
+            if let Some(validity) = validity_for(&old)
+                && self.has_signed(&der, &old)?
                 && let Some(names) = names_in(&old)
             {
                 self.draft(SECRET, &self.sign(&file, names, validity, is_for_a_member(&old))?)?.persist(&file)?;
@@ -157,6 +193,29 @@ impl Certificates<'_> {
             }
         }
         Ok(renewed)
+    }
+
+    /// Whether `authority.key` has signed this certificate, which may have expired since. The issuer's name does not
+    /// tell, since all authorities have the same.
+    fn has_signed(&self, der: &CertificateDer<'_>, certificate: &Certificate) -> Result<bool> {
+        let key = KeyPair::from_pem(&self.read(&self.authority_key())?)?;
+        let made = certificate.tbs_certificate().validity().not_before.to_unix_duration();
+        let roots = roots(&authority().self_signed(&key)?.pem())?;
+        Ok(verify_chain(der, &[], &roots, UnixTime::since_unix_epoch(made)).is_ok())
+    }
+
+    /// Reads `authority.key`, and fails if nodes would not trust what it signs.
+    fn trusted_key(&self) -> Result<KeyPair> {
+        let key = KeyPair::from_pem(&self.read(&self.authority_key())?)?;
+        let has_key = |authority: &Certificate| {
+            authority.tbs_certificate().subject_public_key_info().subject_public_key.raw_bytes() == key.public_key_raw()
+        };
+        ensure!(
+            parse(self.read(&self.authority())?.as_bytes()).iter().any(has_key),
+            "{} is not the key of an authority in authority.pem\nhint: replace it with the present authority's key.",
+            self.authority_key().display()
+        );
+        Ok(key)
     }
 
     fn certify(&self, file: &Path, names: Vec<String>, validity: Duration) -> Result<()> {
@@ -169,8 +228,8 @@ impl Certificates<'_> {
     /// Makes the content of `file`: a certificate for these `names`, and its new key. Only if it `may_call` nodes
     /// does the certificate make its holder a member of the cluster, and the one for clients never does.
     fn sign(&self, file: &Path, names: Vec<String>, validity: Duration, may_call: bool) -> Result<String> {
-        let signer = self.read(&self.authority_key()).with_context(|| format!("cannot make {}", file.display()))?;
-        let issuer = Issuer::new(authority(), KeyPair::from_pem(&signer)?);
+        let signer = self.trusted_key().with_context(|| format!("cannot make {}", file.display()))?;
+        let issuer = Issuer::new(authority(), signer);
         let mut certificate = CertificateParams::new(names.clone())?;
         certificate.distinguished_name.push(DnType::CommonName, &names[0]);
         certificate.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -221,6 +280,25 @@ fn authority() -> CertificateParams {
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     authority
+}
+
+fn roots(pem: &str) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(pem.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    Ok(roots)
+}
+
+/// Fails unless one of the `roots` vouches for `own` as a server's certificate at `time`.
+fn verify_chain(
+    own: &CertificateDer<'_>,
+    intermediates: &[CertificateDer<'_>],
+    roots: &RootCertStore,
+    time: UnixTime,
+) -> Result<()> {
+    let algorithms = default_provider().signature_verification_algorithms.all;
+    Ok(verify_server_cert_signed_by_trust_anchor(&own.try_into()?, roots, intermediates, time, algorithms)?)
 }
 
 fn set_validity(certificate: &mut CertificateParams, validity: Duration) {
@@ -285,5 +363,59 @@ mod tests {
         assert_eq!(certificates.renew_all(USUAL_VALIDITY).unwrap().len(), 3);
         let is_member = |name| is_for_a_member(&parse(&fs::read(certificates.pem(name)).unwrap())[0]);
         assert_eq!(["127.0.0.1", CLIENTS, "proxy"].map(is_member), [true, false, false]);
+    }
+
+    /// A folder with a new authority, and a certificate for each of two hosts.
+    fn certified() -> tempfile::TempDir {
+        let folder = tempfile::TempDir::new().unwrap();
+        let certificates = Certificates(folder.path());
+        certificates.create_authority().unwrap();
+        ["10.0.0.1", "10.0.0.2"].iter().for_each(|host| certificates.certify_host(host, USUAL_VALIDITY).unwrap());
+        folder
+    }
+
+    /// Gives the host a certificate that has just expired.
+    fn expire(certificates: &Certificates<'_>, host: &str) {
+        fs::remove_file(certificates.pem(host)).unwrap();
+        certificates.certify_host(host, Duration::from_millis(1)).unwrap();
+        std::thread::sleep(Duration::from_millis(2100));
+    }
+
+    #[test]
+    fn the_key_of_a_former_authority_renews_nothing() {
+        let folders = [certified(), certified()];
+        let [old, new] = folders.each_ref().map(|folder| Certificates(folder.path()));
+        expire(&new, "10.0.0.1");
+        let due = fs::read(new.pem("10.0.0.1")).unwrap();
+        for name in [AUTHORITY, "10.0.0.1", "10.0.0.2"] {
+            fs::copy(new.pem(name), old.pem(name)).unwrap();
+        }
+        old.renew_due().unwrap();
+        old.renew_all(USUAL_VALIDITY).unwrap_err();
+        old.certify_host("10.0.0.3", USUAL_VALIDITY).unwrap_err();
+        assert_eq!(fs::read(old.pem("10.0.0.1")).unwrap(), due);
+
+        fs::copy(new.authority_key(), old.authority_key()).unwrap();
+        assert_eq!(old.renew_all(USUAL_VALIDITY).unwrap().len(), 2);
+        old.check_host("10.0.0.1").unwrap();
+    }
+
+    #[test]
+    fn a_certificate_that_others_would_refuse_is_not_fit_to_be_loaded() {
+        let folders = [certified(), certified()];
+        let [ours, foreign] = folders.each_ref().map(|folder| Certificates(folder.path()));
+        let is_usable = || [ours.check_host("10.0.0.1").is_ok(), ours.check_for_clients("10.0.0.1").is_ok()];
+        assert_eq!(is_usable(), [true; 2]);
+        for wrong in [ours.pem("10.0.0.2"), foreign.pem("10.0.0.1")] {
+            fs::copy(wrong, ours.pem("10.0.0.1")).unwrap();
+            assert_eq!(is_usable(), [false; 2]);
+        }
+        expire(&ours, "10.0.0.1");
+        assert_eq!(is_usable(), [false; 2]);
+
+        fs::copy(ours.pem("10.0.0.1"), ours.pem(CLIENTS)).unwrap();
+        assert_eq!(is_usable(), [false; 2]);
+        fs::copy(foreign.pem("10.0.0.2"), ours.pem(CLIENTS)).unwrap();
+        assert_eq!(is_usable(), [false, true]);
     }
 }

@@ -167,6 +167,10 @@ async fn check_alive(options: &NodeOptions) -> anyhow::Result<()> {
 /// Has this process use the certificate of `host` on its links to other nodes, and load it again when it changes.
 fn watch_identity(certificates: &Certificates<'_>, host: &str) -> anyhow::Result<CertificateWatch> {
     let files = vec![certificates.authority(), certificates.of_host(host)];
+    let check = {
+        let host = host.to_owned();
+        move |folder: &Certificates<'_>| folder.check_host(&host)
+    };
     let host = host.to_owned();
-    CertificateWatch::start(certificates, move |_| files.clone(), move |folder| folder.assume_identity(&host))
+    CertificateWatch::start(certificates, move |_| files.clone(), check, move |folder| folder.assume_identity(&host))
 }
