@@ -73,6 +73,7 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
     options.token = token::given_or_read(options.token, options.token_file.as_deref())?;
     process::keep_files_private();
     backup::check_holds_no_backups(&options.data)?;
+    check_is_no_nodes_folder(&options.data)?;
     let serve = async {
         if let Some(backup) = &options.restore {
             let log = Log::open(&options.data).map_err(process::explain)?;
@@ -99,6 +100,16 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
         outcome = serve => outcome,
         outcome = process::interrupted() => outcome,
     }
+}
+
+/// Fails if a cluster's node has claimed `folder`, unless it holds the log of a server as well.
+fn check_is_no_nodes_folder(folder: &std::path::Path) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !folder.join("owner").is_file() || folder.join("lock").is_file(),
+        "{} holds the data of a cluster's node. Choose another folder",
+        folder.display()
+    );
+    Ok(())
 }
 
 impl ServeOptions {
@@ -225,10 +236,14 @@ pub(crate) fn watched_tls(certificates: &Certificates<'_>, host: &str, meter: &N
         let host = host.to_owned();
         move |folder: &Certificates<'_>| vec![folder.for_clients(&host)]
     };
+    let check = {
+        let host = host.to_owned();
+        move |folder: &Certificates<'_>| folder.check_for_clients(&host)
+    };
     let host = host.to_owned();
     let shared = tls.clone();
     let reload = move |folder: &Certificates<'_>| load_tls(folder, &host).map(|new| shared.replace_by(&new));
-    meter.hold(CertificateWatch::start(certificates, files, reload)?);
+    meter.hold(CertificateWatch::start(certificates, files, check, reload)?);
     Ok(tls)
 }
 
