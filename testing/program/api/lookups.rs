@@ -252,7 +252,7 @@ async fn pages_list_an_unchanged_row_once_although_a_cursor_cannot_hold_its_sort
         }
     }
 
-    // A table has no history to go on from.
+    // A short prefix of a long value is enough to keep the place.
     engine.sql(refill).await.expect(200);
     let path = "/v1/tables/t/rows?order=note&limit=2";
     let first = engine.get(path).await.expect(200);
@@ -260,7 +260,7 @@ async fn pages_list_an_unchanged_row_once_although_a_cursor_cannot_hold_its_sort
     engine.sql("DELETE FROM t WHERE id = 3").await.expect(200);
     assert_eq!(engine.get(&second).await.expect(200)["rows"][0][0], 4);
     engine.sql("DELETE FROM t WHERE id = 1").await.expect(200);
-    engine.get(&second).await.fails(410, "history_gone");
+    assert_eq!(engine.get(&second).await.expect(200)["rows"][0][0], 4);
 }
 
 /// The workers complete the tick of an alteration while its plans are still being made, which the views make take a while.
@@ -292,4 +292,97 @@ async fn pages_count_off_more_tied_rows_than_they_hold_in_memory() {
     let engine = Engine::with(schema).await;
     let rows = pages(&engine, "/v1/views/v?where.n=gt.0", 10_000, async |_| {}).await;
     assert!(rows == Vec::from_iter((1..=45_000).rev().map(|n| json!([n]))));
+}
+
+#[tokio::test]
+async fn pages_are_in_the_order_of_sql_however_equal_values_are_written() {
+    let engine = Engine::with("CREATE TABLE unused (n int)").await;
+    for (ty, values) in [
+        ("numeric", "'1.50', '1.5', '-2.0', '-2', '0.00', '0', '100', '100.0', NULL"),
+        ("interval", "'24 hours', '1 day', '30 days', '1 mon', '-1 day', '-24 hours', NULL"),
+        ("jsonb", "'10', '9', '9.0', '[1]', 'true', NULL"),
+        ("numeric[]", "'{10}', '{1.50,2}', '{1.5,2}', '{1.5,1}', NULL"),
+        ("bpchar", "'a ', 'a', 'b'"),
+    ] {
+        let schema = format!(
+            "DROP TABLE IF EXISTS t CASCADE; CREATE TABLE t (v {ty}, id int PRIMARY KEY);
+             INSERT INTO t SELECT v::{ty}, row_number() OVER (ORDER BY n, v) FROM unnest(ARRAY[{values}]) v,
+               generate_series(1, 45) n;
+             CREATE MATERIALIZED VIEW w AS TABLE t"
+        );
+        engine.sql(&schema).await.expect(200);
+        for is_indexed in [false, true] {
+            if is_indexed {
+                engine.sql("CREATE INDEX ON t (v, id); CREATE INDEX ON w (v, id)").await.expect(200);
+            }
+            for (order, clause) in [("v,id", "v, id"), ("v.desc,id.desc", "v DESC, id DESC")] {
+                let expected = engine.rows(&format!("SELECT * FROM t ORDER BY {clause}")).await;
+                for path in ["/v1/tables/t/rows", "/v1/views/w"] {
+                    let before = dataflows(&engine).await;
+                    let listed = pages(&engine, &format!("{path}?order={order}"), 59, async |_| ()).await;
+                    assert_eq!(json!(listed), expected, "{ty} {path} {order}");
+                    assert!(!is_indexed || dataflows(&engine).await == before, "{ty} {path} {order}");
+
+                    let first_term = order.split(',').next().unwrap();
+                    let listed = pages(&engine, &format!("{path}?order={first_term}"), 59, async |_| ()).await;
+                    let mut ids = Vec::from_iter(listed.iter().map(|row| row[1].as_u64().unwrap()));
+                    ids.sort_unstable();
+                    assert_eq!(ids, Vec::from_iter(1..=expected.as_array().unwrap().len() as u64), "{ty} {path}");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn pages_keep_their_place_in_an_order_by_hidden_or_long_values() {
+    let engine = Engine::with("CREATE TABLE t (id int PRIMARY KEY, score int, price numeric, note text)").await;
+    let fill = "DELETE FROM t; INSERT INTO t SELECT n, n, n, n || repeat('x', 2100) FROM generate_series(1, 6) n";
+    for query in [
+        "SELECT id FROM t ORDER BY score",
+        "SELECT id, price FROM t ORDER BY price",
+        "SELECT id FROM t ORDER BY note",
+        "SELECT id, note FROM t ORDER BY note",
+        "SELECT id FROM t ORDER BY (9 - id) || note DESC",
+    ] {
+        let define = format!("DROP MATERIALIZED VIEW IF EXISTS v; CREATE MATERIALIZED VIEW v AS {query}");
+        engine.sql(&define).await.expect(200);
+        for change in ["DELETE FROM t WHERE id IN (1, 3)", "INSERT INTO t VALUES (0, 0, 0, '0')"] {
+            engine.sql(fill).await.expect(200);
+            let rows = pages(&engine, "/v1/views/v?", 3, async |_| drop(engine.sql(change).await.expect(200))).await;
+            assert_eq!(json!(Vec::from_iter(rows.iter().map(|row| &row[0]))), json!([1, 2, 3, 4, 5, 6]), "{query}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_cursor_shows_no_hidden_value_and_is_gone_if_its_place_is_lost() {
+    let schema =
+        "CREATE TABLE t (id int, secret text); INSERT INTO t SELECT n, 'sesame' || n FROM generate_series(1, 6) n;
+        CREATE MATERIALIZED VIEW v AS SELECT id FROM t ORDER BY secret;
+        CREATE MATERIALIZED VIEW alike AS SELECT id FROM t ORDER BY repeat('x', 2100) || secret";
+    let engine = Engine::with(schema).await;
+    let next = async |view: &str| {
+        let page = engine.get(&format!("/v1/views/{view}?limit=3")).await.expect(200);
+        page["next"].as_str().unwrap().to_owned()
+    };
+    let cursor = next("v").await;
+    // These are "sesame" in Base64, at each of the three offsets.
+    assert!(["c2VzYW1l", "Nlc2FtZ", "zZXNhbW"].iter().all(|form| !cursor.contains(form)));
+    engine.get(&format!("/v1/views/alike?limit=3&cursor={cursor}")).await.expect(410);
+
+    let path = format!("/v1/views/alike?limit=3&cursor={}", next("alike").await);
+    engine.sql("DELETE FROM t WHERE id = 5").await.expect(200);
+    assert_eq!(engine.get(&path).await.expect(200)["rows"], json!([[4], [6]]));
+    engine.sql("DELETE FROM t WHERE id = 1").await.expect(200);
+    engine.get(&path).await.expect(410);
+}
+
+#[tokio::test]
+async fn pages_count_off_more_equal_rows_than_they_hold_in_memory() {
+    let schema = "CREATE TABLE t (n int); INSERT INTO t SELECT n / 35000 FROM generate_series(1, 45000) n;
+        CREATE MATERIALIZED VIEW v AS TABLE t";
+    let engine = Engine::with(schema).await;
+    let rows = pages(&engine, "/v1/views/v?order=n.desc&where.n=ne.2", 10_000, async |_| {}).await;
+    assert!(rows == Vec::from_iter((1..=45_000).rev().map(|n| json!([n / 35_000]))));
 }

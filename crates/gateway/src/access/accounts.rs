@@ -81,6 +81,8 @@ impl Accounts {
 pub(crate) struct Authenticator {
     /// The verifier of the server's own token, if the server has one.
     pub owner: Option<Verifier>,
+    /// Stands in for the secret that the gateways share, while there is no administrator's token to take that from.
+    pub(super) own_secret: [u8; 32],
     /// Whether the gateway has read the log to its head at least once.
     pub(super) knows_tokens: AtomicBool,
     pub(super) accounts: Accounts,
@@ -92,8 +94,11 @@ pub(crate) struct Authenticator {
 impl Authenticator {
     pub(crate) fn new(token: Option<&str>) -> Self {
         let owner = token.map(|token| secret::verifier(secret::OWNER, token));
+        let mut own_secret = [0; 32];
+        aws_lc_rs::rand::fill(&mut own_secret).expect("the system has random numbers");
         Self {
             owner,
+            own_secret,
             knows_tokens: AtomicBool::new(false),
             accounts: Accounts::default(),
             signed_token_uses: SignedTokenUses::default(),

@@ -46,6 +46,21 @@ impl Gateway {
             && self.writer.latest().catalog.access().tokens().is_empty()
     }
 
+    /// A secret that the gateways share and that only administrators can know. It comes from the server's own token, or
+    /// else from an administrator's. A server that is open needs none.
+    pub(crate) fn shared_secret(&self) -> [u8; 32] {
+        if let Some(owner) = &self.authenticator.owner {
+            return owner.server_key;
+        }
+        let catalog = self.writer.latest().catalog;
+        let tokens = catalog.access().tokens();
+        match tokens.values().find(|token| token.role == ADMIN) {
+            Some(token) => token.verifier.server_key,
+            None if tokens.is_empty() => [0; 32],
+            None => self.authenticator.own_secret,
+        }
+    }
+
     /// Waits until this gateway has once read the log to its head. Until then its catalog is empty or old, and so may
     /// lack all tokens, or have some that were revoked.
     pub(crate) async fn learn_tokens(&self) -> Result<()> {

@@ -50,7 +50,7 @@ pub(super) async fn view(
 ) -> Result<Response, HttpFailure> {
     let _timer = gateway.monitor.latencies.reads.start_timer();
     let Path(name) = name?;
-    let mut options = ReadOptions::parse(options?, true)?;
+    let options = ReadOptions::parse(options?, true)?;
     loop {
         let (head, freshness, rights) = options.position(&gateway, &caller).await?;
         rights.check(Privilege::Select, &name)?;
@@ -63,17 +63,15 @@ pub(super) async fn view(
                 .map(|answer| RowsPage { answer, next: None })
         } else {
             let source = view.clone();
+            let secret = gateway.shared_secret();
             let query = options
-                .query(&gateway, &caller, move |request, quota| PageQuery::of_view(&source, request, quota))
+                .query(&gateway, &caller, move |request, quota| PageQuery::of_view(&source, request, &secret, quota))
                 .await?;
             let read = gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of);
             gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await
         };
         match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
-            Err(error) if error.code == Code::HistoryGone && options.may_go_back() => {
-                options.as_of = Some(options.not_before);
-            }
             page => return options.respond(&gateway, &caller, page.map_err(HttpFailure::of_view)?).await,
         }
     }
@@ -95,8 +93,9 @@ pub(super) async fn table(
         let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
         let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
         let source = table.clone();
+        let secret = gateway.shared_secret();
         let query = options
-            .query(&gateway, &caller, move |request, quota| PageQuery::of_table(&source, request, quota))
+            .query(&gateway, &caller, move |request, quota| PageQuery::of_table(&source, request, &secret, quota))
             .await?;
         let read = gateway.read_page_of_table(&caller, &head, query, freshness);
         let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await;
@@ -163,12 +162,6 @@ impl ReadOptions {
             );
         }
         Ok(options)
-    }
-
-    /// Whether a page whose cursor has lost its place may be read at the time of the page before.
-    fn may_go_back(&self) -> bool {
-        let has_no_later_time = self.request.cursor.as_ref().is_some_and(|cursor| cursor.time == self.not_before);
-        has_no_later_time && self.as_of.is_none() && self.max_staleness.is_none()
     }
 
     /// The position whose catalog the read uses, how recent its answer must be, and the caller's rights.

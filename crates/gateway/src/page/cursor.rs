@@ -1,43 +1,95 @@
 //! The text by which a client asks for the next page.
+//!
+//! Invariant: a cursor that has anything but values of the visible columns is encrypted, with a key that belongs to one
+//! order of one table or view. So a client can neither read a hidden value from it, nor have another view compare it.
 
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltaflow_model::{Code, CommitTime, Error, Result, Value};
 use serde::{Deserialize, Serialize};
 
+/// What is encrypted is padded to a multiple of this, so that its length says little about the values.
+const PADDING_BYTES: usize = 256;
+/// The count that stands for an encrypted place. Releases that encrypt nothing refuse so large a count.
+const ENCRYPTED: u32 = u32::MAX;
+
 /// Where a page ended. A client may have made it up, so it is checked like any other input.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct PageCursor {
     /// The time of the page.
     pub time: CommitTime,
-    /// The values of the page's last row in the first few terms of the order.
-    pub(super) position: Vec<Value>,
-    /// How many rows with those values have been listed, on that page and on earlier ones.
-    pub(super) ties_listed: u32,
-    pub(super) ties: PageTies,
+    pub(super) place: SentPlace,
 }
 
-/// How the next page tells the rows at a cursor's position that have been listed from those that have not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum PageTies {
-    /// They look alike, so it is enough to count them off.
-    Alike,
-    /// All of them have been listed.
-    AllListed,
-    /// They are counted off, which is right only while the first of them still have this checksum.
-    Checked(u64),
+/// A [`Place`] as a client has it.
+#[derive(Clone, Debug)]
+pub(super) enum SentPlace {
+    /// A place that has no digest.
+    Plain(Place),
+    Encrypted(Vec<u8>),
 }
+
+/// A place between two rows in the order of a read.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Place {
+    /// Values for the first few terms of the order. No row that sorts before them is wanted.
+    pub position: Vec<Value>,
+    /// How many rows from the position on have been listed. Unless there is a digest, they all have its values.
+    pub listed: u32,
+    /// A digest of those rows, if they differ from each other. Their count then says nothing once they have changed.
+    pub digest: Option<u128>,
+}
+
+/// The key for the cursors of one order of one table or view.
+pub(super) struct CursorKey(LessSafeKey);
 
 impl PageCursor {
     pub(crate) fn encode(&self) -> String {
-        URL_SAFE_NO_PAD.encode(postcard::to_stdvec(self).expect("a cursor is plain data"))
+        let (position, listed, rest): (&[Value], u32, &[u8]) = match &self.place {
+            SentPlace::Plain(place) => (&place.position, place.listed, &[]),
+            SentPlace::Encrypted(bytes) => (&[], ENCRYPTED, bytes),
+        };
+        let start = postcard::to_stdvec(&(self.time, position, listed)).expect("a cursor is plain data");
+        URL_SAFE_NO_PAD.encode([&start, rest].concat())
     }
 
     pub(crate) fn decode(text: &str) -> Result<Self> {
-        let mut bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| invalid())?;
-        // A cursor of release 0.1.0 lacks its last field. Any other leaves this byte unread.
-        bytes.push(0);
-        postcard::from_bytes(&bytes).map_err(|_| invalid())
+        let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| invalid())?;
+        let ((time, position, listed), rest) = postcard::take_from_bytes(&bytes).map_err(|_| invalid())?;
+        let place = match listed {
+            ENCRYPTED if rest.len() > NONCE_LEN => SentPlace::Encrypted(rest.into()),
+            _ => SentPlace::Plain(Place { position, listed, digest: None }),
+        };
+        Ok(Self { time, place })
+    }
+}
+
+impl CursorKey {
+    /// Derives the key for the read that `subject` describes, from a `secret` that the gateways share.
+    pub(super) fn new(secret: &[u8], subject: &impl Serialize) -> Self {
+        let subject = postcard::to_stdvec(&("deltaflow page cursor", subject)).expect("a subject is plain data");
+        let key = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, secret), &subject);
+        Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.as_ref()).expect("SHA-256 gives 32 bytes")))
+    }
+
+    pub(super) fn encrypt(&self, place: &Place) -> SentPlace {
+        let mut nonce = [0; NONCE_LEN];
+        aws_lc_rs::rand::fill(&mut nonce).expect("the system has random numbers");
+        let mut bytes = postcard::to_stdvec(place).expect("a place is plain data");
+        bytes.resize(bytes.len().next_multiple_of(PADDING_BYTES), 0);
+        let outcome = self.0.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes);
+        outcome.expect("a place is short enough to be encrypted");
+        SentPlace::Encrypted([&nonce[..], &bytes].concat())
+    }
+
+    /// Fails for a cursor of another read, and for one from before the view or the secret was changed.
+    pub(super) fn decrypt(&self, sent: &[u8]) -> Result<Place> {
+        let (nonce, rest) = sent.split_first_chunk().ok_or_else(invalid)?;
+        let mut bytes = rest.to_vec();
+        let plain = self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), &mut bytes);
+        postcard::from_bytes(plain.map_err(|_| lost())?).map_err(|_| invalid())
     }
 }
 
@@ -47,8 +99,8 @@ pub(super) fn invalid() -> Error {
         .with_hint("Pass the \"next\" of the last page, with the same filters and order, or start again without it.")
 }
 
-/// The error for a cursor whose count of rows no longer says where the last page ended.
-pub(super) fn lost_its_place() -> Error {
-    Error::new(Code::HistoryGone, "rows have changed, and the cursor no longer shows where the last page ended")
-        .with_hint("Start again. Order by short columns that the read includes, so that changes make no difference.")
+/// The error for a cursor after which no right page can be given.
+pub(super) fn lost() -> Error {
+    Error::new(Code::HistoryGone, "the place where the last page ended can no longer be found")
+        .with_hint("Start again without the cursor.")
 }

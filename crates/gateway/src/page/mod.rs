@@ -9,6 +9,8 @@
 mod cursor;
 mod query;
 
+use std::sync::Arc;
+
 use deltaflow_catalog::View;
 use deltaflow_cluster::{Content, RowSorter, RowStore, unreadable};
 use deltaflow_log::Position;
@@ -25,6 +27,10 @@ use crate::read::{Answer, Freshness, explain_broken};
 /// The most rows that a page picks out in memory. It is enough for the largest page, unless its cursor counts off many
 /// rows. Then they are sorted through the disk.
 const MAX_HELD_ROWS: usize = 12_000;
+/// How many more rows than it needs a page asks of an index at first, if the index has only nearly its order.
+const FIRST_SPARE_ROWS: usize = 64;
+/// It asks for four times as many until they are enough, or are more than this, which no lookup would give.
+const MAX_SPARE_ROWS: usize = 1 << 16;
 
 /// Some rows, and where the next ones begin if there are any.
 pub(crate) struct RowsPage {
@@ -43,6 +49,7 @@ impl Gateway {
         freshness: Freshness,
         as_of: Option<CommitTime>,
     ) -> Result<RowsPage> {
+        let query = Arc::new(query);
         if as_of.is_none() {
             let found = self.look_up_page(caller, head, &query, freshness).await;
             if let Some(content) = found.map_err(|error| explain_broken(error, &head.catalog, view))? {
@@ -63,6 +70,7 @@ impl Gateway {
         query: PageQuery,
         freshness: Freshness,
     ) -> Result<RowsPage> {
+        let query = Arc::new(query);
         if let Some(content) = self.look_up_page(caller, head, &query, freshness).await? {
             return self.finish_page(caller, content, query).await;
         }
@@ -79,22 +87,36 @@ impl Gateway {
         &self,
         caller: &Principal,
         head: &Position,
-        query: &PageQuery,
+        query: &Arc<PageQuery>,
         freshness: Freshness,
     ) -> Result<Option<Content>> {
-        match self.plan_lookup(caller, &head.catalog, &query.relation(), query.position().to_vec()).await? {
-            Some(plan) => self.lookup(&plan, &[], freshness).await,
-            None => Ok(None),
+        // An index has the stored order. If the page has another, read on past the rows that the two may rank otherwise.
+        let mut spare = if query.has_sort_keys() { FIRST_SPARE_ROWS } else { 0 };
+        while spare <= MAX_SPARE_ROWS {
+            let relation = query.stored_relation(spare);
+            let plan = self.plan_lookup(caller, &head.catalog, &relation, query.stored_position()).await?;
+            let Some(plan) = plan else { break };
+            let Some(content) = self.lookup(&plan, &[], freshness).await? else { break };
+            if !query.has_sort_keys() {
+                return Ok(Some(content));
+            }
+            let query = query.clone();
+            let check = move || contain(|| query.is_covered_by(&content.rows, spare).then_some(content));
+            if let Some(content) = self.scan(caller, check).await.map_err(unreadable)? {
+                return Ok(Some(content));
+            }
+            spare *= 4;
         }
+        Ok(None)
     }
 
     /// Makes a page of `content`, which has at least the first rows that `query` selects.
-    async fn finish_page(&self, caller: &Principal, content: Content, query: PageQuery) -> Result<RowsPage> {
+    async fn finish_page(&self, caller: &Principal, content: Content, query: Arc<PageQuery>) -> Result<RowsPage> {
         let fields = query.fields.clone();
         if query.rows_needed().is_none() {
-            return Ok(RowsPage { answer: self.sorted(content, fields, query.order).await?, next: None });
+            return Ok(RowsPage { answer: self.sorted(content, fields, query.order.clone()).await?, next: None });
         }
-        let Answer { time, rows, .. } = self.sorted(content, query.visible.clone(), query.order.clone()).await?;
+        let Answer { time, rows, .. } = self.sorted(content, query.all_fields(), query.order.clone()).await?;
         let is_long = rows.is_large() || rows.len() > QUICK_ROWS;
         let cut = move || contain(|| query.cut(&rows, time));
         let (rows, next) = if is_long { self.scan(caller, cut).await } else { cut() }.map_err(unreadable)??;
@@ -104,10 +126,9 @@ impl Gateway {
 
 /// The rows of `content` that `query` selects. If it needs only some, few more than those are kept.
 fn filtered(content: Content, query: &PageQuery, store: &RowStore) -> Content {
-    let map = query.filter();
-    let filter = map.clone().prepare();
+    let filter = query.filter().prepare();
     let passing = content.rows.stream().map(|rows| filter.apply(&rows).rows);
-    let none = Chunk::empty(&Vec::from_iter(map.project.iter().map(|column| column.ty().layout())));
+    let none = Chunk::empty(&Vec::from_iter(query.all_fields().iter().map(|field| field.ty.layout())));
     let rows = match query.rows_needed().filter(|&needed| needed <= MAX_HELD_ROWS) {
         Some(needed) => {
             let keep_first = |kept: Chunk, more: Chunk| {

@@ -1,6 +1,5 @@
 //! Turns the filters, the order and the cursor of a request into a query, and the query's rows into a page.
 
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use deltaflow_catalog::View;
@@ -11,11 +10,11 @@ use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Field, Layout, Resul
 use deltaflow_scalar::postgres::unconstrained;
 use deltaflow_scalar::{Comparison, Cost, Expr, Function, Map};
 use itertools::Itertools;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::cursor::{self, PageCursor, PageTies};
+use super::cursor::{self, CursorKey, PageCursor, Place, SentPlace};
 
-/// The most bytes of values in a cursor, which has to fit in a URL. Rows that differ only in later values are counted.
+/// The most bytes of values in a cursor, which has to fit in a URL.
 const MAX_POSITION_BYTES: usize = 2 << 10;
 /// The most rows that a cursor may ask to be counted off.
 const MAX_TIES: u32 = 1_000_000;
@@ -36,17 +35,18 @@ pub(crate) struct PageRequest {
 /// A request whose names and values have been resolved.
 pub(crate) struct PageQuery {
     source: Relation,
-    /// The columns of the rows that are sorted: the `fields`, the sort keys that are computed from them, and those that
-    /// only a view's own order has. The conditions are on the source's columns.
-    columns: Vec<Expr>,
     pub(super) fields: Vec<Field>,
-    /// The `fields` and the sort keys that are computed from them, which is all that a cursor may show.
-    pub(super) visible: Vec<Field>,
     conditions: Vec<Expr>,
-    /// An order in which only equal rows tie.
+    /// The source's columns, followed by a sort key for each term of the order that stored values would get wrong.
+    columns: Vec<Expr>,
+    /// An order of `columns` in which only equal rows tie.
     pub(super) order: Vec<SortKey>,
+    /// The order with the source's own column in place of each sort key. It is the one that an index may have.
+    stored_order: Vec<SortKey>,
     limit: Option<u64>,
-    cursor: Option<PageCursor>,
+    /// Where the last page ended.
+    place: Place,
+    key: CursorKey,
 }
 
 impl PageRequest {
@@ -57,16 +57,19 @@ impl PageRequest {
 }
 
 impl PageQuery {
-    /// Resolves a request for `view`, whose rows are in its own order unless the request gives another.
-    pub(crate) fn of_view(view: &View, request: &PageRequest, quota: Quota) -> Result<Self> {
+    /// Resolves a request for `view`, whose rows are in its own order unless the request gives another. Cursors are
+    /// encrypted under `secret`.
+    pub(crate) fn of_view(view: &View, request: &PageRequest, secret: &[u8], quota: Quota) -> Result<Self> {
         let source = Operator::View { id: view.id, types: view.relation.types().to_vec() }.into();
-        Self::new(source, &view.fields, &view.order, request, quota)
+        let key = CursorKey::new(secret, &(&view.name, &view.sql, &view.order, &request.order));
+        Self::new(source, &view.fields, &view.order, request, key, quota)
     }
 
     /// Resolves a request for `table`, whose rows are in the order of its key unless the request gives another.
-    pub(crate) fn of_table(table: &Arc<Table>, request: &PageRequest, quota: Quota) -> Result<Self> {
+    pub(crate) fn of_table(table: &Arc<Table>, request: &PageRequest, secret: &[u8], quota: Quota) -> Result<Self> {
         let order = Vec::from_iter(table.key.iter().map(|&column| SortKey::ascending(column)));
-        Self::new(Operator::Table(table.clone()).into(), &table.fields, &order, request, quota)
+        let key = CursorKey::new(secret, &(&table.name, "", &order, &request.order));
+        Self::new(Operator::Table(table.clone()).into(), &table.fields, &order, request, key, quota)
     }
 
     /// Parsing the values of the filters is charged to `quota`.
@@ -75,6 +78,7 @@ impl PageQuery {
         fields: &[Field],
         usual_order: &[SortKey],
         request: &PageRequest,
+        key: CursorKey,
         mut quota: Quota,
     ) -> Result<Self> {
         if request.filters.len() > MAX_FILTERS {
@@ -83,175 +87,267 @@ impl PageQuery {
         if request.cursor.is_some() && request.limit.is_none() {
             return Err(Error::new(Code::BadRequest, "a read that has a cursor needs a limit"));
         }
-        let mut columns = source.columns();
-        let mut visible = fields.to_vec();
-        let order = match &request.order {
-            Some(order) => {
-                let given = with_sort_keys(parse_order(order, fields)?, &mut columns, &mut visible);
-                // Ties are broken in the direction of the first term, so that an index can be read from either end.
-                let others = (0..columns.len()).map(|column| SortKey { column, ..given[0] });
-                SortKey::total(&Vec::from_iter(given.iter().copied().chain(others)), columns.len())
-            }
-            None => SortKey::total(usual_order, source.width()),
+        let (stored_order, given_terms) = match &request.order {
+            Some(order) => parse_order(order, fields, source.width())?,
+            None => (SortKey::total(usual_order, source.width()), 0),
         };
+        let mut columns = source.columns();
+        let mut order = stored_order.clone();
+        for (at, term) in order[..given_terms].iter_mut().enumerate() {
+            let column = source.column(term.column);
+            let sort_key = column.clone().canonical();
+            // The forms of one value are next to each other, which is right unless a later term is to order them.
+            let is_close_enough = at + 1 == given_terms && has_adjacent_forms(column.ty());
+            if sort_key != column && !is_close_enough {
+                term.column = columns.len();
+                columns.push(sort_key);
+            }
+        }
+        let order = SortKey::total(&order, columns.len());
+
         let filter = |(name, test): &(String, String)| {
             condition(source.column(column_named(fields, name)?), name, test, &mut quota)
         };
         let mut conditions: Vec<Expr> = request.filters.iter().map(filter).try_collect()?;
-        if let Some(cursor) = &request.cursor {
-            let fits = |(value, key): (&Value, &SortKey)| {
-                let layout = columns[key.column].ty().layout();
-                let has_layout = matches!(
-                    (value, layout),
-                    (Value::Null, _) | (Value::Word(_), Layout::Word) | (Value::Bytes(_), Layout::Bytes)
-                );
-                has_layout && key.column < visible.len()
-            };
-            let is_valid = cursor.position.len() <= order.len() && cursor.position.iter().zip(&order).all(fits);
-            if !is_valid || cursor.ties_listed > MAX_TIES {
-                return Err(cursor::invalid());
-            }
-            conditions.push(not_before(&cursor.position, &order, &columns, cursor.ties != PageTies::AllListed));
+        let place = match request.cursor.as_ref().map(|cursor| &cursor.place) {
+            None => Place::default(),
+            Some(SentPlace::Plain(place)) if is_visible(place, &order, fields) => place.clone(),
+            Some(SentPlace::Plain(_)) => return Err(cursor::invalid()),
+            Some(SentPlace::Encrypted(bytes)) => key.decrypt(bytes)?,
+        };
+        let fits = |(value, term): (&Value, &SortKey)| {
+            matches!(
+                (value, columns[term.column].ty().layout()),
+                (Value::Null, _) | (Value::Word(_), Layout::Word) | (Value::Bytes(_), Layout::Bytes)
+            )
+        };
+        let is_valid = place.position.len() <= order.len() && place.position.iter().zip(&order).all(fits);
+        if !is_valid || place.listed > MAX_TIES {
+            return Err(cursor::invalid());
+        }
+        if !place.position.is_empty() {
+            conditions.push(not_before(&place.position, &order, &columns));
         }
         let fields = fields.to_vec();
-        Ok(Self {
-            source,
-            columns,
-            fields,
-            visible,
-            conditions,
-            order,
-            limit: request.limit,
-            cursor: request.cursor.clone(),
-        })
+        Ok(Self { source, fields, conditions, columns, order, stored_order, limit: request.limit, place, key })
     }
 
     /// The query for the rows that the page [needs](Self::rows_needed).
     pub(super) fn relation(&self) -> Relation {
-        let mut rows = self.source.clone().filter(Expr::and(self.conditions.clone()));
-        if self.columns.len() > rows.width() {
-            rows = rows.project(self.columns.clone());
-        }
-        let Some(needed) = self.rows_needed() else { return rows };
-        let window = Window { group: Vec::new(), order: self.order.clone(), ranking: Ranking::RowNumber };
-        Operator::Top { input: rows, window, offset: 0, limit: Some(needed as u64) }.into()
+        first(self.with_sort_keys(self.passing()), &self.order, self.rows_needed())
     }
 
-    /// The query's conditions, as a map of the source's rows.
+    /// A query that an index may serve: for the first rows in the stored order, which are `spare` more than the page
+    /// needs. Those that it needs may yet be missing, unless [`Self::is_covered_by`] says otherwise.
+    pub(super) fn stored_relation(&self, spare: usize) -> Relation {
+        self.with_sort_keys(first(self.passing(), &self.stored_order, self.rows_needed().map(|it| it + spare)))
+    }
+
+    /// A position in the stored order before which the page has no row. It is empty for the first page.
+    pub(super) fn stored_position(&self) -> Vec<Value> {
+        let mut position = self.place.position.clone();
+        let Some(terms) = self.shared_terms() else { return position };
+        position.truncate(terms);
+        // A sort key is the least of its value's forms. They differ in their last bytes, such as a numeric's scale.
+        if let Some((Value::Bytes(bytes), term)) = position.iter_mut().zip(&self.order).next_back()
+            && term.descending
+            && term.column >= self.source.width()
+        {
+            if let Type::Numeric(_) = self.columns[term.column].ty() {
+                bytes.truncate(bytes.len().saturating_sub(size_of::<u16>()));
+            }
+            bytes.extend([u8::MAX; size_of::<u128>()]);
+        }
+        position
+    }
+
+    /// Whether the page's order differs from the stored one.
+    pub(super) fn has_sort_keys(&self) -> bool {
+        self.columns.len() > self.source.width()
+    }
+
+    /// Whether the `rows` of [`Self::stored_relation`] include all that the page needs. They may have been cut off among
+    /// those that tie with the last on the shared terms, so those do not count.
+    pub(super) fn is_covered_by(&self, rows: &RowSet, spare: usize) -> bool {
+        let (Some(terms), Some(needed)) = (self.shared_terms(), self.rows_needed()) else { return true };
+        let rows = rows.to_chunk().sort(&self.order);
+        if rows.diffs().iter().sum::<Diff>() < (needed + spare) as Diff {
+            return true;
+        }
+        let last = self.values_of(&rows, rows.len() - 1);
+        let before = (0..rows.len()).take_while(|&row| !self.is_at(&last[..terms], &rows, row));
+        before.map(|row| rows.diffs()[row]).sum::<Diff>() >= needed as Diff
+    }
+
+    /// If the order has sort keys, how many of its first terms the stored order follows too.
+    fn shared_terms(&self) -> Option<usize> {
+        let at = self.order.iter().position(|term| term.column >= self.source.width())?;
+        Some(at + usize::from(has_adjacent_forms(self.source.types()[self.stored_order[at].column])))
+    }
+
+    fn passing(&self) -> Relation {
+        self.source.clone().filter(Expr::and(self.conditions.clone()))
+    }
+
+    fn with_sort_keys(&self, rows: Relation) -> Relation {
+        if self.has_sort_keys() { rows.project(self.columns.clone()) } else { rows }
+    }
+
+    /// The query's conditions and sort keys, as a map of the source's rows.
     pub(super) fn filter(&self) -> Map {
         Map { filter: self.conditions.clone(), project: self.columns.clone() }
     }
 
-    /// Where the last page ended. It is empty for the first page.
-    pub(super) fn position(&self) -> &[Value] {
-        self.cursor.as_ref().map_or(&[], |cursor| &cursor.position)
+    /// A field for each column of the query's rows, including those that clients do not see.
+    pub(super) fn all_fields(&self) -> Vec<Field> {
+        self.columns.iter().map(|column| Field { name: String::new(), ty: column.ty(), nullable: true }).collect()
     }
 
-    /// How many rows it takes to make the page, if it has a limit: those at its position that were listed before, its
-    /// own, and one that shows whether another page follows.
+    /// How many rows it takes to make the page, if it has a limit: those from its position on that were listed before,
+    /// its own, and one that shows whether another page follows.
     pub(super) fn rows_needed(&self) -> Option<usize> {
-        Some(self.ties_listed() as usize + self.limit? as usize + 1)
+        Some(self.place.listed as usize + self.limit? as usize + 1)
     }
 
     /// Cuts the page out of the `sorted` rows that it needs, which were read at `time`. Also returns the cursor of the
-    /// next. The rows that earlier pages have listed may be many, and are never held all at once. Fails if those that the
-    /// cursor counts off are no longer the ones that were listed.
+    /// next. The rows that earlier pages have listed may be many, and are never held all at once.
     pub(super) fn cut(&self, sorted: &RowSet, time: CommitTime) -> Result<(Chunk, Option<PageCursor>)> {
-        let is_at = |position: &[Value], rows: &Chunk, row: usize| {
-            position.iter().zip(&self.order).all(|(value, key)| rows.column(key.column).get(row) == value.as_ref())
-        };
+        let Place { position, listed, digest } = &self.place;
+        if digest.is_some() && self.count_off(sorted, Diff::from(*listed), &[]) != (*listed, *digest) {
+            return Err(cursor::lost());
+        }
         // Count off the copies that earlier pages have listed, and then those of this page.
-        let mut to_skip = Diff::from(self.ties_listed());
+        let mut to_skip = Diff::from(*listed);
         let mut room = self.limit.expect("only a page with a limit is cut") as Diff;
         let mut passed = 0;
-        let mut has_more = false;
-        let mut skipped_checksum = 0_u64;
+        let mut following = None;
         let mut pieces = vec![Chunk::empty(&sorted.chunk().layouts())];
         for rows in sorted.stream() {
             let mut listed = Vec::with_capacity(rows.len());
             for (row, &copies) in rows.diffs().iter().enumerate() {
-                let skipped = if is_at(self.position(), &rows, row) { copies.min(to_skip) } else { 0 };
+                let may_be_listed = digest.is_some() || self.is_at(position, &rows, row);
+                let skipped = if may_be_listed { copies.min(to_skip) } else { 0 };
                 let taken = (copies - skipped).min(room);
-                if skipped > 0 {
-                    skipped_checksum = skipped_checksum.wrapping_add(self.checksum_of(&rows, row, skipped));
-                }
                 to_skip -= skipped;
                 room -= taken;
                 passed += skipped + taken;
-                has_more |= skipped + taken < copies;
+                if skipped + taken < copies && following.is_none() {
+                    following = Some(self.values_of(&rows, row));
+                }
                 listed.push(taken);
             }
             pieces.extend(
                 Some(rows.with_diffs(listed.clone()).filter(|row| listed[row] > 0)).filter(|it| !it.is_empty()),
             );
-            if has_more {
+            if following.is_some() {
                 break;
             }
         }
-        if matches!(self.cursor, Some(PageCursor { ties: PageTies::Checked(sum), .. }) if sum != skipped_checksum) {
-            return Err(cursor::lost_its_place());
-        }
         let page = Chunk::concat(&pieces);
-        let next = page.len().checked_sub(1).filter(|_| has_more).map(|last| {
-            let mut position = self.position_of(&page, last);
-            // The rows before the old position were not read, so a shorter position that they share cannot count them.
-            if position.len() < self.position().len() && self.position().starts_with(&position) {
-                position = self.order[..=position.len()]
-                    .iter()
-                    .map(|key| page.column(key.column).get(last).to_value())
-                    .collect();
-            }
-            // Count the copies at the new position, among those that this page and the earlier ones have listed.
-            let mut ties_listed = 0;
-            let mut checksum = 0_u64;
-            let mut has_more_ties = false;
-            'counting: for rows in sorted.stream() {
-                for (row, &copies) in rows.diffs().iter().enumerate() {
-                    let is_tie = is_at(&position, &rows, row);
-                    if is_tie {
-                        ties_listed += copies.min(passed) as u32;
-                        checksum = checksum.wrapping_add(self.checksum_of(&rows, row, copies.min(passed)));
-                    }
-                    if copies > passed {
-                        has_more_ties = is_tie;
-                        break 'counting;
-                    }
-                    passed -= copies;
-                }
-            }
-            let is_in_position = |column| self.order[..position.len()].iter().any(|key| key.column == column);
-            let ties = match has_more_ties {
-                false => PageTies::AllListed,
-                true if (0..self.fields.len()).all(is_in_position) => PageTies::Alike,
-                true => PageTies::Checked(checksum),
-            };
-            PageCursor { time, position, ties_listed, ties }
+        let next = page.len().checked_sub(1).zip(following).map(|(last, following)| {
+            let place = self.place_between(self.values_of(&page, last), following, sorted, passed);
+            let is_plain = is_visible(&place, &self.order, &self.fields);
+            PageCursor { time, place: if is_plain { SentPlace::Plain(place) } else { self.key.encrypt(&place) } }
         });
         Ok((page, next))
     }
 
-    /// The values of `row` in as many terms of the order as a cursor may hold. A column that only a view's order has
-    /// is not for clients to see.
-    fn position_of(&self, rows: &Chunk, row: usize) -> Vec<Value> {
-        let visible = self.order.iter().take_while(|key| key.column < self.visible.len());
-        let mut bytes = 0;
-        let values = visible.map(|key| rows.column(key.column).get(row).to_value()).take_while(|value| {
-            bytes += if let Value::Bytes(text) = value { text.len() } else { size_of::<i64>() };
-            bytes <= MAX_POSITION_BYTES
-        });
-        values.collect()
+    /// The place after the first `passed` copies in `sorted`, given the values of the `last` of them and of the
+    /// `following` one.
+    fn place_between(&self, mut last: Vec<Value>, following: Vec<Value>, sorted: &RowSet, passed: Diff) -> Place {
+        let fitting = fitting_terms(&last);
+        if fitting == last.len() {
+            return Place { listed: self.count_off(sorted, passed, &last).0, position: last, digest: None };
+        }
+        if let Some(position) = separator(&last, following, &self.order) {
+            return Place { position, listed: 0, digest: None };
+        }
+        // The two rows differ too late, if at all, so rows must be counted. Those before the old position were not read,
+        // so the count cannot start at a shorter position that they share.
+        last.truncate(fitting);
+        let is_old = self.place.position.starts_with(&last);
+        let (listed, digest) = self.count_off(sorted, passed, if is_old { &[] } else { &last });
+        Place { position: if is_old { self.place.position.clone() } else { last }, listed, digest }
     }
 
-    fn ties_listed(&self) -> u32 {
-        self.cursor.as_ref().filter(|cursor| cursor.ties != PageTies::AllListed).map_or(0, |cursor| cursor.ties_listed)
+    /// The number of the rows at `position` among the first `copies` in `sorted`, and their digest. There is no digest
+    /// if the position is that of one whole row.
+    fn count_off(&self, sorted: &RowSet, mut copies: Diff, position: &[Value]) -> (u32, Option<u128>) {
+        let mut count = 0;
+        let mut digest = (position.len() < self.order.len()).then_some(0_u128);
+        for rows in sorted.stream() {
+            for (row, &diff) in rows.diffs().iter().enumerate() {
+                let taken = diff.min(copies);
+                copies -= taken;
+                if taken > 0 && self.is_at(position, &rows, row) {
+                    count += taken as u32;
+                    if let Some(digest) = &mut digest {
+                        let bytes = postcard::to_stdvec(&self.values_of(&rows, row)).expect("values are plain data");
+                        *digest = digest.wrapping_add(xxh3_128(&bytes).wrapping_mul(taken as u128));
+                    }
+                }
+            }
+            if copies == 0 {
+                break;
+            }
+        }
+        (count, digest)
     }
 
-    /// What some `copies` of a row add to a checksum of rows. It shows nothing of the columns that clients may not see.
-    fn checksum_of(&self, rows: &Chunk, row: usize, copies: Diff) -> u64 {
-        let mut hasher = Xxh3::new();
-        rows.row(row).take(self.fields.len()).for_each(|value| value.hash(&mut hasher));
-        hasher.finish().wrapping_mul(copies as u64)
+    fn is_at(&self, position: &[Value], rows: &Chunk, row: usize) -> bool {
+        position.iter().zip(&self.order).all(|(value, key)| rows.column(key.column).get(row) == value.as_ref())
     }
+
+    /// The value of `row` in each term of the order.
+    fn values_of(&self, rows: &Chunk, row: usize) -> Vec<Value> {
+        self.order.iter().map(|key| rows.column(key.column).get(row).to_value()).collect()
+    }
+}
+
+/// The first of `rows` in `order`, or all of them if there is no `limit`.
+fn first(rows: Relation, order: &[SortKey], limit: Option<usize>) -> Relation {
+    let Some(limit) = limit else { return rows };
+    let window = Window { group: Vec::new(), order: order.to_vec(), ranking: Ranking::RowNumber };
+    Operator::Top { input: rows, window, offset: 0, limit: Some(limit as u64) }.into()
+}
+
+/// Whether a type's values are stored in order, although each has several forms, such as `1.5` and `1.50`.
+fn has_adjacent_forms(ty: Type) -> bool {
+    matches!(ty, Type::Numeric(_) | Type::Interval)
+}
+
+/// Whether `place` says nothing but values of the visible `fields`.
+fn is_visible(place: &Place, order: &[SortKey], fields: &[Field]) -> bool {
+    place.digest.is_none() && order.iter().take(place.position.len()).all(|term| term.column < fields.len())
+}
+
+/// How many of the first `values` a cursor has room for.
+fn fitting_terms(values: &[Value]) -> usize {
+    let mut bytes = 0;
+    let fits = |value: &&Value| {
+        bytes += if let Value::Bytes(text) = value { text.len() } else { size_of::<i64>() };
+        bytes <= MAX_POSITION_BYTES
+    };
+    values.iter().take_while(fits).count()
+}
+
+/// A position that fits in a cursor, and that sorts after the values `last` but not after the values `following`.
+///
+/// Between `(7, 'apple...', 1)` and `(7, 'apricot...', 2)`, it is `(7, 'apr')`.
+fn separator(last: &[Value], mut following: Vec<Value>, order: &[SortKey]) -> Option<Vec<Value>> {
+    let at = last.iter().zip(&following).position(|(last, following)| last != following)?;
+    following.truncate(at + 1);
+    if fitting_terms(&following) <= at
+        && let Value::Bytes(bytes) = &mut following[at]
+    {
+        let other = if let Value::Bytes(other) = &last[at] { &other[..] } else { &[] };
+        let kept = bytes.iter().zip(other).take_while(|(this, that)| this == that).count() + 1;
+        // A prefix is less than the whole. In descending order it must be greater, which one more byte makes it.
+        let greater = if order[at].descending { Some(bytes.get(kept)?.checked_add(1)?) } else { None };
+        bytes.truncate(kept);
+        bytes.extend(greater);
+    }
+    (fitting_terms(&following) > at).then_some(following)
 }
 
 fn column_named(fields: &[Field], name: &str) -> Result<usize> {
@@ -259,34 +355,18 @@ fn column_named(fields: &[Field], name: &str) -> Result<usize> {
     fields.iter().position(|field| field.name == name).ok_or_else(missing)
 }
 
-/// Reads an order such as `at.desc,hub`.
-fn parse_order(text: &str, fields: &[Field]) -> Result<Vec<SortKey>> {
+/// Reads an order such as `at.desc,hub`. Ties are broken by the other columns in the direction of the first, so that an
+/// index on the columns can be read from either end. Also returns how many of the terms were given.
+fn parse_order(text: &str, fields: &[Field], width: usize) -> Result<(Vec<SortKey>, usize)> {
     let key = |column, descending| SortKey { column, descending, nulls_first: descending };
     let term = |term: &str| match term.strip_suffix(".desc") {
         Some(name) => Ok(key(column_named(fields, name)?, true)),
         None => Ok(key(column_named(fields, term.strip_suffix(".asc").unwrap_or(term))?, false)),
     };
-    let terms: Vec<SortKey> = text.split(',').map(term).try_collect()?;
-    Ok(terms.into_iter().unique_by(|key| key.column).collect())
-}
-
-/// Gives a sort key to each term of `order` whose stored values do not sort as SQL says, and adds those keys to the
-/// `columns` after the `visible` ones.
-fn with_sort_keys(mut order: Vec<SortKey>, columns: &mut Vec<Expr>, visible: &mut Vec<Field>) -> Vec<SortKey> {
-    let last = order.len() - 1;
-    for (at, key) in order.iter_mut().enumerate() {
-        let column = columns[key.column].clone();
-        // Equal numerics are stored side by side, so they need a key only if a later term decides between them.
-        let is_in_order = at == last && matches!(column.ty(), Type::Numeric(_) | Type::Interval);
-        let sort_key = column.clone().canonical();
-        if sort_key != column && !is_in_order {
-            let field = Field { ty: sort_key.ty(), ..visible[key.column].clone() };
-            key.column = visible.len();
-            visible.push(field);
-            columns.insert(key.column, sort_key);
-        }
-    }
-    order
+    let given = text.split(',').map(term).collect::<Result<Vec<_>>>()?;
+    let others = (0..width).map(|column| key(column, given[0].descending));
+    let order = SortKey::total(&Vec::from_iter(given.iter().copied().chain(others)), width);
+    Ok((order, given.iter().unique_by(|term| term.column).count()))
 }
 
 /// Reads a `test` of `column`, such as `gte.7`, `in.1,2` or `is.null`.
@@ -318,13 +398,12 @@ fn condition(column: Expr, name: &str, test: &str, quota: &mut Quota) -> Result<
     condition.map_err(|error| if error.code == Code::TooLarge { error } else { invalid(&error.message) })
 }
 
-/// The condition that a row with these `columns` does not sort before `position` in `order`. A row at the position
-/// meets it if it `is_inclusive`.
-fn not_before(position: &[Value], order: &[SortKey], columns: &[Expr], is_inclusive: bool) -> Expr {
+/// The condition that a row with these `columns` does not sort before `position` in `order`.
+fn not_before(position: &[Value], order: &[SortKey], columns: &[Expr]) -> Expr {
     let decide = |(value, key): (&Value, &SortKey)| {
-        // Rows are sorted by their stored values, which these two types compare as they are.
-        let ty = if columns[key.column].ty().layout() == Layout::Word { Type::Int8 } else { Type::Text };
-        let column = columns[key.column].clone().relabel(ty);
+        // Rows are sorted by their stored values, which is how anything is compared with one of these two types.
+        let column = columns[key.column].clone();
+        let ty = if column.ty().layout() == Layout::Word { Type::Int8 } else { Type::Bytea };
         let literal = Expr::Literal(value.clone(), ty);
         let differs = !Expr::Call(Function::Same, vec![column.clone(), literal.clone()], Type::Bool);
         let is_after = match value {
@@ -336,5 +415,5 @@ fn not_before(position: &[Value], order: &[SortKey], columns: &[Expr], is_inclus
         };
         (differs, is_after)
     };
-    Expr::Case(position.iter().zip(order).map(decide).collect(), Box::new(Expr::boolean(is_inclusive))).fold()
+    Expr::Case(position.iter().zip(order).map(decide).collect(), Box::new(Expr::boolean(true))).fold()
 }

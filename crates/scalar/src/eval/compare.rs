@@ -1,5 +1,5 @@
 //! Comparisons. Values compare as their stored bytes do, except that the last bytes of a numeric or an interval are
-//! ignored.
+//! ignored. In a comparison with a `bytea`, which SQL never mixes with another type, no bytes are ignored.
 
 use std::cmp::Ordering;
 
@@ -45,7 +45,7 @@ fn quickly(column: &Column, comparison: Comparison, constant: &Column, call: &Ca
 fn generally(comparison: Comparison, call: &Call<'_>) -> Evaluated {
     let left = call.reader(0);
     let right = call.reader(1);
-    let ty = call.type_of(0);
+    let ty = if call.type_of(1) == Type::Bytea { Type::Bytea } else { call.type_of(0) };
     match TypeFamily::of(ty) {
         TypeFamily::Numeric | TypeFamily::Interval | TypeFamily::Record => {
             call.map2(|a, b| comparison.holds(key(a, ty).cmp(&key(b, ty))))

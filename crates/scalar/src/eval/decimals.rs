@@ -47,6 +47,7 @@ impl DecimalCall<'_> {
         let family = |argument: usize| TypeFamily::of(self.arguments[argument].ty());
         let is_decimals = |operand: &Computed| matches!(operand, Computed::Decimals(_));
         match (function, TypeFamily::of(self.arguments.first()?.ty())) {
+            (Function::Compare(_), _) if self.arguments.iter().any(|side| side.ty() == Type::Bytea) => None,
             // Stored values compare as their bytes do, which is quicker than decoding them.
             (Function::Compare(comparison), _) if self.operands.iter().any(is_decimals) => {
                 self.words(self.pairs()?.map(|a, b| Some(comparison.holds(a.compare(b)?).into()))?)
