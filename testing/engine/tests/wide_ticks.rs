@@ -188,6 +188,19 @@ fn a_window_reads_little_beyond_a_long_range_of_deleted_rows() {
 }
 
 #[test]
+fn a_window_takes_rows_that_share_a_long_text_in_pieces() {
+    let mut rig = start(
+        small(1),
+        "CREATE TABLE letters (id int PRIMARY KEY, body text);
+         CREATE MATERIALIZED VIEW v AS SELECT count(*), sum(gap + ascii(body)) FROM
+             (SELECT body, id - lag(id) OVER (ORDER BY id) AS gap FROM letters) l",
+    );
+    let body = "0".repeat(20_000);
+    tick(&mut rig, &[upsert("letters", 0..2000, |id| format!("{id},{body}"))]);
+    assert_eq!(content(&mut rig), [[2000, 1999 * 49]]);
+}
+
+#[test]
 fn a_list_that_is_backfilled_in_slices_keeps_one_version_of_a_busy_row() {
     for seed in 0..6 {
         let mut rig = start(small(1), "CREATE TABLE notes (id int PRIMARY KEY, topic int, body text)");

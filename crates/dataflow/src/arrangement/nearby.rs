@@ -9,8 +9,8 @@ impl Snapshot {
     /// Returns the first and the last row of a neighbourhood under `key`, as marks of this many `terms`. A bound is `None`
     /// if the neighbourhood reaches the end of the key's rows on that side.
     ///
-    /// Some run has `before` updates in it before the first of the `origins`, and some run has `after` updates after the
-    /// second.
+    /// The neighbourhood has at least `before` updates before the first of the `origins`, and at least `after` updates after
+    /// the second.
     pub(crate) fn bounds_around(
         &self,
         key: &RowMark,
@@ -18,24 +18,38 @@ impl Snapshot {
         terms: usize,
         [before, after]: [usize; 2],
     ) -> [Option<RowMark>; 2] {
-        let mut firsts = Vec::new();
-        let mut lasts = Vec::new();
-        // Each run with more rows than were asked for proposes a bound on that side.
-        for run in self.runs.iter().filter(|run| run.may_hold(key.rank)) {
+        // For each run, the positions of the key's updates on either side of the origins.
+        let sides = Vec::from_iter(self.runs.iter().filter(|run| run.may_hold(key.rank)).map(|run| {
             let start = run.seek(&self.format, 0..run.len(), key, Ordering::is_lt);
             let end = run.seek(&self.format, start..run.len(), key, Ordering::is_le);
             let from = run.seek(&self.format, start..end, origins[0], Ordering::is_lt);
             let until = run.seek(&self.format, from..end, origins[1], Ordering::is_le);
-            let mark = |position| {
+            (run, [start..from, until..end])
+        }));
+        [(0, before), (1, after)].map(|(side, wanted)| {
+            let sides =
+                || sides.iter().map(|(run, sides)| (run, &sides[side])).filter(|(_, updates)| !updates.is_empty());
+            // Runs that are too short to give a bound alone may give one together. Wide rows make many such runs.
+            let in_short_runs: usize = sides().map(|(_, updates)| updates.len()).filter(|&len| len <= wanted).sum();
+            let proposers = sides().filter(|(_, updates)| updates.len() > wanted || in_short_runs > wanted);
+            let mut proposals = Vec::from_iter(proposers.map(|(run, updates)| {
+                let count = updates.len().min(wanted);
+                let position = if side == 0 { updates.end - count } else { updates.start + count - 1 };
                 let whole = run.mark_at(&self.format, position);
-                RowMark { rank: whole.rank, values: whole.values[..terms].to_vec() }
-            };
-            firsts.extend((from - start > before).then(|| mark(from - before)));
-            lasts.extend((end - until > after).then(|| mark(until + after - 1)));
-        }
-        // The tightest bounds apply to all runs, so that every row in between is read with all of its updates.
-        let order = |this: &RowMark, that: &RowMark| that.compare_mark(&self.format, this);
-        [firsts.into_iter().max_by(order), lasts.into_iter().min_by(order)]
+                (RowMark { rank: whole.rank, values: whole.values[..terms].to_vec() }, count)
+            }));
+
+            // The nearest bound with enough updates applies to all runs, so every row within it is read with all its updates.
+            proposals.sort_by(|(this, _), (that, _)| that.compare_mark(&self.format, this));
+            if side == 0 {
+                proposals.reverse();
+            }
+            let mut total = 0;
+            proposals.into_iter().find_map(|(mark, count)| {
+                total += count;
+                (total >= wanted).then_some(mark)
+            })
+        })
     }
 
     /// If the rows just beyond `edge` have been deleted, returns a mark near the far end of those. `side` is 0 to look

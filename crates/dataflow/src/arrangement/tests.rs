@@ -470,3 +470,26 @@ fn keys_that_were_chosen_to_collide_are_grouped_and_found_without_comparing_all_
         }
     }
 }
+
+#[test]
+fn a_neighbourhood_is_bounded_although_no_run_is_as_long_as_its_reach() {
+    let layouts = [Layout::Word; 2];
+    let rows =
+        |numbers: std::ops::Range<i64>| Chunk::from_rows(&layouts, numbers.map(|n| ([0, n].map(Value::from), 1)));
+    let run_of = |first: i64| {
+        let format = RunFormat::new(&layouts, &[0], &[SortKey::ascending(1)]);
+        let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+        arrangement.apply(CommitTime(1), &rows(first..first + 10));
+        arrangement.latest()
+    };
+    let snapshot = (0..1000).step_by(10).map(run_of).reduce(Snapshot::followed_by).unwrap();
+    let middle = snapshot.format().groups(snapshot.format().sort(&rows(500..501)));
+    let key = snapshot.mark_of(&middle, 0);
+    let origin = key.of_same_key(snapshot.format(), &middle.rows, 0, 2);
+
+    let bounds =
+        |reach| snapshot.bounds_around(&key, [&origin; 2], 2, [reach; 2]).map(|it| Some(it?.values[1].clone()));
+    assert_eq!(bounds(4), [496, 504].map(|n: i64| Some(n.into())));
+    assert_eq!(bounds(32), [460, 539].map(|n: i64| Some(n.into())));
+    assert_eq!(bounds(500), [None, None]);
+}

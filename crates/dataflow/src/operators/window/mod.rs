@@ -33,7 +33,7 @@ use self::stretch::Stretch;
 use super::join::by_key;
 use super::sort_buffer::SortBuffer;
 use super::workspace::{BatchTooLarge, Offloaded, PieceAllowance, Workspace, halves};
-use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces};
+use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces, one};
 use crate::PIECE_WEIGHT;
 use crate::arrangement::{Arrangement, Groups, RowMark, RunFormat, Snapshot};
 
@@ -133,12 +133,22 @@ impl PhysicalOperator for WindowOperator {
 
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
         self.changes.push(first_input(&changes));
+        let has_several_pieces = self.changes.has_spilled();
+        // A stored piece is weighed with each long string once, but a stretch is charged for every row that has it.
+        let input = Arc::clone(&self.windows.input);
+        let piece_weight = self.windows.workspace.piece_weight();
+        let unread = self.changes.drain().flat_map(move |piece| -> Pieces {
+            match has_several_pieces && piece.weight() > 4 * piece_weight {
+                true => Box::new(input.sort(&piece).rows.pieces(piece_weight)),
+                false => one(piece),
+            }
+        });
         in_bounded_pieces(Sweep {
             windows: Rc::clone(&self.windows),
             state: self.state.clone(),
             time,
-            has_several_pieces: self.changes.has_spilled(),
-            unread: self.changes.drain(),
+            has_several_pieces,
+            unread: Box::new(unread),
             leftover: None,
             small_groups: Vec::new(),
             large_groups: VecDeque::new(),
