@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{NodeStats, TableSketch, TableSketches, TableSnapshots, WorkerStats};
-use deltaflow_model::{CommitTime, TableId, ViewId};
+use deltaflow_model::{CommitTime, DiskSpace, TableId, ViewId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -48,11 +48,41 @@ impl ProcessStats {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Usage {
     pub(crate) nodes: Vec<NodeStats>,
-    /// The memory that the state takes. It passes the budget only if it cannot go to disk.
-    pub(crate) used_bytes: u64,
-    pub(crate) budget_bytes: u64,
+    /// The state that cannot go to disk.
+    #[serde(rename = "used_bytes")]
+    unspillable_bytes: u64,
+    budget_bytes: u64,
     /// The free space on the process's disk, where the system says.
-    pub(crate) free_disk_bytes: Option<u64>,
+    free_disk_bytes: Option<u64>,
+    resident_bytes: u64,
+    total_disk_bytes: u64,
+}
+
+impl Usage {
+    pub(crate) fn new(nodes: Vec<NodeStats>, memory: MemoryUse, disk: Option<DiskSpace>) -> Self {
+        let MemoryUse { budget_bytes, resident_bytes, unspillable_bytes } = memory;
+        let free_disk_bytes = disk.map(|disk| disk.free_bytes);
+        let total_disk_bytes = disk.map_or(0, |disk| disk.total_bytes);
+        Self { nodes, unspillable_bytes, budget_bytes, free_disk_bytes, resident_bytes, total_disk_bytes }
+    }
+
+    pub(crate) fn memory(&self) -> MemoryUse {
+        let Self { budget_bytes, resident_bytes, unspillable_bytes, .. } = *self;
+        MemoryUse { budget_bytes, resident_bytes, unspillable_bytes }
+    }
+
+    pub(crate) fn disk(&self) -> Option<DiskSpace> {
+        Some(DiskSpace { total_bytes: self.total_disk_bytes, free_bytes: self.free_disk_bytes? })
+    }
+}
+
+/// How much of its budget a process takes.
+#[derive(Clone, Copy)]
+pub(crate) struct MemoryUse {
+    pub(crate) budget_bytes: u64,
+    pub(crate) resident_bytes: u64,
+    /// The state that cannot go to disk, by its nature or because the disk is full.
+    pub(crate) unspillable_bytes: u64,
 }
 
 /// The health readings that a process's tasks share and update.
@@ -88,6 +118,12 @@ pub(crate) struct HealthReadings {
     pub(crate) is_degraded: bool,
     /// Whether only stragglers were behind at the last review of troubles, so that `is_degraded` accounts for them all.
     pub(crate) are_stragglers_reviewed: bool,
+    /// In a leader, since when it has been trying to reach the log.
+    pub(crate) seeks_log_since: Option<Instant>,
+    /// In a leader, since when there has been another shard of which it hears no replica.
+    pub(crate) seeks_shard_since: Option<Instant>,
+    /// In a leader, the other processes of the replica whose disks hang.
+    pub(crate) hung_members: HashSet<usize>,
 }
 
 impl HealthReadings {
@@ -111,6 +147,11 @@ impl HealthReadings {
             (None, None) => Some("has no checkpoint of its own yet".into()),
             (None, Some(_)) => None,
         }
+    }
+
+    /// How long the replica has been out of touch with the log or with another shard.
+    pub(crate) fn cut_off_for(&self) -> Duration {
+        self.seeks_log_since.into_iter().chain(self.seeks_shard_since).min().map_or(Duration::ZERO, |it| it.elapsed())
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {

@@ -10,7 +10,7 @@ use deltaflow_wire::Replies;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep_until};
 
-use super::{WorkerNode, formation};
+use super::{DISK_HANGS, WorkerNode, formation};
 use crate::checkpoint::PartId;
 use crate::checkpoint::manifest::Extent;
 use crate::exchange_client;
@@ -38,15 +38,20 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
             WorkerStatus::Leading { .. } | WorkerStatus::Assisting => {
                 let standing_by = node.leading.borrow().clone().filter(|_| !node.host.is_serving());
                 let behind = standing_by.and_then(|(replica, _)| replica.why_not_fresh());
-                behind.or_else(|| node.health.lock().checkpoint_trouble())
+                let hangs = node.host.folder.disk.is_hung().then(|| DISK_HANGS.into());
+                hangs.or(behind).or_else(|| node.health.lock().checkpoint_trouble())
             }
             WorkerStatus::Idle | WorkerStatus::Absent => None,
         })),
-        WorkerRequest::Condition => node
-            .leading
-            .borrow()
-            .as_ref()
-            .map(|(replica, _)| WorkerResponse::Condition(replica.health.lock().condition())),
+        WorkerRequest::Condition => match node.status() {
+            WorkerStatus::Leading { is_stuck, .. } => {
+                let health = node.health.lock();
+                let mut condition = health.condition();
+                condition.shards_at_work.extend((health.lag.is_some() && !is_stuck).then_some(node.host.place.shard));
+                Some(WorkerResponse::Condition(condition))
+            }
+            _ => None,
+        },
         WorkerRequest::Sketches { tables, at_least } => Some(WorkerResponse::Sketches(match node.status() {
             WorkerStatus::Leading { .. } | WorkerStatus::Assisting => {
                 sketch_tables(&node.health, &tables, at_least).await
@@ -60,6 +65,7 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
                 None => None,
             }
         }
+        WorkerRequest::Parts if node.host.folder.disk.is_hung() => None,
         WorkerRequest::Parts => Some(WorkerResponse::Parts(node.host.folder.parts().await)),
         WorkerRequest::Fetch { part, held } => return send_part(&node, part, held, &replies).await,
         WorkerRequest::Join { config, process, state_version: STATE_VERSION } => {
@@ -117,7 +123,8 @@ async fn send_feed(
             replies.send(&WorkerResponse::Piece(rest.split_to(PIECE_BYTES))).await?;
         }
         let caught_up = replica.is_caught_up() && follower.has_caught_up();
-        replies.send(&WorkerResponse::FeedMessage { end: rest, caught_up }).await?;
+        let is_cut_off = replica.is_cut_off();
+        replies.send(&WorkerResponse::FeedMessage { end: rest, caught_up, is_cut_off }).await?;
     }
     Ok(())
 }

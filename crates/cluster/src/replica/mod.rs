@@ -38,7 +38,7 @@ use deltaflow_log::{Progress, Writer};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
-pub(crate) use self::build::{rebuild, superseded};
+pub(crate) use self::build::{head, rebuild, superseded};
 use self::driver::{Driver, DriverRequest};
 pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{Process, STATS_EVERY};
@@ -57,6 +57,8 @@ const QUERIES_AT_ONCE: usize = 32;
 /// A standby replica may take over while it trails the log by at most this much, and its views trail it by no more. The
 /// two add up to the second by which an answer may be late.
 const FRESH_WITHIN: Duration = Duration::from_millis(500);
+/// Gateways prefer the other replica once this one has been out of touch for this long. A false alarm costs little.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 /// A handle on a replica, in its first process.
 #[derive(Clone)]
@@ -115,6 +117,11 @@ impl Replica {
         self.health.lock().is_caught_up()
     }
 
+    /// Whether the replica has lost touch with the log or with another shard.
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.health.lock().cut_off_for() > CUT_OFF_AFTER
+    }
+
     /// Why readers would notice if they relied on this replica alone, as the predicate of a sentence.
     ///
     /// A new view or a live query counts only once it has its content, since clients may never stop creating them.
@@ -146,6 +153,7 @@ impl ReplicaRunner {
     pub(crate) async fn lead(
         &mut self,
         host: &Host,
+        writer: Writer,
         incarnation: Incarnation,
         shape: Shape,
         restored: Restored,
@@ -155,12 +163,12 @@ impl ReplicaRunner {
         let Restored { part, ledger, progress } = restored;
         let is_from_tables = part.head.is_none();
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
-        let writer = Writer::start(host.log.clone(), host.link.clone());
         // If the replica is being led again, its feed has already let through queries that need this time.
         let reached_before = replica.feed.listing().time;
         let (publisher, publish) = Publisher::new(replica.feed.clone(), replica.exchange.clone());
         let (mut process, saver) =
             Process::start(host, incarnation, shape, part.workers, ledger, &replica.health, publish);
+        failed_starts::note_start(host, &writer, others).await;
         let opened = match opening::open(part.head, host, &writer, &progress, &mut process, &publisher).await {
             Ok(opened) => opened,
             Err(error) => return error,

@@ -12,9 +12,10 @@ use deltaflow_catalog::{Access, AccessToken, Verifier};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 
-use super::rates::LeakyBucket;
+use super::rates::{LeakyBucket, PageRates};
 use super::secret;
 use super::signed::SignedTokenUses;
+use crate::statement_memory::TokenStatementMemory;
 
 /// How many of one token's statements may be parsed or bound at once.
 const PERMITS: usize = 2;
@@ -39,9 +40,11 @@ pub(super) struct Account {
     pub(super) scanning_permits: Arc<Semaphore>,
     pub(super) answer_bytes: Arc<AtomicUsize>,
     pub(super) sql_bytes: Arc<AtomicUsize>,
+    pub(super) statement_memory: TokenStatementMemory,
     pub(super) permits: Arc<Semaphore>,
     /// The buckets for requests and for rows.
     pub(super) rates: Mutex<[LeakyBucket; 2]>,
+    pub(super) page_rates: Mutex<PageRates>,
 }
 
 impl Accounts {
@@ -58,8 +61,10 @@ impl Accounts {
                 decoding_permits,
                 answer_bytes: Arc::default(),
                 sql_bytes: Arc::default(),
+                statement_memory: TokenStatementMemory::default(),
                 permits,
                 rates: Mutex::default(),
+                page_rates: Mutex::default(),
             })
         };
         self.0.lock().entry(token.verifier.digest).or_insert_with(open).clone()
