@@ -11,9 +11,12 @@ use crate::Position;
 /// Catalogs share their definitions, so this many take a few megabytes even if there are thousands of views.
 const MAX_CATALOGS: usize = 64;
 
-/// The catalogs that have been superseded, oldest first, each with the last time at which it is known to have held.
+/// The catalogs that have been superseded, oldest first.
 #[derive(Clone, Default)]
-pub(super) struct FormerCatalogs(Arc<Mutex<VecDeque<(CommitTime, Arc<Catalog>)>>>);
+pub(super) struct FormerCatalogs(Arc<Mutex<VecDeque<FormerCatalog>>>);
+
+/// The last time at which a catalog is known to have held, and that catalog.
+type FormerCatalog = (CommitTime, Arc<Catalog>);
 
 impl FormerCatalogs {
     /// Takes note that the position `later` follows `earlier`.
