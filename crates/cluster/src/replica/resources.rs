@@ -4,12 +4,12 @@
 //! log is kept from where the view stands. A view is stopped when that, or its state, no longer fits.
 //!
 //! When state fills a process's memory, input is held back first. If that does not help, the costliest views are stopped,
-//! a few at a time, until there is room.
+//! a few at a time, until there is room. Ad-hoc and live queries go first.
 //!
-//! Invariant: no view is blamed for a shortage unless the views hold more than the tables. See `journal/when-a-view-is-suspended.md`.
+//! Invariant: no named view is blamed for a shortage unless the views hold more than the tables. See `journal/when-a-view-is-suspended.md`.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use deltaflow_dataflow::NodeStats;
@@ -132,12 +132,14 @@ impl LastResort {
     /// The troubles at `now` of a replica whose processes have these `usages`, given the nodes of each view. They include
     /// one of [`Trouble::WHOLE_REPLICA`] if it has run out of room, whether or not any view is to blame.
     ///
-    /// While a replica `is_replaying`, holding back input gives it no relief, so it does not count as having been tried.
+    /// The `queries` are those of the views that are ad-hoc or live queries. While a replica `is_replaying`, holding back input
+    /// gives it no relief, so it does not count as having been tried.
     pub(super) fn review(
         &mut self,
         now: Duration,
         usages: &[Usage],
         footprints: &[(ViewId, &[NodeId])],
+        queries: &HashSet<ViewId>,
         is_replaying: bool,
     ) -> Vec<(ViewId, Trouble)> {
         if self.blamed.iter().any(|(blamed, _)| footprints.iter().all(|(view, _)| view != blamed)) {
@@ -147,7 +149,7 @@ impl LastResort {
         self.short_since = is_short.then(|| self.short_since.unwrap_or(now));
         let has_lasted = self.short_since.is_some_and(|since| now - since >= SHORT_FOR);
 
-        let exhausted = usages.iter().filter_map(|usage| exhaustion(usage, footprints, has_lasted));
+        let exhausted = usages.iter().filter_map(|usage| exhaustion(usage, footprints, queries, has_lasted));
         let Some((trouble, blamed)) = exhausted.max_by_key(|(trouble, _)| trouble.cause) else {
             self.blamed.clear();
             return Vec::new();
@@ -171,12 +173,15 @@ impl LastResort {
 fn exhaustion(
     usage: &Usage,
     footprints: &[(ViewId, &[NodeId])],
+    queries: &HashSet<ViewId>,
     has_lasted: bool,
 ) -> Option<(Trouble, Vec<(ViewId, u64)>)> {
     if let Some(shortage) = shortage(usage.memory()).filter(|&it| has_lasted || it == Shortage::Critical) {
         let cause = if shortage == Shortage::Critical { Cause::Memory } else { Cause::Disk };
         let reason = "what cannot go to disk has filled --memory. Raise --memory, free some disk".into();
-        return Some((Trouble { cause, reason }, StateShares::of(usage, footprints, |it| it.bytes).costliest()));
+        let shares = StateShares::of(usage, footprints, |it| it.bytes);
+        let blamed = shares.costliest_queries(usage, footprints, queries, |it| it.bytes);
+        return Some((Trouble { cause, reason }, blamed.unwrap_or_else(|| shares.costliest())));
     }
     let disk = usage.disk()?;
     let all_bytes = |it: &NodeStats| it.bytes + it.spilled_bytes + it.waiting_bytes;
@@ -196,7 +201,8 @@ fn exhaustion(
         return None;
     };
     let reason = format!("{problem}. Give the workers more disk");
-    Some((Trouble { cause: Cause::Disk, reason }, shares.costliest())).filter(|(_, blamed)| !blamed.is_empty())
+    let blamed = shares.costliest_queries(usage, footprints, queries, all_bytes).unwrap_or_else(|| shares.costliest());
+    Some((Trouble { cause: Cause::Disk, reason }, blamed)).filter(|(_, blamed)| !blamed.is_empty())
 }
 
 /// Whether `held_bytes` are more than the disk has left. So a view that grows is stopped when it has taken half of the
@@ -214,7 +220,7 @@ struct StateShares {
 }
 
 impl StateShares {
-    fn of(usage: &Usage, footprints: &[(ViewId, &[NodeId])], figure: fn(&NodeStats) -> usize) -> Self {
+    fn of(usage: &Usage, footprints: &[(ViewId, &[NodeId])], figure: impl Fn(&NodeStats) -> usize) -> Self {
         let mut bytes = HashMap::<NodeId, u64>::new();
         usage.nodes.iter().for_each(|stats| *bytes.entry(stats.node).or_default() += figure(stats) as u64);
         let mut readers = HashMap::<NodeId, u64>::new();
@@ -230,8 +236,29 @@ impl StateShares {
     }
 
     /// The views to stop next. There are none if the tables hold most of the state, since the machine is then too small.
-    fn costliest(mut self) -> Vec<(ViewId, u64)> {
-        let mut wanted = if 2 * self.of_views() > self.total_bytes { self.total_bytes / BLAMED_FRACTION } else { 0 };
+    fn costliest(self) -> Vec<(ViewId, u64)> {
+        let wanted = if 2 * self.of_views() > self.total_bytes { self.total_bytes / BLAMED_FRACTION } else { 0 };
+        self.first_holding(wanted)
+    }
+
+    /// The queries to stop in place of any view, if that would free as much. Any role may start queries, and they can be
+    /// run again. They are charged only for the nodes that no other view uses, since no others would be freed.
+    fn costliest_queries(
+        &self,
+        usage: &Usage,
+        footprints: &[(ViewId, &[NodeId])],
+        queries: &HashSet<ViewId>,
+        figure: fn(&NodeStats) -> usize,
+    ) -> Option<Vec<(ViewId, u64)>> {
+        let (queries, views): (Vec<_>, Vec<_>) = footprints.iter().partition(|(id, _)| queries.contains(id));
+        let kept: HashSet<&NodeId> = views.iter().flat_map(|&(_, nodes)| nodes).collect();
+        let shares = Self::of(usage, &queries, |stats| if kept.contains(&stats.node) { 0 } else { figure(stats) });
+        let wanted = (self.total_bytes / BLAMED_FRACTION).max(1);
+        (shares.of_views() >= wanted).then(|| shares.first_holding(wanted))
+    }
+
+    /// As many of the costliest views as hold the `wanted` bytes together.
+    fn first_holding(mut self, mut wanted: u64) -> Vec<(ViewId, u64)> {
         self.views.retain(|&(_, held)| {
             let is_wanted = wanted > 0;
             wanted = wanted.saturating_sub(held);

@@ -45,7 +45,8 @@ fn stopped(usage: &Usage, seconds: u64, is_replaying: bool) -> Vec<(u64, u64)> {
     let mut stopped = Vec::new();
     for second in 0..seconds {
         let usages = std::slice::from_ref(usage);
-        let troubles = last_resort.review(Duration::from_secs(second), usages, &footprints, is_replaying);
+        let troubles =
+            last_resort.review(Duration::from_secs(second), usages, &footprints, &HashSet::new(), is_replaying);
         let blamed = footprints.extract_if(.., |(view, _)| troubles.iter().any(|(blamed, _)| blamed == view));
         stopped.extend(blamed.map(|(view, _)| (view.0, second)));
     }
@@ -56,7 +57,7 @@ fn stopped(usage: &Usage, seconds: u64, is_replaying: bool) -> Vec<(u64, u64)> {
 fn blamed(usage: &Usage) -> Option<(u64, Cause)> {
     let both = [node(0), node(1)];
     let footprints = [(ViewId(1), &both[..1]), (ViewId(2), &both[..1]), (ViewId(3), &both[..])];
-    let troubles = LastResort::default().review(HOUR, std::slice::from_ref(usage), &footprints, false);
+    let troubles = LastResort::default().review(HOUR, std::slice::from_ref(usage), &footprints, &HashSet::new(), false);
     troubles.first().map(|(view, trouble)| (view.0, trouble.cause))
 }
 
@@ -104,6 +105,22 @@ fn views_are_stopped_for_memory_once_holding_back_input_has_not_helped_unless_th
     assert_eq!(stopped(&with(1, 60), 12, true), []);
     assert_eq!(stopped(&with(1, 150), 12, true), [(2, 0), (3, 4)]);
     assert_eq!(stopped(&with(500, 150), 12, false), []);
+}
+
+#[test]
+fn queries_are_stopped_before_a_costlier_view_if_that_frees_enough() {
+    let blamed = |query_mib| {
+        let nodes = usage(0, &[(200, 0), (200, 0), (query_mib, 0), (query_mib, 0), (query_mib, 0)]).nodes;
+        let usage = Usage::new(nodes, memory(256, 275, 150), None);
+        // The last query also uses a node of the view, and stopping it would not free that.
+        let nodes = [vec![node(0), node(1)], vec![node(2)], vec![node(3)], vec![node(0), node(4)]];
+        let footprints = Vec::from_iter((1..).map(ViewId).zip(nodes.iter().map(Vec::as_slice)));
+        let queries = HashSet::from([2, 3, 4].map(ViewId));
+        let troubles = LastResort::default().review(HOUR, &[usage], &footprints, &queries, false);
+        Vec::from_iter(troubles.iter().filter(|(view, _)| *view != Trouble::WHOLE_REPLICA).map(|(view, _)| view.0))
+    };
+    assert_eq!(blamed(40), [4, 3]);
+    assert_eq!(blamed(4), [1]);
 }
 
 #[test]
