@@ -264,6 +264,32 @@ async fn revoking_ends_subscriptions_and_connections() {
 }
 
 #[tokio::test]
+async fn revoking_ends_a_subscription_that_is_waiting_for_its_view() {
+    for (revocation, code) in
+        [("DROP TOKEN wall", "unauthorized"), ("REVOKE ALL ON endless FROM dashboard", "forbidden")]
+    {
+        let depot = Depot::open().await;
+        let view = "CREATE MATERIALIZED VIEW endless AS
+                        SELECT count(*) FROM scans, generate_series(1, parcel * 1000000000000) n WHERE n % 7 = hub;
+                    GRANT SELECT ON endless TO dashboard";
+        depot.owner.sql(view).await.expect(200);
+        let wall = depot.client("wall", "dashboard").await;
+        let subscriptions = [wall.subscribe("views=endless").await, wall.subscribe("query=TABLE%20endless").await];
+        depot.owner.sql("INSERT INTO scans VALUES (1000, 9)").await.expect(200);
+        depot.owner.rows("TABLE payroll").await;
+        depot.owner.sql(revocation).await.expect(200);
+        for mut lines in subscriptions {
+            let mut line = lines.next().await;
+            while line["error"].is_null() {
+                line = lines.next().await;
+            }
+            assert_eq!(line["error"]["code"], code);
+        }
+        depot.owner.sql("DROP MATERIALIZED VIEW endless").await.expect(200);
+    }
+}
+
+#[tokio::test]
 async fn a_token_is_a_password_only_for_the_user_of_its_name() {
     let depot = Depot::open().await;
     let token = depot.issue("wall", "dashboard").await;

@@ -225,7 +225,12 @@ impl ViewFollower {
 
     async fn next_piece(&mut self) -> Result<Bytes> {
         if self.due.is_empty() && self.unfinished.is_none() {
-            self.step().await?;
+            let loss_of_rights = self.loss_of_rights();
+            tokio::select! {
+                biased;
+                outcome = self.step() => outcome?,
+                error = loss_of_rights => return Err(error),
+            }
         }
         // Check the caller's rights and the views' names again before each piece, if they may have changed.
         if matches!(self.caller, Principal::Holder(_)) || self.subscription.is_some() {
@@ -247,6 +252,35 @@ impl ViewFollower {
         };
         self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
         Ok(piece)
+    }
+
+    /// Resolves once the caller may no longer follow these views. A step can wait for hours, as after a purge.
+    ///
+    /// What has been dropped has lost its grants too. It is left out, since the step gives the better error for it.
+    fn loss_of_rights(&self) -> impl Future<Output = Error> + use<> {
+        let (gateway, caller, mut changes) = (self.gateway.clone(), self.caller.clone(), self.access_changes.clone());
+        let query = self.live.as_ref().map(|cursor| cursor.view().clone());
+        let views = Vec::from_iter(self.views.iter().cloned().zip(self.origins.iter().copied()));
+        let check = move || {
+            let rights = gateway.rights(&caller)?;
+            let catalog = gateway.writer.latest().catalog;
+            match &query {
+                Some(view) if view.dependencies.iter().any(|name| catalog.get(name).is_none()) => Ok(()),
+                Some(view) => rights.check_live_query(view),
+                None => {
+                    let kept = views.iter().filter_map(|(view, origin)| catalog.successor(&view.name, *origin));
+                    rights.check_views(&Vec::from_iter(kept.cloned()))
+                }
+            }
+        };
+        async move {
+            loop {
+                changes.changed().await.expect("the gateway holds the sender");
+                if let Err(error) = check() {
+                    return error;
+                }
+            }
+        }
     }
 
     /// Fails if the subscriber would get another view if it resumed from a time that is yet to be sent.
