@@ -242,6 +242,9 @@ impl Catalog {
         tables
     }
 
+    /// The reason for a suspension that `ALTER MATERIALIZED VIEW ... SUSPEND` asked for.
+    pub const SUSPENDED_BY_ADMINISTRATOR: &str = "an administrator suspended it";
+
     /// If `view` reads a suspended view, a sentence that says so. Such a view cannot run either.
     pub fn inherited_suspension(&self, view: &View) -> Option<String> {
         let is_suspended =

@@ -259,7 +259,12 @@ impl Catalog {
     /// Suspends a view and its dependents. Those have higher ids, so one pass in the order of ids finds them all.
     fn suspend(&mut self, id: ViewId, reason: &str) {
         // A suspension that would end by itself gives way to a later one, such as an administrator's.
-        if self.suspension(id).and_then(deltaflow_model::containment::retry_pause).is_some() {
+        // One that is inherited gives way only to that, which must outlast the suspension of the view that is read.
+        let gives_way = |before: &str| {
+            deltaflow_model::containment::retry_pause(before).is_some()
+                || (Self::is_inherited(before) && reason == Self::SUSPENDED_BY_ADMINISTRATOR)
+        };
+        if self.suspension(id).is_some_and(gives_way) {
             Arc::make_mut(&mut self.suspensions).remove(&id);
         }
         for view in self.items.clone().range(id.0..).filter_map(|(_, item)| item.as_view()) {

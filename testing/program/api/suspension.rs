@@ -277,6 +277,7 @@ async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unle
     let views = format!(
         "CREATE MATERIALIZED VIEW busy AS {query}; CREATE MATERIALIZED VIEW paused AS {query};
          CREATE MATERIALIZED VIEW above AS SELECT count + 1 FROM busy;
+         CREATE MATERIALIZED VIEW vetoed AS SELECT count + 3 FROM busy;
          CREATE MATERIALIZED VIEW unwanted AS SELECT count + 2 FROM busy; ALTER MATERIALIZED VIEW unwanted SUSPEND"
     );
     client.sql(&format!("{TABLE} {views}")).await.expect(200);
@@ -289,7 +290,7 @@ async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unle
     client.sql("INSERT INTO t SELECT 1, n FROM generate_series(1000000, 1300000) n").await.expect(200);
 
     let mut lives = 0;
-    while gauged(&client, "view_suspended").await.len() < 4 {
+    while gauged(&client, "view_suspended").await.len() < 5 {
         child.kill().await.unwrap();
         lives += 1;
         assert!(lives < 30, "the server never learned which view it dies in");
@@ -297,7 +298,7 @@ async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unle
         client.rows("TABLE bystander").await;
         tokio::time::sleep(Duration::from_millis(if lives >= 4 { 3000 } else { 100 })).await;
     }
-    client.sql("ALTER MATERIALIZED VIEW paused SUSPEND").await.expect(200);
+    client.sql("ALTER MATERIALIZED VIEW paused SUSPEND; ALTER MATERIALIZED VIEW vetoed SUSPEND").await.expect(200);
     client.sql("DELETE FROM t WHERE n > 1000000").await.expect(200);
 
     let deadline = Instant::now() + SUSPENDED_WITHIN;
@@ -306,7 +307,7 @@ async fn a_view_that_was_suspended_for_kills_from_outside_resumes_by_itself_unle
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     assert_eq!(client.rows("TABLE above").await, json!([[2]]));
-    assert_eq!(gauged(&client, "view_suspended").await, ["paused", "unwanted"]);
+    assert_eq!(gauged(&client, "view_suspended").await, ["paused", "unwanted", "vetoed"]);
 }
 
 #[tokio::test]

@@ -13,8 +13,9 @@ const TAG: &str = "ALTER MATERIALIZED VIEW";
 /// Stops maintaining the view, and every view that reads it.
 pub(crate) fn suspend_view(catalog: &Catalog, name: &ast::ObjectName) -> Result<Statement> {
     let view = materialized_view(catalog, name)?;
-    let edit = Edit::Suspend { view: view.id, reason: "an administrator suspended it".into() };
-    let would_run = catalog.suspension(view.id).is_none_or(|reason| retry_pause(reason).is_some());
+    let edit = Edit::Suspend { view: view.id, reason: Catalog::SUSPENDED_BY_ADMINISTRATOR.into() };
+    let may_end = |reason: &str| retry_pause(reason).is_some() || Catalog::is_inherited(reason);
+    let would_run = catalog.suspension(view.id).is_none_or(may_end);
     Ok(Statement::Define { tag: TAG, edits: Vec::from_iter(would_run.then_some(edit)) })
 }
 
