@@ -114,6 +114,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-50](bug-found-50-checkpoint-loses-a-lease.md): A hole could be punched in a checkpoint that was still kept
 - [found-55](bug-found-55-read-overtaken-by-a-swap.md): A read named a time at which its name belonged to another view
 - [found-56](bug-found-56-resume-after-a-grant.md): Resuming `views=*` gave changes to a view that had just been granted
+- [found-57](bug-found-57-window-reads-a-partition-in-short-runs.md): A view with lag was suspended by an update of wide rows
 - [found-70](bug-found-70-panics-while-binding.md): A panic in the parser or the binder would have ended the gateway
 - [found-71](bug-found-71-truncation-hides-a-rewrite.md): A `TRUNCATE` hid the unlogged changes of its own transaction
 - [found-72](bug-found-72-replacement-of-a-roles-view.md): A role read what an administrator put under a name that the role had taken first
@@ -121,7 +122,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-74](bug-found-74-kafka-default-time.md): A Kafka source took `DEFAULT now()` from its gateway's clock
 - [found-75](bug-found-75-load-passes-for-anothers.md): One token's batch could pass for another's load into a later table
 - [found-76](bug-found-76-sink-into-a-recreated-topic.md): A sink carried on in a topic that had been made again
+- [found-77](bug-found-77-one-page-uses-its-signers-rate.md): One signed page could use up its signer's rate
 - [found-80](bug-found-80-checksum-of-a-lost-row.md): A keyed sink trusted a checksum that counted a lost row
+- [found-90](bug-found-90-queries-had-a-view-suspended.md): A role's live queries had an administrator's view suspended
+- [found-91](bug-found-91-revoked-subscription-waited-on.md): A revoked subscription stayed open while it waited for its view
+- [found-92](bug-found-92-suspension-of-a-reader-undone.md): An administrator's suspension was undone when another view resumed by itself
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
@@ -203,10 +208,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [memory-29](bug-memory-29-samples-of-dropped-tables.md): A gateway kept a sample of every table that it had ever written to
 - [memory-34](bug-memory-34-endless-first-content.md): An endless new view or query was never stopped
 - [operations-01](bug-operations-01-etcd-on-every-interface.md): etcd listened on every interface if its host was a name
+- [operations-02](bug-operations-02-former-authority.md): Renewal signed certificates with a former authority's key
+- [operations-03](bug-operations-03-dbt-stale-view.md): dbt left a view stale when a table gained a column
+- [operations-04](bug-operations-04-session-that-does-not-read.md): A session whose client did not read could not be ended
+- [operations-05](bug-operations-05-unusable-certificate.md): Running nodes loaded a certificate that nobody would accept
 - [operations-06](bug-operations-06-pages-stay-green.md): The console's pages stayed green while nothing answered
 - [operations-08](bug-operations-08-audit-flood.md): Any token could keep everyone's refusals out of the audit log
+- [operations-09](bug-operations-09-dbt-add-column.md): dbt could not add a column to an input table with no `partition_by`
 - [operations-10](bug-operations-10-token-file.md): A cluster lost the token that it was given in a file
 - [operations-11](bug-operations-11-lag-of-zero.md): A gateway reported no lag while no view answered
+- [operations-12](bug-operations-12-anothers-folder.md): Commands acted on another's folder
+- [operations-13](bug-operations-13-cancelled-upload.md): A batch that was cancelled during its upload was applied
+- [operations-14](bug-operations-14-dbt-drops-sinks.md): A full refresh by dbt dropped sinks and grants
 - [pieces-01](bug-pieces-01-passing-pairs.md): Pairs that exist at no time stopped a view
 - [pieces-02](bug-pieces-02-ties-that-lose.md): Ties that lose suspended a rank with one row
 - [pieces-03](bug-pieces-03-passing-errors.md): Errors and work of pairs that exist at no time suspended a view

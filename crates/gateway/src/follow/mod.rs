@@ -258,7 +258,9 @@ impl ViewFollower {
     ///
     /// What has been dropped has lost its grants too. It is left out, since the step gives the better error for it.
     fn loss_of_rights(&self) -> impl Future<Output = Error> + use<> {
-        let (gateway, caller, mut changes) = (self.gateway.clone(), self.caller.clone(), self.access_changes.clone());
+        let gateway = self.gateway.clone();
+        let caller = self.caller.clone();
+        let mut changes = self.access_changes.clone();
         let query = self.live.as_ref().map(|cursor| cursor.view().clone());
         let views = Vec::from_iter(self.views.iter().cloned().zip(self.origins.iter().copied()));
         let check = move || {
