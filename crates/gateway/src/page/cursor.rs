@@ -23,17 +23,17 @@ pub(crate) struct PageCursor {
     pub(super) place: SentPlace,
 }
 
-/// A [`Place`] as a client has it.
+/// A [`PagePlace`] as a client has it.
 #[derive(Clone, Debug)]
 pub(super) enum SentPlace {
     /// A place that has no digest.
-    Plain(Place),
+    Plain(PagePlace),
     Encrypted(Vec<u8>),
 }
 
 /// A place between two rows in the order of a read.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Place {
+pub(super) struct PagePlace {
     /// Values for the first few terms of the order. No row that sorts before them is wanted.
     pub position: Vec<Value>,
     /// How many rows from the position on have been listed. Unless there is a digest, they all have its values.
@@ -60,7 +60,7 @@ impl PageCursor {
         let ((time, position, listed), rest) = postcard::take_from_bytes(&bytes).map_err(|_| invalid())?;
         let place = match listed {
             ENCRYPTED if rest.len() > NONCE_LEN => SentPlace::Encrypted(rest.into()),
-            _ => SentPlace::Plain(Place { position, listed, digest: None }),
+            _ => SentPlace::Plain(PagePlace { position, listed, digest: None }),
         };
         Ok(Self { time, place })
     }
@@ -74,7 +74,7 @@ impl CursorKey {
         Self(LessSafeKey::new(UnboundKey::new(&AES_256_GCM_SIV, key.as_ref()).expect("SHA-256 gives 32 bytes")))
     }
 
-    pub(super) fn encrypt(&self, place: &Place) -> SentPlace {
+    pub(super) fn encrypt(&self, place: &PagePlace) -> SentPlace {
         let mut nonce = [0; NONCE_LEN];
         aws_lc_rs::rand::fill(&mut nonce).expect("the system has random numbers");
         let mut bytes = postcard::to_stdvec(place).expect("a place is plain data");
@@ -85,7 +85,7 @@ impl CursorKey {
     }
 
     /// Fails for a cursor of another read, and for one from before the view or the secret was changed.
-    pub(super) fn decrypt(&self, sent: &[u8]) -> Result<Place> {
+    pub(super) fn decrypt(&self, sent: &[u8]) -> Result<PagePlace> {
         let (nonce, rest) = sent.split_first_chunk().ok_or_else(invalid)?;
         let mut bytes = rest.to_vec();
         let plain = self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), &mut bytes);

@@ -12,7 +12,7 @@ use deltaflow_scalar::{Comparison, Cost, Expr, Function, Map};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::cursor::{self, CursorKey, PageCursor, Place, SentPlace};
+use super::cursor::{self, CursorKey, PageCursor, PagePlace, SentPlace};
 
 /// The most bytes of values in a cursor, which has to fit in a URL.
 const MAX_POSITION_BYTES: usize = 2 << 10;
@@ -45,7 +45,7 @@ pub(crate) struct PageQuery {
     stored_order: Vec<SortKey>,
     limit: Option<u64>,
     /// Where the last page ended.
-    place: Place,
+    place: PagePlace,
     key: CursorKey,
 }
 
@@ -110,7 +110,7 @@ impl PageQuery {
         };
         let mut conditions: Vec<Expr> = request.filters.iter().map(filter).try_collect()?;
         let place = match request.cursor.as_ref().map(|cursor| &cursor.place) {
-            None => Place::default(),
+            None => PagePlace::default(),
             Some(SentPlace::Plain(place)) if is_visible(place, &order, fields) => place.clone(),
             Some(SentPlace::Plain(_)) => return Err(cursor::invalid()),
             Some(SentPlace::Encrypted(bytes)) => key.decrypt(bytes)?,
@@ -212,7 +212,7 @@ impl PageQuery {
     /// Cuts the page out of the `sorted` rows that it needs, which were read at `time`. Also returns the cursor of the
     /// next. The rows that earlier pages have listed may be many, and are never held all at once.
     pub(super) fn cut(&self, sorted: &RowSet, time: CommitTime) -> Result<(Chunk, Option<PageCursor>)> {
-        let Place { position, listed, digest } = &self.place;
+        let PagePlace { position, listed, digest } = &self.place;
         if digest.is_some() && self.count_off(sorted, Diff::from(*listed), &[]) != (*listed, *digest) {
             return Err(cursor::lost());
         }
@@ -254,20 +254,20 @@ impl PageQuery {
 
     /// The place after the first `passed` copies in `sorted`, given the values of the `last` of them and of the
     /// `following` one.
-    fn place_between(&self, mut last: Vec<Value>, following: Vec<Value>, sorted: &RowSet, passed: Diff) -> Place {
+    fn place_between(&self, mut last: Vec<Value>, following: Vec<Value>, sorted: &RowSet, passed: Diff) -> PagePlace {
         let fitting = fitting_terms(&last);
         if fitting == last.len() {
-            return Place { listed: self.count_off(sorted, passed, &last).0, position: last, digest: None };
+            return PagePlace { listed: self.count_off(sorted, passed, &last).0, position: last, digest: None };
         }
         if let Some(position) = separator(&last, following, &self.order) {
-            return Place { position, listed: 0, digest: None };
+            return PagePlace { position, listed: 0, digest: None };
         }
         // The two rows differ too late, if at all, so rows must be counted. Those before the old position were not read,
         // so the count cannot start at a shorter position that they share.
         last.truncate(fitting);
         let is_old = self.place.position.starts_with(&last);
         let (listed, digest) = self.count_off(sorted, passed, if is_old { &[] } else { &last });
-        Place { position: if is_old { self.place.position.clone() } else { last }, listed, digest }
+        PagePlace { position: if is_old { self.place.position.clone() } else { last }, listed, digest }
     }
 
     /// The number of the rows at `position` among the first `copies` in `sorted`, and their digest. There is no digest
@@ -317,7 +317,7 @@ fn has_adjacent_forms(ty: Type) -> bool {
 }
 
 /// Whether `place` says nothing but values of the visible `fields`.
-fn is_visible(place: &Place, order: &[SortKey], fields: &[Field]) -> bool {
+fn is_visible(place: &PagePlace, order: &[SortKey], fields: &[Field]) -> bool {
     place.digest.is_none() && order.iter().take(place.position.len()).all(|term| term.column < fields.len())
 }
 
