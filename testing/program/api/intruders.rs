@@ -448,22 +448,14 @@ async fn a_burst_of_kills_costs_no_live_query() {
 async fn a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries() {
     let data = TempDir::new().unwrap();
     let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
-    let (mut server, mut client) = start().await;
+    let (mut server, client) = start().await;
     while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
-    for _ in 0..9 {
-        server.kill().await.unwrap();
-        // The first of the starts that did not last is made to seem long ago.
-        let record = data.path().join("failed-starts");
-        if let Some((failed, _)) = std::fs::read_to_string(&record).unwrap_or_default().split_once(' ') {
-            std::fs::write(&record, format!("{failed} 0")).unwrap();
-        }
-        (server, client) = start().await;
-        while client.get("/readyz").await.status != 200 {}
-        if client.rows("SHOW LIVE QUERIES").await == json!([]) {
-            return;
-        }
-    }
-    panic!("the live query has outlasted all those starts");
+    server.kill().await.unwrap();
+    // Three starts have not lasted, and the first of them was long ago.
+    std::fs::write(data.path().join("failed-starts"), "3 0").unwrap();
+    let (_server, client) = start().await;
+    while client.get("/readyz").await.status != 200 {}
+    assert_eq!(client.rows("SHOW LIVE QUERIES").await, json!([]));
 }
 
 #[tokio::test]

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, Edit};
 use deltaflow_log::{Clock, SystemClock, Writer};
+use deltaflow_model::CommitTime;
 
 use super::amend::amend;
 use super::suspension::OtherReplicas;
@@ -20,8 +21,8 @@ use crate::Host;
 const MAX_FAILED_STARTS: u8 = 3;
 /// They must also have failed for this long, which a burst of restarts does not.
 const MIN_FAILING_FOR: Duration = Duration::from_secs(120);
-/// A start has lasted once the replica is caught up, and has run for this long.
-pub(super) const LASTS_AFTER: Duration = Duration::from_secs(10);
+/// A start that has caught up and run for this long has lasted, even if a live query is still being computed.
+const LASTS_AFTER: Duration = Duration::from_secs(10);
 
 /// Counts a start. If too many have failed before it, this returns only once the log has no live query.
 pub(super) async fn note_start(host: &Host, writer: &Writer, others: Option<OtherReplicas<'_>>) {
@@ -50,7 +51,32 @@ fn read_failures(host: &Host) -> Option<(u8, u64)> {
     Some((failed.parse().ok()?, first_ms.parse().ok()?))
 }
 
+/// Whether the start of a replica that caught up with the log at `caught_up_at` has lasted, given the complete times of
+/// its `live_queries`. If they have got through all the log that the last process saw, they did not end that process.
+pub(super) fn has_lasted(
+    running: Duration,
+    caught_up_at: CommitTime,
+    live_queries: impl IntoIterator<Item = Option<CommitTime>>,
+) -> bool {
+    running >= LASTS_AFTER || live_queries.into_iter().all(|complete| complete >= Some(caught_up_at))
+}
+
 /// Forgets the starts that have been counted.
 pub(super) fn note_lasting_start(host: &Host) {
     fs::remove_file(&host.failed_starts).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_start_counts_only_against_live_queries_that_have_not_caught_up() {
+        let [before, caught_up_at, after] = [1000, 2000, 3000].map(CommitTime);
+        let briefly = Duration::from_secs(1);
+        assert!(has_lasted(briefly, caught_up_at, [Some(caught_up_at), Some(after)]));
+        assert!(!has_lasted(briefly, caught_up_at, [Some(after), Some(before)]));
+        assert!(!has_lasted(briefly, caught_up_at, [None]));
+        assert!(has_lasted(LASTS_AFTER, caught_up_at, [None]));
+    }
 }

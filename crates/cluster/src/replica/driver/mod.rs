@@ -90,6 +90,8 @@ pub(super) struct Driver {
     live_lags: LiveQueryLags,
     /// Whether this start of the replica has been noted as one that lasted.
     has_lasted: bool,
+    /// The end of the log when the replica was first found to be caught up.
+    caught_up_at: Option<CommitTime>,
     /// The views and queries that the engine has given up on, and why, until they are dropped.
     failed: HashMap<ViewId, String>,
     host: Host,
@@ -133,6 +135,7 @@ impl Driver {
             backfill_progress: HashMap::new(),
             live_lags: LiveQueryLags::default(),
             has_lasted: false,
+            caught_up_at: None,
             failed: HashMap::new(),
             host,
             writer,

@@ -26,10 +26,8 @@ impl Driver {
         let stalls = self.survey_stalls(&usages);
         self.note_progress(done, &stalls);
         let mut troubles = self.troubles(&usages, &stalls);
-        let is_caught_up = self.health.lock().is_caught_up();
-        if is_caught_up && !self.has_lasted && self.running >= failed_starts::LASTS_AFTER {
-            self.has_lasted = true;
-            failed_starts::note_lasting_start(&self.host);
+        if !self.has_lasted && self.health.lock().is_caught_up() {
+            self.review_start();
         }
 
         // An ad-hoc or live query can be run again, so it is stopped at once, unless it only lacks room here. What
@@ -68,6 +66,16 @@ impl Driver {
         condition.has_only_stragglers = has_only_stragglers;
         condition.fresh = fresh;
         condition.troubles = troubles;
+    }
+
+    /// Notes that the start of this replica, which is caught up, has lasted, if it has.
+    fn review_start(&mut self) {
+        let caught_up_at = *self.caught_up_at.get_or_insert(self.writer.latest().time);
+        let live_queries = self.position.catalog.live_queries().keys().map(|id| self.positions.get(id)?.0);
+        if failed_starts::has_lasted(self.running, caught_up_at, live_queries) {
+            self.has_lasted = true;
+            failed_starts::note_lasting_start(&self.host);
+        }
     }
 
     /// Takes out of `troubles` those of queries that may be due to this machine alone, and so must not stop a query on
