@@ -7,8 +7,7 @@ It then dropped the live queries of the whole cluster, and a subscriber got 410 
 last, even if they came at once and the other replica was well.
 
 **Fix.** The starts must have failed for two minutes, and no other replica may be caught up (`crates/cluster/src/replica/failed_starts.rs`).
-A kill from outside still looks like a death that a query causes. So if every replica of a shard is kept from running for 10 s at a time
-throughout two minutes, the subscribers of live queries still have to start afresh.
+Kills that went on for longer still dropped them, which is [found-05](bug-found-05-long-run-of-kills.md).
 
 **Test.** `a_burst_of_kills_costs_no_live_query` in `testing/program/api/intruders.rs`. No test covers the question to the other replica.
 
