@@ -99,6 +99,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-01](bug-found-01-name-given-back.md): A view that got its name back lost its last minute
 - [found-02](bug-found-02-kills-drop-live-queries.md): A burst of kills dropped every live query
 - [found-04](bug-found-04-interrupted-rolling-restart.md): An interrupted rolling restart could not be finished
+- [found-05](bug-found-05-long-run-of-kills.md): Two minutes of kills dropped every live query
 - [found-10](bug-found-10-start-with-clock-ahead.md): A start with the clock far ahead expired rows for good
 - [found-11](bug-found-11-reader-of-swept-blob.md): A reader of a swept blob retried for ever
 - [found-12](bug-found-12-unsynced-names.md): Names that a killed process had not synced were taken as durable
