@@ -335,6 +335,30 @@ async fn pages_are_in_the_order_of_sql_however_equal_values_are_written() {
 }
 
 #[tokio::test]
+async fn pages_keep_their_place_when_the_table_gains_a_column() {
+    let engine = Engine::with("CREATE TABLE unused (n int)").await;
+    for ty in ["numeric", "jsonb"] {
+        for order in ["v,n", "v.desc,n"] {
+            let schema = format!(
+                "DROP TABLE IF EXISTS t; CREATE TABLE t (v {ty}, n int);
+                 INSERT INTO t VALUES ('1', 0), ('2', 0), ('2', 0), ('2.0', 0), ('2.0', 0), ('3', 0)"
+            );
+            engine.sql(&schema).await.expect(200);
+            let path = format!("/v1/tables/t/rows?order={order}");
+            let before = pages(&engine, &path, 2, async |_| ()).await;
+            let add = async |listed| {
+                let addition =
+                    format!("ALTER TABLE t ADD COLUMN c{listed} {}", if listed == 2 { "text" } else { "int" });
+                engine.sql(&addition).await.expect(200);
+            };
+            let during = pages(&engine, &path, 2, add).await;
+            let values = |rows: &[Value]| Vec::from_iter(rows.iter().map(|row| row[0].to_string()));
+            assert_eq!(values(&during), values(&before), "{ty} {order}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn pages_keep_their_place_in_an_order_by_hidden_or_long_values() {
     let engine = Engine::with("CREATE TABLE t (id int PRIMARY KEY, score int, price numeric, note text)").await;
     let fill = "DELETE FROM t; INSERT INTO t SELECT n, n, n, n || repeat('x', 2100) FROM generate_series(1, 6) n";

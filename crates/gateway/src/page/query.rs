@@ -41,7 +41,7 @@ pub(crate) struct PageQuery {
     columns: Vec<Expr>,
     /// An order of `columns` in which only equal rows tie.
     pub(super) order: Vec<SortKey>,
-    /// The order with the source's own column in place of each sort key. It is the one that an index may have.
+    /// The order without sort keys, each column being compared as it is stored. It is the one that an index may have.
     stored_order: Vec<SortKey>,
     limit: Option<u64>,
     /// Where the last page ended.
@@ -92,8 +92,8 @@ impl PageQuery {
             None => (SortKey::total(usual_order, source.width()), 0),
         };
         let mut columns = source.columns();
-        let mut order = stored_order.clone();
-        for (at, term) in order[..given_terms].iter_mut().enumerate() {
+        let mut order = stored_order[..given_terms].to_vec();
+        for (at, term) in order.iter_mut().enumerate() {
             let column = source.column(term.column);
             let sort_key = column.clone().canonical();
             // The forms of one value are next to each other, which is right unless a later term is to order them.
@@ -103,7 +103,8 @@ impl PageQuery {
                 columns.push(sort_key);
             }
         }
-        let order = SortKey::total(&order, columns.len());
+        // Ties are broken in the stored order, so a column that a table gains comes after every term of a cursor.
+        let order = SortKey::total(&[&order[..], &stored_order].concat(), columns.len());
 
         let filter = |(name, test): &(String, String)| {
             condition(source.column(column_named(fields, name)?), name, test, &mut quota)
