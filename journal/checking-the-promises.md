@@ -28,8 +28,12 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 210e1011, mended | extended | `--shape root-shards --seed 116 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 37 | No violation. |
 | f74c0869 | extended | `--shape shards --seed 117 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 23 | **A rolling restart could not be finished**: found-04, below. It was freed by hand after four minutes. No other violation. |
 | f74c0869 | extended | `--shape cluster --seed 118 --seconds 140 --ddl-every 2 --rate 6000` | 45 | No violation. |
+| 57878f6f | extended | `--shape shards --seed 201 --seconds 150 --faults all --memory 256MiB --ddl-every 2 --rate 4000` | 32 | No violation. |
+| 57878f6f | extended | `--shape cluster --seed 202 --seconds 150 --faults all --rate 4000` | 38 | No violation. |
+| 57878f6f | extended | `--shape serve --seed 203 --seconds 120 --faults all --ddl-every 2 --rate 4000` | 9 | No violation. |
+| 57878f6f | first | `--shape cluster --seed 204 --seconds 120 --faults all --rate 4000` | 26 | **The run proves nothing**, since the checker failed when a process ended while it was looking at it. That has been mended. |
 
-"Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran four times, with `--rate 3000`.
+"Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
 | code | options | faults | result |
 | --- | --- | --- | --- |
@@ -37,6 +41,8 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | c6e29cec | `--isolate --drives --seed 107 --shape shards` | 28 | No violation. |
 | 3f7521df, mended | `--isolate --drives --seed 113 --shape shards --seconds 150`, with the faults of the next row and `refound-etcd`. Only that one can be dealt with `--drives`. | 47 | No violation. |
 | 210e1011, mended | `--seed 114 --shape shards --seconds 150 --faults forgetful-machine,wrong-machine-clock,replace-store,move-etcd,reshard,upgrade` | 10 | No violation. |
+| before 57878f6f | `--seed 43 --seconds 420 --rate 2000 --faults forgetful-machine,wrong-machine-clock,replace-store,lose-machine,kill-all-lose-disk,old-disk,refound-etcd` | not noted | **`History` 21**: [found-05](bug-found-05-long-run-of-kills.md). |
+| 57878f6f | The same. | 92 | No violation. |
 
 ## What is left
 

@@ -63,7 +63,11 @@ class Nemesis:
     def end(self, *names):
         pids = self.pids()
         for name in names: self.signal(name, signal.SIGKILL)
-        rig.until(lambda: not any(os.path.exists(f"/proc/{pids.get(name)}/task") and len(os.listdir(f"/proc/{pids[name]}/task")) > 1 for name in names), 20, 0.02)
+
+        def has_threads(name):
+            try: return len(os.listdir(f"/proc/{pids.get(name)}/task")) > 1
+            except OSError: return False  # It has gone.
+        rig.until(lambda: not any(map(has_threads, names)), 20, 0.02)
 
     def deal(self, fault, nodes, action):
         t0 = now()

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use deltaflow_log::flow_control::STRAGGLING_AFTER;
-use deltaflow_model::ViewId;
+use deltaflow_model::{CommitTime, ViewId};
 
 /// How long a live query that is far behind may go without gaining. It outlasts one large change, and a query that has
 /// not gained by then is about half a minute late.
@@ -29,9 +29,25 @@ impl LiveQueryLags {
     }
 }
 
+/// The lag that a live query which is `complete` at a time is to blame for, given the time of the `slowest` view.
+///
+/// It has none until it has passed the time at which the replica caught up. Before that it may be computed again after a
+/// loss of state, during which its complete time stays where it was, however fast it gains.
+pub(super) fn own_lag(complete: CommitTime, caught_up_at: CommitTime, slowest: CommitTime) -> Option<Duration> {
+    (complete >= caught_up_at).then(|| slowest.since(complete))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_live_query_is_not_blamed_for_a_rebuild_or_for_a_lag_that_views_share() {
+        let at = |seconds: u64| CommitTime(seconds * 1000);
+        assert_eq!(own_lag(at(19), at(22), at(60)), None, "it is being computed again");
+        assert_eq!(own_lag(at(25), at(22), at(24)), Some(Duration::ZERO), "a view is further behind");
+        assert_eq!(own_lag(at(25), at(22), at(60)), Some(Duration::from_secs(35)));
+    }
 
     #[test]
     fn only_a_live_query_that_keeps_falling_behind_is_stopped() {

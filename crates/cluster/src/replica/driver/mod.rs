@@ -161,6 +161,7 @@ impl Driver {
         loop {
             let decision = self.review_backpressure();
             done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done);
+            self.review_start(decision.done);
             if !self.host.is_serving() {
                 progress.stand_by();
             } else if self.is_member_short || shortage(self.host.memory_use()).is_some() {

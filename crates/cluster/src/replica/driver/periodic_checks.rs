@@ -12,7 +12,7 @@ use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use super::Driver;
 use crate::replica::stall::Stall;
 use crate::replica::trouble::{Cause, Trouble};
-use crate::replica::{failed_starts, resources};
+use crate::replica::{failed_starts, live_lags, resources};
 use crate::stats::{CAUGHT_UP_WITHIN, Usage};
 
 impl Driver {
@@ -26,9 +26,6 @@ impl Driver {
         let stalls = self.survey_stalls(&usages);
         self.note_progress(done, &stalls);
         let mut troubles = self.troubles(&usages, &stalls);
-        if !self.has_lasted && self.health.lock().is_caught_up() {
-            self.review_start();
-        }
 
         // An ad-hoc or live query can be run again, so it is stopped at once, unless it only lacks room here. What
         // happens to a view depends on the other replicas, and is decided in `suspension`.
@@ -68,10 +65,17 @@ impl Driver {
         condition.troubles = troubles;
     }
 
-    /// Notes that the start of this replica, which is caught up, has lasted, if it has.
-    fn review_start(&mut self) {
-        let caught_up_at = *self.caught_up_at.get_or_insert(self.writer.latest().time);
-        let live_queries = self.position.catalog.live_queries().keys().map(|id| self.positions.get(id)?.0);
+    /// Notes that the start of this replica has lasted, if it has. This cannot wait for a periodic check, since the
+    /// process may be killed sooner.
+    pub(super) fn review_start(&mut self, done: CommitTime) {
+        let latest = self.writer.latest().time;
+        if self.has_lasted || latest < done || latest.since(done) >= CAUGHT_UP_WITHIN {
+            return;
+        }
+        let caught_up_at = *self.caught_up_at.get_or_insert(latest);
+        let views = self.publisher.feed.listing().views;
+        let complete = |id| views.get(id).map_or_else(|| self.positions.get(id)?.0, |view| view.complete());
+        let live_queries = self.position.catalog.live_queries().keys().map(complete);
         if failed_starts::has_lasted(self.running, caught_up_at, live_queries) {
             self.has_lasted = true;
             failed_starts::note_lasting_start(&self.host);
@@ -125,12 +129,15 @@ impl Driver {
         views.filter_map(|(&view, &(complete, _))| Some((view, self.position.time.since(complete?))))
     }
 
-    /// The live queries that are far behind the tables, which are complete at `done`, and have long failed to gain on them.
-    /// While the tables lag as well, no query is blamed.
+    /// The live queries that are far behind the views and the tables, which are complete at `done`, and have long failed
+    /// to gain on them. While the tables lag as well, no query is blamed.
     fn live_queries_left_behind(&mut self, done: CommitTime) -> Vec<(ViewId, String)> {
         let are_tables_fresh = self.writer.latest().time.since(done) < CAUGHT_UP_WITHIN;
         let live = self.position.catalog.live_queries().keys().filter(|_| are_tables_fresh);
-        let lags = live.filter_map(|id| Some((*id, done.since(self.positions.get(id)?.0?))));
+        let views = self.positions.iter().filter(|&(&id, _)| self.is_named_view(id));
+        let slowest = views.filter_map(|(_, &(complete, _))| complete).fold(done, CommitTime::min);
+        let own_lag = |id| live_lags::own_lag(self.positions.get(id)?.0?, self.caught_up_at?, slowest);
+        let lags = live.filter_map(|id| Some((*id, own_lag(id)?)));
         let left_behind = self.live_lags.left_behind(lags, self.running);
         left_behind.into_iter().map(|id| (id, "it keeps falling behind".into())).collect()
     }
