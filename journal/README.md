@@ -100,6 +100,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-02](bug-found-02-kills-drop-live-queries.md): A burst of kills dropped every live query
 - [found-04](bug-found-04-interrupted-rolling-restart.md): An interrupted rolling restart could not be finished
 - [found-05](bug-found-05-long-run-of-kills.md): Two minutes of kills dropped every live query
+- [found-08](bug-found-08-live-query-blamed-for-a-rebuild.md): A sound live query was stopped while its replica was rebuilt
 - [found-10](bug-found-10-start-with-clock-ahead.md): A start with the clock far ahead expired rows for good
 - [found-11](bug-found-11-reader-of-swept-blob.md): A reader of a swept blob retried for ever
 - [found-12](bug-found-12-unsynced-names.md): Names that a killed process had not synced were taken as durable
@@ -128,6 +129,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-90](bug-found-90-queries-had-a-view-suspended.md): A role's live queries had an administrator's view suspended
 - [found-91](bug-found-91-revoked-subscription-waited-on.md): A revoked subscription stayed open while it waited for its view
 - [found-92](bug-found-92-suspension-of-a-reader-undone.md): An administrator's suspension was undone when another view resumed by itself
+- [found-95](bug-found-95-pages-across-a-new-column.md): Pages repeated or lost rows when their table gained a column
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
