@@ -397,3 +397,21 @@ async fn a_role_does_not_resume_all_views_with_one_whose_content_it_never_had() 
     screen.get(&format!("/v1/subscribe?views=*&after={before}")).await.fails(410, "history_gone");
     screen.subscribe(&format!("views=*&after={granted}")).await;
 }
+
+#[tokio::test]
+async fn a_roles_subscription_to_all_views_ends_only_for_a_new_view_that_it_may_read() {
+    let depot = Depot::open().await;
+    let schema = "CREATE MATERIALIZED VIEW a AS SELECT 1; CREATE ROLE watcher; GRANT SELECT ON a TO watcher";
+    depot.owner.sql(schema).await.expect(200);
+    let mut lines = depot.client("screen", "watcher").await.subscribe("views=*").await;
+    let created = depot.owner.sql("CREATE MATERIALIZED VIEW b AS SELECT 2").await.time();
+    lines.changes_through(created).await;
+
+    let granted = depot.owner.sql("GRANT SELECT ON b TO watcher").await.time();
+    let mut line = lines.next().await;
+    while let Some(complete) = line["complete"].as_u64() {
+        assert!(complete < granted, "the subscription went on without the view");
+        line = lines.next().await;
+    }
+    assert_eq!(line["error"]["code"], "history_gone");
+}

@@ -281,6 +281,34 @@ async fn a_subscriber_to_all_views_does_not_resume_without_one_of_them() {
 }
 
 #[tokio::test]
+async fn a_subscriber_to_all_views_is_told_no_time_at_which_it_lacks_one() {
+    let engine = Engine::with("CREATE TABLE t (n int); CREATE TABLE large (n int)").await;
+    engine.sql("INSERT INTO large SELECT generate_series(1, 120000)").await.expect(200);
+    for (before, gain, view) in [
+        ("TABLE t", "CREATE MATERIALIZED VIEW first AS TABLE t", "first"),
+        ("TABLE t", "CREATE MATERIALIZED VIEW second AS SELECT count(*) FROM t", "second"),
+        ("ALTER MATERIALIZED VIEW second SUSPEND", "ALTER MATERIALIZED VIEW second RESUME", "second"),
+        ("TABLE large LIMIT 1", "CREATE MATERIALIZED VIEW sliced AS SELECT sum(n) FROM large", "sliced"),
+    ] {
+        let mut last = engine.sql(before).await.time();
+        let mut lines = engine.subscribe("views=*").await;
+        lines.changes_through(last).await;
+        engine.sql(gain).await.expect(200);
+        let begun = engine.get(&format!("/v1/views/{view}")).await.time();
+        let error = loop {
+            let line = lines.next().await;
+            last = line["complete"].as_u64().unwrap_or(last);
+            assert!(last < begun, "the subscription went on without {view}");
+            if !line["error"].is_null() {
+                break line["error"]["code"].clone();
+            }
+        };
+        assert_eq!(error, "history_gone");
+        engine.get(&format!("/v1/subscribe?views=*&after={last}")).await.fails(410, "history_gone");
+    }
+}
+
+#[tokio::test]
 async fn sealed_comes_only_from_the_tables_that_a_replaced_view_still_reads() {
     let engine = Engine::with(
         "CREATE TABLE slow (at timestamptz NOT NULL) WITH (event_time = 'at', lateness = '6 hours');

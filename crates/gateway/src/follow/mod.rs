@@ -10,6 +10,7 @@ mod encoding;
 mod json_nulls;
 mod lag_tracker;
 mod long_line;
+mod new_views;
 mod succession;
 
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ use tokio::sync::watch;
 pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
+use self::new_views::NewViews;
 use self::succession::{check_name, feeds_of, successors};
 pub(crate) use self::succession::{have_same_columns, start_again};
 use crate::Gateway;
@@ -61,6 +63,7 @@ pub(crate) struct ViewFollower {
     is_all: bool,
     /// The version of the catalog in which the views' names were last checked.
     names_checked_in: u64,
+    new_views: NewViews,
     feeds: Vec<Arc<ViewFeed>>,
     /// The subscription to the feeds, or `None` if there are no views.
     subscription: Option<FeedSubscription>,
@@ -108,7 +111,8 @@ impl ViewFollower {
         let rights = gateway.rights(caller)?;
         rights.check_views(&views)?;
         if let Some(after) = after.filter(|_| is_all) {
-            head.check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
+            // The views were chosen by rights that may be later than `head`.
+            gateway.writer.latest().check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
         }
         let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
         let names_checked_in = head.catalog.version();
@@ -151,6 +155,7 @@ impl ViewFollower {
             origins,
             is_all,
             names_checked_in,
+            new_views: NewViews::default(),
             feeds,
             subscription,
             live: None,
@@ -188,6 +193,7 @@ impl ViewFollower {
             origins: Vec::new(),
             is_all: false,
             names_checked_in: 0,
+            new_views: NewViews::default(),
             feeds: Vec::new(),
             subscription: None,
             live: Some(Box::new(cursor)),
@@ -245,6 +251,10 @@ impl ViewFollower {
             }
         }
         self.check_names()?;
+        if self.is_all {
+            let catalog = self.gateway.writer.catalog_at(self.position);
+            self.new_views.check(&catalog, &self.origins, || self.gateway.rights(&self.caller))?;
+        }
         let piece = match self.unfinished.take() {
             // The rest of a line gets a piece to itself, so that an error in a later line cannot discard it.
             Some(rest) => self.write_some(rest).await?,
