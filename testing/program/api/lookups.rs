@@ -410,3 +410,46 @@ async fn pages_count_off_more_equal_rows_than_they_hold_in_memory() {
     let rows = pages(&engine, "/v1/views/v?order=n.desc&where.n=ne.2", 10_000, async |_| {}).await;
     assert!(rows == Vec::from_iter((1..=45_000).rev().map(|n| json!([n / 35_000]))));
 }
+
+/// The path of the second page of `path`, whose first has three rows.
+async fn second_page(client: &Client, path: &str) -> String {
+    let first = client.get(&format!("{path}&limit=3")).await.expect(200);
+    format!("{path}&limit=99&cursor={}", first["next"].as_str().unwrap())
+}
+
+#[tokio::test]
+async fn a_cursor_is_gone_once_its_values_belong_to_another_order() {
+    let engine = Engine::with("CREATE TABLE unused (n int)").await;
+    let schema = "DROP TABLE IF EXISTS t, u CASCADE; CREATE TABLE t (a int, b int); CREATE TABLE u (a int, b int);
+        INSERT INTO t SELECT n, 10 - n FROM generate_series(1, 9) n;
+        CREATE MATERIALIZED VIEW v AS SELECT a, b FROM t ORDER BY a;
+        CREATE VIEW beneath AS SELECT a FROM t ORDER BY b; CREATE MATERIALIZED VIEW hidden AS TABLE beneath";
+    let swap = "CREATE MATERIALIZED VIEW w AS SELECT a, b FROM t ORDER BY b;
+        ALTER MATERIALIZED VIEW v RENAME TO old; ALTER MATERIALIZED VIEW w RENAME TO v";
+    for (path, change) in [
+        ("views/v", "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT a, b FROM t ORDER BY a DESC"),
+        ("views/v", "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT a, b FROM t ORDER BY a NULLS FIRST"),
+        ("views/v", "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT a, b FROM t ORDER BY a * b"),
+        ("views/v", "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT b, a FROM t ORDER BY b"),
+        ("views/v", "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT a::real, b FROM t ORDER BY a"),
+        ("views/v", "DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW v AS SELECT a, b FROM u ORDER BY a"),
+        ("views/v", swap),
+        ("views/hidden", "CREATE OR REPLACE VIEW beneath AS SELECT a FROM t ORDER BY -b"),
+        ("tables/t/rows", "ALTER TABLE t ADD PRIMARY KEY (b)"),
+        ("tables/t/rows", "ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u"),
+    ] {
+        engine.sql(schema).await.expect(200);
+        let second = second_page(&engine, &format!("/v1/{path}?")).await;
+        engine.sql(change).await.expect(200);
+        engine.get(&second).await.fails(410, "history_gone");
+    }
+
+    engine.sql(schema).await.expect(200);
+    let second = second_page(&engine, "/v1/views/v?order=a").await;
+    for other in ["order=a.desc", "order=b"] {
+        engine.get(&second.replace("order=a", other)).await.fails(410, "history_gone");
+    }
+    // A replacement that keeps the order keeps the place too.
+    engine.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT a, b FROM t WHERE a < 6 ORDER BY a").await.expect(200);
+    assert_eq!(engine.get(&second).await.expect(200)["rows"], json!([[4, 6], [5, 5]]));
+}

@@ -62,10 +62,13 @@ pub(super) async fn view(
                 .await
                 .map(|answer| RowsPage { answer, next: None })
         } else {
+            let catalog = head.catalog.clone();
             let source = view.clone();
             let secret = gateway.shared_secret();
             let query = options
-                .query(&gateway, &caller, move |request, quota| PageQuery::of_view(&source, request, &secret, quota))
+                .query(&gateway, &caller, move |request, quota| {
+                    PageQuery::of_view(&catalog, &source, request, &secret, quota)
+                })
                 .await?;
             let read = gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of);
             gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await
@@ -92,10 +95,13 @@ pub(super) async fn table(
         rights.check(Privilege::Select, &name)?;
         let missing = || Error::new(Code::UndefinedTable, format!("table \"{name}\" does not exist"));
         let table = head.catalog.get(&name).and_then(Item::as_table).ok_or_else(missing)?;
+        let catalog = head.catalog.clone();
         let source = table.clone();
         let secret = gateway.shared_secret();
         let query = options
-            .query(&gateway, &caller, move |request, quota| PageQuery::of_table(&source, request, &secret, quota))
+            .query(&gateway, &caller, move |request, quota| {
+                PageQuery::of_table(&catalog, &source, request, &secret, quota)
+            })
             .await?;
         let read = gateway.read_page_of_table(&caller, &head, query, freshness);
         let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await;

@@ -2,9 +2,10 @@
 //!
 //! Invariant: a cursor that has anything but values of the visible columns is encrypted, with a key that belongs to one
 //! order of one table or view. So a client can neither read a hidden value from it, nor have another view compare it.
+//! Any other cursor has a hash of the order that its values belong to, so that they are never read in another.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use aws_lc_rs::hmac;
+use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltaflow_model::{Code, CommitTime, Error, Result, Value};
@@ -14,6 +15,9 @@ use serde::{Deserialize, Serialize};
 const PADDING_BYTES: usize = 256;
 /// The count that stands for an encrypted place. Releases that encrypt nothing refuse so large a count.
 const ENCRYPTED: u32 = u32::MAX;
+
+/// Identifies the terms of an order for which a cursor has values.
+pub(super) type OrderHash = [u8; 8];
 
 /// Where a page ended. A client may have made it up, so it is checked like any other input.
 #[derive(Clone, Debug)]
@@ -26,8 +30,8 @@ pub(crate) struct PageCursor {
 /// A [`PagePlace`] as a client has it.
 #[derive(Clone, Debug)]
 pub(super) enum SentPlace {
-    /// A place that has no digest.
-    Plain(PagePlace),
+    /// A place that has no digest, and the hash of its order. A cursor of release 0.1.0 has no such hash.
+    Plain(PagePlace, Option<OrderHash>),
     Encrypted(Vec<u8>),
 }
 
@@ -48,7 +52,7 @@ pub(super) struct CursorKey(LessSafeKey);
 impl PageCursor {
     pub(crate) fn encode(&self) -> String {
         let (position, listed, rest): (&[Value], u32, &[u8]) = match &self.place {
-            SentPlace::Plain(place) => (&place.position, place.listed, &[]),
+            SentPlace::Plain(place, order) => (&place.position, place.listed, order.as_slice().as_flattened()),
             SentPlace::Encrypted(bytes) => (&[], ENCRYPTED, bytes),
         };
         let start = postcard::to_stdvec(&(self.time, position, listed)).expect("a cursor is plain data");
@@ -60,7 +64,10 @@ impl PageCursor {
         let ((time, position, listed), rest) = postcard::take_from_bytes(&bytes).map_err(|_| invalid())?;
         let place = match listed {
             ENCRYPTED if rest.len() > NONCE_LEN => SentPlace::Encrypted(rest.into()),
-            _ => SentPlace::Plain(PagePlace { position, listed, digest: None }),
+            _ => {
+                let order = (!rest.is_empty()).then(|| rest.try_into().map_err(|_| invalid())).transpose()?;
+                SentPlace::Plain(PagePlace { position, listed, digest: None }, order)
+            }
         };
         Ok(Self { time, place })
     }
@@ -91,6 +98,12 @@ impl CursorKey {
         let plain = self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), &mut bytes);
         postcard::from_bytes(plain.map_err(|_| lost())?).map_err(|_| invalid())
     }
+}
+
+/// Hashes a description of some terms of an order.
+pub(super) fn hash_order(terms: &impl Serialize) -> OrderHash {
+    let hash = digest::digest(&digest::SHA256, &postcard::to_stdvec(terms).expect("terms are plain data"));
+    *hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes")
 }
 
 /// The error for a cursor that no page of this read has given.

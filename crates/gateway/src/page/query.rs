@@ -1,8 +1,9 @@
 //! Turns the filters, the order and the cursor of a request into a query, and the query's rows into a page.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltaflow_catalog::View;
+use deltaflow_catalog::{Catalog, Item, View};
 use deltaflow_cluster::RowSet;
 use deltaflow_codec::decode::Quota;
 use deltaflow_ir::{Operator, Ranking, Relation, Window};
@@ -12,7 +13,7 @@ use deltaflow_scalar::{Comparison, Cost, Expr, Function, Map};
 use itertools::Itertools;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::cursor::{self, CursorKey, PageCursor, PagePlace, SentPlace};
+use super::cursor::{self, CursorKey, OrderHash, PageCursor, PagePlace, SentPlace};
 
 /// The most bytes of values in a cursor, which has to fit in a URL.
 const MAX_POSITION_BYTES: usize = 2 << 10;
@@ -35,6 +36,8 @@ pub(crate) struct PageRequest {
 /// A request whose names and values have been resolved.
 pub(crate) struct PageQuery {
     source: Relation,
+    /// The id that the table or view had when it was created, which outlasts replacements and new names.
+    origin: u64,
     pub(super) fields: Vec<Field>,
     conditions: Vec<Expr>,
     /// The source's columns, followed by a sort key for each term of the order that stored values would get wrong.
@@ -59,22 +62,43 @@ impl PageRequest {
 impl PageQuery {
     /// Resolves a request for `view`, whose rows are in its own order unless the request gives another. Cursors are
     /// encrypted under `secret`.
-    pub(crate) fn of_view(view: &View, request: &PageRequest, secret: &[u8], quota: Quota) -> Result<Self> {
+    pub(crate) fn of_view(
+        catalog: &Catalog,
+        view: &View,
+        request: &PageRequest,
+        secret: &[u8],
+        quota: Quota,
+    ) -> Result<Self> {
         let source = Operator::View { id: view.id, types: view.relation.types().to_vec() }.into();
-        let key = CursorKey::new(secret, &(&view.name, &view.sql, &view.order, &request.order));
-        Self::new(source, &view.fields, &view.order, request, key, quota)
+        let origin = catalog.origin(view.id).0;
+        // A hidden value may come from the order of a view beneath, which can be replaced without a trace in this one.
+        let has_hidden_columns = view.relation.width() > view.fields.len();
+        let beneath = if has_hidden_columns { queries_beneath(catalog, view) } else { BTreeMap::new() };
+        let columns = Vec::from_iter(view.fields.iter().map(|field| (&field.name, type_identity(field.ty))));
+        let key = CursorKey::new(secret, &(origin, &view.sql, beneath, columns, &view.order, &request.order));
+        Self::new(source, origin, &view.fields, &view.order, request, key, quota)
     }
 
     /// Resolves a request for `table`, whose rows are in the order of its key unless the request gives another.
-    pub(crate) fn of_table(table: &Arc<Table>, request: &PageRequest, secret: &[u8], quota: Quota) -> Result<Self> {
+    pub(crate) fn of_table(
+        catalog: &Catalog,
+        table: &Arc<Table>,
+        request: &PageRequest,
+        secret: &[u8],
+        quota: Quota,
+    ) -> Result<Self> {
         let order = Vec::from_iter(table.key.iter().map(|&column| SortKey::ascending(column)));
-        let key = CursorKey::new(secret, &(&table.name, "", &order, &request.order));
-        Self::new(Operator::Table(table.clone()).into(), &table.fields, &order, request, key, quota)
+        let origin = catalog.table_origin(table.id).0;
+        // Columns can swap their names, so the order that was asked for is taken by their positions.
+        let asked = request.order.as_ref().map(|order| parse_terms(order, &table.fields)).transpose()?;
+        let key = CursorKey::new(secret, &(origin, &order, asked));
+        Self::new(Operator::Table(table.clone()).into(), origin, &table.fields, &order, request, key, quota)
     }
 
     /// Parsing the values of the filters is charged to `quota`.
     fn new(
         source: Relation,
+        origin: u64,
         fields: &[Field],
         usual_order: &[SortKey],
         request: &PageRequest,
@@ -112,8 +136,13 @@ impl PageQuery {
         let mut conditions: Vec<Expr> = request.filters.iter().map(filter).try_collect()?;
         let place = match request.cursor.as_ref().map(|cursor| &cursor.place) {
             None => PagePlace::default(),
-            Some(SentPlace::Plain(place)) if is_visible(place, &order, fields) => place.clone(),
-            Some(SentPlace::Plain(_)) => return Err(cursor::invalid()),
+            Some(SentPlace::Plain(place, Some(hash)))
+                if *hash != order_hash(place, &order, &source, origin, fields) =>
+            {
+                return Err(cursor::lost());
+            }
+            Some(SentPlace::Plain(place, _)) if is_visible(place, &order, fields) => place.clone(),
+            Some(SentPlace::Plain(..)) => return Err(cursor::invalid()),
             Some(SentPlace::Encrypted(bytes)) => key.decrypt(bytes)?,
         };
         let fits = |(value, term): (&Value, &SortKey)| {
@@ -130,7 +159,7 @@ impl PageQuery {
             conditions.push(not_before(&place.position, &order, &columns));
         }
         let fields = fields.to_vec();
-        Ok(Self { source, fields, conditions, columns, order, stored_order, limit: request.limit, place, key })
+        Ok(Self { source, origin, fields, conditions, columns, order, stored_order, limit: request.limit, place, key })
     }
 
     /// The query for the rows that the page [needs](Self::rows_needed).
@@ -247,8 +276,11 @@ impl PageQuery {
         let page = Chunk::concat(&pieces);
         let next = page.len().checked_sub(1).zip(following).map(|(last, following)| {
             let place = self.place_between(self.values_of(&page, last), following, sorted, passed);
-            let is_plain = is_visible(&place, &self.order, &self.fields);
-            PageCursor { time, place: if is_plain { SentPlace::Plain(place) } else { self.key.encrypt(&place) } }
+            if !is_visible(&place, &self.order, &self.fields) {
+                return PageCursor { time, place: self.key.encrypt(&place) };
+            }
+            let hash = order_hash(&place, &self.order, &self.source, self.origin, &self.fields);
+            PageCursor { time, place: SentPlace::Plain(place, Some(hash)) }
         });
         Ok((page, next))
     }
@@ -322,6 +354,35 @@ fn is_visible(place: &PagePlace, order: &[SortKey], fields: &[Field]) -> bool {
     place.digest.is_none() && order.iter().take(place.position.len()).all(|term| term.column < fields.len())
 }
 
+/// Hashes what the values of `place` mean: whose columns they are of, and how those are sorted. Later terms of the order
+/// do not count, so a place outlasts a new column. A table's columns keep their positions whatever they are called, but
+/// those of a view that is replaced may not.
+fn order_hash(place: &PagePlace, order: &[SortKey], source: &Relation, origin: u64, fields: &[Field]) -> OrderHash {
+    let is_view = matches!(source.operator(), Operator::View { .. });
+    let column = |field: &Field| (is_view.then(|| field.name.clone()), type_identity(field.ty));
+    let terms = order.iter().take(place.position.len()).map(|term| (term, fields.get(term.column).map(column)));
+    cursor::hash_order(&(origin, Vec::from_iter(terms)))
+}
+
+/// Tells types apart. An enum is the same type after it has gained labels, which leaves its stored values as they are.
+fn type_identity(ty: Type) -> (String, Option<u64>) {
+    (ty.to_string(), if let Type::Enum(labels) = ty.element().unwrap_or(ty) { Some(labels.id()) } else { None })
+}
+
+/// The text of each view that `view` reads, directly or not, by its name.
+fn queries_beneath<'a>(catalog: &'a Catalog, view: &'a View) -> BTreeMap<&'a str, &'a str> {
+    let mut queries = BTreeMap::new();
+    let mut names = Vec::from_iter(&view.dependencies);
+    while let Some(name) = names.pop() {
+        if let Some(read) = catalog.get(name).and_then(Item::as_view)
+            && queries.insert(name.as_str(), &*read.sql).is_none()
+        {
+            names.extend(&read.dependencies);
+        }
+    }
+    queries
+}
+
 /// How many of the first `values` a cursor has room for.
 fn fitting_terms(values: &[Value]) -> usize {
     let mut bytes = 0;
@@ -359,15 +420,19 @@ fn column_named(fields: &[Field], name: &str) -> Result<usize> {
 /// Reads an order such as `at.desc,hub`. Ties are broken by the other columns in the direction of the first, so that an
 /// index on the columns can be read from either end. Also returns how many of the terms were given.
 fn parse_order(text: &str, fields: &[Field], width: usize) -> Result<(Vec<SortKey>, usize)> {
+    let given = parse_terms(text, fields)?;
+    let others = (0..width).map(|column| SortKey { column, ..given[0] });
+    let order = SortKey::total(&Vec::from_iter(given.iter().copied().chain(others)), width);
+    Ok((order, given.iter().unique_by(|term| term.column).count()))
+}
+
+fn parse_terms(text: &str, fields: &[Field]) -> Result<Vec<SortKey>> {
     let key = |column, descending| SortKey { column, descending, nulls_first: descending };
     let term = |term: &str| match term.strip_suffix(".desc") {
         Some(name) => Ok(key(column_named(fields, name)?, true)),
         None => Ok(key(column_named(fields, term.strip_suffix(".asc").unwrap_or(term))?, false)),
     };
-    let given = text.split(',').map(term).collect::<Result<Vec<_>>>()?;
-    let others = (0..width).map(|column| key(column, given[0].descending));
-    let order = SortKey::total(&Vec::from_iter(given.iter().copied().chain(others)), width);
-    Ok((order, given.iter().unique_by(|term| term.column).count()))
+    text.split(',').map(term).collect()
 }
 
 /// Reads a `test` of `column`, such as `gte.7`, `in.1,2` or `is.null`.
