@@ -453,3 +453,16 @@ async fn a_cursor_is_gone_once_its_values_belong_to_another_order() {
     engine.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT a, b FROM t WHERE a < 6 ORDER BY a").await.expect(200);
     assert_eq!(engine.get(&second).await.expect(200)["rows"], json!([[4, 6], [5, 5]]));
 }
+
+#[tokio::test]
+async fn pages_go_on_after_a_million_equal_rows() {
+    let schema = "CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS TABLE t; INSERT INTO t VALUES (2)";
+    let engine = Engine::with(schema).await;
+    for _ in 0..2 {
+        engine.sql("INSERT INTO t SELECT 1 FROM generate_series(1, 515000)").await.expect(200);
+    }
+    for path in ["/v1/views/v?", "/v1/tables/t/rows?"] {
+        let rows = pages(&engine, path, 10_000, async |_| {}).await;
+        assert_eq!((rows.len(), rows.last()), (1_030_001, Some(&json!([2]))), "{path}");
+    }
+}

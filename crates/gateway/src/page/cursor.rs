@@ -13,8 +13,11 @@ use serde::{Deserialize, Serialize};
 
 /// What is encrypted is padded to a multiple of this, so that its length says little about the values.
 const PADDING_BYTES: usize = 256;
-/// The count that stands for an encrypted place. Releases that encrypt nothing refuse so large a count.
-const ENCRYPTED: u32 = u32::MAX;
+/// The count that stands for an encrypted place. Releases that encrypt nothing refuse so large a count, and a place that
+/// really has this or a larger one is encrypted.
+pub(super) const ENCRYPTED: u64 = u32::MAX as u64;
+/// No client could have listed more rows than this. Sums of such counts do not overflow.
+pub(super) const MAX_LISTED: u64 = 1 << 60;
 
 /// Identifies the terms of an order for which a cursor has values.
 pub(super) type OrderHash = [u8; 8];
@@ -41,7 +44,7 @@ pub(super) struct PagePlace {
     /// Values for the first few terms of the order. No row that sorts before them is wanted.
     pub position: Vec<Value>,
     /// How many rows from the position on have been listed. Unless there is a digest, they all have its values.
-    pub listed: u32,
+    pub listed: u64,
     /// A digest of those rows, if they differ from each other. Their count then says nothing once they have changed.
     pub digest: Option<u128>,
 }
@@ -51,7 +54,7 @@ pub(super) struct CursorKey(LessSafeKey);
 
 impl PageCursor {
     pub(crate) fn encode(&self) -> String {
-        let (position, listed, rest): (&[Value], u32, &[u8]) = match &self.place {
+        let (position, listed, rest): (&[Value], u64, &[u8]) = match &self.place {
             SentPlace::Plain(place, order) => (&place.position, place.listed, order.as_slice().as_flattened()),
             SentPlace::Encrypted(bytes) => (&[], ENCRYPTED, bytes),
         };
@@ -64,6 +67,7 @@ impl PageCursor {
         let ((time, position, listed), rest) = postcard::take_from_bytes(&bytes).map_err(|_| invalid())?;
         let place = match listed {
             ENCRYPTED if rest.len() > NONCE_LEN => SentPlace::Encrypted(rest.into()),
+            ENCRYPTED.. => return Err(invalid()),
             _ => {
                 let order = (!rest.is_empty()).then(|| rest.try_into().map_err(|_| invalid())).transpose()?;
                 SentPlace::Plain(PagePlace { position, listed, digest: None }, order)

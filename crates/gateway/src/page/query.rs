@@ -17,8 +17,6 @@ use super::cursor::{self, CursorKey, OrderHash, PageCursor, PagePlace, SentPlace
 
 /// The most bytes of values in a cursor, which has to fit in a URL.
 const MAX_POSITION_BYTES: usize = 2 << 10;
-/// The most rows that a cursor may ask to be counted off.
-const MAX_TIES: u32 = 1_000_000;
 /// The most filters in one request.
 const MAX_FILTERS: usize = 64;
 
@@ -152,7 +150,7 @@ impl PageQuery {
             )
         };
         let is_valid = place.position.len() <= order.len() && place.position.iter().zip(&order).all(fits);
-        if !is_valid || place.listed > MAX_TIES {
+        if !is_valid || place.listed > cursor::MAX_LISTED {
             return Err(cursor::invalid());
         }
         if !place.position.is_empty() {
@@ -243,11 +241,11 @@ impl PageQuery {
     /// next. The rows that earlier pages have listed may be many, and are never held all at once.
     pub(super) fn cut(&self, sorted: &RowSet, time: CommitTime) -> Result<(Chunk, Option<PageCursor>)> {
         let PagePlace { position, listed, digest } = &self.place;
-        if digest.is_some() && self.count_off(sorted, Diff::from(*listed), &[]) != (*listed, *digest) {
+        if digest.is_some() && self.count_off(sorted, *listed as Diff, &[]) != (*listed, *digest) {
             return Err(cursor::lost());
         }
         // Count off the copies that earlier pages have listed, and then those of this page.
-        let mut to_skip = Diff::from(*listed);
+        let mut to_skip = *listed as Diff;
         let mut room = self.limit.expect("only a page with a limit is cut") as Diff;
         let mut passed = 0;
         let mut following = None;
@@ -276,7 +274,7 @@ impl PageQuery {
         let page = Chunk::concat(&pieces);
         let next = page.len().checked_sub(1).zip(following).map(|(last, following)| {
             let place = self.place_between(self.values_of(&page, last), following, sorted, passed);
-            if !is_visible(&place, &self.order, &self.fields) {
+            if !is_visible(&place, &self.order, &self.fields) || place.listed >= cursor::ENCRYPTED {
                 return PageCursor { time, place: self.key.encrypt(&place) };
             }
             let hash = order_hash(&place, &self.order, &self.source, self.origin, &self.fields);
@@ -305,7 +303,7 @@ impl PageQuery {
 
     /// The number of the rows at `position` among the first `copies` in `sorted`, and their digest. There is no digest
     /// if the position is that of one whole row.
-    fn count_off(&self, sorted: &RowSet, mut copies: Diff, position: &[Value]) -> (u32, Option<u128>) {
+    fn count_off(&self, sorted: &RowSet, mut copies: Diff, position: &[Value]) -> (u64, Option<u128>) {
         let mut count = 0;
         let mut digest = (position.len() < self.order.len()).then_some(0_u128);
         for rows in sorted.stream() {
@@ -313,7 +311,7 @@ impl PageQuery {
                 let taken = diff.min(copies);
                 copies -= taken;
                 if taken > 0 && self.is_at(position, &rows, row) {
-                    count += taken as u32;
+                    count += taken as u64;
                     if let Some(digest) = &mut digest {
                         let bytes = postcard::to_stdvec(&self.values_of(&rows, row)).expect("values are plain data");
                         *digest = digest.wrapping_add(xxh3_128(&bytes).wrapping_mul(taken as u128));
