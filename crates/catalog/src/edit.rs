@@ -1,6 +1,7 @@
 //! The ways in which a catalog changes.
 //!
-//! Invariant: a change applies whole or not at all, and only to the version that it was bound against.
+//! Invariant: a change applies whole or not at all, and only to the version that it was bound against. The progress of a
+//! backfill is the exception, which applies for as long as its views run.
 
 use std::sync::Arc;
 
@@ -127,6 +128,16 @@ pub enum Edit {
         /// The [origin](Catalog::table_origin) of the table that it replaced.
         origin: TableId,
     },
+    /// Lets the [`Self::Backfill`] or [`Self::FinishBackfills`] that it follows apply to later versions too, until one of
+    /// the `views` is dropped, replaced or suspended, or the `pool` begins another build.
+    WhileRunning {
+        /// The views that the progress is for.
+        views: Vec<ViewId>,
+        /// The pool of workers that has made the progress.
+        pool: usize,
+        /// The build in which it has.
+        build: Build,
+    },
 }
 
 impl CatalogChange {
@@ -155,9 +166,27 @@ impl CatalogChange {
 }
 
 impl Catalog {
+    /// Whether `change` may be applied to this version. Once it is outdated, it is for every later version too, since a
+    /// view that is resumed has a new id.
+    pub fn admits(&self, change: &CatalogChange) -> bool {
+        match &change.edits[..] {
+            [Edit::Backfill { .. } | Edit::FinishBackfills(_), Edit::WhileRunning { views, pool, build }] => {
+                change.version <= self.version
+                    && self.build(*pool) == *build
+                    && views.iter().all(|&view| self.is_running(view))
+            }
+            _ => change.version == self.version,
+        }
+    }
+
+    /// Whether the view exists and is not suspended.
+    pub fn is_running(&self, view: ViewId) -> bool {
+        self.view(view).is_some() && self.suspension(view).is_none()
+    }
+
     /// Moves to the next version, or fails and changes nothing.
     pub fn apply(&mut self, change: &CatalogChange) -> Result<()> {
-        if change.version != self.version {
+        if !self.admits(change) {
             let message = "the tables and views changed while this statement was being prepared";
             return Err(Error::new(Code::Unavailable, message).with_hint("Send it again."));
         }
@@ -166,6 +195,7 @@ impl Catalog {
         let keeps_version = matches!(
             change.edits[..],
             [Edit::StartQuery(..) | Edit::EndQuery(_) | Edit::Backfill { .. } | Edit::FinishBackfills(_)]
+                | [_, Edit::WhileRunning { .. }]
         );
         *self = Self { version: self.version + u64::from(!keeps_version), first_draft_id: next.next_id, ..next };
         Ok(())
@@ -200,7 +230,7 @@ impl Catalog {
             Edit::FinishReplan => self.finish_replan(),
             Edit::CancelReplan => self.cancel_replan(),
             Edit::BeginBackfills(views) => Arc::make_mut(&mut self.backfilling).extend(views),
-            Edit::Backfill { .. } | Edit::PlansAgreed { .. } => {}
+            Edit::Backfill { .. } | Edit::PlansAgreed { .. } | Edit::WhileRunning { .. } => {}
             Edit::FinishBackfills(views) => Arc::make_mut(&mut self.backfilling).retain(|view| !views.contains(view)),
             Edit::AddLiveQuery(query) => self.add_live_query(query)?,
             Edit::DropLiveQuery(id) => self.drop_live_query(*id),

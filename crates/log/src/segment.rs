@@ -167,9 +167,7 @@ impl Header {
     /// Whether a tick at `time` may admit the segment. Once this is false for a time after `judged_at`, it stays false.
     pub(crate) fn is_admissible(&self, time: CommitTime, catalog: &Catalog) -> bool {
         let fits = match &self.payload {
-            SegmentPayload::Change(change) | SegmentPayload::Mixed { change, .. } => {
-                change.version == catalog.version()
-            }
+            SegmentPayload::Change(change) | SegmentPayload::Mixed { change, .. } => catalog.admits(change),
             // Rows that were judged by limits that have been altered since must be judged again.
             _ => self
                 .tables()

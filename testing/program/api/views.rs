@@ -344,3 +344,23 @@ async fn a_subscription_carries_on_across_a_new_plan_after_its_enum_has_gained_a
         assert_eq!(changes.as_array().unwrap().last().unwrap()["changes"], json!([[1, ["lost", ["lost"]]]]));
     }
 }
+
+#[tokio::test]
+async fn a_large_view_begins_although_other_definitions_change_at_every_tick() {
+    let engine = Engine::with("CREATE TABLE t (n int)").await;
+    engine.sql("INSERT INTO t SELECT generate_series(1, 120000)").await.expect(200);
+    let definitions = async {
+        for _ in 0..2_000 {
+            engine.sql("CREATE TABLE other (n int)").await.expect(200);
+            engine.sql("DROP TABLE other").await.expect(200);
+        }
+    };
+    let read = async {
+        engine.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE n % 2 = 0").await.expect(200);
+        engine.get("/v1/views/v").await
+    };
+    tokio::select! {
+        read = read => assert_eq!(read.expect(200)["rows"], json!([[60_000]])),
+        () = definitions => panic!("the view has not begun in 4,000 ticks"),
+    }
+}

@@ -4,19 +4,22 @@
 //! slice that the other replica has proposed already reads nothing the second time. While either replica is falling
 //! behind, both rest between slices. That slows a backfill to a third at most, however slow a replica is.
 //!
-//! Invariant: a proposal is committed only under the catalog version from which it was made. So a slice never names a
-//! node whose inputs the log has not filled, which replicas that leave out dropped views rely on (`lookahead`).
+//! Invariant: a slice is committed only while a view that needed its node when it was proposed is still running, in the
+//! same build. That view has kept the node's inputs alive. So a slice never names a node whose inputs the log has not
+//! filled, which replicas that leave out dropped views rely on (`lookahead`). Other definitions may change meanwhile.
 
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, CatalogChange, Edit};
+use deltaflow_catalog::{Build, Catalog, CatalogChange, Edit};
 use deltaflow_dataflow::BackfillStatus;
 use deltaflow_ir::Slice;
 use deltaflow_log::Writer;
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, ViewId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use super::footprint::Footprint;
 use crate::Host;
 
 /// A replica whose views trail the log by more than this needs rest. It is half of the second that answers may take.
@@ -32,7 +35,7 @@ const MAX_REST: Duration = Duration::from_secs(15);
 pub(super) struct SliceProposer {
     writer: Writer,
     pub(super) status: watch::Receiver<BackfillStatus>,
-    /// A status from before this time does not reflect the catalog's version, or this replica's last proposal.
+    /// A status from before this time does not reflect this shard's last slice, or this replica's last proposal.
     current_from: CommitTime,
     /// The proposal that is under way. It yields the time at which it was committed, if it was.
     proposing: JoinSet<Option<CommitTime>>,
@@ -57,11 +60,6 @@ impl SliceProposer {
         }
     }
 
-    /// Notes that the catalog has got a new version at `time`.
-    pub(super) fn note_new_version(&mut self, time: CommitTime) {
-        self.current_from = self.current_from.max(time);
-    }
-
     /// Notes that the log has these `slices` at `time`, from whichever replica.
     pub(super) fn note_slices(&mut self, time: CommitTime, slices: &[Slice], host: &Host) {
         if slices.iter().any(|slice| slice.shard == host.place.shard) {
@@ -78,32 +76,50 @@ impl SliceProposer {
     }
 
     /// Proposes what the latest status calls for. `catalog` is that of the last tick that the engine was sent.
-    pub(super) fn propose(&mut self, catalog: &Catalog, host: &Host) {
+    pub(super) fn propose(
+        &mut self,
+        catalog: &Catalog,
+        build: Build,
+        footprints: &HashMap<ViewId, Footprint>,
+        host: &Host,
+    ) {
         if let Some(Ok(Some(committed))) = self.proposing.try_join_next() {
             self.current_from = self.current_from.max(committed);
         }
         let status = self.status.borrow();
-        if status.time < self.current_from || !self.proposing.is_empty() {
+        if status.time < self.current_from || !self.proposing.is_empty() || catalog.build(host.pool()) != build {
             return;
         }
-        let filled =
-            status.views.iter().filter(|&(&view, backfill)| backfill.is_filled && catalog.is_backfilling(view));
+        // The status may be older than the catalog.
+        let views = status.views.iter().filter(|&(&view, _)| catalog.is_backfilling(view) && catalog.is_running(view));
+        let filled = views.clone().filter(|(_, backfill)| backfill.is_filled);
         // A pool that stands by must not make the one that serves take all the rest at once.
         let filled = Vec::from_iter(filled.map(|(&view, _)| view).filter(|_| host.is_serving()));
-        let slices = Vec::from_iter(status.unfilled.values().flatten().copied());
-        let edit = match (filled.is_empty(), slices.is_empty()) {
-            (false, _) => Edit::FinishBackfills(filled),
+        // Each slice goes with the oldest view that needs it.
+        let mut slices = Vec::new();
+        let mut waiting = BTreeSet::new();
+        for slice in status.unfilled.values().flatten() {
+            let needs_it = |view: &ViewId| footprints.get(view).is_some_and(|it| it.nodes.contains(&slice.node));
+            if let Some(view) = views.clone().map(|(&view, _)| view).find(needs_it) {
+                slices.push(*slice);
+                waiting.insert(view);
+            }
+        }
+        let pool = host.pool();
+        let (edit, views) = match (filled.is_empty(), slices.is_empty()) {
+            (false, _) => (Edit::FinishBackfills(filled.clone()), filled),
             (true, false) => {
                 let ready_since = *self.ready_since.get_or_insert(status.time);
                 let rest = MAX_REST.min(REST_PER_WORK * ready_since.since(self.last_slice));
                 if self.should_rest && status.time.since(ready_since) < rest {
                     return;
                 }
-                Edit::Backfill { pool: host.pool(), slices }
+                (Edit::Backfill { pool, slices }, Vec::from_iter(waiting))
             }
             (true, true) => return,
         };
-        let change = CatalogChange { version: catalog.version(), edits: vec![edit] };
+        let edits = vec![edit, Edit::WhileRunning { views, pool, build }];
+        let change = CatalogChange { version: catalog.version(), edits };
         let writer = self.writer.clone();
         // A proposal that fails is made again from the status of a later tick.
         self.proposing.spawn(async move { Some(writer.change_catalog(change).await.ok()??.time) });

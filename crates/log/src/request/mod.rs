@@ -93,7 +93,7 @@ impl Request {
     pub(crate) fn is_outdated(&self, catalog: &Catalog) -> bool {
         match self {
             Self::Rows { bound_to, .. } => bound_to.iter().any(|item| catalog.get(item.name()) != Some(item)),
-            _ => self.change().is_some_and(|change| change.version != catalog.version()),
+            _ => self.change().is_some_and(|change| !catalog.admits(change)),
         }
     }
 

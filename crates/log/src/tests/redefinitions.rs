@@ -1,7 +1,8 @@
 //! A batch is applied only under the definition by which it was decoded.
 
-use deltaflow_catalog::NameEdit;
-use deltaflow_model::Code;
+use deltaflow_catalog::{NameEdit, View};
+use deltaflow_ir::Operator;
+use deltaflow_model::{Code, ViewId};
 use tokio::time::sleep;
 
 use super::*;
@@ -60,4 +61,38 @@ async fn a_transaction_from_a_writer_that_has_not_heard_of_a_new_definition_is_o
     };
     assert_eq!(tokio::join!(commit(None), commit(Some(reading))), (Ok(None), Ok(None)));
     assert!(server.ids().await.unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_progress_of_a_backfill_outlasts_other_definitions_but_not_its_view_or_its_build() {
+    let id = ViewId(1);
+    let endings =
+        [Edit::Drop("v".into()), Edit::Suspend { view: id, reason: String::new() }, Edit::Rebuild { pool: 0, base: 0 }];
+    for ending in endings {
+        let server = Server::with(scans()).await;
+        let view = View {
+            id,
+            name: "v".into(),
+            materialized: true,
+            sql: String::new(),
+            relation: Operator::Table(Arc::new(scans())).into(),
+            fields: scans().fields,
+            order: Vec::new(),
+            dependencies: [scans().name].into(),
+            table_widths: Default::default(),
+            resolution: Default::default(),
+        };
+        server.edit(Edit::Create(Item::View(Arc::new(view)))).await;
+        let catalog = server.writer.head().await.unwrap().catalog;
+        let condition = Edit::WhileRunning { views: vec![id], pool: 0, build: catalog.build(0) };
+        let edits = vec![Edit::Backfill { pool: 0, slices: Vec::new() }, condition];
+        let propose =
+            || server.writer.change_catalog(CatalogChange { version: catalog.version(), edits: edits.clone() });
+
+        server.create(Table { id: TableId(2), name: "other".into(), ..scans() }).await;
+        assert_eq!(propose().await.unwrap().unwrap().catalog.version(), catalog.version() + 1);
+        server.edit(ending).await;
+        server.edit(Edit::Resume(id)).await;
+        assert!(propose().await.unwrap().is_none());
+    }
 }

@@ -196,7 +196,7 @@ impl Writer {
         Ok(self.all_or_nothing(writes, Vec::new(), None).await?.expect("rows with no guard are never outdated"))
     }
 
-    /// Applies `change` if the catalog is still at its version, and returns the position after it. `None` means that
+    /// Applies `change` if the catalog still [admits](Catalog::admits) it, and returns the position after it. `None` means that
     /// the catalog has changed, so the statement must be bound again.
     pub async fn change_catalog(&self, change: CatalogChange) -> Result<Option<Position>> {
         self.attempt(Request::Change(self.storable(change))).await
@@ -272,7 +272,7 @@ impl Writer {
     /// Leaves out of `change` what no statement asked for, and what the cluster's version cannot store.
     fn storable(&self, mut change: CatalogChange) -> Arc<CatalogChange> {
         if self.0.log.ticks.cluster_version() < 2 {
-            change.edits.retain(|edit| !matches!(edit, Edit::KeepOrigin { .. }));
+            change.edits.retain(|edit| !matches!(edit, Edit::KeepOrigin { .. } | Edit::WhileRunning { .. }));
         }
         Arc::new(change)
     }

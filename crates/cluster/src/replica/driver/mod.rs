@@ -192,7 +192,9 @@ impl Driver {
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
-                Ok(()) = self.slice_proposer.status.changed() => self.slice_proposer.propose(&self.position.catalog, &self.host),
+                Ok(()) = self.slice_proposer.status.changed() => {
+                    self.slice_proposer.propose(&self.position.catalog, self.build, &self.footprints, &self.host);
+                }
                 Ok(()) = views_moved.changed() => {}
                 _ = periodic_checks.tick() => self.run_periodic_checks(decision.done),
             }
@@ -233,10 +235,7 @@ impl Driver {
         let slices =
             change.iter().flat_map(|change| change.slices(pool)).filter(|_| position.catalog.build(pool) == self.build);
         let slices = Vec::from_iter(slices.copied());
-        let change = change.filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. }]));
-        if position.catalog.version() != self.position.catalog.version() {
-            self.slice_proposer.note_new_version(position.time);
-        }
+        let change = change.filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. }, ..]));
         if change.is_some() {
             // The list must change before the tick is sent, or a dropped view might become complete at the very time at
             // which another of the same name begins.
