@@ -33,6 +33,8 @@ const MAX_STARTUP: Duration = Duration::from_secs(15);
 const MAX_STARTUP_BYTES: usize = 16 << 10;
 /// The start of the SQLSTATE of every failure to authenticate.
 const AUTHORIZATION_CLASS: &str = "28";
+/// The SQLSTATE of a warning.
+const WARNING_STATE: &str = "01000";
 
 /// The state that all connections of one PostgreSQL listener need while they start.
 pub(super) struct LoginService {
@@ -77,6 +79,14 @@ impl LoginService {
         };
         listed.log_in(&caller, socket.metadata().get("application_name").map(String::as_str));
         let mut settings = initial_settings(socket.metadata()).map_err(fatal)?;
+        // JDBC's zone is refused as `SET` would refuse it, but by a warning.
+        if let Some(zone) = zone_of_jdbc(socket.metadata())
+            && let Err(why) = settings.set("timezone", Some(zone))
+        {
+            let mut warning = error_info("WARNING", why);
+            warning.code = WARNING_STATE.into();
+            socket.feed(Backend::NoticeResponse(warning.into())).await?;
+        }
         let (pid, secret) = socket.pid_and_secret_key();
         settings.process_id = pid;
         let session = SqlSession::new(self.gateway.clone(), caller, settings, listed.activity());
@@ -211,26 +221,46 @@ impl AuthSource for LoginClaim {
 /// The settings that a client asks for when it connects. It gives them as parameters of their own, or as
 /// `options=-c name=value`, which is how a pool sets them for all its connections.
 fn initial_settings(parameters: &HashMap<String, String>) -> Result<Settings, Error> {
-    // JDBC sends its machine's time zone unasked, and goes by the one that we report. It always sends this date style
-    // too. Other drivers send a zone only if their user has asked for it.
-    let is_jdbc = parameters.get("DateStyle").is_some_and(|style| style.starts_with("ISO"));
-    let own = parameters.iter().filter(|&(name, _)| !(is_jdbc && name == "TimeZone"));
-    let own = own.map(|(name, value)| (name.as_str(), value.as_str()));
-    let words = split_options(parameters.get("options").map_or("", String::as_str));
-    let options = words.iter().filter_map(|word| word.trim_start_matches("-c").split_once('='));
     let mut settings = Settings::default();
-    for (name, value) in own.chain(options) {
-        let name = name.trim_start_matches('-').replace('-', "_").to_lowercase();
+    let mut set = |name: &str, value: &str| {
+        let name = name.replace('-', "_").to_lowercase();
         // asyncpg puts the encoding in quotes.
-        let value = if name == "client_encoding" { value.trim_matches('\'') } else { value };
-        match settings.set(&name, Some(value)) {
-            // Drivers send some that we lack, which are no reason to refuse the client.
-            Err(error) if error.code == Code::UndefinedObject => {}
-            outcome => outcome?,
+        settings.set(&name, Some(if name == "client_encoding" { value.trim_matches('\'') } else { value }))
+    };
+    let words = split_options(parameters.get("options").map_or("", String::as_str));
+    let mut words = words.iter().filter(|word| !word.is_empty());
+    while let Some(word) = words.next() {
+        let setting = match word.as_str() {
+            "-c" => words.next().map(String::as_str),
+            _ => word.strip_prefix("-c").or(word.strip_prefix("--")),
+        };
+        let (name, value) = setting.and_then(|setting| setting.split_once('=')).ok_or_else(|| {
+            Error::new(Code::NotSupported, format!("the option \"{word}\" is not supported in this form"))
+                .with_hint("Write each option as -c name=value.")
+        })?;
+        set(name, value)?;
+    }
+    // As in PostgreSQL, a parameter overrides an option of the same name.
+    for (name, value) in parameters {
+        match name.as_str() {
+            "user" | "database" | "options" => {}
+            "TimeZone" if zone_of_jdbc(parameters).is_some() => {}
+            "replication" if ["false", "off", "no", "0"].contains(&value.to_lowercase().as_str()) => {}
+            "replication" => return Err(Error::new(Code::NotSupported, "replication connections are not supported")),
+            // These ask for extensions of the protocol, and are not settings.
+            _ if name.starts_with("_pq_.") => {}
+            _ => set(name, value)?,
         }
     }
     settings.keep_as_initial();
     Ok(settings)
+}
+
+/// The time zone that JDBC has sent, if that is the client. It sends its machine's unasked, so refusing it would keep most
+/// Java programs out, and it goes by the zone that we report. It always sends this date style too. Other drivers send a
+/// zone only if their user has asked for it.
+fn zone_of_jdbc(parameters: &HashMap<String, String>) -> Option<&String> {
+    parameters.get("TimeZone").filter(|_| parameters.get("DateStyle").is_some_and(|style| style.starts_with("ISO")))
 }
 
 /// Splits `options` at white space. A backslash makes the next character part of its word.

@@ -130,6 +130,32 @@ fn a_setting_that_is_given_on_connecting_is_honoured_or_refused() {
 }
 
 #[test]
+fn nothing_that_is_asked_for_on_connecting_is_dropped_in_silence() {
+    let race = Race::new();
+    for (parameters, state) in [
+        ("options\0-c role=reader\0", "42704"),
+        ("options\0--statement-timout=1s\0", "42704"),
+        ("idle_session_timeout\x001s\0", "42704"),
+        ("options\0-e\0", "0A000"),
+        ("options\0-c statement_timeout\0", "0A000"),
+        ("options\0-c\0", "0A000"),
+        ("replication\0database\0", "0A000"),
+    ] {
+        assert_eq!(Wire::connect(&race, parameters).err(), Some(state.into()), "{parameters}");
+    }
+    let parameters = "database\0any\0replication\0false\0options\0 -capp.my-name=a=b  -c  app.other=c\0";
+    let mut wire = Wire::connect(&race, parameters).unwrap();
+    assert_eq!(wire.send(&[(b'Q', b"SHOW app.my_name\0")]).finish(), Ok(vec!["a=b".into()]));
+
+    // JDBC connects whatever its machine's zone is, and is warned unless that is UTC.
+    for (zone, first_message) in [("Asia/Tokyo", b'N'), ("Etc/UTC", b'T')] {
+        let mut wire = Wire::connect(&race, &format!("DateStyle\0ISO\0TimeZone\0{zone}\0")).unwrap();
+        assert_eq!(wire.send(&[(b'Q', b"SHOW TimeZone\0")]).read().unwrap().0, first_message);
+        assert_eq!(wire.finish(), Ok(vec!["UTC".into()]));
+    }
+}
+
+#[test]
 fn a_parse_that_fails_or_takes_a_used_name_runs_no_other_statement() {
     let mut race = Race::new();
     let mut wire = Wire::connect(&race, "").unwrap();
