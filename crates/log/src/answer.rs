@@ -13,10 +13,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Refusal;
 
-/// The longest list of refused rows that is remembered. It has room for about 1,300 runs of adjacent rows.
-pub(crate) const MAX_RUN_BYTES: usize = 4 << 10;
 /// The reasons for which a row is refused. Stored runs refer to them by position.
 const REASONS: [Code; 3] = [Code::BadRow, Code::TooLate, Code::TooEarly];
+/// The first byte of a list of refused rows that is a bitmap. A list of runs begins with their number, which is never zero.
+const BITMAP: u8 = 0;
+/// A bitmap has two bits for each row. They are zero if it was accepted, and else one more than its reason's position.
+const ROWS_PER_BYTE: usize = 4;
 
 /// Identifies a batch as it was sent, by cryptographic hashes, whatever has become of its table since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,10 +47,10 @@ pub(crate) struct BatchAnswer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct RefusedRows {
-    /// A hash of all the runs, which is kept even if they are not.
+    /// A hash of all the runs.
     digest: u64,
-    /// For each run of adjacent rows with one reason: the rows since the previous run, its length and its reason. It is
-    /// empty if the runs took too much room.
+    /// For each run of adjacent rows with one reason: the rows since the previous run, its length and its reason. If a
+    /// [bitmap](BITMAP) is shorter, it is that instead, so the largest batch takes at most 25 kB.
     runs: Bytes,
 }
 
@@ -56,6 +58,7 @@ impl BatchAnswer {
     /// `refused` has the index and the reason of each refused row, in rising order.
     pub(crate) fn new(accepted: usize, expired: usize, refused: impl Iterator<Item = (usize, Code)>) -> Self {
         let mut runs: Vec<(usize, usize, usize)> = Vec::new();
+        let mut bitmap = vec![BITMAP];
         let mut next_row = 0;
         for (row, code) in refused {
             let reason =
@@ -64,46 +67,57 @@ impl BatchAnswer {
                 Some((_, length, last_reason)) if row == next_row && *last_reason == reason => *length += 1,
                 _ => runs.push((row - next_row, 1, reason)),
             }
+            bitmap.resize(2 + row / ROWS_PER_BYTE, 0);
+            bitmap[1 + row / ROWS_PER_BYTE] |= (reason as u8 + 1) << (2 * (row % ROWS_PER_BYTE));
             next_row = row + 1;
         }
         let refused = (!runs.is_empty()).then(|| {
             let runs = postcard::to_io(&runs, Vec::new()).expect("numbers always serialize");
             let digest = xxh3_64(&runs);
-            let runs = if runs.len() <= MAX_RUN_BYTES { Bytes::copy_from_slice(&runs) } else { Bytes::new() };
+            let runs = Bytes::copy_from_slice(if runs.len() <= bitmap.len() { &runs } else { &bitmap });
             Box::new(RefusedRows { digest, runs })
         });
         Self { accepted: accepted as u32, expired: expired as u32, refused }
     }
 
     /// The rows that this answer refused, given those that a second decoding `would_refuse`, which supplies the
-    /// messages. Returns `None` if the two differ and the runs were not kept.
+    /// messages. Returns `None` if the two differ and the list cannot be read.
     pub(crate) fn refusals(&self, would_refuse: Vec<Refusal>) -> Option<Vec<Refusal>> {
         let Some(refused) = &self.refused else { return Some(Vec::new()) };
         let second = Self::new(0, 0, would_refuse.iter().map(|refusal| (refusal.row, refusal.error.code)));
         if second.refused.is_some_and(|second| second.digest == refused.digest) {
             return Some(would_refuse);
         }
-        let mut refusals = Vec::new();
-        let mut next_row = 0;
-        for (gap, length, reason) in postcard::from_bytes::<Vec<(usize, usize, usize)>>(&refused.runs).ok()? {
+        let refusal = |(row, reason): (usize, usize)| {
             let code = *REASONS.get(reason)?;
-            let refusal = |row| match would_refuse.binary_search_by_key(&row, |refusal| refusal.row) {
+            Some(match would_refuse.binary_search_by_key(&row, |refusal| refusal.row) {
                 Ok(at) if would_refuse[at].error.code == code => would_refuse[at].clone(),
                 _ => Refusal { row, error: Error::new(code, "it was refused when the batch was first sent") },
-            };
-            refusals.extend((next_row + gap..next_row + gap + length).map(refusal));
-            next_row += gap + length;
-        }
-        Some(refusals)
+            })
+        };
+        refused.rows()?.into_iter().map(refusal).collect()
     }
 
     /// The room that the list of refused rows takes.
     pub(crate) fn run_bytes(&self) -> usize {
         self.refused.as_ref().map_or(0, |refused| refused.runs.len())
     }
+}
 
-    /// Keeps only the hash of the list of refused rows.
-    pub(crate) fn forget_runs(&mut self) {
-        self.refused.iter_mut().for_each(|refused| refused.runs = Bytes::new());
+impl RefusedRows {
+    /// The index of each row, and the position of its reason.
+    fn rows(&self) -> Option<Vec<(usize, usize)>> {
+        if let [BITMAP, bitmap @ ..] = &self.runs[..] {
+            let bits = |row: usize| usize::from(bitmap[row / ROWS_PER_BYTE] >> (2 * (row % ROWS_PER_BYTE))) & 0b11;
+            let rows = 0..ROWS_PER_BYTE * bitmap.len();
+            return Some(rows.filter_map(|row| Some((row, bits(row).checked_sub(1)?))).collect());
+        }
+        let mut rows = Vec::new();
+        let mut next_row = 0;
+        for (gap, length, reason) in postcard::from_bytes::<Vec<(usize, usize, usize)>>(&self.runs).ok()? {
+            rows.extend((next_row + gap..next_row + gap + length).map(|row| (row, reason)));
+            next_row += gap + length;
+        }
+        Some(rows)
     }
 }

@@ -23,8 +23,6 @@ use crate::segment::{BatchHeader, Origin};
 const LATEST_KEPT: usize = 64;
 /// Every receipt is kept for at least this much running time, which is a minute and a little slack.
 const RECENT_SECONDS: u64 = 65;
-/// Beyond that age, a producer's latest receipts list their refused rows in at most this much room, newest first.
-const OLD_RUN_BYTES: usize = 1 << 10;
 /// A producer that has sent nothing for this much running time is forgotten. An outage, or the age of a backup, does not
 /// count, since the producer may be waiting to resend.
 const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
@@ -34,18 +32,28 @@ const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 const BUDGET_BYTES_PER_PRODUCER: usize = 8 << 10;
 /// There is room for this many producers under any budget.
 const MIN_PRODUCERS: usize = 62_500;
-/// One part in this many of the room is kept for producers that have an [owner](owner_of).
+/// One part in this many of the common room is kept for producers whose names have a slash.
 const RESERVED_FRACTION: usize = 5;
 /// This many gaps between ranges of sequences count as one producer, since they take as much memory.
 const GAPS_PER_PRODUCER: usize = 64;
+/// How much of the common room an [owner](owner_of) may take. It is enough for a client that takes a new name at each
+/// start, and starts nine times a day.
+const COMMON_ROOM_PER_OWNER: usize = 64 * GAPS_PER_PRODUCER;
 /// Batches that are sent at once may arrive in any order, so a producer may always have this many ranges.
 const FREE_RANGES: usize = 64;
+/// A list of refused rows of up to this size counts as part of its receipt. Any batch of up to 252 rows has such a list.
+const SHORT_LIST_BYTES: usize = 64;
+/// Longer lists have a room of their own, of this much for each producer that there is room for.
+const LIST_BYTES_PER_PRODUCER: usize = 1 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Receipts {
     /// The room that the producers take. It follows from `producers`, so it is not saved.
     #[serde(skip)]
     taken: RoomTaken,
+    /// The room that long lists of refused rows take. Those that are forgotten count until the next [`Self::tidy`].
+    #[serde(skip)]
+    lists: ListBytes,
     /// The producers that have loaded each file, by its [name](load_of). It follows from `producers` too.
     #[serde(skip)]
     loads: HashMap<String, Vec<String>>,
@@ -58,6 +66,17 @@ pub(crate) struct Receipts {
 /// The room that some producers take, counted in gaps.
 #[derive(Default)]
 struct RoomTaken {
+    total: usize,
+    /// The sum of what each owner takes, up to [`COMMON_ROOM_PER_OWNER`].
+    common: usize,
+    /// All that the owners who have reached that limit take.
+    by_large_owners: usize,
+    by_owner: HashMap<String, usize>,
+}
+
+/// The size of the long lists of refused rows, in all and by [owner](owner_of).
+#[derive(Default)]
+struct ListBytes {
     total: usize,
     by_owner: HashMap<String, usize>,
 }
@@ -115,19 +134,34 @@ impl Receipts {
     }
 
     /// Whether a batch that has no [`objection`](Self::objection) can be remembered within a process's `budget_bytes`,
-    /// besides the `earlier` ones of the same tick. A batch that follows on from its producer's others always can.
-    ///
-    /// An owner may take more only while it has less than is left, so no owner can keep the others out. For example, of
-    /// room for 1,000 producers, one owner gets at most 500, and a second then gets 250.
-    pub(crate) fn has_room_for(&self, origin: &Origin, earlier: &Self, budget_bytes: usize) -> bool {
-        let is_free = |producer: &Producer| producer.applied.len() < FREE_RANGES || producer.adjoins(origin.sequence);
-        let room = GAPS_PER_PRODUCER * MIN_PRODUCERS.max(budget_bytes / BUDGET_BYTES_PER_PRODUCER);
-        let left = room.saturating_sub(self.taken.total + earlier.taken.total);
-        let to_leave = match owner_of(&origin.producer) {
-            Some(owner) => [self, earlier].iter().filter_map(|receipts| receipts.taken.by_owner.get(owner)).sum(),
-            None => room / RESERVED_FRACTION,
+    /// besides the `earlier` ones of the same tick.
+    pub(crate) fn has_room_for(&self, batch: &BatchHeader, earlier: &Self, budget_bytes: usize) -> bool {
+        let Some(origin) = &batch.origin else { return true };
+        let producers = MIN_PRODUCERS.max(budget_bytes / BUDGET_BYTES_PER_PRODUCER);
+        let has_room_for_list = || {
+            let owner = owner_of(&origin.producer);
+            let own: usize = [self, earlier].iter().filter_map(|receipts| receipts.lists.by_owner.get(owner)).sum();
+            own < (producers * LIST_BYTES_PER_PRODUCER).saturating_sub(self.lists.total + earlier.lists.total)
         };
-        left > to_leave
+        (long_list_bytes(batch.detail.as_ref()) == 0 || has_room_for_list())
+            && self.has_room_for_sequence(origin, earlier, GAPS_PER_PRODUCER * producers)
+    }
+
+    /// Whether a sequence fits in this much `room`. One that follows on from its producer's others always does.
+    ///
+    /// An owner may take more only while it has less than is left. Beyond [`COMMON_ROOM_PER_OWNER`], it takes from a
+    /// second room of the same size, so that it cannot keep out those who have few producers. For example, of room for
+    /// 1,000 producers, one owner gets at most 500 and a second then gets 250, but 872 are left for everyone else.
+    fn has_room_for_sequence(&self, origin: &Origin, earlier: &Self, room: usize) -> bool {
+        let is_free = |producer: &Producer| producer.applied.len() < FREE_RANGES || producer.adjoins(origin.sequence);
+        let owner = owner_of(&origin.producer);
+        let own: usize = [self, earlier].iter().filter_map(|receipts| receipts.taken.by_owner.get(owner)).sum();
+        let (taken, to_leave) = if own >= COMMON_ROOM_PER_OWNER {
+            (self.taken.by_large_owners, own)
+        } else {
+            (self.taken.common, if owner == origin.producer { room / RESERVED_FRACTION } else { own })
+        };
+        room.saturating_sub(taken + earlier.taken.total) > to_leave
             || [self, earlier].iter().find_map(|receipts| receipts.producers.get(&origin.producer)).is_some_and(is_free)
     }
 
@@ -158,6 +192,7 @@ impl Receipts {
         }
         self.taken.change(name, room_before, producer.room());
         producer.forget_old(running, LATEST_KEPT - 1);
+        self.lists.add(name, batch.detail.as_ref());
         let detail = batch.detail.clone();
         producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail });
     }
@@ -168,7 +203,6 @@ impl Receipts {
         self.producers.retain(|_, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
             producer.recent.shrink_to(2 * producer.recent.len());
-            producer.forget_old_runs(now.running);
             producer.is_remembered(now.time, now.running)
         });
         self.count_room();
@@ -217,6 +251,10 @@ impl Receipts {
     fn count_room(&mut self) {
         self.taken = RoomTaken::default();
         self.producers.iter().for_each(|(name, producer)| self.taken.change(name, 0, producer.room()));
+        self.lists = ListBytes::default();
+        for (name, producer) in &self.producers {
+            producer.recent.iter().for_each(|kept| self.lists.add(name, kept.detail.as_ref()));
+        }
         self.loads.clear();
         self.producers.keys().for_each(|name| note_load(&mut self.loads, name));
     }
@@ -244,18 +282,38 @@ impl Kept {
 impl RoomTaken {
     /// Notes that the producer of this `name` took the room `before`, and now takes the room `after`.
     fn change(&mut self, name: &str, before: usize, after: usize) {
+        if before == after {
+            return;
+        }
+        let own = self.by_owner.entry(owner_of(name).to_owned()).or_default();
+        let own_before = std::mem::replace(own, *own + after - before);
+        let if_large = |own: usize| if own >= COMMON_ROOM_PER_OWNER { own } else { 0 };
         self.total = self.total + after - before;
-        if let Some(owner) = owner_of(name).filter(|_| before != after) {
-            let taken = self.by_owner.entry(owner.to_owned()).or_default();
-            *taken = *taken + after - before;
+        self.common = self.common + COMMON_ROOM_PER_OWNER.min(*own) - COMMON_ROOM_PER_OWNER.min(own_before);
+        self.by_large_owners = self.by_large_owners + if_large(*own) - if_large(own_before);
+    }
+}
+
+impl ListBytes {
+    /// Counts the list of a receipt that has this `detail`, and whose producer has this `name`.
+    fn add(&mut self, name: &str, detail: Option<&ReceiptDetail>) {
+        let bytes = long_list_bytes(detail);
+        if bytes > 0 {
+            self.total += bytes;
+            *self.by_owner.entry(owner_of(name).to_owned()).or_default() += bytes;
         }
     }
 }
 
-/// The part of a producer's name before its first slash, if it has one. A role's token may use only its own name, or
+/// The size of a receipt's list of refused rows, or zero if it is short.
+fn long_list_bytes(detail: Option<&ReceiptDetail>) -> usize {
+    detail.map(|detail| detail.answer.run_bytes()).filter(|&bytes| bytes > SHORT_LIST_BYTES).unwrap_or(0)
+}
+
+/// The part of a producer's name before its first slash, or the whole name if it has none. A role's token may use only
 /// names that it owns in this sense.
-fn owner_of(name: &str) -> Option<&str> {
-    name.split_once('/').map(|(owner, _)| owner)
+fn owner_of(name: &str) -> &str {
+    name.split_once('/').map_or(name, |(owner, _)| owner)
 }
 
 /// The name of a producer without its owner, if `deltaflow load` derived it from a table and a file. It is `load-` and
@@ -315,18 +373,6 @@ impl Producer {
         match self.recent.binary_search_by_key(&sequence, |kept| kept.sequence) {
             Ok(at) => Some(&self.recent[at]),
             Err(_) => self.recent.iter().rfind(|kept| kept.sequence == sequence),
-        }
-    }
-
-    fn forget_old_runs(&mut self, running: Duration) {
-        let old = self.recent.iter_mut().take_while(|kept| kept.running_seconds + RECENT_SECONDS < running.as_secs());
-        let mut answers = Vec::from_iter(old.filter_map(|kept| Some(&mut kept.detail.as_mut()?.answer)));
-        let mut room_bytes = OLD_RUN_BYTES;
-        while let Some(answer) = answers.pop() {
-            match room_bytes.checked_sub(answer.run_bytes()) {
-                Some(left_bytes) => room_bytes = left_bytes,
-                None => answer.forget_runs(),
-            }
         }
     }
 

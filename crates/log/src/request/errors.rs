@@ -43,10 +43,10 @@ pub(crate) fn answer_forgotten(time: CommitTime) -> Error {
 pub(crate) fn no_room_for_receipt() -> Error {
     Error::new(
         Code::TooLarge,
-        "this was not applied, because the log already remembers as many producers, and gaps in their sequences, as it has room for",
+        "this was not applied, because the log already remembers as many producers, gaps in their sequences, or scattered refused rows as it has room for",
     )
     .with_hint(
-        "Give each sender one lasting producer name, and number its batches consecutively. \
+        "Give each sender one lasting producer name, and number its batches consecutively. Leave out the rows that would be refused. \
          Names that are the same up to a slash share at most half of the room. \
          A producer is forgotten after a week without batches, and a larger --memory makes room at once.",
     )

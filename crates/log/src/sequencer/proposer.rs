@@ -321,7 +321,7 @@ impl Proposer {
                         }
                         passed_over.push((place, reason))
                     }
-                    None if batch.weight > 0 && !receipts.has_room_for(origin, &this_tick, self.budget_bytes) => {
+                    None if batch.weight > 0 && !receipts.has_room_for(batch, &this_tick, self.budget_bytes) => {
                         passed_over.push((place, PassedOver::NoRoom))
                     }
                     None => this_tick.record(batch, stamp, running),

@@ -231,9 +231,9 @@ async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
     let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(START), 0);
     let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
     server.create(Table { lateness: None, ..scans() }).await;
-    let applied = async |prefix: &str, producers: usize| {
-        let submit = |number| {
-            let origin = Some(Origin { producer: format!("{prefix}{number}"), sequence: 0, digest: 0 });
+    let applied = async |pattern: &str, producers: usize| {
+        let submit = |number: usize| {
+            let origin = Some(Origin { producer: pattern.replace('#', &number.to_string()), sequence: 0, digest: 0 });
             server.writer.submit(Batch { origin, ..batch(rows([(1, START)])) })
         };
         let mut applied = 0;
@@ -242,7 +242,30 @@ async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
         }
         applied
     };
-    assert_eq!(applied("careless/", 33_000).await, 31_250);
-    assert_eq!(applied("unowned-", 20_000).await, 18_750);
-    assert_eq!(applied("careful/", 1_000).await, 1_000);
+    assert_eq!(applied("careless/#", 33_000).await, 31_250);
+    assert_eq!(applied("stolen/#", 16_000).await, 15_625);
+    // Those two owners have taken only their first 64 producers each from the common room.
+    assert_eq!(applied("unowned-#", 51_000).await, 50_000 - 2 * 64);
+    assert_eq!(applied("truck-#/boot", 12_000).await, 12_000);
+    assert_eq!(applied("careful/#", 1_000).await, 1_000);
+}
+
+#[test]
+fn a_producer_that_leaves_many_gaps_leaves_room_for_the_others() {
+    let stamp = Stamp { time: START, order: 0, judged_at: START };
+    let origin = |producer: String, sequence| Origin { producer, sequence, digest: 0 };
+    let mut receipts = Receipts::default();
+    let mut apply = |origin: Origin, running| {
+        let batch = BatchHeader { origin: Some(origin), weight: 1, ..BatchHeader::default() };
+        let has_room = receipts.has_room_for(&batch, &Receipts::default(), 0);
+        if has_room {
+            receipts.record(&batch, stamp, running);
+        }
+        has_room
+    };
+    let mut gaps = 0;
+    while apply(origin("stolen".into(), 2 * gaps), Duration::from_millis(gaps as u64)) {
+        gaps += 1;
+    }
+    assert!((0..39_000).all(|truck| apply(origin(format!("truck-{truck}"), 0), Duration::from_hours(1))));
 }

@@ -7,8 +7,10 @@ use futures::future::join_all;
 use tokio::time::sleep;
 
 use super::*;
-use crate::answer::{BatchAnswer, MAX_RUN_BYTES};
+use crate::answer::{BatchAnswer, ReceiptDetail};
 use crate::entry::{MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
+use crate::ledger::Receipts;
+use crate::segment::BatchHeader;
 use crate::{BatchFingerprint, Reading, Receipt, Refusal};
 
 /// A batch whose body is always the same, and which has been decoded to one row and these `malformed` ones.
@@ -43,15 +45,51 @@ async fn the_refused_rows_of_each_producer_are_remembered_across_a_restart() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_list_of_refused_rows_that_is_too_long_to_remember_is_never_guessed() {
-    let server = Server::with(scans()).await;
-    let scattered = || Batch {
-        rows: rows([(1, START); MAX_RUN_BYTES]),
-        ..decoded("scanner", 1, (0..MAX_RUN_BYTES).map(|row| 2 * row))
+async fn a_long_list_of_refused_rows_is_remembered_across_a_restart() {
+    let mut server = Server::with(scans()).await;
+    let late = START.saturating_sub(2 * LATENESS);
+    let scattered = |sequence, count: usize| Batch {
+        rows: rows((0..count).map(|row| (1, if row % 3 == 0 { late } else { START }))),
+        ..decoded("scanner", sequence, (0..count).map(|row| 2 * row + 1))
     };
-    let first = server.writer.submit(scattered()).await.unwrap();
-    assert_eq!(server.writer.submit(scattered()).await.unwrap(), Receipt { duplicate: true, ..first });
-    assert_eq!(server.writer.submit(decoded("scanner", 1, [])).await.unwrap_err().code, Code::AlreadyApplied);
+    let codes = |receipt: &Receipt| Vec::from_iter(receipt.refused.iter().map(|it| (it.row, it.error.code)));
+    let mut receipts = Vec::new();
+    for (sequence, count) in (0..).zip([500, 50_000, 5_001, 2]) {
+        receipts.push(server.writer.submit(scattered(sequence, count)).await.unwrap());
+    }
+    sleep(Duration::from_secs(200)).await;
+    server = Server::start(server.log, RuntimeClock::from(START.saturating_add(Duration::from_secs(300))));
+    for (sequence, first) in (0..).zip(receipts) {
+        let second = server.writer.submit(decoded("scanner", sequence, [])).await.unwrap();
+        assert_eq!((second.time, second.accepted, second.duplicate), (first.time, first.accepted, true));
+        assert!(codes(&second) == codes(&first), "batch {sequence}");
+    }
+}
+
+#[test]
+fn lists_of_refused_rows_have_limited_room_of_which_one_owner_takes_half() {
+    let stamp = Stamp { time: START, order: 0, judged_at: START };
+    let fingerprint = BatchFingerprint { content: [7; 16], table_name: NonZeroU64::MAX };
+    let every_other = |rows| BatchAnswer::new(1, 0, (0..rows).step_by(2).map(|row| (row, Code::BadRow)));
+    let mut receipts = Receipts::default();
+    let apply = |receipts: &mut Receipts, producer: &str, sequence, answer: &BatchAnswer| {
+        let origin = Some(Origin { producer: producer.into(), sequence, digest: 0 });
+        let detail = Some(ReceiptDetail { fingerprint, answer: answer.clone() });
+        let batch = BatchHeader { weight: 1, origin, detail, record: None };
+        let has_room = receipts.has_room_for(&batch, &Receipts::default(), 0);
+        if has_room {
+            receipts.record(&batch, stamp, Duration::ZERO);
+        }
+        has_room
+    };
+    let long = every_other(100_000);
+    let applied = (0..2_000).take_while(|&sequence| apply(&mut receipts, "careless", sequence, &long)).count();
+    assert_eq!(applied, (62_500_usize * 1_024 / 2).div_ceil(long.run_bytes()));
+    assert!(apply(&mut receipts, "careless", 2_000, &every_other(200)), "a short list needs no room");
+    assert!(apply(&mut receipts, "careful", 0, &long));
+
+    receipts.tidy(&Position { time: START, running: Duration::from_secs(100), ..Position::default() });
+    assert!(apply(&mut receipts, "careless", 2_001, &long), "only the 64 latest receipts are left");
 }
 
 #[tokio::test(start_paused = true)]
