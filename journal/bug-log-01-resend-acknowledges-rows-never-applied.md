@@ -9,7 +9,7 @@ of the resend.
 **Fix.** A segment's header now says how many rows of each batch were accepted, and which were refused and why. The
 receipt keeps that, and the tick repeats it for a resend. The list of refused rows is kept as runs, within a limit.
 Beyond it only a hash is kept, and a resend whose rows no longer give that hash gets `already_applied` instead of a
-guess.
+guess. Since [found-07](bug-found-07-long-list-of-refusals.md), every list is kept.
 
 **Test.** `a_resend_gets_the_first_answer_whatever_has_become_of_its_table`, in `testing/program/api/ingest.rs`, and the
 tests in `crates/log/src/tests/resends.rs`.

@@ -288,7 +288,7 @@ async fn a_subscriber_to_all_views_is_told_no_time_at_which_it_lacks_one() {
         ("TABLE t", "CREATE MATERIALIZED VIEW first AS TABLE t", "first"),
         ("TABLE t", "CREATE MATERIALIZED VIEW second AS SELECT count(*) FROM t", "second"),
         ("ALTER MATERIALIZED VIEW second SUSPEND", "ALTER MATERIALIZED VIEW second RESUME", "second"),
-        ("TABLE large LIMIT 1", "CREATE MATERIALIZED VIEW sliced AS SELECT sum(n) FROM large", "sliced"),
+        ("SELECT count(*) FROM large", "CREATE MATERIALIZED VIEW sliced AS SELECT sum(n) FROM large", "sliced"),
     ] {
         let mut last = engine.sql(before).await.time();
         let mut lines = engine.subscribe("views=*").await;
@@ -349,6 +349,7 @@ async fn a_subscription_carries_on_across_a_new_plan_after_its_enum_has_gained_a
 async fn a_large_view_begins_although_other_definitions_change_at_every_tick() {
     let engine = Engine::with("CREATE TABLE t (n int)").await;
     engine.sql("INSERT INTO t SELECT generate_series(1, 120000)").await.expect(200);
+    assert_eq!(engine.rows("SELECT count(*) FROM t").await, json!([[120_000]]));
     let definitions = async {
         for _ in 0..2_000 {
             engine.sql("CREATE TABLE other (n int)").await.expect(200);
