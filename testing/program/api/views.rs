@@ -281,6 +281,34 @@ async fn a_subscriber_to_all_views_does_not_resume_without_one_of_them() {
 }
 
 #[tokio::test]
+async fn a_subscriber_to_all_views_is_told_no_time_at_which_it_lacks_one() {
+    let engine = Engine::with("CREATE TABLE t (n int); CREATE TABLE large (n int)").await;
+    engine.sql("INSERT INTO large SELECT generate_series(1, 120000)").await.expect(200);
+    for (before, gain, view) in [
+        ("TABLE t", "CREATE MATERIALIZED VIEW first AS TABLE t", "first"),
+        ("TABLE t", "CREATE MATERIALIZED VIEW second AS SELECT count(*) FROM t", "second"),
+        ("ALTER MATERIALIZED VIEW second SUSPEND", "ALTER MATERIALIZED VIEW second RESUME", "second"),
+        ("SELECT count(*) FROM large", "CREATE MATERIALIZED VIEW sliced AS SELECT sum(n) FROM large", "sliced"),
+    ] {
+        let mut last = engine.sql(before).await.time();
+        let mut lines = engine.subscribe("views=*").await;
+        lines.changes_through(last).await;
+        engine.sql(gain).await.expect(200);
+        let begun = engine.get(&format!("/v1/views/{view}")).await.time();
+        let error = loop {
+            let line = lines.next().await;
+            last = line["complete"].as_u64().unwrap_or(last);
+            assert!(last < begun, "the subscription went on without {view}");
+            if !line["error"].is_null() {
+                break line["error"]["code"].clone();
+            }
+        };
+        assert_eq!(error, "history_gone");
+        engine.get(&format!("/v1/subscribe?views=*&after={last}")).await.fails(410, "history_gone");
+    }
+}
+
+#[tokio::test]
 async fn sealed_comes_only_from_the_tables_that_a_replaced_view_still_reads() {
     let engine = Engine::with(
         "CREATE TABLE slow (at timestamptz NOT NULL) WITH (event_time = 'at', lateness = '6 hours');
@@ -314,5 +342,26 @@ async fn a_subscription_carries_on_across_a_new_plan_after_its_enum_has_gained_a
         lines.next().await;
         let changes = lines.changes_through(stamp).await;
         assert_eq!(changes.as_array().unwrap().last().unwrap()["changes"], json!([[1, ["lost", ["lost"]]]]));
+    }
+}
+
+#[tokio::test]
+async fn a_large_view_begins_although_other_definitions_change_at_every_tick() {
+    let engine = Engine::with("CREATE TABLE t (n int)").await;
+    engine.sql("INSERT INTO t SELECT generate_series(1, 120000)").await.expect(200);
+    assert_eq!(engine.rows("SELECT count(*) FROM t").await, json!([[120_000]]));
+    let definitions = async {
+        for _ in 0..2_000 {
+            engine.sql("CREATE TABLE other (n int)").await.expect(200);
+            engine.sql("DROP TABLE other").await.expect(200);
+        }
+    };
+    let read = async {
+        engine.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE n % 2 = 0").await.expect(200);
+        engine.get("/v1/views/v").await
+    };
+    tokio::select! {
+        read = read => assert_eq!(read.expect(200)["rows"], json!([[60_000]])),
+        () = definitions => panic!("the view has not begun in 4,000 ticks"),
     }
 }

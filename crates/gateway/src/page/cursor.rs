@@ -2,9 +2,10 @@
 //!
 //! Invariant: a cursor that has anything but values of the visible columns is encrypted, with a key that belongs to one
 //! order of one table or view. So a client can neither read a hidden value from it, nor have another view compare it.
+//! Any other cursor has a hash of the order that its values belong to, so that they are never read in another.
 
 use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
-use aws_lc_rs::hmac;
+use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltaflow_model::{Code, CommitTime, Error, Result, Value};
@@ -12,8 +13,14 @@ use serde::{Deserialize, Serialize};
 
 /// What is encrypted is padded to a multiple of this, so that its length says little about the values.
 const PADDING_BYTES: usize = 256;
-/// The count that stands for an encrypted place. Releases that encrypt nothing refuse so large a count.
-const ENCRYPTED: u32 = u32::MAX;
+/// The count that stands for an encrypted place. Releases that encrypt nothing refuse so large a count, and a place that
+/// really has this or a larger one is encrypted.
+pub(super) const ENCRYPTED: u64 = u32::MAX as u64;
+/// No client could have listed more rows than this. Sums of such counts do not overflow.
+pub(super) const MAX_LISTED: u64 = 1 << 60;
+
+/// Identifies the terms of an order for which a cursor has values.
+pub(super) type OrderHash = [u8; 8];
 
 /// Where a page ended. A client may have made it up, so it is checked like any other input.
 #[derive(Clone, Debug)]
@@ -26,8 +33,8 @@ pub(crate) struct PageCursor {
 /// A [`PagePlace`] as a client has it.
 #[derive(Clone, Debug)]
 pub(super) enum SentPlace {
-    /// A place that has no digest.
-    Plain(PagePlace),
+    /// A place that has no digest, and the hash of its order. A cursor of release 0.1.0 has no such hash.
+    Plain(PagePlace, Option<OrderHash>),
     Encrypted(Vec<u8>),
 }
 
@@ -37,7 +44,7 @@ pub(super) struct PagePlace {
     /// Values for the first few terms of the order. No row that sorts before them is wanted.
     pub position: Vec<Value>,
     /// How many rows from the position on have been listed. Unless there is a digest, they all have its values.
-    pub listed: u32,
+    pub listed: u64,
     /// A digest of those rows, if they differ from each other. Their count then says nothing once they have changed.
     pub digest: Option<u128>,
 }
@@ -47,8 +54,8 @@ pub(super) struct CursorKey(LessSafeKey);
 
 impl PageCursor {
     pub(crate) fn encode(&self) -> String {
-        let (position, listed, rest): (&[Value], u32, &[u8]) = match &self.place {
-            SentPlace::Plain(place) => (&place.position, place.listed, &[]),
+        let (position, listed, rest): (&[Value], u64, &[u8]) = match &self.place {
+            SentPlace::Plain(place, order) => (&place.position, place.listed, order.as_slice().as_flattened()),
             SentPlace::Encrypted(bytes) => (&[], ENCRYPTED, bytes),
         };
         let start = postcard::to_stdvec(&(self.time, position, listed)).expect("a cursor is plain data");
@@ -60,7 +67,11 @@ impl PageCursor {
         let ((time, position, listed), rest) = postcard::take_from_bytes(&bytes).map_err(|_| invalid())?;
         let place = match listed {
             ENCRYPTED if rest.len() > NONCE_LEN => SentPlace::Encrypted(rest.into()),
-            _ => SentPlace::Plain(PagePlace { position, listed, digest: None }),
+            ENCRYPTED.. => return Err(invalid()),
+            _ => {
+                let order = (!rest.is_empty()).then(|| rest.try_into().map_err(|_| invalid())).transpose()?;
+                SentPlace::Plain(PagePlace { position, listed, digest: None }, order)
+            }
         };
         Ok(Self { time, place })
     }
@@ -91,6 +102,12 @@ impl CursorKey {
         let plain = self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), &mut bytes);
         postcard::from_bytes(plain.map_err(|_| lost())?).map_err(|_| invalid())
     }
+}
+
+/// Hashes a description of some terms of an order.
+pub(super) fn hash_order(terms: &impl Serialize) -> OrderHash {
+    let hash = digest::digest(&digest::SHA256, &postcard::to_stdvec(terms).expect("terms are plain data"));
+    *hash.as_ref().first_chunk().expect("SHA-256 gives 32 bytes")
 }
 
 /// The error for a cursor that no page of this read has given.
