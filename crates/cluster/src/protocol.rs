@@ -124,7 +124,7 @@ pub enum WorkerStatus {
     Leading {
         /// The ranks of the replica's members, the leader first.
         members: Vec<usize>,
-        /// How far the replica trails the log, or `None` if it has not caught up.
+        /// How far the replica trails the log, or `None` if it has not caught up or lacks a view that another serves.
         trails: Option<Duration>,
         /// Whether the replica has long been cut off from the log or from another shard, or one of its disks hangs.
         is_stuck: bool,

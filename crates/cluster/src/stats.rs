@@ -116,6 +116,8 @@ pub(crate) struct HealthReadings {
     pub(crate) other_needs_rest: bool,
     /// Whether another replica serves a view that this one has trouble with.
     pub(crate) is_degraded: bool,
+    /// In a cluster's leader, how many views would stop if the other replicas ended, once that is known.
+    pub(crate) views_lacked: Option<usize>,
     /// Whether only stragglers were behind at the last review of troubles, so that `is_degraded` accounts for them all.
     pub(crate) are_stragglers_reviewed: bool,
     /// In a leader, since when it has been trying to reach the log.
@@ -131,7 +133,8 @@ impl HealthReadings {
         ProcessStats {
             node: node.to_owned(),
             is_spare: false,
-            is_in_order: self.checkpoint_trouble().is_none() && (members.is_empty() || self.is_caught_up()),
+            is_in_order: self.checkpoint_trouble().is_none()
+                && (members.is_empty() || self.is_caught_up() && self.takeover_trouble().is_none()),
             members,
             workers: self.workers.clone(),
             checkpoint_age: self.checkpoint_taken.map(|taken| taken.elapsed()),
@@ -149,18 +152,26 @@ impl HealthReadings {
         }
     }
 
+    /// What the replica is known to lack that another serves, as the predicate of a sentence.
+    pub(crate) fn takeover_trouble(&self) -> Option<String> {
+        let views = self.views_lacked.filter(|&views| views > 0)?;
+        Some(format!("is still computing {views} of the views that another replica serves"))
+    }
+
     /// How long the replica has been out of touch with the log or with another shard.
     pub(crate) fn cut_off_for(&self) -> Duration {
         self.seeks_log_since.into_iter().chain(self.seeks_shard_since).min().map_or(Duration::ZERO, |it| it.elapsed())
     }
 
+    /// Whether readers can rely on the replica. It may yet be computing a view, since two replicas that each lack a
+    /// different one still serve them all.
     pub(crate) fn is_caught_up(&self) -> bool {
-        self.trails().is_some()
+        self.trails_log().is_some() && !self.is_degraded
     }
 
     /// How far the replica is behind the log, if it is caught up and could take over every view from another replica.
     pub(crate) fn trails(&self) -> Option<Duration> {
-        self.trails_log().filter(|_| !self.is_degraded)
+        self.trails_log().filter(|_| !self.is_degraded && self.views_lacked == Some(0))
     }
 
     /// How the replica is doing with its views.

@@ -97,8 +97,8 @@ impl ClusterWorker {
 
     /// Succeeds if the cluster could now lose any worker of this worker's shard, and otherwise says why it could not.
     ///
-    /// The shard's replicas must have caught up with the log, and each of their processes must have a checkpoint on its
-    /// own disk. The reason names the workers that are at fault, since this one may be healthy. In a
+    /// The shard's replicas must have caught up with the log and with each other's views, and each of their processes
+    /// must have a checkpoint on its own disk. The reason names the workers that are at fault, since this one may be healthy. In a
     /// standby pool every view must be fresh too, so that the pool could take over unnoticed.
     pub async fn caught_up(&self) -> Result<(), String> {
         if self.node.host.folder.disk.is_hung() {
@@ -125,7 +125,9 @@ impl ClusterWorker {
             Err(_) if silent.is_empty() && !troubles.is_empty() && !self.node.host.is_serving() => {
                 Err(troubles.remove(0))
             }
-            Err(why_not) if silent.is_empty() => Err(why_not),
+            Err(why_not) if silent.is_empty() => {
+                Err(troubles.iter().take(1).fold(why_not, |all, it| all + ", and " + it))
+            }
             Err(why_not) => Err(format!("no answer from {}, and {why_not}", silent.join(", "))),
             // The replicas are complete, so a worker that did not answer is a spare and does not matter.
             Ok(()) => troubles.into_iter().next().map_or(Ok(()), Err),

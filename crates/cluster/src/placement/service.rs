@@ -39,7 +39,8 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
                 let standing_by = node.leading.borrow().clone().filter(|_| !node.host.is_serving());
                 let behind = standing_by.and_then(|(replica, _)| replica.why_not_fresh());
                 let hangs = node.host.folder.disk.is_hung().then(|| DISK_HANGS.into());
-                hangs.or(behind).or_else(|| node.health.lock().checkpoint_trouble())
+                let health = node.health.lock();
+                hangs.or(behind).or(health.takeover_trouble()).or(health.checkpoint_trouble())
             }
             WorkerStatus::Idle | WorkerStatus::Absent => None,
         })),

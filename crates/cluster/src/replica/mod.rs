@@ -27,6 +27,7 @@ mod resources;
 mod slice_proposer;
 mod stall;
 mod suspension;
+mod takeover;
 mod trouble;
 
 use std::sync::Arc;

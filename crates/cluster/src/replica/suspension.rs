@@ -1,21 +1,23 @@
-//! Acts on a replica's troubles: asks the other replicas how they are doing, and then suspends views or resigns.
+//! Acts on a replica's troubles: asks the other replicas how they are doing, and then suspends views or resigns. Their
+//! answers also show whether this replica could take over from them.
 //!
 //! A suspension is written to the log, so that every replica and every later replay stops the view at the same tick.
 
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Catalog, Edit};
-use deltaflow_log::Writer;
+use deltaflow_log::{Position, Writer};
 use deltaflow_model::{Code, Error, ViewId};
 use futures::future::BoxFuture;
 
 use super::amend::amend;
+use super::build::head;
+use super::takeover::{TakeoverCheck, TakeoverGoal};
 use super::trouble::{Condition, SuspensionPolicy, Trouble};
 use crate::Host;
 use crate::stats::SharedHealth;
 
-/// Half the interval of the driver's periodic checks. The other replicas are asked only while this one has trouble
-/// or a backfill.
+/// Half the interval of the driver's periodic checks.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);
 
 /// Asks the shard's other replicas for their conditions. Those that do not answer soon are left out.
@@ -29,23 +31,32 @@ pub(super) async fn keep_reviewing(
     writer: &Writer,
     others: Option<OtherReplicas<'_>>,
 ) -> Error {
+    let goal_at = |it: &Position| TakeoverGoal { time: it.time, next_view: ViewId(it.catalog.next_id()) };
+    let first_goal = goal_at(&head(writer).await);
+    let mut takeover = TakeoverCheck::new(first_goal);
     let started = Instant::now();
     let mut policy = SuspensionPolicy::default();
     loop {
         tokio::time::sleep(REVIEW_EVERY).await;
-        let is_troubled = !health.lock().condition.troubles.is_empty();
-        let has_backfills = health.lock().has_backfills;
         let others = match others {
-            Some(ask) if is_troubled || has_backfills => Some(ask().await),
-            Some(_) => Some(Vec::new()),
+            Some(ask) => Some(ask().await),
             None => None,
         };
-        health.lock().other_needs_rest = others.iter().flatten().any(|other| other.needs_rest);
-        let others = others.map(|others| if is_troubled { others } else { Vec::new() });
-        let mut own = if is_troubled { health.lock().condition() } else { Condition::default() };
+        let has_backfills = health.lock().has_backfills;
+        health.lock().other_needs_rest = has_backfills && others.iter().flatten().any(|other| other.needs_rest);
+        let own = health.lock().condition();
+        let latest = writer.latest();
+        let catalog = &latest.catalog;
+        if let Some(others) = &others {
+            // Any role may start live queries, so those that are younger than this replica are not waited for.
+            let is_named = |view| !catalog.live_queries().contains_key(&view);
+            let counts = |view| is_running(catalog, view) && (is_named(view) || view < first_goal.next_view);
+            health.lock().views_lacked = takeover.review(started.elapsed(), goal_at(&latest), &own, others, counts);
+        }
+
+        let mut own = if own.troubles.is_empty() { Condition::default() } else { own };
         // A replica that is replaying meets again the failures of views that the log has since suspended or dropped.
-        let catalog = writer.latest().catalog;
-        own.troubles.retain(|&view, _| view == Trouble::WHOLE_REPLICA || is_running(&catalog, view));
+        own.troubles.retain(|&view, _| view == Trouble::WHOLE_REPLICA || is_running(catalog, view));
 
         let verdict = policy.review(started.elapsed(), &own, others.as_deref());
         health.lock().is_degraded = verdict.is_degraded;

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use deltaflow_model::ViewId;
+use deltaflow_model::{CommitTime, ViewId};
 use serde::{Deserialize, Serialize};
 
 /// How long another replica must be free of the trouble before this one resigns. Each replica notices a view that is
@@ -32,6 +32,9 @@ pub(crate) struct Condition {
     /// The shards that this replica knows to have their state: its own while it runs and is not stuck, and each other of
     /// which it hears a replica that has caught up, or that has a checkpoint and is not cut off.
     pub(crate) shards_at_work: BTreeSet<usize>,
+    /// The complete time of each view and query that has one. For a view of another shard, it is how far this replica has
+    /// sent its messages.
+    pub(crate) complete: BTreeMap<ViewId, CommitTime>,
 }
 
 /// What is wrong with one view on one replica.

@@ -11,6 +11,7 @@ fn healthy() -> Condition {
         fresh: [VIEW, ViewId(2)].into(),
         troubles: BTreeMap::new(),
         shards_at_work: BTreeSet::new(),
+        complete: BTreeMap::new(),
     }
 }
 

@@ -10,7 +10,12 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use super::*;
+use crate::protocol::{WorkerRequest, WorkerResponse, WorkerStatus};
 use crate::{ClusterWorker, Listeners, Sharding, Topology, WorkerAddress};
+
+/// A top-k that takes some seconds for 300 parcels. It makes too few rows to be suspended, however busy the machine is.
+const SLOW_TOP: &str =
+    "SELECT id, md5(repeat((id + n)::text, 12000)) FROM parcels, generate_series(1, 100) n ORDER BY 2, 1 LIMIT 3";
 
 struct Cluster {
     topology: watch::Sender<Topology>,
@@ -447,4 +452,57 @@ async fn shards_catch_up_after_a_crash_and_the_loss_of_a_disk_although_one_view_
     assert_eq!(world.head().await.catalog.suspension(slow.id()), None);
     assert!(slow.complete() < Some(stamp));
     auditor.audit(&mut world).await;
+}
+
+/// The view is created while the worker is down, and takes some seconds to compute.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_replica_has_not_caught_up_until_it_has_computed_the_views_that_the_other_serves() {
+    let mut world = TestWorld::new().await;
+    world.define("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM parcels").await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    let gateway = cluster.gateway();
+    let stamp = world.churn().await;
+    world.checkpointed("worker-1", stamp).await;
+    cluster.kill(1);
+    world.define(&format!("CREATE MATERIALIZED VIEW slow AS {SLOW_TOP}")).await;
+    let slow = world.view(&gateway, "slow").await.unwrap();
+    with_timeout(slow.reach(stamp)).await.unwrap();
+    cluster.revive(&world, 1);
+    cluster.whole().await;
+    let feed = cluster.nodes[1].as_ref().unwrap().worker.feed().unwrap();
+    assert!(feed.listing().views[&slow.id()].complete().is_some());
+}
+
+/// A replica of another size cannot use a checkpoint's state for a top-k, and so takes some seconds to compute it again.
+#[tokio::test(flavor = "multi_thread")]
+async fn old_replicas_make_way_only_once_the_new_one_has_computed_their_views() {
+    let mut world = TestWorld::new().await;
+    world.define("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM parcels").await;
+    world.churn().await;
+    let stamp = world.define(&format!("CREATE MATERIALIZED VIEW top AS {SLOW_TOP}")).await;
+    let cluster = Cluster::start(&world, 4, 1).await;
+    let gateway = cluster.gateway();
+    let top = world.view(&gateway, "top").await.unwrap().id();
+    for worker in at_work(&gateway, 2, None).await {
+        world.checkpointed(&format!("worker-{worker}"), stamp).await;
+    }
+    let resized_at = world.head().await.time;
+    cluster.topology.send_modify(|topology| topology.processes_per_replica = 2);
+
+    // The old replicas go by the status of the new one.
+    let workers = cluster.topology.borrow().workers.clone();
+    let clients = Vec::from_iter(workers.iter().map(|worker| worker.client(ClusterId::named("test"))));
+    until(async || {
+        for (client, node) in clients.iter().zip(cluster.nodes.iter().flatten()) {
+            if let Ok(WorkerResponse::Status(WorkerStatus::Leading { members, trails: Some(_), .. })) =
+                client.call(&WorkerRequest::Status).await
+                && members.len() == 2
+            {
+                assert!(node.worker.feed().unwrap().listing().views[&top].complete() > Some(resized_at));
+                return true;
+            }
+        }
+        false
+    })
+    .await;
 }

@@ -62,6 +62,7 @@ impl Driver {
         condition.needs_rest = needs_rest;
         condition.has_only_stragglers = has_only_stragglers;
         condition.fresh = fresh;
+        condition.complete = self.positions.iter().filter_map(|(&id, &(complete, _))| Some((id, complete?))).collect();
         condition.troubles = troubles;
     }
 

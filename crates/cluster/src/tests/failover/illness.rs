@@ -10,7 +10,7 @@ use deltaflow_wire::Replies;
 use tokio::task::JoinSet;
 
 use super::*;
-use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
+use crate::protocol::WorkerProtocol;
 
 const TWO_SHARDS: Sharding = Sharding { leaves: 2, root_shards: 0 };
 /// Nothing listens on this port, and the system never hands it out.
