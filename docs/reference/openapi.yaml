@@ -415,6 +415,11 @@ paths:
       operationId: isReady
       summary: Whether the gateway can take input and answer now
       security: []
+      parameters:
+        - name: fail_open
+          in: query
+          description: Also succeed while the gateway can answer reads and no other gateway is ready. Load balancers should set it.
+          schema: { type: boolean, default: false }
       responses:
         "200": { description: The gateway is ready., content: { text/plain: {} } }
         default: { $ref: "#/components/responses/Trouble" }

@@ -139,6 +139,17 @@ impl Replicas {
         }
     }
 
+    /// The views that this process cannot serve although another might, each with the reason.
+    pub fn missing_views(&self) -> Vec<(ViewId, String)> {
+        match &*self.location {
+            // A view that fails in the only replica is suspended.
+            ReplicaLocation::Local(..) => Vec::new(),
+            ReplicaLocation::Remote(pools) => {
+                pools.serving().owners.iter().flat_map(|(feed, _)| feed.missing_views()).collect()
+            }
+        }
+    }
+
     /// The names of each shard's workers, by rank.
     pub fn shards(&self) -> Vec<Vec<String>> {
         match &*self.location {

@@ -171,10 +171,10 @@ impl Server {
         })
     }
 
-    /// Waits until the engine can take input and answer queries. Fails if a part of the engine fails first.
+    /// Waits until the engine can answer queries, as it can on a full disk too. Fails if a part of the engine fails first.
     pub async fn ready(&self) -> anyhow::Result<()> {
         let ready = async {
-            while self.gateway.ready().await.is_err() {
+            while self.gateway.can_read().await.is_err() {
                 tokio::time::sleep(READY_POLL).await;
             }
         };

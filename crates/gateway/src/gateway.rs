@@ -4,12 +4,11 @@ use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
-use deltaflow_cluster::{Replicas, no_replica};
+use deltaflow_cluster::Replicas;
 use deltaflow_connectors::RowCounters;
 use deltaflow_log::Writer;
-use deltaflow_model::{Code, Error, NodeLiveness, NodeUsage, Result};
+use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
@@ -19,13 +18,12 @@ use crate::live::LiveQueries;
 use crate::monitoring::ClusterMonitor;
 use crate::operations::{AuditLog, SessionRegistry};
 use crate::read::ANSWER_BUDGET_BYTES;
+use crate::readiness::LatestTrial;
 use crate::recent_heads::RecentHeads;
 use crate::statement_memory::StatementMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
-/// How long the readiness check waits for the head of the log. A slower node is of no use to a client.
-const READY_WITHIN: Duration = Duration::from_secs(1);
 
 /// Serves clients. It can't tell whether its log and its replicas are in this process or on other machines.
 #[derive(Clone)]
@@ -46,6 +44,7 @@ pub struct Parts {
     pub(crate) statement_memory: StatementMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
+    pub(crate) latest_trial: LatestTrial,
     pub(crate) intake: IntakeStats,
     pub(crate) live_queries: LiveQueries,
     /// Held by the one `VERIFY` that may run at a time.
@@ -137,6 +136,7 @@ impl Gateway {
             answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
             counters: Counters::default(),
             recent_heads: RecentHeads::default(),
+            latest_trial: LatestTrial::default(),
             intake: IntakeStats::default(),
             live_queries: LiveQueries::default(),
             verifying: tokio::sync::Mutex::default(),
@@ -146,15 +146,6 @@ impl Gateway {
             name,
             neighbours,
         }))
-    }
-
-    /// Succeeds if the gateway could take input and answer reads now, and otherwise returns the reason.
-    pub async fn ready(&self) -> Result<()> {
-        if !self.replicas.is_ready() {
-            return Err(no_replica());
-        }
-        let head = tokio::time::timeout(READY_WITHIN, self.writer.head()).await;
-        head.unwrap_or_else(|_| Err(Error::new(Code::Unavailable, "this node cannot reach the log"))).map(|_| ())
     }
 }
 

@@ -29,6 +29,7 @@ mod operations;
 mod page;
 mod postgres;
 mod read;
+mod readiness;
 mod recent_heads;
 mod replan;
 mod retry;

@@ -17,6 +17,7 @@ mod operations;
 mod other_customers;
 mod planning;
 mod postgres;
+mod readiness;
 mod releases;
 mod restart;
 mod roles;

@@ -167,6 +167,8 @@ async fn a_view_that_a_mirrors_disk_refused_is_fetched_again_but_never_from_the_
     let mut connection = FeedConnection::open(&replica, &mirror);
     connection.pass_one().await;
     assert!(mirror.view(0).had_no_room());
+    assert_eq!(mirror.view(0).ending().unwrap().code, Code::Unavailable);
+    assert_eq!(mirror.feed.missing_views().len(), 1);
 
     std::fs::create_dir(mirror.folder.path()).unwrap();
     assert!(mirror.feed.refetch_refused() && connection.receiver.is_outdated());
@@ -174,9 +176,11 @@ async fn a_view_that_a_mirrors_disk_refused_is_fetched_again_but_never_from_the_
         connection.pass_one().await;
     }
     assert!(mirror.view(0).is_backfilling());
+    assert_eq!(mirror.feed.missing_views().len(), 1);
 
     replica.advance(START + 1, &[(0..10, -1)]);
     FeedConnection::open(&replica, &mirror).pass_until(&mirror, START + 1).await;
     mirror.assert_holds(START + 1, 10..ROWS).await;
     assert!(!mirror.feed.refetch_refused());
+    assert_eq!(mirror.feed.missing_views(), []);
 }

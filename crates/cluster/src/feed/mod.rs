@@ -15,7 +15,7 @@ mod transfer;
 mod update;
 mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -56,6 +56,8 @@ pub(crate) struct ViewListing {
     pub(crate) views: Arc<BTreeMap<ViewId, Arc<ViewFeed>>>,
     /// How often views have been emptied in order to be fetched again. See [`Feed::refetch_refused`].
     refetches: u64,
+    /// The views that have ever been emptied in that way.
+    refetched: Arc<BTreeSet<ViewId>>,
 }
 
 /// Each view that exists, with the reason for its suspension if it is suspended.
@@ -120,10 +122,22 @@ impl Feed {
                 Vec::from_iter(listing.views.values().filter(|view| view.had_no_room()).map(|view| view.id()));
             for &id in &refused {
                 Arc::make_mut(&mut listing.views).insert(id, self.directory.view(id));
+                Arc::make_mut(&mut listing.refetched).insert(id);
                 listing.refetches += 1;
             }
             !refused.is_empty()
         })
+    }
+
+    /// The views that have failed in this feed, or that the disk refused and has yet to take, each with the reason.
+    pub(crate) fn missing_views(&self) -> Vec<(ViewId, String)> {
+        let ViewListing { views, refetched, .. } = self.listing();
+        let reason = |view: &ViewFeed| match view.failure() {
+            Some(failure) => Some(failure.message),
+            None => (refetched.contains(&view.id()) && view.is_backfilling()).then(|| RowStore::NO_ROOM.into()),
+        };
+        let without_content = views.values().filter(|view| view.complete().is_none());
+        without_content.filter_map(|view| Some((view.id(), reason(view)?))).collect()
     }
 }
 

@@ -141,7 +141,7 @@ impl ViewFeed {
     /// The reason why the view has failed in this feed, if it has. Unlike a suspension, this is not recorded in the
     /// log.
     pub(crate) fn failure(&self) -> Option<Error> {
-        self.ending().filter(|ending| ending.code == Code::Damaged)
+        self.ending().filter(|ending| ending.code == Code::Damaged || *ending == stopped(RowStore::NO_ROOM))
     }
 
     /// Whether the view has failed in this feed because the disk would not take its rows.
@@ -416,7 +416,11 @@ fn history_gone(wanted: CommitTime, since: CommitTime) -> Error {
 const HOW_TO_RESTART: &str = "To have it computed again, run ALTER MATERIALIZED VIEW ... SUSPEND, and then RESUME.";
 
 fn stopped(reason: &str) -> Error {
-    Error::new(Code::Damaged, format!("the view was stopped: {reason}")).with_hint(HOW_TO_RESTART)
+    let message = format!("the view was stopped: {reason}");
+    if reason == RowStore::NO_ROOM {
+        return Error::new(Code::Unavailable, message).with_hint("Try another node, or make room on this one's disk.");
+    }
+    Error::new(Code::Damaged, message).with_hint(HOW_TO_RESTART)
 }
 
 fn disagreement(time: CommitTime) -> Error {

@@ -240,7 +240,7 @@ impl NodeProcess {
         tokio::spawn(gateway.clone().serve(http, postgres.served_by(crate::process::postgres_runtime())));
         let check = move || {
             let gateway = gateway.clone();
-            async move { caught_up(gateway.ready().await) }
+            async move { caught_up(gateway.caught_up().await) }
         };
         self.report(check, None).await
     }

@@ -34,9 +34,11 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use serde::Deserialize;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
+use self::extract::Options;
 use self::failure::HttpFailure;
 use self::guard::{ConnectionGuard, RequestCredentials};
 pub(crate) use self::origins::AllowedOrigins;
@@ -163,8 +165,17 @@ fn router(gateway: Gateway) -> Router {
         .with_state(gateway)
 }
 
-async fn ready(gateway: State<Gateway>) -> Result<&'static str, HttpFailure> {
-    gateway.ready().await.map(|()| "ready\n").map_err(|error| HttpFailure::new(StatusCode::SERVICE_UNAVAILABLE, error))
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ReadyOptions {
+    /// Whether it is enough that the gateway can read, while no other gateway is ready.
+    #[serde(default)]
+    fail_open: bool,
+}
+
+async fn ready(gateway: State<Gateway>, options: Options<ReadyOptions>) -> Result<&'static str, HttpFailure> {
+    let outcome = if options?.fail_open { gateway.ready_or_last_resort().await } else { gateway.ready().await };
+    outcome.map(|()| "ready\n").map_err(|error| HttpFailure::new(StatusCode::SERVICE_UNAVAILABLE, error))
 }
 
 async fn wrong_method(method: Method, uri: Uri) -> HttpFailure {

@@ -26,6 +26,8 @@ pub(crate) enum PeerRequest {
         limit: usize,
     },
     History,
+    /// Asks whether the gateway is ready.
+    Ready,
 }
 
 /// The answers of all gateways to one question.
@@ -56,8 +58,16 @@ impl Gateway {
                 )
             }
             PeerRequest::History => serde_json::to_string(&self.monitor.history()),
+            PeerRequest::Ready => serde_json::to_string(&self.ready().await.is_ok()),
         };
         answer.ok()
+    }
+
+    /// Whether any gateway but this one says that it is ready.
+    pub(crate) async fn is_another_gateway_ready(&self) -> bool {
+        let request = serde_json::to_string(&PeerRequest::Ready).expect("a request is plain data");
+        let answers = self.neighbours.ask_other_gateways(&request).await;
+        answers.iter().flat_map(|(_, answer)| answer).any(|answer| serde_json::from_str(answer).unwrap_or(false))
     }
 
     /// Asks every gateway, this one included.

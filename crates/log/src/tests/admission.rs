@@ -132,6 +132,23 @@ async fn a_stuck_replica_holds_back_input_only_if_no_other_does_its_shards_work(
 }
 
 #[tokio::test(start_paused = true)]
+async fn input_counts_as_taken_while_it_is_held_back_but_not_while_it_cannot_be_stored_or_stamped() {
+    let memory = Memory::default();
+    let server = Server::start(memory.log(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    assert_eq!(server.writer.check_input().await, Ok(()));
+    let unheard = crate::SequencerLink::local().0;
+    assert!(Writer::start(memory.log(), unheard).check_input().await.is_err());
+    assert!(Writer::start(memory.refusing(false, true), server.sequencer.link()).check_input().await.is_err());
+
+    let stuck = Progress::start(server.sequencer.link(), 0);
+    stuck.applied(crate::AppliedTicks::before(0));
+    sleep(Duration::from_secs(10)).await;
+    assert!(server.stamp(1, Duration::ZERO).await.is_err());
+    assert_eq!(server.writer.check_input().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_input() {
     let server = Server::with(scans()).await;
     let mut reader = server.log.read_after(server.writer.latest());

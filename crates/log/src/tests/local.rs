@@ -290,6 +290,7 @@ async fn a_full_disk_refuses_input_loses_nothing_and_recovers() {
 
     fs::write(&ballast, vec![0; 8 << 20]).unwrap_err();
     assert_eq!(server.writer.submit(now(2)).await.unwrap_err().code, Code::DiskFull);
+    assert_eq!(server.writer.check_input().await.unwrap_err().code, Code::DiskFull);
     let before = server.writer.head().await.unwrap().time;
     sleep(Duration::from_secs(1)).await;
     assert!(server.writer.head().await.unwrap().time > before, "ticks go on in the room that they had set aside");

@@ -9,6 +9,7 @@ mod shell;
 mod table_lease;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item};
@@ -40,6 +41,8 @@ use crate::{BatchFingerprint, ConnectorRecord, Log, Position, Replay, SequencerL
 const MAX_ARRIVING: usize = 16_384;
 /// How long a caller waits for its answer. It is longer than the batcher keeps any request while ticks arrive.
 const ANSWER_LIMIT: Duration = Duration::from_secs(50);
+/// How many seconds an empty batch may take before input counts as failing. That outlasts a change of sequencer.
+const TRIAL_SECONDS: u32 = 3;
 
 /// Writes batches, transactions and catalog changes to the log. It is cheap to clone, and stops when the last clone is
 /// dropped.
@@ -50,6 +53,7 @@ struct Shared {
     requests: mpsc::Sender<(Arc<Request>, Caller)>,
     latest: watch::Receiver<Position>,
     former_catalogs: FormerCatalogs,
+    throttled_ticks: Arc<AtomicU64>,
     head: Head,
     log: Log,
     link: SequencerLink,
@@ -119,7 +123,17 @@ impl Writer {
         let head = Head::start(log.ticks.clone(), latest.clone());
         let shell = WriterShell::new(log.clone(), link.clone(), sharding, arriving, publish);
         let former_catalogs = shell.former_catalogs.clone();
-        Self(Arc::new(Shared { requests, latest, former_catalogs, head, log, link, _shell: spawn(shell.run()) }))
+        let throttled_ticks = shell.throttled_ticks.clone();
+        Self(Arc::new(Shared {
+            requests,
+            latest,
+            former_catalogs,
+            throttled_ticks,
+            head,
+            log,
+            link,
+            _shell: spawn(shell.run()),
+        }))
     }
 
     /// Applies those rows of the batch that are neither late nor early. After `Unavailable` the batch may or may not
@@ -189,6 +203,30 @@ impl Writer {
             Err(error) if error.code != Code::SequenceConflict => Err(error),
             _ => Ok(None),
         }
+    }
+
+    /// Succeeds if the log takes input from this writer now, which it finds out by writing an empty batch. Input that is
+    /// only held back for the views' sake counts as taken.
+    pub async fn check_input(&self) -> Result<()> {
+        let throttled_ticks = || self.0.throttled_ticks.load(Ordering::Relaxed);
+        let before = throttled_ticks();
+        let mut trial = std::pin::pin!(self.transact(Vec::new()));
+        for _ in 0..TRIAL_SECONDS {
+            let outcome = timeout(Duration::from_secs(1), &mut trial).await;
+            let is_overloaded = match outcome {
+                Ok(Err(error)) if error.code == Code::Overloaded => true,
+                Ok(outcome) => return outcome.map(drop),
+                Err(_pending) => throttled_ticks() > before,
+            };
+            if self.0.link.is_cut_off() {
+                break;
+            } else if is_overloaded {
+                return Ok(());
+            }
+        }
+        let reason =
+            if self.0.link.is_cut_off() { "it reaches no sequencer" } else { "the log is too slow to take it" };
+        Err(Error::new(Code::Unavailable, format!("this node takes no input, since {reason}")))
     }
 
     /// Applies every row at one stamp, or none, as SQL must: a late or early row is an error.

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltaflow_ir::Sharding;
@@ -34,6 +35,8 @@ pub(super) struct WriterShell {
     requests: mpsc::Receiver<(Arc<Request>, Caller)>,
     latest: watch::Sender<Position>,
     pub(super) former_catalogs: FormerCatalogs,
+    /// Counts the ticks that held back live rows.
+    pub(super) throttled_ticks: Arc<AtomicU64>,
 }
 
 /// A tick, and the position after it.
@@ -65,6 +68,7 @@ impl WriterShell {
             requests,
             latest,
             former_catalogs,
+            throttled_ticks: Arc::default(),
         }
     }
 
@@ -96,6 +100,7 @@ impl WriterShell {
                     if !is_mid_transaction {
                         self.publish(&position);
                     }
+                    self.throttled_ticks.fetch_add(entry.throttled.into(), Ordering::Relaxed);
                     Event::Tick(entry, position)
                 }
                 Some(written) = self.writes.join_next() => {

@@ -81,7 +81,8 @@ spec:
           {{- end }}
           readinessProbe:
             {{- if eq $role "gateway" }}
-            httpGet: { path: /readyz, port: http, scheme: {{ ternary "HTTPS" "HTTP" $.Values.tls.enabled }} }
+            # While no gateway takes input, all stay in the Service, so that clients can read, and drop what fills a disk.
+            httpGet: { path: "/readyz?fail_open=true", port: http, scheme: {{ ternary "HTTPS" "HTTP" $.Values.tls.enabled }} }
             {{- else }}
             exec: { command: [deltaflow, node, {{ $config }}, --check] }
             {{- end }}
