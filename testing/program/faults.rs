@@ -38,6 +38,16 @@ fn a_worker_whose_disk_fills_while_state_is_spilled_costs_no_view() {
 }
 
 #[test]
+fn replicas_of_one_shard_start_beside_a_node_that_is_hung_full_or_partly_cut_off() {
+    keeps_its_promises_beside_an_ill_node(options(Shape::WideCluster, 23));
+}
+
+#[test]
+fn replicas_of_several_shards_start_beside_a_node_that_is_hung_full_or_partly_cut_off() {
+    keeps_its_promises_beside_an_ill_node(options(Shape::Shards, 24));
+}
+
+#[test]
 fn one_process_recovers_from_damaged_and_missing_files_of_state() {
     keeps_its_promises(with_harm_to_state(options(Shape::Serve, 6)));
 }
@@ -118,6 +128,14 @@ fn the_suite_notices_when_batches_are_acknowledged_unsynced() {
 fn keeps_its_promises(options: Options) {
     let verdict = run(&options).unwrap();
     assert!(verdict.violations.is_empty(), "{verdict}");
+}
+
+fn keeps_its_promises_beside_an_ill_node(options: Options) {
+    if !can_mount() || !can_isolate() {
+        return eprintln!("skipped: these faults need root, loop devices and network namespaces");
+    }
+    let faults = ["hung-amid-starts", "full-amid-starts", "cut-amid-starts"].map(String::from).into();
+    keeps_its_promises(Options { faults, isolate: true, drives: true, ..options });
 }
 
 /// The budget is so small that nearly every page is read from a file each time that it is needed.

@@ -3,8 +3,8 @@
 use anyhow::Result;
 
 use super::{
-    Nemesis, backfills, backups, brokers, clients, definitions, degraded, disks, drives, expensive, intruders, laggard,
-    networks, operators, processes, reshaping,
+    Nemesis, backfills, backups, brokers, clients, definitions, degraded, disks, drives, expensive, illness, intruders,
+    laggard, networks, operators, processes, reshaping,
 };
 
 pub(crate) struct Fault {
@@ -122,6 +122,10 @@ pub(crate) const FAULTS: &[Fault] = &[
     // These two strike several nodes as one machine, so they are dealt only when asked for.
     fault("forgetful-machine", Needs::StoresWithoutDrives, 0, disks::forgetful_machine),
     fault("wrong-machine-clock", Needs::StoresWithoutDrives, 0, processes::wrong_machine_clock),
+    // These three may each take a minute, so they are dealt only when asked for.
+    fault("hung-amid-starts", Needs::DrivesInCluster, 0, illness::hang),
+    fault("full-amid-starts", Needs::DrivesInCluster, 0, illness::fill),
+    fault("cut-amid-starts", Needs::Isolation, 0, illness::cut_partly),
     // This starts a whole cluster beside the server, so it is dealt only when asked for.
     fault("restore-into-cluster", Needs::OneProcess, 0, backups::restore_into_cluster),
     // Nothing survives these. They are here to show that the checks can fail.

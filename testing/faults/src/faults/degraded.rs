@@ -121,7 +121,7 @@ impl Counter {
     }
 }
 
-fn get(nemesis: &Nemesis, path: &str) -> Result<Exchange, Violation> {
+pub(super) fn get(nemesis: &Nemesis, path: &str) -> Result<Exchange, Violation> {
     nemesis.load.within_timeout(&format!("an answer for {path}"), async |mut client| {
         loop {
             let answer = client.get(path).await;

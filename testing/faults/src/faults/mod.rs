@@ -13,6 +13,7 @@ mod degraded;
 mod disks;
 mod drives;
 mod expensive;
+mod illness;
 mod intruders;
 mod laggard;
 mod networks;

@@ -19,6 +19,11 @@ pub(crate) fn lose(node: &Node, percent: u8) -> Result<()> {
     drop_input(node, &format!("iifname != lo numgen random mod 101 <= {percent}"))
 }
 
+/// Has `node` hear nothing on the connections that it makes, whose ports the kernel picks above those of any listener.
+pub(crate) fn drop_replies(node: &Node) -> Result<()> {
+    drop_input(node, "iifname != lo tcp dport >= 32768")
+}
+
 pub(crate) fn mend(node: &Node) -> Result<()> {
     run(inside(node, "nft")?.arg("add table inet faults; delete table inet faults"))
 }
