@@ -15,7 +15,8 @@ use crate::{ClusterWorker, Listeners, Sharding, Topology, WorkerAddress};
 
 /// A top-k that takes some seconds for 300 parcels. It makes too few rows to be suspended, however busy the machine is.
 const SLOW_TOP: &str =
-    "SELECT id, md5(repeat((id + n)::text, 12000)) FROM parcels, generate_series(1, 100) n ORDER BY 2, 1 LIMIT 3";
+    "SELECT a.id, b.id AS other FROM parcels a JOIN parcels b ON md5(repeat((a.id + b.id)::text, 6000)) <> ''
+     ORDER BY 1, 2 LIMIT 3";
 
 struct Cluster {
     topology: watch::Sender<Topology>,
