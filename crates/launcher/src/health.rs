@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream, lookup_host};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{Address, ClusterConfig, NodeName, NodeRole, Program};
 
@@ -38,6 +38,8 @@ pub struct NodeReports {
     pub usage: Box<dyn Fn() -> Option<NodeUsage> + Send + Sync>,
     /// Answers other gateways, if the node is a gateway.
     pub peer: Option<AnswerPeer>,
+    /// Takes the latest layout that another node's configuration proposes, and when that arrived.
+    pub proposed: watch::Sender<Option<(ClusterLayout, Instant)>>,
 }
 
 /// Short enough that the caller with the shortest timeout, a gateway that waits 2 s, has received a progress report.
@@ -64,6 +66,8 @@ enum HealthRequest {
     /// A question from one gateway to another, which only the gateways understand.
     Peer(String),
     Program,
+    /// Tells a sequencer of a layout that the log has yet to take up.
+    Propose(Box<ClusterLayout>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,6 +80,7 @@ enum HealthResponse {
     Usage(Option<NodeUsage>),
     Peer(Option<String>),
     Program(Option<Program>),
+    Proposed,
 }
 
 /// Serves the health protocol for `node` until dropped, answering with the results of `check` and `layout`.
@@ -86,7 +91,7 @@ pub async fn serve<F>(
     config: &ClusterConfig,
     node: NodeName,
     check: impl Fn() -> F + Send + Sync + 'static,
-    NodeReports { progress, usage, peer }: NodeReports,
+    NodeReports { progress, usage, peer, proposed }: NodeReports,
     layout: impl Fn() -> Option<ClusterLayout> + Send + Sync + 'static,
 ) where
     F: Future<Output = CaughtUp> + Send + 'static,
@@ -102,6 +107,10 @@ pub async fn serve<F>(
                 None => ready(HealthResponse::Peer(None)).boxed(),
             },
             HealthRequest::Program => Program::own().map(|own| HealthResponse::Program(own.ok().cloned())).boxed(),
+            HealthRequest::Propose(layout) => {
+                proposed.send_replace(Some((*layout, Instant::now())));
+                ready(HealthResponse::Proposed).boxed()
+            }
         };
         let progress = progress.clone();
         async move {
@@ -136,6 +145,15 @@ pub async fn ask_for_layout(config: &ClusterConfig) -> Option<ClusterLayout> {
         }
     }
     latest
+}
+
+/// Proposes the configuration's layout to every sequencer that answers, since their own files may not have it yet.
+pub async fn propose_layout(config: &ClusterConfig) {
+    let propose = |number| {
+        let request = HealthRequest::Propose(Box::new(config.layout()));
+        timeout(LAYOUT_TIMEOUT, call(config, NodeName { role: NodeRole::Sequencer, number }, request, drop))
+    };
+    join_all((0..config.sequencers.len()).map(propose)).await;
 }
 
 /// Finds out whether `node` answers within `limit`, and what it has used of its machine.

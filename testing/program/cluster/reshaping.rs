@@ -1,13 +1,15 @@
 //! Changes of a serving cluster's shards, stores and etcd nodes.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
-use deltaflow_launcher::{Address, ClusterConfig};
+use deltaflow_launcher::{Address, ClusterConfig, health};
 use tokio::time::sleep;
 
+use crate::engine::until;
 use crate::load::Load;
-use crate::rig::Cluster;
+use crate::rig::{Cluster, deltaflow};
 
 #[tokio::test]
 async fn shards_are_added_and_removed_while_one_subscription_goes_on() {
@@ -96,4 +98,26 @@ async fn every_store_is_replaced_and_an_etcd_node_moved_and_nothing_is_lost() {
     cluster.run("up", &[]).await;
     load.carries_on().await;
     load.finish().await;
+}
+
+/// Replaces a configuration file atomically, since nodes are reading it.
+fn write_config(file: &Path, config: &ClusterConfig) {
+    fs::write(file.with_extension("draft"), toml::to_string(config).unwrap()).unwrap();
+    fs::rename(file.with_extension("draft"), file).unwrap();
+}
+
+#[tokio::test]
+async fn the_log_takes_up_a_layout_from_any_nodes_file_and_a_gateway_says_if_it_lacks_the_new_pool() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    // One worker has a file of its own, as if its machine had been the first to name another pool.
+    let ahead = ClusterConfig { layout_version: Some(1), shards: Some(2), ..cluster.config() };
+    let file = cluster.config_file().with_file_name("ahead.toml");
+    write_config(&file, &ahead);
+    cluster.kill(&["worker-1"]).await;
+    let data = cluster.node("worker-1").data.with_extension("ahead");
+    let _worker = deltaflow().args(["node", "worker-1", "--config"]).arg(file).arg("--data").arg(data).spawn().unwrap();
+
+    until("the log has the layout", async || health::ask_for_layout(&ahead).await.filter(|it| it.version == 1)).await;
+    let check = async || health::ask(&ahead, "gateway-0".parse().unwrap()).await.err();
+    until("the gateway fails its check", async || check().await.filter(|why| why.contains("lacks the pool"))).await;
 }

@@ -49,6 +49,9 @@ pub(super) async fn ask_once(live: &LiveConfiguration) -> Result<bool> {
 
 /// Asks the witnesses until one of them knows the layout, and again whenever the configuration is ahead of it, since an
 /// idle node reads no ticks. Resolves only if the layout contradicts the node's configuration.
+///
+/// A configuration that is ahead is also proposed to the sequencers. This node fails its checks meanwhile, so whoever is
+/// to edit the leading sequencer's file might otherwise wait for it for ever.
 pub(super) async fn keep_learning(live: &LiveConfiguration) -> anyhow::Error {
     let mut configs = live.subscribe();
     loop {
@@ -56,6 +59,10 @@ pub(super) async fn keep_learning(live: &LiveConfiguration) -> anyhow::Error {
             Ok(true) => drop(configs.wait_for(|config| config.layout_version() > live.layout.get().version).await),
             Ok(false) => {}
             Err(refusal) => return refusal,
+        }
+        let cluster_config = live.get();
+        if cluster_config.layout_version() > live.layout.get().version {
+            health::propose_layout(&cluster_config).await;
         }
         tokio::time::sleep(ASK_EVERY).await;
     }

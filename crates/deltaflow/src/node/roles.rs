@@ -14,11 +14,12 @@ use deltaflow_launcher::{Address, CertificateWatch, ClusterConfig, NodeName, Nod
 use deltaflow_log::local::Folder;
 use deltaflow_log::{BlobStore, Log, Sequencer, SequencerLink, SystemClock, TICK, Writer};
 use deltaflow_quorum::etcd::{self, Etcd, Member, MemberTls};
-use deltaflow_quorum::{Bucket, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
+use deltaflow_quorum::{Bucket, ClusterLayout, MedianClock, Store, Stores, Ticks, TicksWithLayout, Witness, Witnesses};
 use deltaflow_wire::ClusterId;
 use futures::FutureExt;
 use tokio::net::{TcpListener, lookup_host};
 use tokio::sync::{SetOnce, watch};
+use tokio::time::Instant;
 
 use super::configuration::LiveConfiguration;
 use super::neighbours::ConfiguredNeighbours;
@@ -30,6 +31,8 @@ use crate::usage::NodeMeter;
 const RESTORE_POLL: Duration = Duration::from_millis(250);
 /// How often a sequencer checks that a change of the layout could be made.
 const PROPOSE_EVERY: Duration = Duration::from_millis(250);
+/// How long another node's proposal of a layout stands. That node repeats it several times as often, until its file changes.
+const PROPOSAL_LASTS: Duration = Duration::from_secs(3);
 
 pub(super) struct NodeProcess {
     name: NodeName,
@@ -45,6 +48,8 @@ pub(super) struct NodeProcess {
     witness: SetOnce<Arc<Witness>>,
     /// This node's gateway, if it is one and that has started.
     gateway: OnceLock<Gateway>,
+    /// The latest layout that another node has proposed to this one, and when it did.
+    proposed: watch::Sender<Option<(ClusterLayout, Instant)>>,
     meter: Arc<NodeMeter>,
 }
 
@@ -68,6 +73,7 @@ impl NodeProcess {
             live,
             witness: SetOnce::new(),
             gateway: OnceLock::new(),
+            proposed: watch::Sender::default(),
             meter,
         }
     }
@@ -172,16 +178,23 @@ impl NodeProcess {
         }
     }
 
-    /// Has `ticks` move on to the configuration's layout, whenever that is later than the log's. Returns the latest
-    /// reason why they cannot.
+    /// Has `ticks` move on to the configuration's layout, whenever that is later than the log's, and otherwise to one that
+    /// another node proposes. Returns the latest reason why they cannot.
     fn keep_proposing(&self, ticks: Arc<TicksWithLayout<Ticks>>) -> watch::Receiver<CaughtUp> {
         let (publish, outcomes) = watch::channel(Ok(()));
         let configs = self.live.subscribe();
         let witnesses = self.witnesses();
         let stores = self.stores();
+        let in_force = self.live.layout.clone();
+        let proposed = self.proposed.subscribe();
         tokio::spawn(async move {
             loop {
-                let configured = configs.borrow().layout();
+                let own = configs.borrow().layout();
+                let is_own_pending = own.version > in_force.get().version;
+                let configured = match proposed.borrow().clone() {
+                    Some((other, at)) if !is_own_pending && at.elapsed() < PROPOSAL_LASTS => other,
+                    _ => own,
+                };
                 let outcome = caught_up(ticks.propose(&configured, &witnesses, &stores).await);
                 if publish.send_replace(outcome.clone()) != outcome
                     && let Err(reason) = outcome
@@ -238,9 +251,17 @@ impl NodeProcess {
         let gateway = Gateway::new(writer, replicas, token.as_deref(), place);
         self.gateway.get_or_init(|| gateway.clone());
         tokio::spawn(gateway.clone().serve(http, postgres.served_by(crate::process::postgres_runtime())));
+        let pools = self.live.pools();
         let check = move || {
             let gateway = gateway.clone();
-            async move { caught_up(gateway.ready().await) }
+            // The old workers are stopped once every gateway passes this check, and this one may know of no others.
+            let knows_serving_pool = pools.borrow().iter().any(|pool| pool.is_serving);
+            async move {
+                if !knows_serving_pool {
+                    return Err("its configuration lacks the pool of workers that serves".into());
+                }
+                caught_up(gateway.ready().await)
+            }
         };
         self.report(check, None).await
     }
@@ -323,7 +344,8 @@ impl NodeProcess {
                 async move { gateway.answer_peer(&question).await }.boxed()
             })
         });
-        let reports = NodeReports { progress, usage: Box::new(move || meter.measure()), peer };
+        let proposed = self.proposed.clone();
+        let reports = NodeReports { progress, usage: Box::new(move || meter.measure()), peer, proposed };
         health::serve(
             listen(self.listen_address.health()).await?,
             &self.cluster_config,
