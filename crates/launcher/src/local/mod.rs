@@ -23,6 +23,7 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -226,7 +227,23 @@ impl LocalCluster {
 
     /// Returns once each of these nodes has caught up, and fails if one exits instead.
     pub async fn wait_for(&self, names: &[NodeName]) -> Result<()> {
-        stream::iter(names).map(Ok).try_for_each_concurrent(ASKED_AT_ONCE, |&name| self.wait_for_one(name)).await
+        // A worker answers for its whole shard, and a standby pool takes minutes. So of the workers of a shard that are
+        // still awaited, only the first reports.
+        let awaited = Mutex::new(names.to_vec());
+        let awaited = || awaited.lock().expect("nothing panics while holding this lock");
+        let shard = |name| self.config.standby.as_ref().and_then(|pool| Some(pool.index_of(name)? % pool.shards()));
+        let wait = async |&name: &NodeName| {
+            let report = |why_not: &str| {
+                if shard(name).is_none() || awaited().iter().find(|&&other| shard(other) == shard(name)) == Some(&name)
+                {
+                    eprintln!("waiting for {name}: {why_not}");
+                }
+            };
+            self.wait_for_one(name, report).await?;
+            awaited().retain(|&other| other != name);
+            Ok(())
+        };
+        stream::iter(names).map(Ok).try_for_each_concurrent(ASKED_AT_ONCE, |name| wait(name)).await
     }
 
     /// Checks the health of every node, on whichever machine it runs.
@@ -293,17 +310,10 @@ impl LocalCluster {
         here.first().map_or(Ok(()), |host| certificates.assume_identity(host))
     }
 
-    async fn wait_for_one(&self, name: NodeName) -> Result<()> {
+    async fn wait_for_one(&self, name: NodeName, report: impl Fn(&str) + Copy) -> Result<()> {
         let mut restarts = if name.role == NodeRole::Etcd { ETCD_RESTARTS } else { 0 };
         let began = Instant::now();
         let mut report_at = began + REPORT_EVERY;
-        // A worker answers for its whole shard, and a standby pool takes minutes, so one worker of each shard reports.
-        let is_repeat = self.config.standby.as_ref().is_some_and(|pool| pool.index_of(name) >= Some(pool.shards()));
-        let report = |why_not: &str| {
-            if !is_repeat {
-                eprintln!("waiting for {name}: {why_not}");
-            }
-        };
         while let Err(why_not) = health::ask_reporting(&self.config, name, REPORT_EVERY, report).await {
             let process = self.listing()?.node(name).map(|node| node.process);
             if process.is_some_and(|process| !process.is_alive()) {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use deltaflow_quorum::ClusterLayout;
 use tokio::time::sleep;
 
-use super::{LocalCluster, POLL_EVERY, write_config};
+use super::{LocalCluster, POLL_EVERY, REPORT_EVERY, write_config};
 use crate::{Address, ClusterConfig, JoiningStore, LeavingStore, NodeName, NodeRole, Reshard, health};
 
 impl LocalCluster {
@@ -21,6 +21,7 @@ impl LocalCluster {
     /// `announce` is told of each step.
     pub async fn reshard(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {
         self.check_layout().await?;
+        self.start_dead(|_| true)?;
         if !reshard.is_met_by(&self.config.serving_pool()) {
             if !self.config.standby.as_ref().is_some_and(|standby| reshard.is_met_by(standby)) {
                 self.add_standby(reshard, &announce).await?;
@@ -39,6 +40,7 @@ impl LocalCluster {
     ) -> Result<()> {
         self.check_layout().await?;
         self.change_config(self.config.with_stores_changed(joining, leaving, self.own_host(0))?)?;
+        self.start_dead(|_| true)?;
         announce("the stores are copying the files that are now assigned to them");
         // If the command was run earlier on another machine, that may have stopped the retiring store by now.
         let leaving = leaving.map(|leaving| leaving.name);
@@ -60,6 +62,7 @@ impl LocalCluster {
     pub async fn move_etcd(&mut self, name: NodeName, address: &Address, announce: impl Fn(&str)) -> Result<()> {
         self.check_layout().await?;
         let next = self.config.with_etcd_moved(name, address)?;
+        self.start_dead(|node| node != name)?;
         if next != self.config {
             next.check()?;
             let others = Vec::from_iter(self.named(NodeRole::Etcd).into_iter().filter(|&other| other != name));
@@ -91,7 +94,7 @@ impl LocalCluster {
         let standby = self.config.standby.as_ref().context("the cluster has no standby pool")?;
         let names = Vec::from_iter(standby.names());
         announce(&format!("{} new workers are computing the views in {} shards", names.len(), standby.shards()));
-        self.keep_running_until_caught_up(&names).await?;
+        self.await_nodes(&names).await?;
         announce("the new workers have caught up, and are taking over");
         self.change_config(self.config.with_pools_swapped())
     }
@@ -136,14 +139,60 @@ impl LocalCluster {
             std::future::pending().await
         };
         tokio::select! {
-            _ = self.await_recorded(|recorded| recorded.version >= version) => {}
+            recorded = self.await_version(version) => drop(recorded?),
             outcome = explain => return outcome,
         }
-        self.keep_running_until_caught_up(&names).await
+        self.await_nodes(&names).await
     }
 
-    /// Waits until the log states a layout that `is_awaited`, and returns that.
-    pub(super) async fn await_recorded(&self, is_awaited: impl Fn(&ClusterLayout) -> bool) -> ClusterLayout {
+    /// Waits until these nodes have caught up, and keeps running both them and the nodes that they may depend on.
+    pub(super) async fn await_nodes(&self, names: &[NodeName]) -> Result<()> {
+        tokio::select! {
+            outcome = self.keep_running_until_caught_up(names) => outcome,
+            error = self.keep_starting_dead() => Err(error),
+        }
+    }
+
+    /// Waits until the log states a layout of this `version` or a later one, and returns that. It says what it waits for.
+    pub(super) async fn await_version(&self, version: u64) -> Result<ClusterLayout> {
+        let report = async {
+            loop {
+                sleep(REPORT_EVERY).await;
+                match health::ask_for_layout(&self.config).await {
+                    Some(_) => eprintln!("waiting for the log to take up layout {version}"),
+                    None => {
+                        eprintln!("waiting for the log's witnesses: no {} tells its layout", self.config.witness_role())
+                    }
+                }
+            }
+        };
+        tokio::select! {
+            recorded = self.await_recorded(|recorded| recorded.version >= version) => Ok(recorded),
+            error = self.keep_starting_dead() => Err(error),
+            never = report => never,
+        }
+    }
+
+    /// Starts those of this machine's nodes that are not running, as after a power cut, and for which `is_needed` holds.
+    pub(super) fn start_dead(&self, is_needed: impl Fn(NodeName) -> bool) -> Result<()> {
+        let listing = self.listing()?;
+        let dead = Vec::from_iter(self.names().into_iter().filter(|&name| is_needed(name) && !listing.is_alive(name)));
+        if dead.is_empty() { Ok(()) } else { self.start(&dead, None) }
+    }
+
+    /// Starts this machine's dead nodes from time to time, until that fails. Workers are left out, since during an upgrade
+    /// one might come back with another program than its pool runs.
+    async fn keep_starting_dead(&self) -> anyhow::Error {
+        loop {
+            sleep(REPORT_EVERY).await;
+            if let Err(error) = self.start_dead(|name| name.role != NodeRole::Worker) {
+                return error;
+            }
+        }
+    }
+
+    /// Waits in silence until the log states a layout that `is_awaited`, and returns that.
+    async fn await_recorded(&self, is_awaited: impl Fn(&ClusterLayout) -> bool) -> ClusterLayout {
         loop {
             match health::ask_for_layout(&self.config).await {
                 Some(recorded) if is_awaited(&recorded) => return recorded,
@@ -155,7 +204,7 @@ impl LocalCluster {
     /// Fails unless the configuration's layout is the one in force.
     pub(super) async fn check_is_recorded(&self) -> Result<()> {
         let version = self.config.layout_version();
-        let recorded = self.await_recorded(|recorded| recorded.version >= version).await;
+        let recorded = self.await_version(version).await?;
         ensure!(
             recorded.version == version,
             "the cluster has layout {}, but this machine's cluster.toml has layout {version}\n\

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a node is never of an earlier release than a node that stores data through it or sends it a feed. So the
 //! roles change in one order for an upgrade, and in the reverse order for a rollback. What is left to do is found out
-//! from the nodes themselves, so a command may be interrupted, and then run again with either program.
+//! from the nodes themselves, so a command may be interrupted, and then run again with either program. Only a node
+//! that has died changes out of turn, since it is started with the command's program.
 
 use anyhow::{Result, ensure};
 use futures::{StreamExt, stream};
@@ -21,9 +22,10 @@ impl LocalCluster {
     pub async fn upgrade(&mut self, workers: &NewWorkers, announce: impl Fn(&str)) -> Result<&'static Program> {
         self.check_layout().await?;
         self.certify()?;
+        self.start_dead(|_| true)?;
         let own = Program::own().await?;
         // Unless this program is ahead of the log, no other is behind it.
-        let is_rollback = self.await_recorded(|_| true).await.cluster_version == own.cluster_version;
+        let is_rollback = self.await_version(0).await?.cluster_version == own.cluster_version;
         // The pools are examined first, since the command on another machine may soon stop some of their workers.
         let is_serving_done = self.runs(&self.config.serving_pool(), own).await?;
         let serving = self.config.serving_pool();
@@ -58,6 +60,7 @@ impl LocalCluster {
     pub async fn finalize(&mut self) -> Result<u32> {
         self.check_layout().await?;
         self.certify()?;
+        self.start_dead(|_| true)?;
         let version = Program::own().await?.cluster_version;
         for name in ROLES.into_iter().flat_map(|role| self.named(role)) {
             let program = self.program_of(name).await?;
@@ -77,20 +80,23 @@ impl LocalCluster {
             if self.program_of(name).await? == *own {
                 continue;
             }
-            if self.among_own(&[name]).is_empty() {
-                announce(&format!("waiting for {name} to be restarted on its own machine"));
-            } else {
-                self.keep_running_until_caught_up(&names).await?;
+            if !self.among_own(&[name]).is_empty() {
+                self.await_nodes(&names).await?;
                 announce(&format!("restarting {name}"));
                 if let Some(node) = self.listing()?.node(name) {
                     node.process.kill().await;
                 }
             }
+            let mut report_at = Instant::now();
             while self.program_of(name).await? != *own {
+                if Instant::now() >= report_at {
+                    announce(&format!("waiting for {name} to be restarted on its own machine"));
+                    report_at = Instant::now() + REPORT_EVERY;
+                }
                 sleep(POLL_EVERY).await;
             }
         }
-        self.keep_running_until_caught_up(&names).await
+        self.await_nodes(&names).await
     }
 
     /// Whether every worker of `pool` runs `program`. One that does not settles it, although others may be down.
