@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use deltaflow_launcher::{Address, ClusterConfig, health};
+use rustix::process::Signal;
 use tokio::time::sleep;
 
 use crate::engine::until;
@@ -129,4 +130,36 @@ async fn a_command_starts_the_nodes_that_it_needs_after_a_power_cut() {
         cluster.run("down", &[]).await;
         cluster.run(verb, arguments).await;
     }
+}
+
+/// Runs `deltaflow cluster VERB`, and kills it once it has configured a standby pool.
+async fn interrupt_at_standby(cluster: &Cluster, verb: &str, arguments: &[&str]) {
+    let mut command = deltaflow();
+    command.args(["cluster", verb]).arg(cluster.config_file().parent().unwrap()).args(arguments);
+    // The pool cannot catch up while the log has no sequencer, so the command gets no further.
+    let sequencers = ["sequencer-0", "sequencer-1"];
+    sequencers.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    let mut command = command.spawn().unwrap();
+    until("there is a standby pool", async || cluster.config().standby).await;
+    command.kill().await.unwrap();
+    sequencers.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+}
+
+#[tokio::test]
+async fn a_command_finishes_a_change_that_other_machines_have_made_without_it() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let unbegun = cluster.config();
+    interrupt_at_standby(&cluster, "reshard", &["--shards", "2"]).await;
+    let interrupted = cluster.config();
+    cluster.run("reshard", &["--shards", "2"]).await;
+    let finished = cluster.config();
+
+    // Each of the earlier files is what a machine without workers may have been left with.
+    for (file, verb, arguments) in [(&interrupted, "upgrade", &[][..]), (&unbegun, "reshard", &["--shards", "2"])] {
+        write_config(&cluster.config_file(), file);
+        cluster.run(verb, arguments).await;
+        assert_eq!(cluster.config(), finished);
+    }
+    write_config(&cluster.config_file(), &unbegun);
+    assert!(cluster.try_run("reshard", &["--shards", "3"]).await.unwrap_err().contains("copy that file"));
 }

@@ -11,6 +11,7 @@
 //! Invariant: a process that was started here acts as a node only once `cluster.json` lists it, so a command that is
 //! killed leaves no node that later commands do not know of.
 
+mod following;
 mod reshaping;
 mod upgrading;
 mod upkeep;

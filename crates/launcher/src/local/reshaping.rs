@@ -20,8 +20,10 @@ impl LocalCluster {
     /// Changes the number of shards. New workers compute every view beside the old ones, and then take over from them.
     /// `announce` is told of each step.
     pub async fn reshard(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {
-        self.check_layout().await?;
-        self.start_dead(|_| true)?;
+        self.in_step_with_log(reshard, async |cluster| cluster.reshard_steps(reshard, &announce).await).await
+    }
+
+    async fn reshard_steps(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {
         if !reshard.is_met_by(&self.config.serving_pool()) {
             if !self.config.standby.as_ref().is_some_and(|standby| reshard.is_met_by(standby)) {
                 self.add_standby(reshard, &announce).await?;

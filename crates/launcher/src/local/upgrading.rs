@@ -20,17 +20,17 @@ impl LocalCluster {
     /// Has every node run this program, and returns that. The workers are replaced by a standby pool of new `workers`,
     /// and the other nodes are restarted one by one. `announce` is told of each step.
     pub async fn upgrade(&mut self, workers: &NewWorkers, announce: impl Fn(&str)) -> Result<&'static Program> {
-        self.check_layout().await?;
-        self.certify()?;
-        self.start_dead(|_| true)?;
         let own = Program::own().await?;
+        let steps = async |cluster: &mut Self| cluster.upgrade_steps(workers, own, &announce).await;
+        self.in_step_with_log(&self.same_shards(workers), steps).await.map(|()| own)
+    }
+
+    async fn upgrade_steps(&mut self, workers: &NewWorkers, own: &Program, announce: impl Fn(&str)) -> Result<()> {
         // Unless this program is ahead of the log, no other is behind it.
         let is_rollback = self.await_version(0).await?.cluster_version == own.cluster_version;
         // The pools are examined first, since the command on another machine may soon stop some of their workers.
         let is_serving_done = self.runs(&self.config.serving_pool(), own).await?;
-        let serving = self.config.serving_pool();
-        let same_shards =
-            Reshard { shards: serving.shards(), root_shards: Some(serving.root_shards()), workers: workers.clone() };
+        let same_shards = self.same_shards(workers);
         let has_standby = match &self.config.standby {
             Some(standby) if !is_serving_done && same_shards.is_met_by(standby) => self.runs(standby, own).await?,
             _ => false,
@@ -53,7 +53,13 @@ impl LocalCluster {
             }
             self.remove_standby(&announce).await?;
         }
-        Ok(own)
+        Ok(())
+    }
+
+    /// A change to new `workers` that keeps the shards.
+    fn same_shards(&self, workers: &NewWorkers) -> Reshard {
+        let serving = self.config.serving_pool();
+        Reshard { shards: serving.shards(), root_shards: Some(serving.root_shards()), workers: workers.clone() }
     }
 
     /// Raises the cluster version to this program's, and returns it. Earlier releases can never run the cluster again.
