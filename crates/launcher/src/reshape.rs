@@ -3,6 +3,8 @@
 //! Invariant: an edit depends on the configuration and the flags alone, so every machine that makes it writes the same
 //! file. Making an edit again changes nothing.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use itertools::Itertools;
@@ -71,9 +73,19 @@ pub struct LeavingStore {
 }
 
 impl Reshard {
-    /// Whether `pool` has the shards that are asked for.
-    pub(crate) fn is_met_by(&self, pool: &WorkerPool) -> bool {
-        pool.shards() == self.shards && self.root_shards.is_none_or(|asked| asked == pool.root_shards())
+    /// Whether `pool`, which is one of those in `config`, has the shards that are asked for, and all else that a flag gives.
+    pub(crate) fn is_met_by(&self, pool: &WorkerPool, config: &ClusterConfig) -> bool {
+        let NewWorkers { nodes, worker_machines, processes_per_replica, threads, memory } = &self.workers;
+        let others = config.nodes().filter(|(name, _)| name.role != NodeRole::Worker).count();
+        let hosts = HashSet::<&String>::from_iter(pool.workers.iter().map(|worker| &worker.host));
+        let asked_host = |worker| sizing::machine_of(worker, self.shards, worker_machines);
+        pool.shards() == self.shards
+            && self.root_shards.is_none_or(|asked| asked == pool.root_shards())
+            && nodes.is_none_or(|asked| asked == others + pool.workers.len())
+            && (worker_machines.is_empty() || hosts == (0..pool.workers.len()).map(asked_host).collect())
+            && processes_per_replica.is_none_or(|asked| asked == pool.processes_per_replica())
+            && threads.is_none_or(|asked| Some(asked) == pool.threads)
+            && memory.is_none_or(|asked| Some(asked) == pool.memory)
     }
 
     /// The configuration in which the new workers are the standby pool. `host` gives the address of each new worker in

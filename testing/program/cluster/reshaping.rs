@@ -163,3 +163,18 @@ async fn a_command_finishes_a_change_that_other_machines_have_made_without_it() 
     write_config(&cluster.config_file(), &unbegun);
     assert!(cluster.try_run("reshard", &["--shards", "3"]).await.unwrap_err().contains("copy that file"));
 }
+
+#[tokio::test]
+async fn a_command_that_is_run_again_with_another_size_begins_a_new_pool() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    interrupt_at_standby(&cluster, "reshard", &["--shards", "2", "--threads", "1"]).await;
+    cluster.run("reshard", &["--shards", "2", "--threads", "2"]).await;
+    assert_eq!(cluster.config().threads, Some(2));
+
+    // The first pool may also have taken over already.
+    cluster.run("upgrade", &["--threads", "1", "--nodes", "15"]).await;
+    let resized = cluster.config();
+    assert_eq!((resized.threads, resized.workers.len()), (Some(1), 5));
+    cluster.run("upgrade", &["--threads", "1", "--nodes", "15", "--worker-machines", &resized.workers[0].host]).await;
+    assert_eq!(cluster.config(), resized);
+}

@@ -24,8 +24,8 @@ impl LocalCluster {
     }
 
     async fn reshard_steps(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {
-        if !reshard.is_met_by(&self.config.serving_pool()) {
-            if !self.config.standby.as_ref().is_some_and(|standby| reshard.is_met_by(standby)) {
+        if !reshard.is_met_by(&self.config.serving_pool(), &self.config) {
+            if !self.config.standby.as_ref().is_some_and(|standby| reshard.is_met_by(standby, &self.config)) {
                 self.add_standby(reshard, &announce).await?;
             }
             self.promote_standby(&announce).await?;

@@ -29,10 +29,13 @@ impl LocalCluster {
         // Unless this program is ahead of the log, no other is behind it.
         let is_rollback = self.await_version(0).await?.cluster_version == own.cluster_version;
         // The pools are examined first, since the command on another machine may soon stop some of their workers.
-        let is_serving_done = self.runs(&self.config.serving_pool(), own).await?;
+        let serving = self.config.serving_pool();
         let same_shards = self.same_shards(workers);
+        let is_serving_done = same_shards.is_met_by(&serving, &self.config) && self.runs(&serving, own).await?;
         let has_standby = match &self.config.standby {
-            Some(standby) if !is_serving_done && same_shards.is_met_by(standby) => self.runs(standby, own).await?,
+            Some(standby) if !is_serving_done && same_shards.is_met_by(standby, &self.config) => {
+                self.runs(standby, own).await?
+            }
             _ => false,
         };
 
