@@ -38,6 +38,8 @@ pub struct NodeReports {
     pub usage: Box<dyn Fn() -> Option<NodeUsage> + Send + Sync>,
     /// Answers other gateways, if the node is a gateway.
     pub peer: Option<AnswerPeer>,
+    /// The node's latest configuration.
+    pub configured: watch::Receiver<ClusterConfig>,
     /// Takes the latest layout that another node's configuration proposes, and when that arrived.
     pub proposed: watch::Sender<Option<(ClusterLayout, Instant)>>,
 }
@@ -68,6 +70,7 @@ enum HealthRequest {
     Program,
     /// Tells a sequencer of a layout that the log has yet to take up.
     Propose(Box<ClusterLayout>),
+    Config,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +84,8 @@ enum HealthResponse {
     Peer(Option<String>),
     Program(Option<Program>),
     Proposed,
+    /// The node's configuration, in the format of its file.
+    Config(Option<String>),
 }
 
 /// Serves the health protocol for `node` until dropped, answering with the results of `check` and `layout`.
@@ -91,7 +96,7 @@ pub async fn serve<F>(
     config: &ClusterConfig,
     node: NodeName,
     check: impl Fn() -> F + Send + Sync + 'static,
-    NodeReports { progress, usage, peer, proposed }: NodeReports,
+    NodeReports { progress, usage, peer, configured, proposed }: NodeReports,
     layout: impl Fn() -> Option<ClusterLayout> + Send + Sync + 'static,
 ) where
     F: Future<Output = CaughtUp> + Send + 'static,
@@ -111,6 +116,7 @@ pub async fn serve<F>(
                 proposed.send_replace(Some((*layout, Instant::now())));
                 ready(HealthResponse::Proposed).boxed()
             }
+            HealthRequest::Config => ready(HealthResponse::Config(toml::to_string(&*configured.borrow()).ok())).boxed(),
         };
         let progress = progress.clone();
         async move {
@@ -193,6 +199,14 @@ pub async fn ask_for_program(config: &ClusterConfig, node: NodeName) -> Result<P
     match call(config, node, HealthRequest::Program, drop).await? {
         HealthResponse::Program(Some(program)) => Ok(program),
         _ => Err("it cannot read its own program".into()),
+    }
+}
+
+/// The configuration that `node` has, if it answers with one that this release can read.
+pub(crate) async fn ask_for_config(config: &ClusterConfig, node: NodeName) -> Option<ClusterConfig> {
+    match call(config, node, HealthRequest::Config, drop).await {
+        Ok(HealthResponse::Config(text)) => toml::from_str(&text?).ok(),
+        _ => None,
     }
 }
 

@@ -126,9 +126,19 @@ impl ClusterConfig {
     /// The configuration in which the standby pool serves, and the serving pool stands by.
     pub(crate) fn with_pools_swapped(&self) -> Self {
         let Some(standby) = self.standby.clone() else { return self.clone() };
+        self.followed_by(self.with_pools(standby, Some(self.serving_pool())))
+    }
+
+    /// The configuration that has the pools and the versions of `later`, which is another machine's.
+    pub(crate) fn with_pools_of(&self, later: &Self) -> Self {
+        let Self { layout_version, cluster_version, .. } = *later;
+        Self { layout_version, cluster_version, ..self.with_pools(later.serving_pool(), later.standby.clone()) }
+    }
+
+    fn with_pools(&self, serving: WorkerPool, standby: Option<WorkerPool>) -> Self {
         let WorkerPool { first_worker, workers, shards, root_shards, draining, processes_per_replica, threads, memory } =
-            standby;
-        self.followed_by(Self {
+            serving;
+        Self {
             first_worker: Some(first_worker),
             workers,
             shards,
@@ -137,9 +147,9 @@ impl ClusterConfig {
             processes_per_replica,
             threads,
             memory,
-            standby: Some(self.serving_pool()),
+            standby,
             ..self.clone()
-        })
+        }
     }
 
     /// The configuration in which blobs are assigned to the `joining` store, and no more to the `leaving` one. A

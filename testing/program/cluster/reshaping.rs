@@ -1,7 +1,7 @@
 //! Changes of a serving cluster's shards, stores and etcd nodes.
 
-use std::fs;
-use std::path::Path;
+use std::fs::{self, File};
+use std::io::Write;
 use std::time::Duration;
 
 use deltaflow_launcher::{Address, ClusterConfig, health};
@@ -101,19 +101,13 @@ async fn every_store_is_replaced_and_an_etcd_node_moved_and_nothing_is_lost() {
     load.finish().await;
 }
 
-/// Replaces a configuration file atomically, since nodes are reading it.
-fn write_config(file: &Path, config: &ClusterConfig) {
-    fs::write(file.with_extension("draft"), toml::to_string(config).unwrap()).unwrap();
-    fs::rename(file.with_extension("draft"), file).unwrap();
-}
-
 #[tokio::test]
 async fn the_log_takes_up_a_layout_from_any_nodes_file_and_a_gateway_says_if_it_lacks_the_new_pool() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
     // One worker has a file of its own, as if its machine had been the first to name another pool.
     let ahead = ClusterConfig { layout_version: Some(1), shards: Some(2), ..cluster.config() };
     let file = cluster.config_file().with_file_name("ahead.toml");
-    write_config(&file, &ahead);
+    fs::write(&file, toml::to_string(&ahead).unwrap()).unwrap();
     cluster.kill(&["worker-1"]).await;
     let data = cluster.node("worker-1").data.with_extension("ahead");
     let _worker = deltaflow().args(["node", "worker-1", "--config"]).arg(file).arg("--data").arg(data).spawn().unwrap();
@@ -154,14 +148,24 @@ async fn a_command_finishes_a_change_that_other_machines_have_made_without_it() 
     cluster.run("reshard", &["--shards", "2"]).await;
     let finished = cluster.config();
 
-    // Each of the earlier files is what a machine without workers may have been left with.
-    for (file, verb, arguments) in [(&interrupted, "upgrade", &[][..]), (&unbegun, "reshard", &["--shards", "2"])] {
-        write_config(&cluster.config_file(), file);
-        cluster.run(verb, arguments).await;
+    // The command is given the files that a machine without workers may be left with. The nodes stand for those of the other
+    // machines, and do not notice a file that has the same time of modification as the last.
+    let file = cluster.config_file();
+    let falls_behind = async |earlier: &ClusterConfig| {
+        cluster.run("up", &[]).await;
+        let mut draft = File::create(file.with_extension("draft")).unwrap();
+        draft.write_all(toml::to_string(earlier).unwrap().as_bytes()).unwrap();
+        draft.set_modified(file.metadata().unwrap().modified().unwrap()).unwrap();
+        fs::rename(file.with_extension("draft"), &file).unwrap();
+    };
+    for earlier in [&interrupted, &unbegun] {
+        falls_behind(earlier).await;
+        cluster.run("upgrade", &[]).await;
         assert_eq!(cluster.config(), finished);
     }
-    write_config(&cluster.config_file(), &unbegun);
-    assert!(cluster.try_run("reshard", &["--shards", "3"]).await.unwrap_err().contains("copy that file"));
+    cluster.run("add-store", &["store-3"]).await;
+    falls_behind(&finished).await;
+    assert!(cluster.try_run("upgrade", &[]).await.unwrap_err().contains("copy that file"));
 }
 
 #[tokio::test]

@@ -344,8 +344,9 @@ impl NodeProcess {
                 async move { gateway.answer_peer(&question).await }.boxed()
             })
         });
+        let configured = self.live.subscribe();
         let proposed = self.proposed.clone();
-        let reports = NodeReports { progress, usage: Box::new(move || meter.measure()), peer, proposed };
+        let reports = NodeReports { progress, usage: Box::new(move || meter.measure()), peer, configured, proposed };
         health::serve(
             listen(self.listen_address.health()).await?,
             &self.cluster_config,

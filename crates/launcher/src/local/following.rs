@@ -3,7 +3,9 @@
 //! The others do not wait for a machine that has none of the new workers. So the log may name another pool than this
 //! machine's file does, and the workers that the file calls serving may be gone.
 
+use std::future::ready;
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,24 +13,20 @@ use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::{ASKED_AT_ONCE, CONFIG_FILE, LocalCluster};
-use crate::{ClusterConfig, Reshard, health};
+use crate::{ClusterConfig, health};
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 
 impl LocalCluster {
-    /// Runs the `steps` of a change to the pool that is `asked` for. Whenever the log is found to be ahead of the file, they
-    /// are interrupted, and begin again once the file has followed it.
-    pub(super) async fn in_step_with_log(
-        &mut self,
-        asked: &Reshard,
-        steps: impl AsyncFn(&mut Self) -> Result<()>,
-    ) -> Result<()> {
+    /// Runs the `steps` of a change. Whenever the log is found to be ahead of the file, they are interrupted, and begin again
+    /// once the file has followed it.
+    pub(super) async fn in_step_with_log(&mut self, steps: impl AsyncFn(&mut Self) -> Result<()>) -> Result<()> {
         self.check_layout().await?;
         self.certify()?;
         self.start_dead(|_| true)?;
         let file = self.folder.join(CONFIG_FILE);
         loop {
-            self.follow_log(asked).await?;
+            self.follow_log().await?;
             let overtaken = async {
                 while !is_behind_log(&file).await {
                     sleep(COMPARE_EVERY).await;
@@ -44,29 +42,23 @@ impl LocalCluster {
         }
     }
 
-    /// Makes the edits that other machines have made, if the log is ahead of the file. Fails if no edits of this change
-    /// lead to the log's layout.
-    async fn follow_log(&mut self, asked: &Reshard) -> Result<()> {
+    /// If the log is ahead of the file, takes the pools from the file of a node that has the log's layout. Fails if the file
+    /// has missed a change of anything else.
+    async fn follow_log(&mut self) -> Result<()> {
         let recorded = self.await_version(0).await?;
-        let followed = match (recorded.version.saturating_sub(self.config.layout_version()), &self.config.standby) {
-            (0, _) => return Ok(()),
-            (1, Some(_)) => Some(self.config.with_pools_swapped()),
-            // The standby pool took over, and then the change was abandoned.
-            (2, Some(_)) => Some(self.config.with_pools_swapped().with_pools_swapped()),
-            // The command has begun late. Its flags might not be those of the others, so the workers must be there.
-            (1, None) => {
-                match asked.begin(&self.config, |worker| self.own_host(worker)).map(|it| it.with_pools_swapped()) {
-                    Ok(next) if has_serving_worker(&next).await => Some(next),
-                    _ => None,
-                }
-            }
-            _ => None,
-        };
-        match followed.filter(|next| next.layout_version() == recorded.version && next.check_layout(&recorded).is_ok())
-        {
-            Some(next) => self.change_config(next),
-            None => self.check_is_recorded().await,
+        if recorded.version <= self.config.layout_version() {
+            return Ok(());
         }
+        let is_recorded =
+            |it: &ClusterConfig| it.layout_version() == recorded.version && it.check_layout(&recorded).is_ok();
+        let answers = stream::iter(self.config.nodes()).map(|(name, _)| health::ask_for_config(&self.config, name));
+        let answers = answers.buffer_unordered(ASKED_AT_ONCE).filter_map(|answer| ready(answer.filter(is_recorded)));
+        let next = match pin!(answers).next().await {
+            Some(other) => self.config.with_pools_of(&other),
+            // The nodes that have such a file may all be down, or be of release 0.1.0, which does not tell it.
+            None => self.config.with_pools_swapped(),
+        };
+        if is_recorded(&next) { self.change_config(next) } else { self.check_is_recorded().await }
     }
 }
 
@@ -76,10 +68,4 @@ async fn is_behind_log(file: &Path) -> bool {
     let recorded = health::ask_for_layout(&config).await;
     // The command may have edited the file meanwhile.
     recorded.is_some_and(|recorded| ClusterConfig::read(file).is_ok_and(|now| recorded.version > now.layout_version()))
-}
-
-/// Whether any worker of the serving pool answers at its address.
-async fn has_serving_worker(config: &ClusterConfig) -> bool {
-    let questions = stream::iter(config.serving_pool().names()).map(|name| health::ask_for_program(config, name));
-    questions.buffer_unordered(ASKED_AT_ONCE).any(async |answer| answer.is_ok()).await
 }

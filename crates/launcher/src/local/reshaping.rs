@@ -20,7 +20,7 @@ impl LocalCluster {
     /// Changes the number of shards. New workers compute every view beside the old ones, and then take over from them.
     /// `announce` is told of each step.
     pub async fn reshard(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {
-        self.in_step_with_log(reshard, async |cluster| cluster.reshard_steps(reshard, &announce).await).await
+        self.in_step_with_log(async |cluster| cluster.reshard_steps(reshard, &announce).await).await
     }
 
     async fn reshard_steps(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {

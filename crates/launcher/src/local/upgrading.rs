@@ -22,7 +22,7 @@ impl LocalCluster {
     pub async fn upgrade(&mut self, workers: &NewWorkers, announce: impl Fn(&str)) -> Result<&'static Program> {
         let own = Program::own().await?;
         let steps = async |cluster: &mut Self| cluster.upgrade_steps(workers, own, &announce).await;
-        self.in_step_with_log(&self.same_shards(workers), steps).await.map(|()| own)
+        self.in_step_with_log(steps).await.map(|()| own)
     }
 
     async fn upgrade_steps(&mut self, workers: &NewWorkers, own: &Program, announce: impl Fn(&str)) -> Result<()> {
@@ -30,7 +30,8 @@ impl LocalCluster {
         let is_rollback = self.await_version(0).await?.cluster_version == own.cluster_version;
         // The pools are examined first, since the command on another machine may soon stop some of their workers.
         let serving = self.config.serving_pool();
-        let same_shards = self.same_shards(workers);
+        let same_shards =
+            Reshard { shards: serving.shards(), root_shards: Some(serving.root_shards()), workers: workers.clone() };
         let is_serving_done = same_shards.is_met_by(&serving, &self.config) && self.runs(&serving, own).await?;
         let has_standby = match &self.config.standby {
             Some(standby) if !is_serving_done && same_shards.is_met_by(standby, &self.config) => {
@@ -57,12 +58,6 @@ impl LocalCluster {
             self.remove_standby(&announce).await?;
         }
         Ok(())
-    }
-
-    /// A change to new `workers` that keeps the shards.
-    fn same_shards(&self, workers: &NewWorkers) -> Reshard {
-        let serving = self.config.serving_pool();
-        Reshard { shards: serving.shards(), root_shards: Some(serving.root_shards()), workers: workers.clone() }
     }
 
     /// Raises the cluster version to this program's, and returns it. Earlier releases can never run the cluster again.
