@@ -1,6 +1,6 @@
 //! The health and statistics that a replica's processes report.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -104,6 +104,8 @@ pub(crate) struct HealthReadings {
     pub(crate) checkpoint_failure: Option<String>,
     pub(crate) lag: Option<Duration>,
     pub(crate) backfilling: Vec<(ViewId, u64)>,
+    /// In a leader, the names of the views that administrators had created at the driver's last periodic check.
+    pub(crate) view_names: Arc<HashMap<ViewId, String>>,
     /// In a leader, the named views that the log did not count as backfilling at the driver's last periodic check.
     pub(crate) established_views: HashSet<ViewId>,
     /// The latest moment at which the log held nothing that the replica has not completed by now.

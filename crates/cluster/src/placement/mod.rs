@@ -139,6 +139,11 @@ impl ClusterWorker {
     }
 
     #[cfg(test)]
+    pub(crate) fn health(&self) -> SharedHealth {
+        self.node.health.clone()
+    }
+
+    #[cfg(test)]
     pub(crate) fn host(&self) -> &Host {
         &self.node.host
     }

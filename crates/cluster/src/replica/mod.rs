@@ -124,23 +124,30 @@ impl Replica {
 
     /// Why readers would notice if they relied on this replica alone, as the predicate of a sentence.
     ///
-    /// A new view or a live query counts only once it has its content, since clients may never stop creating them.
+    /// A new view counts only once it has its content, since clients may never stop creating them. A live query never counts,
+    /// since any role may keep a slow one running.
     pub(crate) fn why_not_fresh(&self) -> Option<String> {
         let ViewListing { time, views, .. } = self.feed.listing();
         let Some(lag) = self.health.lock().lag else { return Some("is loading its tables or a checkpoint".into()) };
-        if let Some(failure) = views.values().find_map(|view| view.failure()) {
+        let names = self.health.lock().view_names.clone();
+        let named = views.values().filter(|view| names.contains_key(&view.id()));
+        if let Some(failure) = named.clone().find_map(|view| view.failure()) {
             return Some(format!("cannot compute one of its views: {}", failure.message));
         }
         let established = self.health.lock().established_views.clone();
         let counts = |view: &&Arc<ViewFeed>| view.complete().is_some() || established.contains(&view.id());
-        let running = views.values().filter(|view| view.ending().is_none()).filter(counts);
-        let lags = Vec::from_iter(running.map(|view| view.complete().map(|complete| time.since(complete))));
+        let running = named.filter(|view| view.ending().is_none()).filter(counts);
+        let lags = Vec::from_iter(running.map(|view| Some((time.since(view.complete()?), view.id()))));
         let computed = lags.iter().flatten().count();
         if computed < lags.len() {
             return Some(format!("has computed {computed} of its {} views", lags.len()));
         }
-        let slowest = lags.into_iter().flatten().max().unwrap_or_default().max(lag);
-        (slowest > FRESH_WITHIN).then(|| format!("is still {slowest:.1?} behind the log"))
+        match lags.into_iter().flatten().max() {
+            Some((slowest, view)) if slowest > lag.max(FRESH_WITHIN) => {
+                Some(format!("is still {slowest:.1?} behind the log with the view \"{}\"", names[&view]))
+            }
+            _ => (lag > FRESH_WITHIN).then(|| format!("is still {lag:.1?} behind the log")),
+        }
     }
 }
 

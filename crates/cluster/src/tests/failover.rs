@@ -5,11 +5,14 @@ mod illness;
 use std::net::TcpListener;
 use std::sync::mpsc;
 
+use deltaflow_catalog::ADMIN;
+use deltaflow_dataflow::ChangeSet;
 use deltaflow_wire::ClusterId;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use super::*;
+use crate::replica::Replica;
 use crate::{ClusterWorker, Listeners, Sharding, Topology, WorkerAddress};
 
 struct Cluster {
@@ -404,6 +407,37 @@ async fn a_standby_pool_suspends_no_view_and_once_it_serves_a_subscriber_goes_on
     pools.send_modify(|pools| drop(pools.remove(0)));
     drop(old);
     auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_standby_pool_waits_for_a_view_that_lags_and_names_it_but_never_for_a_live_query() {
+    let world = TestWorld::new().await;
+    let catalog = world.head().await.catalog;
+    let loads = catalog.get("loads").unwrap().as_view().unwrap().id;
+    let query = deltaflow_sql::bind_live_query("SELECT count(*) FROM parcels", &[], ADMIN, &catalog).unwrap();
+    let live = query.view.id;
+    world.change(CatalogChange { version: catalog.version(), edits: vec![Edit::AddLiveQuery(query.into())] }).await;
+    let pool = Cluster::pool(&world, 2, Sharding::WHOLE, 2, 1).await;
+
+    // A replica with the readings of a real one is given a feed in which the test decides how far each view has got.
+    let real = pool.nodes[0].as_ref().unwrap().worker.feed().unwrap();
+    let readings = pool.nodes[0].as_ref().unwrap().worker.health();
+    let why_not_fresh = |late: ViewId| {
+        let (replica, _) = Replica::new(&world.host("drawn"), Default::default());
+        replica.health.lock().lag = Some(Duration::ZERO);
+        replica.health.lock().view_names = readings.lock().view_names.clone();
+        replica.feed.list(CommitTime(9000), Some([(loads, None), (live, None)].into()));
+        for (&id, view) in replica.feed.listing().views.iter() {
+            let rows = RowSet::from(Chunk::from_rows(&[Layout::Word], [([Value::Word(0)], 1)]));
+            view.begin(CommitTime(if id == late { 4000 } else { 9000 }), ChangeSet { rows, errors: Vec::new() });
+        }
+        replica.why_not_fresh()
+    };
+    assert_eq!(why_not_fresh(live), None);
+    assert_eq!(why_not_fresh(loads).unwrap(), "is still 5.0s behind the log with the view \"loads\"");
+
+    real.listing().views[&live].fail("its memory is faulty");
+    pool.whole().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -54,7 +54,10 @@ impl Driver {
         let is_established = |&view: &ViewId| self.is_named_view(view) && !self.position.catalog.is_backfilling(view);
         let established_views =
             self.position.catalog.materialized_views().map(|view| view.id).filter(is_established).collect();
+        let named = self.position.catalog.materialized_views().filter(|view| self.is_named_view(view.id));
+        let view_names = named.map(|view| (view.id, view.name.clone())).collect::<HashMap<_, _>>().into();
         let mut health = self.health.lock();
+        health.view_names = view_names;
         health.established_views = established_views;
         health.has_backfills = has_backfills;
         self.slice_proposer.should_rest = needs_rest || health.other_needs_rest;
