@@ -73,6 +73,8 @@ pub(crate) enum WorkerRequest {
     Sketches { tables: Vec<TableId>, at_least: CommitTime },
     /// Probes the worker's share of a table, if it runs this `process` of a replica that has so many `processes`.
     Probe { probe: TableProbe, process: usize, processes: usize },
+    /// Asks for the worker's [`STATE_VERSION`](deltaflow_dataflow::STATE_VERSION).
+    StateVersion,
 }
 
 /// A worker's response, or one item of a stream of responses.
@@ -109,6 +111,7 @@ pub(crate) enum WorkerResponse {
     Condition(Condition),
     Sketches(Vec<TableSketch>),
     Probed(ProbeOutcome),
+    StateVersion(u32),
 }
 
 /// What a worker is doing, as seen by the other workers of its shard.

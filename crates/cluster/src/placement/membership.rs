@@ -1,5 +1,6 @@
 //! Decides, from the statuses of a shard's workers, which replicas should form and which should end.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -18,6 +19,8 @@ pub(super) struct ShardMembership {
     pub(super) slots: Slots,
     /// The status of each worker, by rank.
     pub(super) statuses: Vec<WorkerStatus>,
+    /// The workers whose state version is not this worker's, as during a rolling update. No replica has both kinds.
+    of_other_version: Vec<usize>,
 }
 
 /// A replica as its leader reports it.
@@ -32,6 +35,27 @@ struct ObservedReplica<'a> {
 }
 
 impl ShardMembership {
+    pub(super) fn new(slots: Slots, statuses: Vec<WorkerStatus>) -> Self {
+        Self { slots, statuses, of_other_version: Vec::new() }
+    }
+
+    /// Whether it could matter which state version each worker has.
+    pub(super) fn depends_on_versions(&self) -> bool {
+        let complete = self.replicas().filter(|replica| replica.fits && replica.caught_up);
+        self.slots.processes_per_replica > 1 && complete.count() < REPLICAS
+    }
+
+    /// Notes which `workers` have another state version than this one.
+    pub(super) fn note_other_version(&mut self, workers: Vec<usize>) {
+        self.of_other_version = workers;
+        // A leader of release 0.1.0 keeps inviting workers that refuse, and such a replica never comes about.
+        let is_mixed =
+            |it: &ObservedReplica<'_>| !it.members.iter().all(|&member| self.have_one_version(member, it.leader));
+        for leader in Vec::from_iter(self.replicas().filter(is_mixed).map(|replica| replica.leader)) {
+            self.statuses[leader] = WorkerStatus::Idle;
+        }
+    }
+
     pub(super) fn all_answered(&self) -> bool {
         !self.statuses.contains(&WorkerStatus::Absent)
     }
@@ -42,7 +66,43 @@ impl ShardMembership {
         if self.is_wanted_beside(me) && self.slots.fit(&members) && members[0] == me {
             return Some(members);
         }
-        self.temporary_replica().filter(|members| members[0] == me)
+        self.smaller_replica_beside(me).or_else(|| self.temporary_replica()).filter(|members| members[0] == me)
+    }
+
+    /// The members of a smaller replica that should form on the side of worker `me`, because that side [is
+    /// split](Self::is_split_beside). They are the idle workers of whichever version has more of them.
+    ///
+    /// For example, the workers 2, 3 and 4 were a replica, and worker 4 has been updated. Workers 2 and 3 form a replica.
+    /// Once worker 3 has been updated too, workers 3 and 4 do. So the shard can lose any worker after each step.
+    fn smaller_replica_beside(&self, me: usize) -> Option<Vec<usize>> {
+        if !self.is_split_beside(me) || self.replicas_beside(me).any(|replica| !replica.fits) {
+            return None;
+        }
+        let idle = (0..self.slots.staying).filter(|&it| self.is_idle(it) && self.slots.are_on_one_side(it, me));
+        let groups = idle.map(|worker| Vec::from_iter(self.free_beside(worker, &[])));
+        groups.min_by_key(|group| Reverse(group.len())).filter(|group| group.len() < self.slots.processes_per_replica)
+    }
+
+    /// Whether the side of worker `me` lacks a replica and has enough workers for one, but they are of two versions.
+    fn is_split_beside(&self, me: usize) -> bool {
+        let is_taken = |worker: &usize| self.replicas().any(|replica| replica.fits && replica.members.contains(worker));
+        // A worker that has told its version is there, even if it has been passed over.
+        let is_there =
+            |worker: &usize| self.statuses[*worker] != WorkerStatus::Absent || self.of_other_version.contains(worker);
+        let side = (0..self.slots.staying).filter(|&worker| self.slots.are_on_one_side(worker, me));
+        let left = Vec::from_iter(side.filter(|worker| is_there(worker) && !is_taken(worker)));
+        left.len() >= self.slots.processes_per_replica
+            && left.iter().any(|&worker| !self.have_one_version(worker, left[0]))
+            && self.is_wanted_beside(me)
+    }
+
+    /// Whether `replica` is too small because its side [is split](Self::is_split_beside).
+    fn is_small_for_its_version(&self, replica: &ObservedReplica<'_>) -> bool {
+        replica.members.len() < self.slots.processes_per_replica && self.is_split_beside(replica.leader)
+    }
+
+    fn have_one_version(&self, worker: usize, other: usize) -> bool {
+        self.of_other_version.contains(&worker) == self.of_other_version.contains(&other)
     }
 
     /// The first worker whose turn it is to form a replica, if any.
@@ -78,7 +138,11 @@ impl ShardMembership {
                 .iter()
                 .chain([&worker])
                 .for_each(|&member| without_members.statuses[member] = WorkerStatus::Assisting);
-            if members.len() < self.slots.processes_per_replica && without_members.could_form(lone.members) {
+            let is_welcome = members.first().is_none_or(|&leader| self.have_one_version(worker, leader));
+            if is_welcome
+                && members.len() < self.slots.processes_per_replica
+                && without_members.could_form(lone.members)
+            {
                 members.push(worker);
             }
         }
@@ -116,8 +180,15 @@ impl ShardMembership {
     }
 
     /// Whether a replica of the current shape could form once `replica` has ended. If two old replicas each hold a part
-    /// of every possible new one, this is true of both.
+    /// of every possible new one, this is true of both. It is also true of a replica that is small for its version, if
+    /// a larger one could form.
     fn is_in_the_way(&self, replica: &ObservedReplica<'_>) -> bool {
+        if self.is_small_for_its_version(replica)
+            && self.replicas_beside(replica.leader).filter(|replica| !replica.fits).count() == 1
+            && self.free_beside(replica.leader, &[]).next().is_some()
+        {
+            return true;
+        }
         let old_replicas = || self.replicas().filter(|replica| !replica.fits);
         let in_old_replicas = Vec::from_iter(old_replicas().flat_map(|replica| replica.members).copied());
         let must_all_end = self.all_answered() && !old_replicas().any(|replica| self.could_form(replica.members));
@@ -144,7 +215,8 @@ impl ShardMembership {
     /// Otherwise it says what is missing.
     pub(super) fn is_whole(&self) -> Result<(), String> {
         let wanted = REPLICAS.min(self.slots.staying / self.slots.processes_per_replica);
-        if self.replicas().any(|replica| !replica.fits) {
+        let lasts = |it: &ObservedReplica<'_>| it.fits || self.is_small_for_its_version(it) && !self.is_in_the_way(it);
+        if !self.replicas().all(|replica| lasts(&replica)) {
             return Err("its replicas are changing size".into());
         }
         // A leader takes some seconds to notice that a member has lost its power and started again.
@@ -194,10 +266,12 @@ impl ShardMembership {
         self.replicas_beside(me).filter(|replica| replica.fits).count() < self.slots.replicas_a_side()
     }
 
-    /// The workers that could join a replica on the side of worker `me`, if the `released` workers were idle too.
+    /// The workers that could join a replica with worker `me`, if the `released` workers were idle too.
     fn free_beside(&self, me: usize, released: &[usize]) -> impl Iterator<Item = usize> {
         let is_free = move |worker: &usize| self.is_idle(*worker) || released.contains(worker);
-        (0..self.slots.staying).filter(is_free).filter(move |&worker| self.slots.are_on_one_side(worker, me))
+        let is_suitable =
+            move |&worker: &usize| self.slots.are_on_one_side(worker, me) && self.have_one_version(worker, me);
+        (0..self.slots.staying).filter(is_free).filter(is_suitable)
     }
 
     /// Whether the worker is in no replica, and has not been invited to one.

@@ -19,16 +19,20 @@ fn membership(drawing: &str, machines: &str, processes_per_replica: usize) -> Sh
     let machine = |worker| machines.get(worker..=worker).unwrap_or("z");
     let all = Vec::from_iter((0..drawing.len()).map(machine));
     let slots = Slots::new(&all, machines.len(), processes_per_replica, Duration::ZERO);
-    ShardMembership { slots, statuses: drawing.chars().enumerate().map(status).collect() }
+    ShardMembership::new(slots, drawing.chars().enumerate().map(status).collect())
 }
 
 /// Draws the shard after each step of placement, until no worker has anything left to do.
 fn story(start: &str, machines: &str, processes_per_replica: usize) -> String {
+    story_of(start, |drawing| membership(drawing, machines, processes_per_replica))
+}
+
+fn story_of(start: &str, membership: impl Fn(&str) -> ShardMembership) -> String {
     let mut steps = vec![start.to_owned()];
-    let mut names = 'p'..;
+    let mut names = ('p'..='z').filter(|name| !start.to_lowercase().contains(*name));
     loop {
         let now = &steps[steps.len() - 1];
-        let membership = membership(now, machines, processes_per_replica);
+        let membership = membership(now);
         let mut next = now.to_uppercase();
         for (me, letter) in now.to_uppercase().chars().enumerate() {
             if let Some(members) = membership.replica_to_form(me) {
@@ -153,4 +157,55 @@ fn a_shard_is_not_whole_while_a_leader_has_yet_to_miss_a_member() {
     assert!(membership.is_whole().is_ok());
     membership.statuses[3] = WorkerStatus::Idle;
     assert!(membership.is_whole().is_err());
+}
+
+/// The membership of a drawn shard in which the `updated` workers have another state version than the rest.
+fn mixed(drawing: &str, machines: &str, processes_per_replica: usize, updated: &[usize]) -> ShardMembership {
+    let mut membership = membership(drawing, machines, processes_per_replica);
+    membership.note_other_version(updated.iter().copied().filter(|&it| &drawing[it..=it] != "-").collect());
+    membership
+}
+
+#[test]
+fn workers_of_two_versions_form_a_smaller_replica_of_the_version_that_more_of_them_have() {
+    let story = |start, updated| story_of(start, |drawing| mixed(drawing, "mmmmmmmm", 4, updated));
+    assert_eq!(story("AAAA....", &[7]), "AAAA.... AAAAppp. AAAAPPP.");
+    assert_eq!(story("AAAA..BB", &[5, 6, 7]), "AAAA..BB AAAA.... AAAA.ppp AAAA.PPP");
+    assert!(mixed("AAAA..BB", "mmmmmmmm", 4, &[5, 6, 7]).is_whole().is_err(), "a replica is about to end");
+
+    // Workers of release 0.1.0 keep inviting the new one, and form no smaller replica, so they are passed over.
+    let beside_old = mixed("AAbb", "mmmm", 2, &[0, 1, 2]);
+    assert_eq!(beside_old.next_leader(), Some(2));
+    let mut beside_old = beside_old.without(&[2]);
+    beside_old.statuses[3] = WorkerStatus::Idle;
+    assert_eq!(beside_old.replica_to_form(3), Some(vec![3]));
+}
+
+#[test]
+fn a_rolling_update_in_any_order_leaves_two_replicas_after_each_step_and_one_throughout() {
+    for (machines, per_replica) in [("mmmm", 2), ("mnmn", 2), ("mmmmm", 2), ("mnmnmn", 2), ("mmmmmm", 3), ("mnmnmn", 3)]
+    {
+        for order in (0..machines.len()).permutations(machines.len()) {
+            let mut told = story(&".".repeat(machines.len()), machines, per_replica);
+            for (done, &worker) in order.iter().enumerate() {
+                let membership = |drawing: &str| mixed(drawing, machines, per_replica, &order[..=done]);
+                // The worker stops, which ends its replica, and then it starts again.
+                for status in ["-", "."] {
+                    let mut now = told.rsplit(' ').next().unwrap().to_owned();
+                    now = now.replace(&now[worker..=worker], ".");
+                    now.replace_range(worker..=worker, status);
+                    told = story_of(&now, membership);
+                    assert!(
+                        told.split(' ').all(|step| step.contains(char::is_uppercase)),
+                        "{machines} {order:?}: {told}"
+                    );
+                }
+                let end = membership(told.rsplit(' ').next().unwrap());
+                assert!(end.is_whole().is_ok(), "{machines} {order:?} at {worker}: {told}");
+                assert!(
+                    end.replicas().all(|it| it.members.iter().all(|&member| end.have_one_version(member, it.leader)))
+                );
+            }
+        }
+    }
 }

@@ -24,9 +24,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_log::Writer;
 use deltaflow_model::Error;
-use deltaflow_wire::{Client, ClusterId};
+use deltaflow_wire::{Client, ClusterId, WireError};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 
@@ -201,6 +202,21 @@ impl LeaderActions for WorkerNode {
             _ => WorkerStatus::Absent,
         };
         futures::future::join_all(self.shard().into_iter().map(ask)).await
+    }
+
+    async fn of_other_version(&self, workers: Vec<usize>) -> Vec<usize> {
+        // With several shards, a replica of another version could not exchange rows with the rest.
+        if !self.host.place.is_whole() {
+            return Vec::new();
+        }
+        let shard = self.shard();
+        let ask = async |rank: usize| match self.peer(shard.get(rank)?).call(&WorkerRequest::StateVersion).await {
+            Ok(WorkerResponse::StateVersion(version)) => (version != STATE_VERSION).then_some(rank),
+            // Release 0.1.0 does not know the request.
+            Err(WireError::Unanswered) => Some(rank),
+            _ => None,
+        };
+        futures::future::join_all(workers.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     async fn lead(&self, members: Vec<usize>) -> Error {

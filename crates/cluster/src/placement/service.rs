@@ -29,6 +29,7 @@ const PIECE_BYTES: usize = 1 << 20;
 pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replies: Replies<WorkerProtocol>) {
     let response = match request {
         WorkerRequest::Status => Some(WorkerResponse::Status(node.status())),
+        WorkerRequest::StateVersion => Some(WorkerResponse::StateVersion(STATE_VERSION)),
         WorkerRequest::Stats => Some(WorkerResponse::Stats(match node.status() {
             WorkerStatus::Leading { members, .. } => node.health.lock().stats(&node.name, members),
             WorkerStatus::Assisting => node.health.lock().stats(&node.name, Vec::new()),

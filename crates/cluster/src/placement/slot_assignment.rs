@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use deltaflow_model::{Code, Error};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
@@ -34,6 +35,11 @@ pub trait LeaderActions {
 
     /// Asks every worker of the shard for its status, this one included, and returns the answers by rank.
     fn statuses(&self) -> impl Future<Output = Vec<WorkerStatus>> + Send;
+
+    /// Those of these `workers` that cannot be in a replica with this one, since they have another state version.
+    fn of_other_version(&self, _workers: Vec<usize>) -> impl Future<Output = Vec<usize>> + Send {
+        std::future::ready(Vec::new())
+    }
 
     /// Forms a replica of these workers, and leads it until it ends or the future is dropped.
     fn lead(&self, members: Vec<usize>) -> impl Future<Output = Error> + Send;
@@ -178,5 +184,10 @@ impl SlotAssignment {
 }
 
 async fn poll_membership(leader: &impl LeaderActions) -> ShardMembership {
-    ShardMembership { slots: leader.slots(), statuses: leader.statuses().await }
+    let mut membership = ShardMembership::new(leader.slots(), leader.statuses().await);
+    if membership.depends_on_versions() {
+        let present = membership.statuses.iter().positions(|status| *status != WorkerStatus::Absent).collect();
+        membership.note_other_version(leader.of_other_version(present).await);
+    }
+    membership
 }
