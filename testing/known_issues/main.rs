@@ -6,7 +6,6 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::LazyLock;
 use std::{fs, thread};
 
 use deltaflow_tests::tools;
@@ -23,17 +22,6 @@ const TIMEOUT_SECONDS: &str = "420";
 /// Gives a script a network with no route out, in which every port is free, and ends its processes when it ends.
 const ISOLATE: &str = r#"ip link set lo up && mount -t sysfs sysfs /sys && mkdir -p /run/netns &&
     mount -t tmpfs tmpfs /run/netns && { "$@" & wait $!; }"#;
-
-/// This program with `testing/fixtures/next_release.py` applied, which the reproductions of upgrades need.
-static NEXT_RELEASE: LazyLock<PathBuf> = LazyLock::new(|| {
-    let copy = Path::new(env!("CARGO_TARGET_TMPDIR")).join("next-release");
-    let build = r#"mkdir -p "$0" && tar -c --exclude=./target --exclude=./.git --exclude=node_modules . | tar -xm -C "$0" &&
-        cd "$0" && python3 testing/fixtures/next_release.py && "$1" build --quiet --bin deltaflow --target-dir target"#;
-    let mut bash = Command::new("bash");
-    bash.args(["-c", build]).arg(&copy).arg(env!("CARGO")).current_dir(Path::new(FOLDER).join("../.."));
-    assert!(bash.env("CARGO_INCREMENTAL", "0").status().unwrap().success(), "the next release could not be built");
-    copy.join("target/debug/deltaflow")
-});
 
 fn main() {
     let mut arguments = Arguments::from_args();
@@ -74,9 +62,6 @@ fn run(script: &Path) -> String {
     command.env("REGISTRY_JAR", tools::folder().join("registry/apicurio-registry-app-2.3.1.Final-runner.jar"));
     // A peak of memory shows the bug already, so the crashes that follow from it are not played out.
     command.env("PEAK_ONLY", "1");
-    if fs::read_to_string(script).unwrap().contains("next_bin()") {
-        command.env("NEXT_BIN", &*NEXT_RELEASE);
-    }
     let output = command.stdin(Stdio::null()).output().unwrap();
     [output.stderr, output.stdout].map(|bytes| String::from_utf8_lossy(&bytes).into_owned()).concat()
 }
@@ -89,7 +74,7 @@ fn scripts() -> Vec<PathBuf> {
         name.ends_with(".py") && name.split('-').nth(1).is_some_and(|number| number.parse::<u32>().is_ok())
     };
     let mut scripts = Vec::from_iter(list(Path::new(FOLDER)).flat_map(|folder| list(&folder)).filter(is_script));
-    // The highest folders, such as that of upgrades, have the longest scripts, so they start first.
+    // The highest folders have the longest scripts, so they start first.
     scripts.sort_by(|a, b| b.cmp(a));
     scripts
 }

@@ -13,8 +13,8 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use deltaflow_model::Chunk;
 use deltaflow_model::containment::escalate;
-use deltaflow_model::{Chunk, Packed};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -79,16 +79,6 @@ impl Spillable for Chunk {
     fn weight(&self) -> usize {
         // Rows that share a long string weigh more than their memory.
         self.heap_weight().max(Chunk::weight(self))
-    }
-}
-
-impl Spillable for Arc<Packed> {
-    fn bytes(&self) -> usize {
-        self.heap_bytes()
-    }
-
-    fn weight(&self) -> usize {
-        Packed::weight(self)
     }
 }
 
@@ -197,6 +187,12 @@ impl<T: Spillable> Buffer<T> {
         let item = shared.upgrade().unwrap_or_else(|| Arc::new(self.read()));
         *shared = Arc::downgrade(&item);
         item
+    }
+
+    /// This buffer if it is in memory, and otherwise a new one into which the item has been read.
+    pub(crate) fn in_memory(self: &Arc<Self>) -> Arc<Self> {
+        let is_spilled = matches!(*self.storage.lock(), Storage::Spilled(_));
+        if is_spilled { self.pool.hold(self.read()) } else { Arc::clone(self) }
     }
 
     /// Has the disk begin to read the item, if it was spilled.

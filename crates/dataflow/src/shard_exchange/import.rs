@@ -6,7 +6,8 @@ use deltaflow_ir::{Among, NodeId, Route};
 use deltaflow_model::{Chunk, CommitTime};
 use serde::{Deserialize, Serialize};
 
-use super::message::{BATCH_WEIGHT, ReceivedRows, unpack_batch};
+use super::blocks::ReceivedRows;
+use super::message::{BATCH_WEIGHT, unpack_batch};
 
 /// The receiving end of one node's exchange channel.
 pub(crate) struct Import {

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltaflow_model::{CommitTime, Packed};
+use deltaflow_model::CommitTime;
 use foldhash::{HashMap, HashSet};
 
+use super::blocks::Blocks;
 use super::message::{ChannelPayload, ExchangeChannel, ExchangeMessage, PayloadPart, ReceivedPayload};
-use crate::{BufferPool, MemoryBudget};
+use crate::MemoryBudget;
 
 /// The payloads that this shard has received and not yet released.
 pub(crate) struct Incoming {
-    pool: Arc<BufferPool<Arc<Packed>>>,
+    blocks: Blocks,
     /// The time of the last tick.
     now: CommitTime,
     channels: HashMap<ExchangeChannel, Arrivals>,
@@ -51,13 +52,13 @@ struct UnfinishedPayload {
 
 impl Incoming {
     pub(crate) fn new(memory: &Arc<MemoryBudget>) -> Self {
-        let pool = BufferPool::for_shard_exchange(memory);
-        Self { pool, now: CommitTime::default(), channels: HashMap::default(), dirty: HashSet::default() }
+        let blocks = Blocks::new(memory);
+        Self { blocks, now: CommitTime::default(), channels: HashMap::default(), dirty: HashSet::default() }
     }
 
     /// Whether the payloads that are waiting fit neither in memory nor on disk.
     pub(crate) fn is_overdrawn(&self) -> bool {
-        self.pool.is_overdrawn()
+        self.blocks.is_overdrawn()
     }
 
     pub(crate) fn tick(&mut self, now: CommitTime) {
@@ -103,7 +104,7 @@ impl Incoming {
         }
         let partial = arrivals.times.entry(time).or_default();
         let Err(at) = partial.senders.binary_search(&from) else { return };
-        let rows = payload.rows.into_iter().map(|rows| self.pool.hold(Arc::new(rows))).collect();
+        let rows = payload.rows.into_iter().map(|rows| self.blocks.hold(rows)).collect();
         let received = ReceivedPayload { rows, errors: payload.errors };
         let whole = match payload.part {
             Some(part) => partial.assemble(from, part, received),

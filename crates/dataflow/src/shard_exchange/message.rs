@@ -1,12 +1,11 @@
 //! The messages that shards exchange, and the payloads in them.
 
-use std::sync::Arc;
-
 use deltaflow_ir::NodeId;
 use deltaflow_model::{Chunk, CommitTime, Packed, Unpacker, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Buffer, PIECE_WEIGHT};
+use super::blocks::ReceivedRows;
+use crate::PIECE_WEIGHT;
 
 /// The weight of the rows that one channel processes before the other channels get a turn.
 pub(super) const BATCH_WEIGHT: usize = 4 * PIECE_WEIGHT;
@@ -49,9 +48,6 @@ pub(super) struct PayloadPart {
     pub(super) number: usize,
     pub(super) is_last: bool,
 }
-
-/// Packed rows that have arrived, and are in memory or on disk.
-pub(crate) type ReceivedRows = Arc<Buffer<Arc<Packed>>>;
 
 /// The rows of whole payloads that have arrived.
 #[derive(Default)]

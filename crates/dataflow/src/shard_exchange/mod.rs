@@ -15,15 +15,17 @@
 //! The receiver keeps them in a pool that spills to disk until it has all the parts from one replica, and then feeds
 //! them to the workers as fast as they have room. See `journal/bounding-the-shard-exchange.md`.
 
+mod blocks;
 mod export;
 mod import;
 mod incoming;
 mod message;
 mod outgoing;
 
+pub(crate) use self::blocks::ReceivedRows;
 pub(crate) use self::export::Export;
 pub(crate) use self::import::{Arrival, Import};
 pub(crate) use self::incoming::Incoming;
 pub use self::message::ExchangeMessage;
-pub(crate) use self::message::{ChannelPayload, ExchangeChannel, ReceivedPayload, ReceivedRows, unpack_batch};
+pub(crate) use self::message::{ChannelPayload, ExchangeChannel, ReceivedPayload, unpack_batch};
 pub(crate) use self::outgoing::Outgoing;
