@@ -1,13 +1,16 @@
 //! Changes of a serving cluster's shards, stores and etcd nodes.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Write;
 use std::time::Duration;
 
-use deltaflow_launcher::{Address, ClusterConfig};
+use deltaflow_launcher::{Address, ClusterConfig, health};
+use rustix::process::Signal;
 use tokio::time::sleep;
 
+use crate::engine::until;
 use crate::load::Load;
-use crate::rig::Cluster;
+use crate::rig::{Cluster, deltaflow};
 
 #[tokio::test]
 async fn shards_are_added_and_removed_while_one_subscription_goes_on() {
@@ -96,4 +99,86 @@ async fn every_store_is_replaced_and_an_etcd_node_moved_and_nothing_is_lost() {
     cluster.run("up", &[]).await;
     load.carries_on().await;
     load.finish().await;
+}
+
+#[tokio::test]
+async fn the_log_takes_up_a_layout_from_any_nodes_file_and_a_gateway_says_if_it_lacks_the_new_pool() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    // One worker has a file of its own, as if its machine had been the first to name another pool.
+    let ahead = ClusterConfig { layout_version: Some(1), shards: Some(2), ..cluster.config() };
+    let file = cluster.config_file().with_file_name("ahead.toml");
+    fs::write(&file, toml::to_string(&ahead).unwrap()).unwrap();
+    cluster.kill(&["worker-1"]).await;
+    let data = cluster.node("worker-1").data.with_extension("ahead");
+    let _worker = deltaflow().args(["node", "worker-1", "--config"]).arg(file).arg("--data").arg(data).spawn().unwrap();
+
+    until("the log has the layout", async || health::ask_for_layout(&ahead).await.filter(|it| it.version == 1)).await;
+    let check = async || health::ask(&ahead, "gateway-0".parse().unwrap()).await.err();
+    until("the gateway fails its check", async || check().await.filter(|why| why.contains("lacks the pool"))).await;
+}
+
+#[tokio::test]
+async fn a_command_starts_the_nodes_that_it_needs_after_a_power_cut() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    for (verb, arguments) in [("upgrade", &[][..]), ("reshard", &["--shards", "2"]), ("add-store", &["store-3"])] {
+        cluster.run("down", &[]).await;
+        cluster.run(verb, arguments).await;
+    }
+}
+
+/// Runs `deltaflow cluster VERB`, and kills it once it has configured a standby pool.
+async fn interrupt_at_standby(cluster: &Cluster, verb: &str, arguments: &[&str]) {
+    let mut command = deltaflow();
+    command.args(["cluster", verb]).arg(cluster.config_file().parent().unwrap()).args(arguments);
+    // The pool cannot catch up while the log has no sequencer, so the command gets no further.
+    let sequencers = ["sequencer-0", "sequencer-1"];
+    sequencers.iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    let mut command = command.spawn().unwrap();
+    until("there is a standby pool", async || cluster.config().standby).await;
+    command.kill().await.unwrap();
+    sequencers.iter().for_each(|name| cluster.signal(name, Signal::CONT));
+}
+
+#[tokio::test]
+async fn a_command_finishes_a_change_that_other_machines_have_made_without_it() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    let unbegun = cluster.config();
+    interrupt_at_standby(&cluster, "reshard", &["--shards", "2"]).await;
+    let interrupted = cluster.config();
+    cluster.run("reshard", &["--shards", "2"]).await;
+    let finished = cluster.config();
+
+    // The command is given the files that a machine without workers may be left with. The nodes stand for those of the other
+    // machines, and do not notice a file that has the same time of modification as the last.
+    let file = cluster.config_file();
+    let falls_behind = async |earlier: &ClusterConfig| {
+        cluster.run("up", &[]).await;
+        let mut draft = File::create(file.with_extension("draft")).unwrap();
+        draft.write_all(toml::to_string(earlier).unwrap().as_bytes()).unwrap();
+        draft.set_modified(file.metadata().unwrap().modified().unwrap()).unwrap();
+        fs::rename(file.with_extension("draft"), &file).unwrap();
+    };
+    for earlier in [&interrupted, &unbegun] {
+        falls_behind(earlier).await;
+        cluster.run("upgrade", &[]).await;
+        assert_eq!(cluster.config(), finished);
+    }
+    cluster.run("add-store", &["store-3"]).await;
+    falls_behind(&finished).await;
+    assert!(cluster.try_run("upgrade", &[]).await.unwrap_err().contains("copy that file"));
+}
+
+#[tokio::test]
+async fn a_command_that_is_run_again_with_another_size_begins_a_new_pool() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    interrupt_at_standby(&cluster, "reshard", &["--shards", "2", "--threads", "1"]).await;
+    cluster.run("reshard", &["--shards", "2", "--threads", "2"]).await;
+    assert_eq!(cluster.config().threads, Some(2));
+
+    // The first pool may also have taken over already.
+    cluster.run("upgrade", &["--threads", "1", "--nodes", "15"]).await;
+    let resized = cluster.config();
+    assert_eq!((resized.threads, resized.workers.len()), (Some(1), 5));
+    cluster.run("upgrade", &["--threads", "1", "--nodes", "15", "--worker-machines", &resized.workers[0].host]).await;
+    assert_eq!(cluster.config(), resized);
 }
