@@ -5,7 +5,7 @@ they did not read, or a row that they filtered out.
 
 **Cause.** A projection with `now()` was computed whole, lest inlining it should put `now()` on both sides of a comparison.
 
-**Fix.** It is computed whole only for a reader for which inlining would do that (`stays_solvable` in `crates/plan/src/lower/barriers.rs`).
+**Fix.** It is computed whole only for a reader for which inlining would do that, and [since found-180](bug-found-180-now-compared-twice.md) for none.
 
 **Test.** "A column that is compared with now()" in `testing/engine/stories/guarded_errors.story`.
 

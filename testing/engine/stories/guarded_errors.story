@@ -42,6 +42,34 @@ CREATE MATERIALIZED VIEW old AS SELECT id FROM aged WHERE is_old
 09:35 old +1 (2)
 09:35 shares +1 (1, 2)
 
+# Nor does a column that depends on now(), if it is compared with now() again.
+CREATE VIEW slotted AS
+SELECT id, rate, 10 / rate AS share,
+       written + CASE WHEN written + interval '1 hour' <= now() THEN interval '100 minutes' ELSE interval '10 minutes' END AS due,
+       CASE WHEN written < now() THEN written + interval '1 day' / rate END AS paced
+FROM notes;
+CREATE MATERIALIZED VIEW pending AS SELECT id FROM slotted WHERE due > now();
+CREATE MATERIALIZED VIEW pending_shares AS SELECT id, share FROM slotted WHERE rate > 0 AND due > now();
+CREATE MATERIALIZED VIEW paces AS SELECT id, CASE WHEN rate > 0 THEN paced > now() END FROM slotted
+---
+09:35 paces +1 (1, true)
+09:35 paces +1 (2, null)
+09:35 pending +1 (1)
+09:35 pending +1 (2)
+09:35 pending_shares +1 (1, 2)
+
+at 09:45
+---
+09:45 pending -1 (1)
+09:45 pending -1 (2)
+09:45 pending_shares -1 (1, 2)
+
+DROP VIEW slotted CASCADE
+---
+paces ends: the view has been dropped
+pending ends: the view has been dropped
+pending_shares ends: the view has been dropped
+
 # A bound may be further away than any timestamp.
 CREATE TABLE tokens (expires bigint, days int, span interval);
 INSERT INTO tokens VALUES (9223372036854775807, 2147483647, '1000000 years'), (-9223372036854775808, -2147483648, '-1000000 years');
@@ -49,9 +77,9 @@ CREATE MATERIALIZED VIEW by_epoch AS SELECT expires FROM tokens WHERE expires > 
 CREATE MATERIALIZED VIEW by_days AS SELECT days FROM tokens WHERE current_date - date '2020-01-01' < days;
 CREATE MATERIALIZED VIEW by_span AS SELECT span FROM tokens WHERE now() - timestamptz '2020-01-01' < span
 ---
-09:35 by_days +1 (2147483647)
-09:35 by_epoch +1 (9223372036854775807)
-09:35 by_span +1 (1000000 years)
+09:45 by_days +1 (2147483647)
+09:45 by_epoch +1 (9223372036854775807)
+09:45 by_span +1 (1000000 years)
 
 # A condition that can fail guards a join's key, a join's bound and the length of a series.
 CREATE TABLE events (version text, owner text, n int); CREATE TABLE users (id int PRIMARY KEY, name text);

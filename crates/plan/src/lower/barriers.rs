@@ -7,10 +7,9 @@
 use std::collections::{HashMap, HashSet};
 
 use deltaflow_ir::{Operator, Relation};
-use deltaflow_scalar::{Expr, Map};
+use deltaflow_scalar::Expr;
 
 use crate::clock::turning_points;
-use crate::exprs::inline;
 
 /// A part with several readers becomes a barrier if it has more operators than this.
 const MAX_OPERATORS: usize = 64;
@@ -49,15 +48,9 @@ pub(super) fn find(root: &Relation) -> [HashSet<Relation>; 2] {
     [barriers, for_now]
 }
 
-/// Whether inlining these `definitions` leaves every part of `request` solvable for `now()` that was so before.
-pub(super) fn stays_solvable(request: &Map, definitions: &[Expr]) -> bool {
-    let stays = |expr: &Expr| turning_points(expr).is_none() || turning_points(&inline(expr, definitions)).is_some();
-    request.filter.iter().chain(&request.project).all(stays)
-}
-
-/// Whether `part` is a projection that uses `now()` in a solvable way. Inlining it might put `now()` on both sides of a
-/// comparison, which could then not be solved. An unsolvable projection such as `now() - at` is still inlined, since
-/// the comparison that reads it may make it solvable.
+/// Whether `part` is a projection that uses `now()` in a solvable way. Its columns may be keys of a join, which they could
+/// not be if they were inlined into the join's condition. An unsolvable projection such as `now() - at` is still inlined,
+/// since the comparison that reads it may make it solvable.
 fn projects_now(part: &Relation) -> bool {
     let Operator::Project { exprs, .. } = part.operator() else { return false };
     exprs.iter().any(Expr::mentions_now) && exprs.iter().all(|expr| turning_points(expr).is_some())

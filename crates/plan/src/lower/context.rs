@@ -36,7 +36,7 @@ pub(super) struct Lowering<'a> {
     pub(super) facts: HashMap<NodeId, Facts>,
     /// The parts of the query that no request is pushed into. See `barriers.rs`.
     pub(super) barriers: HashSet<Relation>,
-    /// The barriers into which a request is pushed all the same, if it stays solvable for `now()`.
+    /// The barriers that only keep joins from taking them apart. A request is pushed into them all the same.
     pub(super) barriers_for_now: HashSet<Relation>,
     pub(super) lowered_barriers: HashMap<Relation, Stream>,
     /// The inputs of joins that have been lowered on trial, for their facts. See `dimensions/find.rs`.

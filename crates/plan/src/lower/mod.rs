@@ -96,9 +96,7 @@ impl Lowering<'_> {
         if request.filter.iter().any(is_never_true) {
             return self.constant(&request.project.iter().map(Expr::ty).collect::<Vec<_>>(), Vec::new());
         }
-        let may_pass = self.barriers_for_now.contains(relation)
-            && matches!(relation.operator(), Operator::Project { exprs, .. } if barriers::stays_solvable(&request, exprs));
-        if may_pass || !self.barriers.contains(relation) {
+        if self.barriers_for_now.contains(relation) || !self.barriers.contains(relation) {
             return self.lower_operator(relation, request);
         }
 

@@ -4,16 +4,19 @@
 //! of a temporal filter. A comparison under `OR`, `NOT` or `CASE` is constant between a few turning points, so the row
 //! is copied once for each stretch of time between them. If the turning points are unknown, a clock column is appended
 //! to each row, and the row is computed again whenever the clock advances.
+//!
+//! A comparison of `now()` with a value of the second kind is solved in two stages, and needs no clock.
 
 use deltaflow_ir::Node;
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Map};
+use itertools::Itertools;
 
 use super::context::Lowering;
 use super::request::{Needed, columns_read, guards};
 use super::stream::Stream;
-use crate::clock::{Bound, instant, is_in_odd_zone, offset_from_column, read_clock, turning_points};
-use crate::exprs::{call, case, inline, intern, opaque_columns};
+use crate::clock::{Bound, instant, is_in_odd_zone, offset_from_column, read_clock, solve_for_now, turning_points};
+use crate::exprs::{call, case, conjuncts, inline, intern, opaque_columns};
 
 impl Lowering<'_> {
     /// Applies a `request` that mentions `now()`.
@@ -31,6 +34,9 @@ impl Lowering<'_> {
             (true, false) => self.apply(rows, request),
             (true, true) => match request.filter.iter().chain(&request.project).map(turning_points).collect() {
                 Some::<Vec<_>>(points) => self.apply_by_stretches(rows, &request, points.concat()),
+                None if request.filter.iter().chain(&request.project).any(is_solvable_in_stages) => {
+                    self.apply_in_stages(&rows, &request)
+                }
                 None => {
                     // Only the rows in odd zones need a clock that moves every minute.
                     let is_odd = is_in_odd_zone(request.filter.iter().chain(&request.project));
@@ -117,6 +123,28 @@ impl Lowering<'_> {
         self.apply(timed, request)
     }
 
+    /// Applies a `request` that compares `now()` with values that themselves change at known turning points.
+    ///
+    /// For `now() < CASE WHEN now() >= due THEN retry ELSE due END`, each row first gains a column with the latest of
+    /// those points that has passed, which is the epoch or `due`. That column stands for `now()` in the `CASE`, which
+    /// leaves a plain bound. It cannot fail, and the rest is still computed only for the rows that need it.
+    fn apply_in_stages(&mut self, rows: &Stream, request: &Map) -> Stream {
+        let needed = Needed::new(columns_read(request));
+        let mut request = needed.relocate_map(request);
+        let latest = Expr::Column(needed.0.len(), Type::TimestampTz);
+        let mut points = Vec::new();
+        for expr in request.filter.iter_mut().chain(&mut request.project).filter(|expr| is_solvable_in_stages(expr)) {
+            points.extend(replace_solvable_now(expr, &latest));
+            *expr = solve_for_now(expr.clone());
+        }
+        let if_passed = |point: Expr| case(Expr::Now.compare(Comparison::Ge, point.clone()), point, instant(0));
+        let latest = extreme("greatest", points.into_iter().map(within_time).sorted().dedup().map(if_passed), 0);
+        let rows = rows.select(needed.0.iter().copied());
+        let project = rows.columns().into_iter().chain([latest]).collect();
+        let staged = self.project(rows, project);
+        self.apply(staged, Map { filter: conjuncts(request.filter), ..request })
+    }
+
     /// Applies a `request` whose result is constant between the turning `points`.
     ///
     /// For `CASE WHEN now() >= due THEN 'late' END`, the points are the epoch and `due`. Each row is copied for the
@@ -150,6 +178,29 @@ impl Lowering<'_> {
         request.filter.extend([Expr::Now.compare(Comparison::Ge, from), Expr::Now.compare(Comparison::Lt, until)]);
         self.apply(stretches, request)
     }
+}
+
+/// Whether `expr` has no turning points, but would have once [`replace_solvable_now`] had been applied often enough.
+fn is_solvable_in_stages(expr: &Expr) -> bool {
+    if turning_points(expr).is_some() {
+        return false;
+    }
+    let mut expr = expr.clone();
+    while !replace_solvable_now(&mut expr, &Expr::Column(0, Type::TimestampTz)).is_empty() {
+        if turning_points(&expr).is_some() {
+            return true;
+        }
+    }
+    false
+}
+
+/// Replaces `now()` by `time` in the largest parts of `expr` whose turning points are known, and returns those points.
+fn replace_solvable_now(expr: &mut Expr, time: &Expr) -> Vec<Expr> {
+    let Some(points) = turning_points(expr) else {
+        return expr.children_mut().flat_map(|child| replace_solvable_now(child, time)).collect();
+    };
+    expr.replace_now(time);
+    points
 }
 
 /// Returns the columns to store in a temporal filter, and the request to apply afterwards. A projection that cannot
