@@ -359,6 +359,18 @@ async fn pages_keep_their_place_when_the_table_gains_a_column() {
 }
 
 #[tokio::test]
+async fn pages_count_only_the_copies_of_a_row_when_others_differ_from_it_in_a_new_column() {
+    let engine = Engine::with("CREATE TABLE t (n int); INSERT INTO t VALUES (1), (1), (1), (2)").await;
+    let change = async |_| {
+        engine.sql("ALTER TABLE t ADD COLUMN IF NOT EXISTS note text").await.expect(200);
+        engine.sql("INSERT INTO t VALUES (1, 'new')").await.expect(200);
+    };
+    let rows = pages(&engine, "/v1/tables/t/rows?", 2, change).await;
+    let unchanged = rows.iter().filter(|row| row[1].is_null()).map(|row| &row[0]);
+    assert_eq!(json!(Vec::from_iter(unchanged)), json!([1, 1, 1, 2]));
+}
+
+#[tokio::test]
 async fn pages_keep_their_place_in_an_order_by_hidden_or_long_values() {
     let engine = Engine::with("CREATE TABLE t (id int PRIMARY KEY, score int, price numeric, note text)").await;
     let fill = "DELETE FROM t; INSERT INTO t SELECT n, n, n, n || repeat('x', 2100) FROM generate_series(1, 6) n";

@@ -110,7 +110,7 @@ impl PageQuery {
             condition(source.column(column_named(fields, name)?), name, test, &mut quota)
         };
         let mut conditions: Vec<Expr> = request.filters.iter().map(filter).try_collect()?;
-        let place = match request.cursor.as_ref().map(|cursor| &cursor.place) {
+        let mut place = match request.cursor.as_ref().map(|cursor| &cursor.place) {
             None => PagePlace::default(),
             Some(SentPlace::Plain(place)) if is_visible(place, &order, fields) => place.clone(),
             Some(SentPlace::Plain(_)) => return Err(cursor::invalid()),
@@ -125,6 +125,10 @@ impl PageQuery {
         let is_valid = place.position.len() <= order.len() && place.position.iter().zip(&order).all(fits);
         if !is_valid || place.listed > MAX_TIES {
             return Err(cursor::invalid());
+        }
+        // The place counts the copies of one whole row, which is null in the columns that its table has gained since.
+        if place.listed > 0 && place.digest.is_none() {
+            place.position.resize(order.len(), Value::Null);
         }
         if !place.position.is_empty() {
             conditions.push(not_before(&place.position, &order, &columns));
