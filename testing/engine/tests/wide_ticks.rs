@@ -199,6 +199,34 @@ fn a_list_that_is_backfilled_in_slices_keeps_one_version_of_a_busy_row() {
     }
 }
 
+#[test]
+fn a_ranking_or_a_window_that_is_backfilled_in_slices_does_not_gather_the_versions_of_a_busy_row() {
+    let summed = "SELECT body, sum(id) OVER (PARTITION BY topic ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS n
+                  FROM notes";
+    let first =
+        "SELECT body, id AS n FROM (SELECT *, row_number() OVER (PARTITION BY topic ORDER BY id) AS place FROM notes) t
+                 WHERE place <= 1000";
+    for (query, highest) in [(summed, 190), (first, 19)] {
+        for seed in 2..5 {
+            let mut rig = start(small(1), "CREATE TABLE notes (id int PRIMARY KEY, topic int, body text)");
+            rig.slices = Some(RandomSlices::new(Dice::new(seed)));
+            let body = |id: i64, version: i64| format!("{id:02}{version:02}").repeat(25_000);
+            let notes = |version: i64| upsert("notes", 0..20, |id| format!("{id},1,{}", body(id, version)));
+            tick(&mut rig, &[notes(0)]);
+            let totals = format!("SELECT sum(length(body)), max(n) FROM ({query}) t");
+            rig.define(&format!("CREATE MATERIALIZED VIEW v AS {totals}")).unwrap();
+            tick(&mut rig, &[]);
+
+            // The backfill stands still after its first slice, while the rows are replaced.
+            let slices = rig.slices.take();
+            (1..14).for_each(|version| tick(&mut rig, &[notes(version)]));
+            rig.slices = slices;
+            (0..100).for_each(|_| tick(&mut rig, &[]));
+            assert_eq!(content(&mut rig), [[2_000_000, highest]], "{query}");
+        }
+    }
+}
+
 fn small(threads: usize) -> Size {
     Size { memory_bytes: SMALL_BUDGET_BYTES, ..Size::one_process(threads) }
 }

@@ -9,15 +9,20 @@
 //! in       slice +a   -b +d         slice +b +c   -a                 release
 //! out      +a         +d            +b +c         -a                 -b
 //! ```
+//!
+//! A node that works on many rows of a group at once must not be left with every version of a busy row. Its gate records
+//! the additions too, and lets a retraction through if its addition has passed.
+//!
+//! Invariant: what the node has not been given is the negative part of what the gate has recorded.
 
 use std::cell::RefCell;
 use std::ops::RangeInclusive;
 use std::rc::Rc;
 
-use deltaflow_model::{Chunk, CommitTime, Layout};
+use deltaflow_model::{Chunk, CommitTime, Layout, diffs};
 
 use super::{PhysicalOperator, Pieces};
-use crate::arrangement::{Arrangement, RunFormat};
+use crate::arrangement::{Arrangement, RunFormat, Snapshot};
 
 /// What the slices so far tell a [`RetractionGate`] to do.
 pub(crate) struct GateOrders {
@@ -34,6 +39,8 @@ pub(crate) struct GateOrders {
 pub(crate) struct RetractionGate {
     /// The retractions that came before the gate opened. It is `None` once they have all been released.
     pub(crate) deferred: Option<Arrangement>,
+    /// Whether `deferred` has the additions that came before the gate opened too, although they were not held back.
+    pub(crate) records_additions: bool,
     pub(crate) orders: Rc<RefCell<GateOrders>>,
 }
 
@@ -42,6 +49,25 @@ impl RetractionGate {
     pub(crate) fn format(layouts: &[Layout]) -> RunFormat {
         RunFormat::new(layouts, &Vec::from_iter(0..layouts.len()), &[]).seldom_read()
     }
+
+    /// The retractions with these `ranks` that a gate has held back, given what it has `recorded`.
+    pub(crate) fn held_back(recorded: &Snapshot, ranks: RangeInclusive<i64>) -> impl Iterator<Item = Chunk> + use<> {
+        recorded.scan_ranks(ranks).map(|rows| rows.filter(|row| rows.diffs()[row] < 0))
+    }
+}
+
+/// Records the `changes`, and returns the changes to the positive part of the record.
+fn record(recorded: &Arrangement, time: CommitTime, changes: &Chunk) -> Chunk {
+    let format = recorded.format();
+    let changes = format.groups(format.sort(changes));
+    let found = recorded.latest().lookup(&changes);
+    let passing = found.by_group(changes.len()).zip(changes.rows.diffs()).map(|(mut row, &change)| {
+        let before = row.next().map_or(0, |row| found.rows.diffs()[row]);
+        diffs::add(before, change).max(0) - before.max(0)
+    });
+    let passing = changes.rows.with_diffs(passing.collect());
+    recorded.defer(time, changes.rows);
+    passing.filter(|row| passing.diffs()[row] != 0)
 }
 
 impl PhysicalOperator for RetractionGate {
@@ -49,14 +75,19 @@ impl PhysicalOperator for RetractionGate {
         let mut rows = changes.swap_remove(0);
         let Some(deferred) = &self.deferred else { return Box::new(rows.into_iter()) };
         let orders = &mut *self.orders.borrow_mut();
-        if time < orders.opens_at {
+        if time < orders.opens_at && self.records_additions {
+            rows.retain(|rows| !rows.is_empty());
+            if !rows.is_empty() {
+                rows = vec![record(deferred, time, &Chunk::concat(&rows))];
+            }
+        } else if time < orders.opens_at {
             for rows in rows.iter_mut().filter(|rows| rows.diffs().iter().any(|&diff| diff < 0)) {
                 deferred.defer(time, rows.filter(|row| rows.diffs()[row] < 0));
                 *rows = rows.filter(|row| rows.diffs()[row] > 0);
             }
         }
         let releases = orders.releases.extract_if(.., |(due, _)| *due <= time);
-        let released = Vec::from_iter(releases.map(|(_, ranks)| deferred.latest().scan_ranks(ranks)));
+        let released = Vec::from_iter(releases.map(|(_, ranks)| Self::held_back(&deferred.latest(), ranks)));
         Box::new(rows.into_iter().chain(released.into_iter().flatten()))
     }
 

@@ -10,7 +10,7 @@ use deltaflow_ir::{Among, NodeId, Route};
 
 use super::Worker;
 use crate::arrangement::Snapshot;
-use crate::operators::{self, Pieces, Preparation};
+use crate::operators::{self, Pieces, Preparation, RetractionGate};
 use crate::wiring::{Backfill, Inlet, Meter};
 use crate::{RescalingState, TraceId};
 
@@ -28,7 +28,8 @@ impl Worker {
             };
             let rows = operators::input(&self.graph, id, self.now, formats.map(snapshot).collect());
             // A sliced backfill's retractions go with the rows, unless they have been released already.
-            let deferred = deferred.map(snapshot).and_then(|deferred| Some(deferred.scan_ranks(self.unreleased(id)?)));
+            let held_back = |deferred| Some(RetractionGate::held_back(&deferred, self.unreleased(id)?));
+            let deferred = deferred.map(snapshot).and_then(held_back);
             let rows = rows.chain(deferred.into_iter().flatten());
             let route = route.clone();
             let among = Among::Workers(*workers);

@@ -22,7 +22,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_ir::{Graph, Node, NodeId, Route, Slice, SliceBound};
+use deltaflow_ir::{Graph, Losers, Node, NodeId, Route, Slice, SliceBound};
 use deltaflow_model::{Chunk, CommitTime, ViewId};
 use deltaflow_plan::staging_node;
 
@@ -89,6 +89,15 @@ fn only_adds_up(node: &Node) -> bool {
             | Node::Temporal { .. }
             | Node::Clock { .. }
     )
+}
+
+/// Whether a node may work on many rows of a group at once, of which any may be replaced at any time.
+fn works_on_many_rows(node: &Node) -> bool {
+    match node {
+        Node::Number { .. } | Node::Window { .. } => true,
+        Node::Top { top, .. } => top.limit > 1 && top.losers == Losers::Kept,
+        _ => false,
+    }
 }
 
 impl SlicedBackfill {
@@ -255,7 +264,8 @@ impl Worker {
         let orders = Rc::new(RefCell::new(GateOrders { opens_at, releases: Vec::new(), ends_at: CommitTime::END }));
         let trigger = Outlet::default();
         inlets.push(Inlet::new(1, trigger.subscribe(backfill.open_from), None));
-        let gate = RetractionGate { deferred: Some(deferred.clone()), orders: Rc::clone(&orders) };
+        let records_additions = works_on_many_rows(self.graph.node(node));
+        let gate = RetractionGate { deferred: Some(deferred.clone()), records_additions, orders: Rc::clone(&orders) };
         let harness = Harness::on_behalf(Box::new(gate), inlets, Rc::clone(meter));
         let running = self.scheduler.launch(harness.writing(std::slice::from_ref(deferred)));
         backfill.gate = Some(GateHandle { deferred: deferred.clone(), orders, trigger });
