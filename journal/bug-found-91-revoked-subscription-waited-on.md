@@ -5,7 +5,7 @@ HTTP stayed open for as long as that took. They were sent no rows.
 
 **Cause.** A subscription checked its rights only before it sent something, and its wait for a view has no limit.
 
-**Fix.** It also checks them whenever they change while it waits (`ViewFollower::loss_of_rights`).
+**Fix.** It also checks them whenever they change while it waits (`RightsWatch`).
 
 **Test.** `revoking_ends_a_subscription_that_is_waiting_for_its_view` in `testing/program/api/roles.rs`.
 

@@ -290,6 +290,29 @@ async fn revoking_ends_a_subscription_that_is_waiting_for_its_view() {
 }
 
 #[tokio::test]
+async fn revoking_ends_a_subscription_that_is_waiting_for_a_backfill() {
+    let depot = Depot::open().await;
+    depot.owner.sql("INSERT INTO scans VALUES (1000, 9)").await.expect(200);
+    let view = "CREATE MATERIALIZED VIEW endless AS
+                    SELECT count(*) FROM scans, generate_series(1, parcel * 1000000000000) n WHERE n % 7 = hub";
+    depot.owner.sql(view).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    for target in ["views=endless", "query=TABLE%20endless"] {
+        depot.owner.sql("GRANT SELECT ON endless TO dashboard").await.expect(200);
+        let path = format!("/v1/subscribe?{target}");
+        let revoke = async {
+            while !depot.owner.rows("SHOW SESSIONS").await.to_string().contains("/v1/subscribe") {}
+            // A definition is committed at a later tick, by when the subscription has checked its rights.
+            depot.owner.sql("CREATE ROLE passing").await.expect(200);
+            depot.owner.sql("DROP ROLE passing; REVOKE ALL ON endless FROM dashboard").await.expect(200);
+        };
+        let (reply, ()) = tokio::join!(wall.get(&path), revoke);
+        assert!((400..500).contains(&reply.status), "{}", reply.text);
+    }
+    depot.owner.sql("DROP MATERIALIZED VIEW endless CASCADE").await.expect(200);
+}
+
+#[tokio::test]
 async fn a_token_is_a_password_only_for_the_user_of_its_name() {
     let depot = Depot::open().await;
     let token = depot.issue("wall", "dashboard").await;

@@ -10,6 +10,7 @@ mod encoding;
 mod json_nulls;
 mod lag_tracker;
 mod long_line;
+mod rights_watch;
 mod succession;
 
 use std::collections::VecDeque;
@@ -23,11 +24,13 @@ use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, RowStore, Update, 
 use deltaflow_log::{Position, Watermark};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use futures::FutureExt;
 use tokio::sync::watch;
 
 pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
+use self::rights_watch::{FollowedViews, RightsWatch};
 use self::succession::{check_name, feeds_of, successors};
 pub(crate) use self::succession::{have_same_columns, start_again};
 use crate::Gateway;
@@ -128,7 +131,9 @@ impl ViewFollower {
                 };
                 Ok((feeds, subscription))
             });
-            match subscription.await {
+            let watch =
+                RightsWatch::new(gateway, caller, access_changes.clone(), FollowedViews::views(&views, &origins));
+            match watch.guard(subscription.map(Ok)).await? {
                 Ok(opened) => break opened,
                 Err(ending) => (head, views) = successors(gateway, &views, &origins, ending).await?,
             }
@@ -170,7 +175,9 @@ impl ViewFollower {
         let after = after.map(|time| declared(time, head)).transpose()?;
         let mut access_changes = gateway.access_changes();
         access_changes.mark_changed();
-        let (cursor, content) = Box::pin(LiveCursor::open(gateway, caller, head, request, after)).await?;
+        let followed = FollowedViews::Query(request.query.view.clone());
+        let watch = RightsWatch::new(gateway, caller, access_changes.clone(), followed);
+        let (cursor, content) = watch.guard(Box::pin(LiveCursor::open(gateway, caller, head, request, after))).await?;
         let views = vec![cursor.view().clone()];
         let watermark = watermark_after(gateway, head, &views, after).await?;
         gateway.counters.subscribers.fetch_add(1, Relaxed);
@@ -225,12 +232,12 @@ impl ViewFollower {
 
     async fn next_piece(&mut self) -> Result<Bytes> {
         if self.due.is_empty() && self.unfinished.is_none() {
-            let loss_of_rights = self.loss_of_rights();
-            tokio::select! {
-                biased;
-                outcome = self.step() => outcome?,
-                error = loss_of_rights => return Err(error),
-            }
+            let followed = match &self.live {
+                Some(cursor) => FollowedViews::Query(cursor.view().clone()),
+                None => FollowedViews::views(&self.views, &self.origins),
+            };
+            let watch = RightsWatch::new(&self.gateway, &self.caller, self.access_changes.clone(), followed);
+            watch.guard(self.step()).await?;
         }
         // Check the caller's rights and the views' names again before each piece, if they may have changed.
         if matches!(self.caller, Principal::Holder(_)) || self.subscription.is_some() {
@@ -252,37 +259,6 @@ impl ViewFollower {
         };
         self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
         Ok(piece)
-    }
-
-    /// Resolves once the caller may no longer follow these views. A step can wait for hours, as after a purge.
-    ///
-    /// What has been dropped has lost its grants too. It is left out, since the step gives the better error for it.
-    fn loss_of_rights(&self) -> impl Future<Output = Error> + use<> {
-        let gateway = self.gateway.clone();
-        let caller = self.caller.clone();
-        let mut changes = self.access_changes.clone();
-        let query = self.live.as_ref().map(|cursor| cursor.view().clone());
-        let views = Vec::from_iter(self.views.iter().cloned().zip(self.origins.iter().copied()));
-        let check = move || {
-            let rights = gateway.rights(&caller)?;
-            let catalog = gateway.writer.latest().catalog;
-            match &query {
-                Some(view) if view.dependencies.iter().any(|name| catalog.get(name).is_none()) => Ok(()),
-                Some(view) => rights.check_live_query(view),
-                None => {
-                    let kept = views.iter().filter_map(|(view, origin)| catalog.successor(&view.name, *origin));
-                    rights.check_views(&Vec::from_iter(kept.cloned()))
-                }
-            }
-        };
-        async move {
-            loop {
-                changes.changed().await.expect("the gateway holds the sender");
-                if let Err(error) = check() {
-                    return error;
-                }
-            }
-        }
     }
 
     /// Fails if the subscriber would get another view if it resumed from a time that is yet to be sent.
