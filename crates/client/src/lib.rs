@@ -160,7 +160,8 @@ impl ApiClient {
 
     /// Reads a view at the commit time `as_of`, or at a current time if that is `None`.
     pub async fn read(&self, view: &str, as_of: Option<u64>) -> Result<QueryAnswer> {
-        let path = format!("/v1/views/{view}{}", as_of.map(|time| format!("?as_of={time}")).unwrap_or_default());
+        let options = as_of.map(|time| format!("?as_of={time}")).unwrap_or_default();
+        let path = format!("/v1/views/{}{options}", percent_encoded(view));
         self.ask(|address| self.request(Method::GET, address, &path)).await.with_context(|| format!("reading {view}"))
     }
 
@@ -234,6 +235,12 @@ impl ApiClient {
 async fn exchange(request: RequestBuilder) -> reqwest::Result<(StatusCode, Bytes)> {
     let response = request.send().await?;
     Ok((response.status(), response.bytes().await?))
+}
+
+/// Encodes a name for the path or the query of a URL.
+fn percent_encoded(name: &str) -> String {
+    let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_.".contains(&byte);
+    name.bytes().map(|byte| if is_plain(byte) { char::from(byte).into() } else { format!("%{byte:02X}") }).collect()
 }
 
 /// Returns whether the same request may succeed later, or at another gateway.

@@ -9,7 +9,7 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 
-use super::{ApiClient, Problem, problem, refusal};
+use super::{ApiClient, Problem, percent_encoded, problem, refusal};
 
 pub(crate) const ARROW: &str = "application/vnd.apache.arrow.stream";
 
@@ -110,12 +110,12 @@ impl BatchProducer {
 impl BatchUpload {
     /// Encodes a batch that inserts `rows` into `table`, replacing any rows with the same keys.
     pub fn upsert(table: &str, rows: &RecordBatch) -> Self {
-        Self::new(format!("/v1/tables/{table}/rows"), rows)
+        Self::new(format!("/v1/tables/{}/rows", percent_encoded(table)), rows)
     }
 
     /// Encodes a batch that deletes the rows of `table` that have these `keys`.
     pub fn delete(table: &str, keys: &RecordBatch) -> Self {
-        Self::new(format!("/v1/tables/{table}/rows?op=delete"), keys)
+        Self::new(format!("/v1/tables/{}/rows?op=delete", percent_encoded(table)), keys)
     }
 
     fn new(path: String, rows: &RecordBatch) -> Self {

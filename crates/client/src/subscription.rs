@@ -12,7 +12,7 @@ use reqwest::{Method, Response, Url};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 
-use super::{ApiClient, RETRY_PAUSE, is_transient, refusal};
+use super::{ApiClient, RETRY_PAUSE, is_transient, percent_encoded, refusal};
 
 /// The longest wait for a line. It is long because a view's initial snapshot can take a while to arrive.
 const MAX_SILENCE: Duration = Duration::from_secs(60);
@@ -68,7 +68,8 @@ impl ViewSubscription {
     /// Creates a subscription to `views`, which is a comma-separated list or `*`. Nothing is sent until the first call
     /// of [`Self::next`].
     pub fn new(client: ApiClient, views: &str) -> Self {
-        Self { client, target: format!("views={views}"), connection: None, complete: None, timeout: MAX_SILENCE }
+        let target = format!("views={}", percent_encoded(views));
+        Self { client, target, connection: None, complete: None, timeout: MAX_SILENCE }
     }
 
     /// Creates a subscription to a `query`, with values for its `parameters`. Its changes are those of the view `query`.

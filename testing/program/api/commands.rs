@@ -253,6 +253,17 @@ async fn a_view_in_another_schema_is_verified() {
 }
 
 #[tokio::test]
+async fn a_view_is_watched_although_its_name_has_characters_that_a_url_reserves() {
+    let engine = Engine::with("CREATE MATERIALIZED VIEW top AS SELECT 1 AS other").await;
+    for name in ["top#10", "top?", "top&flop", "top+1", "top/hub", "%74op"] {
+        engine.sql(&format!("CREATE MATERIALIZED VIEW \"{name}\" AS SELECT 1 AS wanted")).await.expect(200);
+        let mut watch = deltaflow(&engine, &["watch", name]).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let heading = BufReader::new(watch.stdout.take().unwrap()).lines().next_line().await.unwrap();
+        assert_eq!(heading.as_deref(), Some("wanted"), "{name}");
+    }
+}
+
+#[tokio::test]
 async fn a_watched_view_turns_stale_while_a_read_of_it_waits() {
     let engine = Engine::with(SCHEMA).await;
     // The relay passes on everything but the reads of the view after the first.
