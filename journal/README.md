@@ -39,16 +39,21 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [access-15](bug-access-15-colliding-keys.md): Keys that were chosen to collide stopped every table
 - [access-16](bug-access-16-pages-skip-equal-values.md): Pages of an unchanging table lost rows
 - [access-17](bug-access-17-slow-live-queries.md): A slow live query was never stopped
+- [access-18](bug-access-18-one-token-fills-the-producers.md): One stolen scanner kept other scanners out of the table of producers
 - [access-19](bug-access-19-write-gathered-before-its-size-is-checked.md): A write was gathered in memory before it was refused as too large
 - [cluster-01](bug-cluster-01-checkpoint-of-another-pool.md): A new pool of workers loaded an old pool's checkpoints
 - [cluster-02](bug-cluster-02-cut-off-spare-rebuilds.md): A spare that was cut off had every replica compute its views again
 - [cluster-03](bug-cluster-03-hung-listing.md): A spare's hung disk kept every replica from starting
 - [cluster-04](bug-cluster-04-stuck-senior.md): A healthy replica waited for one that was cut off from the stores
 - [cluster-05](bug-cluster-05-query-on-stuck-replica.md): Ad-hoc queries went to a replica that could not finish them
+- [cluster-06](bug-cluster-06-caught-up-without-a-view.md): A restarted worker had caught up while it was still computing a view
 - [cluster-07](bug-cluster-07-hung-syncs.md): A worker whose syncs hung was never replaced
 - [cluster-08](bug-cluster-08-purge-ends-subscriber.md): A purge ended a connected subscriber
+- [cluster-09](bug-cluster-09-ready-without-a-sequencer.md): A gateway that reached no sequencer was ready
 - [cluster-10](bug-cluster-10-full-worker-fails-queries.md): One worker's full disk failed queries
+- [cluster-11](bug-cluster-11-ready-with-a-full-disk.md): A gateway with a full disk was ready
 - [cluster-12](bug-cluster-12-lookup-before-a-purge.md): A lookup lacked a row at a time before its purge
+- [cluster-13](bug-cluster-13-resize-ends-the-serving-replicas.md): A resize ended both old replicas while the new one was still computing a view
 - [cluster-14](bug-cluster-14-long-rebuild-loses-history.md): A subscription to two views ended if one took long to be built again
 - [cluster-15](bug-cluster-15-idle-worker-never-leads.md): A worker that could not call its peers kept replicas from forming
 - [cluster-16](bug-cluster-16-full-worker-stops-live-query.md): One worker's full disk stopped a live query
@@ -100,6 +105,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-02](bug-found-02-kills-drop-live-queries.md): A burst of kills dropped every live query
 - [found-04](bug-found-04-interrupted-rolling-restart.md): An interrupted rolling restart could not be finished
 - [found-05](bug-found-05-long-run-of-kills.md): Two minutes of kills dropped every live query
+- [found-07](bug-found-07-long-list-of-refusals.md): A resend did not get its first answer if many scattered rows had been refused
 - [found-08](bug-found-08-live-query-blamed-for-a-rebuild.md): A sound live query was stopped while its replica was rebuilt
 - [found-10](bug-found-10-start-with-clock-ahead.md): A start with the clock far ahead expired rows for good
 - [found-11](bug-found-11-reader-of-swept-blob.md): A reader of a swept blob retried for ever
@@ -117,6 +123,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-55](bug-found-55-read-overtaken-by-a-swap.md): A read named a time at which its name belonged to another view
 - [found-56](bug-found-56-resume-after-a-grant.md): Resuming `views=*` gave changes to a view that had just been granted
 - [found-57](bug-found-57-window-reads-a-partition-in-short-runs.md): A view with lag was suspended by an update of wide rows
+- [found-58](bug-found-58-resume-all-after-a-new-view.md): A client of `views=*` was sent a view's changes without its content
 - [found-70](bug-found-70-panics-while-binding.md): A panic in the parser or the binder would have ended the gateway
 - [found-71](bug-found-71-truncation-hides-a-rewrite.md): A `TRUNCATE` hid the unlogged changes of its own transaction
 - [found-72](bug-found-72-replacement-of-a-roles-view.md): A role read what an administrator put under a name that the role had taken first
@@ -130,6 +137,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-91](bug-found-91-revoked-subscription-waited-on.md): A revoked subscription stayed open while it waited for its view
 - [found-92](bug-found-92-suspension-of-a-reader-undone.md): An administrator's suspension was undone when another view resumed by itself
 - [found-95](bug-found-95-pages-across-a-new-column.md): Pages repeated or lost rows when their table gained a column
+- [found-96](bug-found-96-pages-end-among-equal-rows.md): Paging stopped after a million equal rows
+- [found-97](bug-found-97-cursor-across-a-new-order.md): A cursor was read in an order that it did not come from
+- [found-120](bug-found-120-settings-dropped-on-connecting.md): Some settings that were given on connecting were dropped in silence
+- [found-180](bug-found-180-now-compared-twice.md): A column that depends on now() made a view compute all the others, if it was compared with now()
+- [found-181](bug-found-181-pages-repeat-copies.md): Pages repeated the copies of a row after their table gained a column
+- [found-182](bug-found-182-window-keeps-every-version.md): A new window or ranking gathered every version of a busy row
+- [found-183](bug-found-183-revoked-subscription-awaits-backfill.md): A subscription that was waiting for a backfill outlived its grant
+- [found-184](bug-found-184-watch-another-view.md): `deltaflow watch` showed another view than the one that was named
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
@@ -216,6 +231,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [operations-04](bug-operations-04-session-that-does-not-read.md): A session whose client did not read could not be ended
 - [operations-05](bug-operations-05-unusable-certificate.md): Running nodes loaded a certificate that nobody would accept
 - [operations-06](bug-operations-06-pages-stay-green.md): The console's pages stayed green while nothing answered
+- [operations-07](bug-operations-07-ready-while-no-input-is-taken.md): `/readyz` succeeded while every batch was refused
 - [operations-08](bug-operations-08-audit-flood.md): Any token could keep everyone's refusals out of the audit log
 - [operations-09](bug-operations-09-dbt-add-column.md): dbt could not add a column to an input table with no `partition_by`
 - [operations-10](bug-operations-10-token-file.md): A cluster lost the token that it was given in a file
@@ -269,6 +285,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [state-02](bug-state-02-refill-reads-too-much.md): A LIMIT 10 was suspended when its best rows were deleted
 - [state-03](bug-state-03-window-overshoots-deleted-rows.md): A view with lag was suspended when a range of rows was deleted
 - [state-04](bug-state-04-list-keeps-every-version.md): A new list gathered every version of a busy row
+- [upgrade-01](bug-upgrade-01-commands-on-several-machines-deadlock.md): Commands on several machines waited for each other
+- [upgrade-02](bug-upgrade-02-rerun-waits-for-workers-that-are-gone.md): A command waited for workers that other machines had removed
+- [upgrade-03](bug-upgrade-03-rerun-after-a-power-cut.md): After a power cut, commands waited in silence
+- [upgrade-04](bug-upgrade-04-slow-live-query-blocks-the-takeover.md): A slow live query kept a standby pool from taking over
+- [upgrade-05](bug-upgrade-05-rolling-update-of-one-shard-sticks.md): A rolling update stuck if a replica had several processes
+- [upgrade-06](bug-upgrade-06-rerun-ignores-the-new-size.md): A command that was run again ignored the new size
+- [upgrade-07](bug-upgrade-07-replica-a-minute-behind-never-catches-up.md): A replica that was a minute behind never caught up
 - [views-01](bug-views-01-expired-winner.md): A LIMIT over a join kept expired rows for ever
 - [views-02](bug-views-02-ties-in-a-dimension.md): A dimension with ties lost its rows
 - [views-03](bug-views-03-suspended-for-other-rows.md): Views were suspended for rows that they excluded
@@ -282,3 +305,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [views-11](bug-views-11-equal-winners-across-shards.md): A top-k over several shards lost copies of equal rows
 - [views-12](bug-views-12-final-view-lacks-sealed-windows.md): A final view lacked windows that a former lateness had sealed
 - [views-13](bug-views-13-one-row-takes-two-places.md): One row took two places in a ranking
+- [views-14](bug-views-14-definitions-starve-a-backfill.md): A large view never began while other definitions changed
