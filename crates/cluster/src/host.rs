@@ -1,23 +1,28 @@
 //! The resources that a node provides to each replica that it takes part in.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use deltaflow_dataflow::{CrashRecord, MemoryBudget, Shape, WorkerStats};
 use deltaflow_ir::Place;
 use deltaflow_log::{Clock, Log, SequencerLink, SystemClock};
+use deltaflow_model::Error;
 use tokio::sync::watch;
 
 use crate::Topology;
 use crate::checkpoint::CheckpointFolder;
 use crate::stats::{MemoryUse, Usage};
+use crate::threads::blocking;
 
 /// The interval between checkpoints. A restart replays about this much of the log, which is most of its cost.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// The most log that a late view may keep from being trimmed, however large the worker's disk is. The stores' disks may
 /// be smaller, and a restart replays it all. It is about a quarter of an hour of 400,000 narrow rows a second.
 pub(crate) const MAX_HELD_LOG_BYTES: u64 = 16 << 30;
+/// This adds little to the time for which an operation must be pending before the disk counts as hung.
+const PROBE_DISK_EVERY: Duration = Duration::from_secs(5);
 
 /// A node's connection to the log, its checkpoint folder and its memory budget.
 #[derive(Clone)]
@@ -31,6 +36,7 @@ pub struct Host {
     pub(crate) checkpoint_every: Duration,
     pub(crate) max_held_log_bytes: u64,
     pub(crate) memory: Arc<MemoryBudget>,
+    data: PathBuf,
     crash_record: PathBuf,
     /// The file that counts the starts of a replica since the last one that lasted.
     pub(crate) failed_starts: PathBuf,
@@ -52,6 +58,7 @@ impl Host {
             checkpoint_every: CHECKPOINT_EVERY,
             max_held_log_bytes: MAX_HELD_LOG_BYTES,
             memory,
+            data: data.into(),
             crash_record,
             failed_starts: data.join("failed-starts"),
         }
@@ -69,6 +76,24 @@ impl Host {
     /// Whether the node's pool serves. Otherwise it stands by, and must not disturb the pool that does.
     pub(crate) fn is_serving(&self) -> bool {
         self.topology.as_ref().is_none_or(|topology| topology.borrow().is_serving)
+    }
+
+    /// Does a little `work` on the node's disk. It runs on another thread and is timed, so that a disk which hangs is
+    /// noticed, and the caller can still be cancelled.
+    pub(crate) async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Self) -> T + Send + 'static) -> T {
+        let host = self.clone();
+        blocking(move || host.folder.disk.time(|| work(&host))).await
+    }
+
+    /// Keeps making a small write. Otherwise a hang would go unnoticed in a spare, or in a replica that is held up by
+    /// spilling before its first checkpoint.
+    pub(crate) async fn keep_probing_disk(self) -> Error {
+        let touch = |folder: File| folder.set_modified(SystemTime::now()).and_then(|()| folder.sync_all());
+        loop {
+            tokio::time::sleep(PROBE_DISK_EVERY).await;
+            // A disk that fails is noticed by the checkpoints.
+            self.on_disk(move |host| File::open(&host.data).and_then(touch).ok()).await;
+        }
     }
 
     /// The shape of a replica that has this one process, and is about to start.

@@ -20,9 +20,9 @@ const TRIAL_VALID_FOR: Duration = Duration::from_secs(1);
 
 /// The latest trial write, which all checks share. It resolves to the time at which it ended, and its outcome.
 #[derive(Default)]
-pub(crate) struct LatestTrial(Mutex<Option<Trial>>);
+pub(crate) struct LatestTrial(Mutex<Option<TrialWrite>>);
 
-type Trial = Shared<BoxFuture<'static, (Instant, Result<()>)>>;
+type TrialWrite = Shared<BoxFuture<'static, (Instant, Result<()>)>>;
 
 impl Gateway {
     /// Succeeds if the gateway could take input and answer for every view now, and otherwise returns the reason.
@@ -79,7 +79,7 @@ impl Gateway {
     }
 
     /// The trial is a task of its own, so that it ends although its callers may give up.
-    fn begin_trial(&self) -> Trial {
+    fn begin_trial(&self) -> TrialWrite {
         let writer = self.writer.clone();
         let trial = async move {
             let outcome = writer.check_input().await;

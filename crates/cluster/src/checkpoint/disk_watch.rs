@@ -13,7 +13,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(20);
 pub(crate) struct DiskWatch(Arc<Mutex<Vec<Instant>>>);
 
 impl DiskWatch {
-    pub(super) fn time<T>(&self, operation: impl FnOnce() -> T) -> T {
+    pub(crate) fn time<T>(&self, operation: impl FnOnce() -> T) -> T {
         let began = Instant::now();
         self.0.lock().push(began);
         let outcome = operation();

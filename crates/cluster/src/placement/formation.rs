@@ -249,5 +249,6 @@ async fn take_place(node: &WorkerNode, config: &ReplicaConfig, process: usize) -
             Ending::Failed(Error::new(Code::Unavailable, format!("cannot connect the replica's processes: {error}")))
         }
     })?;
-    Ok((Shape { process, peers, ..node.host.shape(config.incarnation.threads) }, restored))
+    let threads = config.incarnation.threads;
+    Ok((Shape { process, peers, ..node.host.on_disk(move |host| host.shape(threads)).await }, restored))
 }

@@ -57,6 +57,7 @@ pub struct Listeners {
 pub struct ClusterWorker {
     node: Arc<WorkerNode>,
     task: BackgroundTask,
+    _disk_probe: BackgroundTask,
 }
 
 /// The state that a worker's tasks share.
@@ -92,7 +93,8 @@ impl ClusterWorker {
             health: SharedHealth::default(),
             skipped: Mutex::default(),
         });
-        Self { task: BackgroundTask::spawn(node.clone().run(listeners.control)), node }
+        let _disk_probe = BackgroundTask::spawn(node.host.clone().keep_probing_disk());
+        Self { task: BackgroundTask::spawn(node.clone().run(listeners.control)), _disk_probe, node }
     }
 
     /// Succeeds if the cluster could now lose any worker of this worker's shard, and otherwise says why it could not.

@@ -16,6 +16,7 @@ use deltaflow_model::CommitTime;
 use super::amend::amend;
 use super::suspension::OtherReplicas;
 use crate::Host;
+use crate::threads::spawn_critical;
 
 /// After this many starts in a row that did not last, the next one drops the live queries. Fewer may be coincidence.
 const MAX_FAILED_STARTS: u8 = 3;
@@ -27,8 +28,12 @@ const LASTS_AFTER: Duration = Duration::from_secs(10);
 /// Counts a start. If too many have failed before it, this returns only once the log has no live query.
 pub(super) async fn note_start(host: &Host, writer: &Writer, others: Option<OtherReplicas<'_>>) {
     let now_ms = SystemClock.now().unwrap_or_default().0;
-    let (failed, first_ms) = read_failures(host).unwrap_or((0, now_ms));
-    fs::write(&host.failed_starts, format!("{} {first_ms}", failed.saturating_add(1))).ok();
+    let count = move |host: &Host| {
+        let (failed, first_ms) = read_failures(host).unwrap_or((0, now_ms));
+        fs::write(&host.failed_starts, format!("{} {first_ms}", failed.saturating_add(1))).ok();
+        (failed, first_ms)
+    };
+    let (failed, first_ms) = host.on_disk(count).await;
     let failing_for = Duration::from_millis(now_ms.abs_diff(first_ms));
     if failed < MAX_FAILED_STARTS || failing_for < MIN_FAILING_FOR || !host.is_serving() {
         return;
@@ -61,9 +66,10 @@ pub(super) fn has_lasted(
     running >= LASTS_AFTER || live_queries.into_iter().all(|complete| complete >= Some(caught_up_at))
 }
 
-/// Forgets the starts that have been counted.
+/// Forgets the starts that have been counted. It does not wait for the disk, which may hang.
 pub(super) fn note_lasting_start(host: &Host) {
-    fs::remove_file(&host.failed_starts).ok();
+    let path = host.failed_starts.clone();
+    spawn_critical("background", move || drop(fs::remove_file(path)));
 }
 
 #[cfg(test)]

@@ -23,7 +23,7 @@ const GRACE: Duration = Duration::from_secs(2);
 /// How many goals a replica is set in a row. Without a limit, a stream of new views could keep a resize from ending.
 const MAX_GOALS: u32 = 4;
 /// The goals are counted anew once none has been missed for this long, which is ample for a resize to take a step.
-const MIN_RESPITE: Duration = Duration::from_secs(15);
+const RECOUNT_AFTER: Duration = Duration::from_secs(15);
 
 /// A place in the log. As a goal, it asks that the views which exist there be complete at its time.
 #[derive(Clone, Copy)]
@@ -95,7 +95,7 @@ impl TakeoverCheck {
             let is_due = view < self.goal.next_view && (is_behind || is_served && peer.complete >= self.goal.time);
             missed += usize::from(is_due && complete < self.goal.time);
         }
-        if missed == 0 && now - self.missed_at > MIN_RESPITE {
+        if missed == 0 && now - self.missed_at > RECOUNT_AFTER {
             self.goals_in_a_row = 0;
         }
         if missed == 0 && behind > 0 && self.goals_in_a_row < MAX_GOALS {

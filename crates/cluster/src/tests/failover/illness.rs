@@ -125,6 +125,25 @@ async fn a_spare_takes_the_place_of_a_worker_whose_disk_hangs() {
     }
 }
 
+/// A pipe that nobody writes to stands for a file whose disk hangs.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_disk_hangs_as_it_starts_is_given_up() {
+    let world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    cluster.kill(0);
+    let mut make_pipe = std::process::Command::new("mkfifo");
+    make_pipe.arg(world.host("worker-0").failed_starts);
+    until(async || make_pipe.status().unwrap().success()).await;
+    cluster.revive(&world, 0);
+    cluster.complains(0, "has a disk that does not answer").await;
+    let client = cluster.topology.borrow().workers[0].client(ClusterId::named("test"));
+    until(async || {
+        let status = client.call(&WorkerRequest::Status).await;
+        matches!(status, Ok(WorkerResponse::Status(WorkerStatus::Assisting | WorkerStatus::Absent)))
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_forms_without_a_member_that_the_others_cannot_connect_to() {
     let mut world = TestWorld::new().await;
