@@ -4,8 +4,8 @@
 //! elect a leader with a shortened log. So a tick that has won its index in etcd is offered to the witnesses, each of
 //! which keeps the first tick it is offered for an index.
 //!
-//! Invariant: a tick *stands*, which means that it is committed, once two witnesses hold it, and no reader sees it
-//! before then. A conflicting tick that etcd accepts after forgetting cannot get two witnesses. See
+//! Invariant: a tick *stands*, which means that it is committed, once two witnesses hold it at the same time, and no
+//! reader sees it before then. A conflicting tick that etcd accepts after forgetting cannot get two witnesses. See
 //! `journal/etcd-forgets.md`.
 
 pub(crate) mod chain;

@@ -10,7 +10,7 @@ use deltaflow_log::TickIndex;
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use tokio::time::{sleep, timeout};
 
 use super::protocol::{WitnessProtocol, WitnessRequest, WitnessStatus};
@@ -156,19 +156,31 @@ impl Witnesses {
         Some(status)
     }
 
-    /// Returns the ticks from `from` on that the first two agreeing witnesses have in common.
+    /// Returns the ticks from `from` on that two witnesses have held at the same time.
+    ///
+    /// Two answers that agree do not show that. The first witness may since have returned with an old disk, and caught up
+    /// from the second before that held the tick. So the first is asked again, and its answer or the third's settles it.
     async fn read_once(&self, from: TickIndex) -> Result<Vec<Bytes>> {
         let request = WitnessRequest::Read(from);
-        let mut statuses = self.ask_all(&request, |_| true);
-        let mut answers: Vec<Vec<Bytes>> = Vec::new();
-        while let Some(WitnessStatus { first, ticks, .. }) = statuses.next().await {
+        let ask = |witness| self.insist(witness, &request, |_| true).map(move |status| (witness, status));
+        let mut statuses = FuturesUnordered::from_iter((0..Self::COUNT).map(ask));
+        let mut answers: Vec<(usize, Vec<Bytes>)> = Vec::new();
+        let mut agreed = Vec::new();
+        while let Some((witness, WitnessStatus { first, ticks, .. })) = statuses.next().await {
             if from < first {
                 return Err(Error::new(Code::HistoryGone, format!("tick {from} is gone: the log begins at {first}")));
             }
-            match answers.iter().map(|others| common_prefix(others, &ticks)).max() {
-                Some(agreed @ 1..) => return Ok(ticks[..agreed].to_vec()),
-                _ => answers.push(ticks),
+            if let confirmed @ 1.. = common_prefix(&agreed, &ticks) {
+                return Ok(ticks[..confirmed].to_vec());
             }
+            answers.retain(|&(earlier, _)| earlier != witness);
+            if let Some((length @ 1.., earlier)) =
+                answers.iter().map(|(earlier, theirs)| (common_prefix(theirs, &ticks), *earlier)).max()
+            {
+                agreed = ticks[..length].to_vec();
+                statuses.push(ask(earlier));
+            }
+            answers.push((witness, ticks));
         }
         tracing::error!("each witness holds a different tick {from}, so etcd has forgotten it twice");
         std::future::pending().await
@@ -192,15 +204,21 @@ impl Witnesses {
         request: &WitnessRequest,
         counts: fn(&WitnessStatus) -> bool,
     ) -> impl Stream<Item = WitnessStatus> + Unpin {
-        let insist = move |witness| async move {
-            loop {
-                match self.ask(witness, request).await {
-                    Some(status) if counts(&status) => return status,
-                    _ => sleep(RETRY_AFTER).await,
-                }
+        (0..Self::COUNT).map(move |witness| self.insist(witness, request, counts)).collect::<FuturesUnordered<_>>()
+    }
+
+    async fn insist(
+        &self,
+        witness: usize,
+        request: &WitnessRequest,
+        counts: fn(&WitnessStatus) -> bool,
+    ) -> WitnessStatus {
+        loop {
+            match self.ask(witness, request).await {
+                Some(status) if counts(&status) => return status,
+                _ => sleep(RETRY_AFTER).await,
             }
-        };
-        (0..Self::COUNT).map(insist).collect::<FuturesUnordered<_>>()
+        }
     }
 }
 

@@ -286,6 +286,35 @@ async fn a_witness_that_has_forgotten_a_tick_does_not_side_with_its_rival() {
 }
 
 #[tokio::test]
+async fn a_reader_does_not_count_a_witness_that_forgets_the_tick_before_another_holds_it() {
+    let mut rig = Rig::chained().await;
+    rig.append_all(0..10).await;
+    let old_ledger = rig.ledger(0).await;
+    rig.append_all(10..11).await;
+    let with_tick = rig.ledger(0).await;
+    rig.refound().await;
+
+    // Only witness 0 has been reached by the offer of tick 10, and it tells a reader so.
+    let long_enough = || tokio::time::sleep(std::time::Duration::from_millis(400));
+    rig.restart_with(&[&with_tick]);
+    let ticks = rig.ticks.clone();
+    let reading = tokio::spawn(async move { ticks.read(10).await.unwrap() });
+    long_enough().await;
+
+    // It returns with an old disk and catches up. Only then does the offer reach witness 1, which is soon cut off.
+    rig.restart_with(&[&old_ledger, &old_ledger, &old_ledger]);
+    let caught_up = rig.ledger(0).await;
+    rig.running = Default::default();
+    fs::write(rig.path("witness", 1).join("ledger"), &with_tick).unwrap();
+    rig.start_witness(1);
+    long_enough().await;
+
+    rig.restart_with(&[&caught_up, &old_ledger, &old_ledger]);
+    assert_eq!(rig.append(10, "rival").await, Appended::Won);
+    assert_eq!(reading.await.unwrap()[0], "rival");
+}
+
+#[tokio::test]
 async fn two_empty_witnesses_do_not_begin_a_new_log() {
     let mut rig = Rig::chained().await;
     rig.append_all(0..10).await;
