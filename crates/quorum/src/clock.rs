@@ -2,7 +2,7 @@
 //!
 //! Invariant: the time leaps forward only if two witnesses have said so in the last few seconds, and have said so again
 //! when asked afresh. One tick from a clock that is hours fast would expire every row, and commit time can never be put
-//! back. The local monotonic clock is one machine's clock too, so it is trusted only for short spans.
+//! back. The local monotonic clock is one machine's clock too, so it is trusted only for short spans, which never add up.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(3);
 /// A longer gap between two readings is a pause or a jump of the local clock, and adds nothing to the estimate.
 const MAX_GAP: Duration = Duration::from_millis(1500);
+/// A witness that is further behind a time that has been decided is slow, since the local clock cannot have added so much.
+const MAX_LOCAL_ERROR: Duration = MAX_SAMPLE_AGE.saturating_add(TOLERANCE);
 /// A longer step forward must be confirmed. It is how far one clock may move a cluster's commit time.
 const MAX_STEP: Duration = Duration::from_secs(5);
 
@@ -40,8 +42,12 @@ pub struct MedianClock {
 struct ClockVote {
     /// Each witness's last reported time, and when it arrived.
     samples: [Option<(Duration, Instant)>; Witnesses::COUNT],
-    /// The last time that was decided, and when.
+    /// The last time that was decided.
+    decided: Option<Duration>,
+    /// That time as the local clock has carried it forward, and when. It serves only to recognise a step.
     estimate: Option<(Duration, Instant)>,
+    /// The witness whose clock is known to be slow, and by how much.
+    slow: Option<(usize, Duration)>,
     /// When a step forward was seen that has yet to be confirmed.
     step_seen: Option<Instant>,
     is_split: bool,
@@ -85,25 +91,33 @@ impl ClockVote {
 
     /// The time `now`, if it is known.
     ///
-    /// With two witnesses that disagree, the estimate takes the place of the third. Say that it was 12:00:00 a second ago.
-    /// The time is then 12:00:01, whether the wrong one of the two says 09:00 or 15:00.
+    /// With two witnesses that disagree, the time advances with the earlier one, since the later may share this machine's
+    /// clock. Say that it was 12:00:00 a second ago. If they say 12:00:01 and 15:00, the first is followed. If they say
+    /// 09:00 and 12:00:01, the first must be three hours slow, and is followed with that much added.
     fn decide(&mut self, last_tick: Option<Duration>, now: Instant) -> Option<Duration> {
         let carried = |(time, at): (Duration, Instant)| if now - at <= MAX_GAP { time + (now - at) } else { time };
         let estimate = self.estimate.map(carried).max(last_tick);
         self.estimate = estimate.map(|time| (time, now));
 
-        let fresh = self.samples.into_iter().flatten().filter(|&(_, at)| now - at <= MAX_SAMPLE_AGE);
-        let readings = fresh.map(|(time, at)| time.saturating_add(now - at)).sorted().collect_vec();
-        let is_split = matches!(readings[..], [early, late] if late - early > TOLERANCE);
-        let time = match readings[..] {
-            [_, median, _] => median,
-            // An estimate near the earlier reading gives way to it, so that a local clock that runs fast gains nothing.
-            [early, late] if is_split && estimate? > early.saturating_add(MAX_GAP + TOLERANCE) => estimate?.min(late),
-            [early, _] => early,
-            _ => return None,
+        let reading = |witness: usize| {
+            let (time, at) = self.samples[witness].filter(|&(_, at)| now - at <= MAX_SAMPLE_AGE)?;
+            Some((time.saturating_add(now - at), witness))
+        };
+        let readings = (0..Witnesses::COUNT).filter_map(reading).sorted().collect_vec();
+        let [(early, earliest), (next, _), ..] = readings[..] else { return None };
+        let is_split = readings.len() == 2 && next - early > TOLERANCE;
+        let time = if readings.len() == Witnesses::COUNT {
+            next
+        } else if is_split {
+            let lag = self.slow.filter(|&(slow, _)| slow == earliest).map_or(Duration::ZERO, |(_, lag)| lag);
+            let corrected = early.saturating_add(lag);
+            let past = self.decided.max(last_tick)?;
+            next.min(if past > corrected.saturating_add(MAX_LOCAL_ERROR) { past } else { corrected })
+        } else {
+            early
         };
         if !std::mem::replace(&mut self.is_split, is_split) && is_split {
-            let apart = readings[1] - readings[0];
+            let apart = next - early;
             tracing::warn!(
                 "only two witnesses tell the time, and their clocks are {apart:.1?} apart: set the wrong one"
             );
@@ -114,8 +128,11 @@ impl ClockVote {
         if self.step_seen.take().is_none() && is_step {
             self.step_seen = Some(now);
             self.samples = Default::default();
+            self.slow = None;
             return None;
         }
+        self.decided = Some(time);
+        self.slow = Some((earliest, time - early)).filter(|&(_, lag)| lag > MAX_LOCAL_ERROR);
         self.estimate = Some((time, now));
         Some(time)
     }
@@ -211,6 +228,29 @@ mod tests {
         let mut rig = Rig::at_noon();
         for second in 1..20 {
             assert_eq!(rig.after(1, [None, Some(second), Some(NOON + second)]), Some(NOON + second));
+        }
+    }
+
+    #[test]
+    fn a_machine_whose_clock_runs_fast_does_not_move_the_time() {
+        // It has the sequencer and a witness. By its clock, the other witnesses are often too slow to count.
+        let mut rig = Rig::at_noon();
+        for second in 1..100 {
+            let true_time = NOON + second / 20;
+            let time = rig.after(1, [Some(NOON + second), (second % 10 == 0).then_some(true_time), None]);
+            assert!(time <= Some(true_time + 3), "the time is {time:?} and not {true_time}");
+        }
+    }
+
+    #[test]
+    fn a_witness_that_was_slow_and_has_been_set_does_not_side_with_a_fast_one() {
+        let mut rig = Rig::at_noon();
+        for second in 1..10 {
+            rig.after(1, [None, Some(second), Some(NOON + second)]);
+        }
+        for second in 10..20 {
+            let time = rig.after(1, [None, Some(NOON + second), Some(NOON + DAY + second)]);
+            assert!(time <= Some(NOON + second), "the time is {time:?}");
         }
     }
 
