@@ -81,9 +81,8 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
-        let now = SystemClock.now().unwrap_or_default();
-        local::copy_after_outage(&options.data, now).await.map_err(process::explain)?;
         let clock = Arc::new(SteadyClock::default());
+        local::copy_after_outage(&options.data, clock.now().unwrap_or_default()).await.map_err(process::explain)?;
         let server = Server::start(&options, clock.clone())?;
         if options.workers == 0 {
             tracing::warn!(http = %server.http, pg = %server.pg, "running with no workers: no view will answer");

@@ -53,8 +53,9 @@ pub struct SystemClock;
 /// This machine's clock, without any large step forward. It is for a lone server, which has no other clock to ask.
 ///
 /// One tick that is a day ahead would expire every row, and commit time never goes back. So each reading is compared
-/// with the machine's uptime. See `journal/a-clock-that-jumps.md`.
-#[derive(Debug, Default)]
+/// with the machine's uptime. Only the first is trusted, and it is taken when the clock is made. See
+/// `journal/a-clock-that-jumps.md`.
+#[derive(Debug)]
 pub struct SteadyClock(Mutex<StepFilter>);
 
 /// Decides which readings of the wall clock to follow. It reads no clock itself.
@@ -81,6 +82,14 @@ impl Clock for SystemClock {
     }
 }
 
+impl Default for SteadyClock {
+    fn default() -> Self {
+        let clock = Self(Mutex::default());
+        clock.now();
+        clock
+    }
+}
+
 impl Clock for SteadyClock {
     fn now(&self) -> Option<CommitTime> {
         let mut filter = self.0.lock().expect("nothing panics while holding this lock");
@@ -95,8 +104,8 @@ impl Clock for SteadyClock {
     }
 
     fn resume_after(&self, last_tick: CommitTime) {
-        self.0.lock().expect("nothing panics while holding this lock").last_tick = last_tick;
-        let gap = SystemClock.now().map_or(Duration::ZERO, |now| now.since(last_tick));
+        self.0.lock().expect("nothing panics while holding this lock").resume_after(last_tick);
+        let gap = self.now().map_or(Duration::ZERO, |now| now.since(last_tick));
         if last_tick > CommitTime(0) && gap > LONG_OUTAGE {
             tracing::warn!(
                 "the clock is {} minutes past the log's last entry. This is taken to be an outage, so the rows whose \
@@ -108,6 +117,14 @@ impl Clock for SteadyClock {
 }
 
 impl StepFilter {
+    fn resume_after(&mut self, last_tick: CommitTime) {
+        self.last_tick = last_tick;
+        // The first reading is judged again, now that it can be compared with the log.
+        if let Some((wall, uptime)) = self.reckoned.take() {
+            self.read(wall, uptime);
+        }
+    }
+
     /// The time to use, given that the wall clock says `wall` at this `uptime`.
     ///
     /// Say that the estimate was 12:00:00, and 20 s of uptime have passed. It is now 12:00:20, or up to 12:00:21 if the
@@ -200,6 +217,15 @@ mod tests {
     fn a_jump_is_not_followed_after_a_start_with_the_clock_behind() {
         let readings = [(NOON - 60, 0), (NOON + DAY, 5), (NOON + 8, 6)];
         assert_eq!(times(NOON, readings), [NOON - 60, NOON + 5, NOON + 8]);
+    }
+
+    #[test]
+    fn a_jump_while_the_log_is_being_recovered_is_not_followed() {
+        let clock = SteadyClock::default();
+        let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap();
+        let uptime = Duration::try_from(clock_gettime(UPTIME)).unwrap();
+        let tomorrow = wall + Duration::from_secs(DAY);
+        assert!(clock.0.lock().unwrap().read(tomorrow, uptime) < wall + MAX_STEP);
     }
 
     #[test]
