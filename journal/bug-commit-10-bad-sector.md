@@ -7,8 +7,7 @@
 holds several ticks.
 
 **Fix.** Every later offset of the file is searched for a record with the checksum of any later index. If there is one, the
-server refuses to start and changes nothing. Damage that reaches to the very last tick still looks like a torn write, if the
-power failed too.
+server refuses to start and changes nothing. For damage that reaches to the very last tick, see [found-153](bug-found-153-damaged-last-ticks.md).
 
 **Test.** `a_bad_sector_among_the_ticks_is_reported_although_the_count_was_lost` in `crates/log/src/tests/local.rs`.
 

@@ -1,8 +1,8 @@
 //! Stores ticks in a series of files, each named for the index of its first tick.
 //!
 //! Invariant: a torn tail is dropped, and any other damage is reported. The last record alone can't say which of the
-//! two it has suffered, so after each sync, and before the tick is shown to anyone, the count of ticks goes into a file of
-//! its own. That file is not synced, so after a loss of power it may be a few seconds low, but it is never high.
+//! two it has suffered, so after each sync, and before the tick is shown to anyone, the count of ticks is synced to a file
+//! of its own. That count is never high, and it includes every tick that has been shown.
 //!
 //! A file is filled with zeros when it is made. Appending then syncs no metadata, and goes on working on a full disk.
 //!
@@ -159,8 +159,9 @@ impl Disk {
         must_sync(file.sync_data(), &self.folder);
         free.start += record.len();
 
-        if let Err(error) = self.count.write_all_at(&encode_count(index + 1), 0) {
-            tracing::warn!("cannot count the ticks in {}: {error}", self.folder.display());
+        match self.count.write_all_at(&encode_count(index + 1), 0) {
+            Ok(()) => must_sync(self.count.sync_data(), &self.folder),
+            Err(error) => tracing::warn!("cannot count the ticks in {}: {error}", self.folder.display()),
         }
         self.held.send_modify(|held| held.ticks.push_back(tick));
         Ok(Appended::Won)
@@ -257,6 +258,7 @@ fn open_count(folder: &Path, count: TickIndex) -> io::Result<File> {
     let bytes = encode_count(count);
     file.write_all_at(&bytes, 0)?;
     file.set_len(bytes.len() as u64)?;
+    must_sync(file.sync_all(), folder);
     sync_folder(folder)?;
     Ok(file)
 }
@@ -268,4 +270,31 @@ fn encode_count(count: TickIndex) -> Bytes {
 
 fn lost(folder: &Path, index: TickIndex) -> Error {
     damaged(format!("tick {index} in {} is damaged or missing", folder.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_tick_is_not_shown_unless_its_count_has_been_synced() {
+        const IS_CHILD: &str = "DELTAFLOW_TEST_FAILS_A_SYNC";
+        const SIGABRT: i32 = 6;
+        if std::env::var_os(IS_CHILD).is_some() {
+            let lock = crate::local::lock(Path::new(".")).unwrap();
+            let files = TickFiles::open(Path::new("ticks"), false, lock).unwrap();
+            let mut disk = files.disk.lock().unwrap();
+            // This file can be written to, but not synced.
+            disk.count = File::create("/dev/null").unwrap();
+            disk.append(0, "tick".into()).unwrap();
+            return;
+        }
+        let scratch = tempfile::tempdir().unwrap();
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.arg("a_tick_is_not_shown_unless_its_count_has_been_synced").env(IS_CHILD, "1").current_dir(&scratch);
+        assert_eq!(child.output().unwrap().status.signal(), Some(SIGABRT));
+    }
 }
