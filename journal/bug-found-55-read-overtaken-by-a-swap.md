@@ -10,4 +10,4 @@ view by the time of its answer. Changes after that time do not count, so a long 
 
 **Test.** `a_read_that_a_swap_overtakes_answers_for_the_view_that_has_the_name_at_its_time` in `testing/program/api/views.rs`.
 
-**Cost.** If the workers are ahead of the gateway, a read waits for the head of the log a second time. A read with `max_staleness` does not wait, and goes by as much of the log as its gateway has read.
+**Cost.** If the workers are ahead of the gateway, a read waits for the head of the log a second time. For a read with `max_staleness`, see [found-154](bug-found-154-stale-read-after-a-swap.md).

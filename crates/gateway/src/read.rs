@@ -142,12 +142,22 @@ impl Gateway {
 
     /// The catalog at the `time` of a read's answer.
     pub(crate) async fn catalog_at(&self, freshness: Freshness, time: CommitTime) -> Result<Arc<Catalog>> {
-        // Workers are seldom ahead of a gateway. A stale read does not wait even then, as it must outlast a silent log.
-        let is_unread = self.writer.positions().borrow().time < time;
-        if is_unread && !freshness.may_be_stale {
-            self.writer.head().await?;
-        }
+        self.read_log_through(freshness, time).await?;
         Ok(self.writer.catalog_at(time))
+    }
+
+    /// Waits until this gateway has read the log up to the `time` of a read's answer. The workers are seldom ahead of it,
+    /// unless it is cut off from the log.
+    pub(crate) async fn read_log_through(&self, freshness: Freshness, time: CommitTime) -> Result<()> {
+        let mut log = self.writer.positions();
+        if log.borrow().time >= time {
+            Ok(())
+        } else if freshness.may_be_stale {
+            let reach = async { log.wait_for(|known| known.time >= time).await.map(drop).map_err(|_| too_stale()) };
+            freshness.bound(reach).await
+        } else {
+            self.writer.head().await.map(drop)
+        }
     }
 
     /// Fails if one of the `names` that a read resolved at `head` had passed to another table or view by the `time` of its

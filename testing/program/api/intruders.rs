@@ -351,6 +351,23 @@ async fn a_stale_read_shows_a_revoked_token_nothing_from_after_its_revocation() 
 }
 
 #[tokio::test]
+async fn a_stale_read_names_no_time_at_which_its_name_belonged_to_another_view() {
+    let gateways = TwoGateways::start(Some("sesame"), false).await;
+    let near = gateways.near.bearing("sesame");
+    let far = gateways.far.bearing("sesame");
+    let schema = "CREATE TABLE t (k int);
+        CREATE MATERIALIZED VIEW a AS SELECT 'former', count(*) FROM t;
+        CREATE MATERIALIZED VIEW b AS SELECT 'latter', count(*) FROM t";
+    near.sql(schema).await.expect(200);
+    while far.get("/v1/views/a?max_staleness=60s").await.status != 200 {}
+
+    gateways.cut.send_replace(true);
+    near.sql("ALTER MATERIALIZED VIEW a RENAME TO c; ALTER MATERIALIZED VIEW b RENAME TO a").await.expect(200);
+    near.get("/v1/views/c").await.expect(200);
+    far.get("/v1/views/a?max_staleness=60s").await.fails(503, "unavailable");
+}
+
+#[tokio::test]
 async fn a_roles_view_takes_no_name_that_an_administrator_relies_on() {
     let depot = Depot::open().await;
     depot.owner.sql("CREATE SCHEMA dev; ALTER ROLE dashboard VIEW LIMIT 9").await.expect(200);

@@ -29,11 +29,7 @@ impl Gateway {
     ) -> Result<T> {
         let (Principal::Holder(token), true) = (caller, freshness.may_be_stale) else { return outcome };
         match outcome.as_ref().map(time_of) {
-            Ok(time) => {
-                let mut log = self.writer.positions();
-                let reach = async { log.wait_for(|known| known.time >= time).await.map(drop).map_err(|_| too_stale()) };
-                freshness.bound(reach).await?;
-            }
+            Ok(time) => self.read_log_through(freshness, time).await?,
             Err(error) if matches!(error.code, Code::Unavailable | Code::Cancelled) => return outcome,
             // An error may quote a row, and does not say of which time.
             Err(_) => drop(freshness.bound(self.writer.head()).await?),
