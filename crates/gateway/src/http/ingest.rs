@@ -96,6 +96,9 @@ struct Upload {
     allowance: Allowance,
     /// Whether the rows have been counted towards the caller's rate and the table's input, which is done only once.
     is_counted: bool,
+    /// Whether the batch will not be decoded again. One that takes longer to decode than its table's lateness must be told
+    /// that its default times are late, since a resend would not help.
+    is_last_decoding: bool,
 }
 
 /// Receives a batch, appends it to the log, and answers with its receipt.
@@ -216,13 +219,14 @@ impl Upload {
         let mut allowance = gateway.allowance(caller);
         let body = body::read(request, MAX_BYTES, &mut allowance).await?;
         let recognition = batch_headers.recognition(table, body.clone()).await;
-        Ok(Self { session, batch_headers, body, recognition, allowance, is_counted: false })
+        Ok(Self { session, batch_headers, body, recognition, allowance, is_counted: false, is_last_decoding: false })
     }
 
     /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it again.
     async fn deliver(mut self, gateway: &Gateway, caller: &Principal, name: &str) -> Result<Receipt, HttpFailure> {
         let mut known = gateway.writer.latest().catalog;
-        for _ in 0..MAX_DECODINGS {
+        for decoding in 1..=MAX_DECODINGS {
+            self.is_last_decoding = decoding == MAX_DECODINGS;
             let failure = match self.submit(gateway, caller, &known, name).await {
                 Err(failure) if !matches!(failure.error.code, Code::Overloaded | Code::Unavailable) => failure,
                 outcome => return outcome,
@@ -314,11 +318,12 @@ impl Upload {
         let dialect = self.batch_headers.dialect.clone();
         let body = self.body.clone();
         let positions = gateway.writer.positions();
+        let may_decode_again = !self.is_last_decoding;
         gateway
             .decode(caller, body.len(), format.quick_bytes(), move |quota| {
                 // The log's time is right even if this machine's clock is not.
                 let now = (!table.defaults.is_empty()).then(|| positions.borrow().time);
-                let defaults_as_of = now.map(|now| (now, Instant::now()));
+                let defaults_as_of = now.filter(|_| may_decode_again).map(|now| (now, Instant::now()));
                 let dialect = BatchDialect { now, ..dialect.clone() };
                 let Decoded { rows, malformed } = format.decode_within(quota, body.clone(), &table, op, &dialect)?;
                 let origin = origin.clone();

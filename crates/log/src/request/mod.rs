@@ -98,10 +98,13 @@ impl Request {
     }
 
     /// Whether the commit `time` has leapt since the request's defaults were computed, as it does when an outage ends or
-    /// a gateway catches up. A row whose event time is `DEFAULT now()` would then seem late.
+    /// a gateway catches up. A row whose event time is `DEFAULT now()` would then seem late. With a short lateness it
+    /// takes no leap, so the defaults are also stale if such a row would be refused.
     pub(crate) fn has_stale_defaults(&self, time: CommitTime, now: Instant) -> bool {
-        let Self::Rows { defaults_as_of: Some((then, read_at)), .. } = *self else { return false };
-        time.since(then) > now - read_at + ADMISSION_WINDOW
+        let Self::Rows { defaults_as_of: Some((then, read_at)), bound_to, writes, .. } = self else { return false };
+        let mut writes = bound_to.iter().filter_map(Item::as_table).zip(writes);
+        time.since(*then) > now - *read_at + ADMISSION_WINDOW
+            || writes.any(|(table, (.., rows))| Cutoffs::new(table, time).refuses_a_row_at(rows, then.as_event_time()))
     }
 
     /// Whether most of the request's rows are older than `late_after`. `None` if their tables have no event time.

@@ -230,3 +230,19 @@ async fn a_replica_that_needs_longer_ticks_gets_them_without_staying_far_behind(
         assert!(tick < 100 || behind < Duration::from_millis(600), "at tick {tick} it is {behind:?} behind");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_decoded_again_if_its_default_time_has_become_late_in_a_short_outage() {
+    let server = Server::with(Table { lateness: Some(Duration::from_secs(1)), ..scans() }).await;
+    let before = server.writer.head().await.unwrap().time;
+    let table = server.writer.latest().catalog.table(SCANS).cloned();
+    let dated = |at| Batch {
+        decoded_by: table.clone(),
+        defaults_as_of: Some((before, Instant::now())),
+        ..batch(rows([(1, at)]))
+    };
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(server.writer.submit(dated(before)).await.unwrap_err().code, Code::Conflict);
+    let with_own_time = server.writer.submit(dated(before.next())).await.unwrap();
+    assert_eq!(with_own_time.refused[0].error.code, Code::TooLate);
+}
