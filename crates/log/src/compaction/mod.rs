@@ -55,6 +55,8 @@ pub(crate) const TABLES: &str = "tables";
 /// The running time between snapshots. It is also about as much of the log as a starting sequencer or gateway has to
 /// read.
 const SNAPSHOT_EVERY: Duration = Duration::from_secs(10);
+/// After this many sweeps in a row have failed, the lease is left to another sequencer. Fewer may be a passing outage.
+const MAX_FAILED_SWEEPS: u32 = 3;
 
 /// A handle on the task that compacts the log. The task follows the log like any other reader, so nothing waits for it.
 /// It stops when dropped.
@@ -148,9 +150,10 @@ impl CompactionTask {
         outcome
     }
 
-    /// Writes one snapshot after another, until a tick publishes one from another compactor.
+    /// Writes one snapshot after another, until a tick publishes one from another compactor, or sweeps keep failing.
     async fn build_on(&self, mut published: Manifest, mut ledger: Ledger, tables: &mut Tables) -> Result<()> {
         let mut offered: Option<Manifest> = None;
+        let mut failed_sweeps = 0;
         let mut ticks = self.log.fetched(ledger.position.next).boxed();
         while let Some(tick) = ticks.try_next().await? {
             // Apply the tick to the tables and the ledger.
@@ -166,7 +169,11 @@ impl CompactionTask {
                     break;
                 };
                 published = ours;
-                sweep(&self.log, &published, self.grant.epoch).await;
+                let is_swept = sweep(&self.log, &published, self.grant.epoch).await;
+                failed_sweeps = if is_swept { 0 } else { failed_sweeps + 1 };
+                if failed_sweeps == MAX_FAILED_SWEEPS {
+                    break;
+                }
             }
             // Offer one snapshot at a time, and never between a transaction's catalog change and its rows.
             let is_due = ledger.position.running >= published.position.running + SNAPSHOT_EVERY;

@@ -19,8 +19,8 @@ use super::{Manifest, SNAPSHOTS, TABLES};
 use crate::{BlobName, Log, segment};
 
 /// Trims ticks and deletes garbage blobs. `published` must be no older than the last snapshot as of some tick whose
-/// lease has this `epoch`. Whatever is missed is found by the next sweep.
-pub(crate) async fn sweep(log: &Log, published: &Manifest, epoch: u64) {
+/// lease has this `epoch`. Whatever is missed is found by the next sweep. Returns whether nothing failed.
+pub(crate) async fn sweep(log: &Log, published: &Manifest, epoch: u64) -> bool {
     let oldest = published.oldest();
     let needed: BTreeSet<&BlobName> = published.needed_blobs().collect();
     let is_superseded = |generation| generation <= published.generation;
@@ -33,9 +33,10 @@ pub(crate) async fn sweep(log: &Log, published: &Manifest, epoch: u64) {
         delete(log, TABLES, is_garbage).await,
         delete(log, SNAPSHOTS, is_garbage).await,
     ];
-    for error in outcomes.into_iter().filter_map(Result::err) {
+    for error in outcomes.iter().filter_map(|outcome| outcome.as_ref().err()) {
         tracing::warn!("cannot delete what the log no longer needs: {error}");
     }
+    outcomes.iter().all(Result::is_ok)
 }
 
 async fn delete(log: &Log, folder: &str, is_garbage: impl Fn(&BlobName, u64) -> bool) -> Result<()> {

@@ -128,3 +128,19 @@ async fn a_leader_that_cannot_read_or_write_blobs_leaves_compaction_to_another_s
         assert!(generation(&stores).await >= 2, "with reads refused: {refuses_reads}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_cannot_delete_blobs_leaves_compaction_to_another_sequencer() {
+    let stores = Memory::default();
+    let clock = RuntimeClock::from(START);
+    let leader = Sequencer::start(stores.refusing_deletions(), clock.clone(), 0);
+    let server = Server { writer: Writer::start(stores.log(), leader.link()), log: stores.log(), sequencer: leader };
+    server.create(scans()).await;
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    sleep(Duration::from_secs(200)).await;
+    assert!(generation(&stores).await >= 15, "snapshots go on while it is alone");
+
+    let _standby = Sequencer::start(stores.log(), clock, 1);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(stores.names("segments"), []);
+}

@@ -74,6 +74,11 @@ impl Memory {
         Self { refuses_reads, refuses_writes, ..self.clone() }.log()
     }
 
+    /// The stores as seen from a node that has no right to delete blobs.
+    pub(super) fn refusing_deletions(&self) -> Log {
+        Self { refuses_deletions: true, ..self.clone() }.log()
+    }
+
     /// The size of the largest blob that has ever been in a folder.
     pub(super) fn largest_ever(&self, folder: &str) -> usize {
         self.with(|contents| {
@@ -147,6 +152,9 @@ impl BlobStore for Memory {
     }
 
     async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        if self.refuses_deletions {
+            return Err(Error::new(Code::Unavailable, "access denied"));
+        }
         self.with(|contents| {
             contents.deleted.extend(names.iter().filter_map(|name| contents.blobs.remove_entry(name)))
         });
