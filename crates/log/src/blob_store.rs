@@ -36,6 +36,11 @@ pub trait BlobStore: Send + Sync + 'static {
 
     /// Deletes blobs. A copy that is missed, or that comes back with an old disk, will be listed and deleted again.
     async fn delete(&self, names: &[BlobName]) -> Result<()>;
+
+    /// Whether another log could be given the same place by mistake. Such a store's listings miss no blob that was put.
+    fn may_be_shared(&self) -> bool {
+        false
+    }
 }
 
 /// A relative path, `FOLDER/STEM.CHECKSUM.EXTENSION`, that is safe to use as a file's name or an object's key.

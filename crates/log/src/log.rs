@@ -25,6 +25,9 @@ pub(crate) const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// How often a reader that cannot get a blob checks whether the log still has a use for it.
 const CHECK_START_EVERY: Duration = Duration::from_secs(1);
 
+/// The folder in which each log that has begun in a bucket has put its first tick.
+const OWNERS: &str = "owners";
+
 /// The two stores that hold a log. It is cheap to clone.
 #[derive(Clone)]
 pub struct Log {
@@ -63,11 +66,24 @@ impl Log {
         };
         match segments.first().or(snapshots.iter().find(is_compacted)) {
             // Another sequencer may have begun this log meanwhile.
-            Some(blob) if self.head().await? == 0 => {
-                Err(Error::new(Code::InvalidArgument, "cannot begin a new log where another log keeps its files")
-                    .with_detail(format!("The bucket or the stores hold {blob}, but the witnesses hold no tick."))
-                    .with_hint("Give this cluster another name, or empty stores. A cluster's name is never reused."))
-            }
+            Some(blob) if self.head().await? == 0 => Err(foreign(blob)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Marks the blob store as this log's, and fails if another log has marked it. This must succeed before the second tick
+    /// is written. Two logs that begin at once have no files yet, but at least one of them finds the other's mark.
+    pub(crate) async fn claim_blobs(&self) -> Result<()> {
+        if !self.blobs.may_be_shared() {
+            return Ok(());
+        }
+        let first = retry_while_unavailable(|| self.ticks.read(0)).await?.swap_remove(0);
+        let ours = BlobName::new(&format!("{OWNERS}/first"), "tick", &first);
+        retry_while_unavailable(|| self.blobs.put(&ours, first.clone())).await?;
+        let marks = retry_while_unavailable(|| self.blobs.list(OWNERS)).await?;
+        match marks.iter().find(|&mark| *mark != ours) {
+            // Another sequencer may have claimed the store meanwhile, before the other log came.
+            Some(theirs) if self.head().await? == 1 => Err(foreign(theirs)),
             _ => Ok(()),
         }
     }
@@ -170,6 +186,12 @@ impl Log {
             Err(error) => error,
         }
     }
+}
+
+fn foreign(blob: &BlobName) -> Error {
+    Error::new(Code::InvalidArgument, "cannot begin a new log where another log keeps its files")
+        .with_detail(format!("The bucket or the stores hold {blob}, which is not this log's."))
+        .with_hint("Give this cluster another name, or empty stores. A cluster's name is never reused.")
 }
 
 pub(crate) fn damaged(message: String) -> Error {

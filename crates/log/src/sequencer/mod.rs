@@ -119,6 +119,9 @@ struct SequencerShell {
 impl SequencerShell {
     async fn run(&mut self) -> Result<Infallible> {
         let ledger = recover(&self.log).await?;
+        if ledger.position.next == 1 {
+            self.log.claim_blobs().await?;
+        }
         self.clock.resume_after(ledger.position.time);
         let mut last_tick = ledger.position.time;
         let mut followed_at = Instant::now();
@@ -137,6 +140,9 @@ impl SequencerShell {
                     last_tick = entries.last().map_or(last_tick, |entry| entry.time);
                     followed_at = Instant::now();
                     self.follow(&mut proposer, &entries).await?;
+                    if entries.last().is_some_and(|entry| entry.index == 0) {
+                        self.log.claim_blobs().await?;
+                    }
                     appending = Fuse::terminated();
                     match (was_leading, proposer.is_leading()) {
                         (false, true) => tracing::info!("this sequencer now leads"),

@@ -33,6 +33,21 @@ async fn no_log_begins_among_the_blobs_of_another() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_takes_no_rows_if_another_began_in_its_bucket_a_moment_before() {
+    let bucket = Memory::default();
+    let live = Server::start(bucket.as_bucket(), RuntimeClock::from(START));
+    sleep(Duration::from_secs(1)).await;
+    let other = bucket.as_bucket();
+    for _restart in 0..2 {
+        let sequencer = Sequencer::start(other.clone(), RuntimeClock::from(START), 0);
+        let refusal = timeout(UNTIL_SWEPT, sequencer.failed()).await.expect("it is refused");
+        assert!(refusal.message.contains("another log"), "{refusal}");
+        assert_eq!(other.ticks.head().await.unwrap(), 1);
+    }
+    live.create(scans()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_learns_that_a_blob_was_swept_although_no_store_can_deny_having_it() {
     let (stores, _server) = log_with_a_row().await;
     let segment = stores.names("segments").remove(0);

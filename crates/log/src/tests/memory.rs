@@ -26,6 +26,8 @@ pub(super) struct Memory {
     /// Whether blobs cannot be read, or cannot be written, through this handle.
     refuses_reads: bool,
     refuses_writes: bool,
+    refuses_deletions: bool,
+    may_be_shared: bool,
 }
 
 #[derive(Default)]
@@ -41,6 +43,11 @@ struct Contents {
 impl Memory {
     pub(super) fn log(&self) -> Log {
         Log { blobs: Arc::new(self.clone()), ticks: Arc::new(self.clone()) }
+    }
+
+    /// A new log that keeps its blobs in these stores, as in a bucket.
+    pub(super) fn as_bucket(&self) -> Log {
+        Log { blobs: Arc::new(Self { may_be_shared: true, ..self.clone() }), ..Self::default().log() }
     }
 
     /// The log as if nothing had ever been removed.
@@ -159,6 +166,10 @@ impl BlobStore for Memory {
             contents.deleted.extend(names.iter().filter_map(|name| contents.blobs.remove_entry(name)))
         });
         Ok(())
+    }
+
+    fn may_be_shared(&self) -> bool {
+        self.may_be_shared
     }
 }
 

@@ -65,6 +65,10 @@ impl BlobStore for Bucket {
         let keys: Vec<_> = names.iter().map(key).map(Ok).collect();
         self.0.delete_stream(stream::iter(keys).boxed()).map_ok(drop).try_collect().await.map_err(failed)
     }
+
+    fn may_be_shared(&self) -> bool {
+        true
+    }
 }
 
 fn key(name: &BlobName) -> Path {
