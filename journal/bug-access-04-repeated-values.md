@@ -12,7 +12,7 @@ may do, a replica whose last three starts did not last drops all live queries be
 (`crates/cluster/src/replica/failed_starts.rs`).
 
 **Test.** `a_row_that_repeats_a_long_value_too_often_stops_only_its_query` and
-`a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries` in `testing/program/api/intruders.rs`, and the fault
+`a_server_that_keeps_dying_soon_after_its_start_drops_the_live_queries_that_never_caught_up` in `testing/program/api/intruders.rs`, and the fault
 `hostile-tokens`.
 
 **Cost.** A view with a row of more than 64 MiB is suspended. After [many failed starts](bug-found-02-kills-drop-live-queries.md), live queries are created

@@ -462,17 +462,20 @@ async fn a_burst_of_kills_costs_no_live_query() {
 }
 
 #[tokio::test]
-async fn a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries() {
+async fn a_server_that_keeps_dying_soon_after_its_start_drops_the_live_queries_that_never_caught_up() {
     let data = TempDir::new().unwrap();
     let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
     let (mut server, client) = start().await;
     while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
+    let sound = client.rows("SHOW LIVE QUERIES").await;
+    while live::query(&client, "SELECT 'suspect'", &json!([])).send().await.unwrap().status() != 200 {}
     server.kill().await.unwrap();
-    // Three starts have not lasted, and the first of them was long ago.
-    std::fs::write(data.path().join("failed-starts"), "3 0").unwrap();
+    // Three starts have not lasted, over two minutes, and only the first query has caught up in them.
+    std::fs::write(data.path().join("failed-starts"), format!("3 120000 0 {}", sound[0][0].as_str().unwrap())).unwrap();
     let (_server, client) = start().await;
     while client.get("/readyz").await.status != 200 {}
-    assert_eq!(client.rows("SHOW LIVE QUERIES").await, json!([]));
+    let left = client.rows("SHOW LIVE QUERIES").await;
+    assert_eq!(Vec::from_iter(left.as_array().unwrap().iter().map(|query| &query[0])), [&sound[0][0]]);
 }
 
 #[tokio::test]

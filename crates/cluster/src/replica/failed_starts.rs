@@ -6,31 +6,48 @@
 //!
 //! Invariant: the count of starts is only a hint. If its file is lost or damaged, no answer changes.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, Edit};
 use deltaflow_log::{Clock, SystemClock, Writer};
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, ViewId};
+use itertools::Itertools;
 
 use super::amend::amend;
 use super::suspension::OtherReplicas;
 use crate::Host;
 
 /// After this many starts in a row that did not last, the next one drops the live queries. Fewer may be coincidence.
-const MAX_FAILED_STARTS: u8 = 3;
+const MAX_FAILED_STARTS: u64 = 3;
 /// They must also have failed for this long, which a burst of restarts does not.
 const MIN_FAILING_FOR: Duration = Duration::from_secs(120);
+/// The time between two starts counts for at most this, since a longer one may be an outage or a step of the clock.
+const MAX_GAP: Duration = Duration::from_secs(30);
 /// A start that has caught up and run for this long has lasted, even if a live query is still being computed.
 const LASTS_AFTER: Duration = Duration::from_secs(10);
 
-/// Counts a start. If too many have failed before it, this returns only once the log has no live query.
+/// The starts in a row that have not lasted. Its file holds the fields as numbers, in order.
+#[derive(Default)]
+struct FailedStarts {
+    count: u64,
+    failing_for_ms: u64,
+    /// When the last of them began, in Unix milliseconds.
+    last_ms: u64,
+    /// The live queries that have caught up in one of them.
+    cleared: BTreeSet<ViewId>,
+}
+
+/// Counts a start. If too many have failed before it, this returns only once the log has no live query but those that
+/// have caught up in one of them.
 pub(super) async fn note_start(host: &Host, writer: &Writer, others: Option<OtherReplicas<'_>>) {
     let now_ms = SystemClock.now().unwrap_or_default().0;
-    let (failed, first_ms) = read_failures(host).unwrap_or((0, now_ms));
-    fs::write(&host.failed_starts, format!("{} {first_ms}", failed.saturating_add(1))).ok();
-    let failing_for = Duration::from_millis(now_ms.abs_diff(first_ms));
-    if failed < MAX_FAILED_STARTS || failing_for < MIN_FAILING_FOR || !host.is_serving() {
+    let recorded = fs::read_to_string(&host.failed_starts).ok().and_then(|text| FailedStarts::parse(&text));
+    let starts = recorded.unwrap_or_default().with_another(now_ms);
+    fs::write(&host.failed_starts, starts.to_text()).ok();
+    if !starts.are_too_many() || !host.is_serving() {
         return;
     }
     // Another replica runs the same queries, so they are not to blame if it is well.
@@ -39,16 +56,46 @@ pub(super) async fn note_start(host: &Host, writer: &Writer, others: Option<Othe
     {
         return;
     }
-    tracing::warn!("the last {failed} starts did not last, so any live queries are dropped");
-    let drop_all = |catalog: &Catalog| Vec::from_iter(catalog.live_queries().keys().copied().map(Edit::DropLiveQuery));
-    amend(writer, drop_all).await;
+    tracing::warn!(
+        "the last {} starts did not last, so live queries that never caught up are dropped",
+        starts.count - 1
+    );
+    let drop_suspects = |catalog: &Catalog| {
+        let suspects = catalog.live_queries().keys().filter(|id| !starts.cleared.contains(id));
+        Vec::from_iter(suspects.copied().map(Edit::DropLiveQuery))
+    };
+    amend(writer, drop_suspects).await;
+    // If starts go on failing, the others must catch up again to be spared.
+    fs::write(&host.failed_starts, FailedStarts::default().with_another(now_ms).to_text()).ok();
 }
 
-/// The number of starts that did not last, and the time of the first in Unix milliseconds.
-fn read_failures(host: &Host) -> Option<(u8, u64)> {
-    let text = fs::read_to_string(&host.failed_starts).ok()?;
-    let (failed, first_ms) = text.split_once(' ')?;
-    Some((failed.parse().ok()?, first_ms.parse().ok()?))
+/// Records that a live query has caught up during this start.
+pub(super) fn note_caught_up(host: &Host, query: ViewId) {
+    let file = fs::File::options().append(true).open(&host.failed_starts);
+    file.and_then(|mut file| file.write_all(format!(" {}", query.0).as_bytes())).ok();
+}
+
+impl FailedStarts {
+    fn with_another(self, now_ms: u64) -> Self {
+        let gap_ms = if self.count == 0 { 0 } else { now_ms.abs_diff(self.last_ms).min(MAX_GAP.as_millis() as u64) };
+        let failing_for_ms = self.failing_for_ms.saturating_add(gap_ms);
+        Self { count: self.count.saturating_add(1), failing_for_ms, last_ms: now_ms, ..self }
+    }
+
+    /// Whether the starts before the last are enough for it to drop live queries.
+    fn are_too_many(&self) -> bool {
+        self.count > MAX_FAILED_STARTS && Duration::from_millis(self.failing_for_ms) >= MIN_FAILING_FOR
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let numbers: Vec<u64> = text.split(' ').map(|word| word.parse().ok()).collect::<Option<_>>()?;
+        let (&[count, failing_for_ms, last_ms], cleared) = numbers.split_first_chunk()?;
+        Some(Self { count, failing_for_ms, last_ms, cleared: cleared.iter().copied().map(ViewId).collect() })
+    }
+
+    fn to_text(&self) -> String {
+        [self.count, self.failing_for_ms, self.last_ms].into_iter().chain(self.cleared.iter().map(|id| id.0)).join(" ")
+    }
 }
 
 /// Whether the start of a replica that caught up with the log at `caught_up_at` has lasted, given the complete times of
@@ -69,6 +116,18 @@ pub(super) fn note_lasting_start(host: &Host) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_burst_of_restarts_is_not_made_long_by_a_step_of_the_clock_or_an_outage() {
+        let are_too_many = |seconds: &[u64]| {
+            let after = |starts: FailedStarts, second: &u64| starts.with_another(second * 1000);
+            seconds.iter().fold(FailedStarts::default(), after).are_too_many()
+        };
+        assert!(!are_too_many(&[9000, 9001, 9002, 99_000]));
+        assert!(!are_too_many(&[9000, 9001, 2, 3]));
+        assert!(are_too_many(&Vec::from_iter(9000..=9120)));
+        assert!(are_too_many(&[0, 300, 600, 900, 1200]));
+    }
 
     #[test]
     fn a_short_start_counts_only_against_live_queries_that_have_not_caught_up() {

@@ -2,7 +2,7 @@
 
 mod periodic_checks;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -90,6 +90,8 @@ pub(super) struct Driver {
     live_lags: LiveQueryLags,
     /// Whether this start of the replica has been noted as one that lasted.
     has_lasted: bool,
+    /// The live queries that were noted to have caught up before then.
+    caught_up_queries: HashSet<ViewId>,
     /// The end of the log when the replica was first found to be caught up.
     caught_up_at: Option<CommitTime>,
     /// The views and queries that the engine has given up on, and why, until they are dropped.
@@ -135,6 +137,7 @@ impl Driver {
             backfill_progress: HashMap::new(),
             live_lags: LiveQueryLags::default(),
             has_lasted: false,
+            caught_up_queries: HashSet::new(),
             caught_up_at: None,
             failed: HashMap::new(),
             host,

@@ -78,7 +78,12 @@ impl Driver {
         let live_queries = self.position.catalog.live_queries().keys().map(complete);
         if failed_starts::has_lasted(self.running, caught_up_at, live_queries) {
             self.has_lasted = true;
-            failed_starts::note_lasting_start(&self.host);
+            return failed_starts::note_lasting_start(&self.host);
+        }
+        for id in self.position.catalog.live_queries().keys() {
+            if complete(id) >= Some(caught_up_at) && self.caught_up_queries.insert(*id) {
+                failed_starts::note_caught_up(&self.host, *id);
+            }
         }
     }
 
