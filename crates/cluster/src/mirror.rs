@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use deltaflow_dataflow::{Changes, RowStore, TableSketch};
+use deltaflow_dataflow::{Changes, MORE_MEMORY_HINT, RowStore, TableSketch};
 use deltaflow_ir::{Relation, Sharding};
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
 use futures::StreamExt;
@@ -215,6 +215,7 @@ async fn ask(leader: &ReplicaLeader, query: &WorkerRequest) -> Option<Result<Con
 /// Whether a query has failed for a reason that another replica need not have.
 fn is_replicas_own(error: &Error) -> bool {
     error.code == Code::Overloaded
+        || error.message.ends_with(MORE_MEMORY_HINT)
         || error.detail.iter().chain([&error.message]).any(|it| it.contains(RowStore::NO_ROOM))
 }
 

@@ -51,6 +51,9 @@ pub use table_sketch::{TableSketch, TableSketches, statistics_of};
 /// The size that one view's distinct errors may have at any time. A reader sees only the first, so they never spill.
 pub const MAX_ERROR_BYTES: usize = 32 << 20;
 
+/// Ends the reason for a failure that a worker with a larger budget need not have.
+pub const MORE_MEMORY_HINT: &str = ", or give the workers more --memory";
+
 /// About how many rows an operator handles before the worker may turn to another: enough to amortize the fixed cost of
 /// a chunk, and few enough to stay in cache. It is a [weight](deltaflow_model::weight), so for wide rows it is 2 MiB.
 const PIECE_WEIGHT: usize = 8192;

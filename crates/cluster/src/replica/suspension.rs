@@ -59,20 +59,25 @@ pub(super) async fn keep_reviewing(
     }
 }
 
-/// Returns once the log shows the views as suspended or dropped, whichever replica or user did that.
+/// Returns once the log shows the views as suspended or dropped, whichever replica or user did that. An ad-hoc query
+/// among them is withdrawn.
 pub(super) async fn suspend(writer: &Writer, views: &[(ViewId, String)]) {
     for (view, reason) in views {
         tracing::warn!(view = view.0, "suspending a view: {reason}");
     }
     let edits = |catalog: &Catalog| {
         let running = views.iter().filter(|(view, _)| is_running(catalog, *view)).cloned();
-        Vec::from_iter(running.map(|(view, reason)| Edit::Suspend { view, reason }))
+        let stop = |(view, reason)| match catalog.ad_hoc_queries().contains_key(&view) {
+            true => Edit::EndQuery(view),
+            false => Edit::Suspend { view, reason },
+        };
+        Vec::from_iter(running.map(stop))
     };
     amend(writer, edits).await;
 }
 
 fn is_running(catalog: &Catalog, view: ViewId) -> bool {
-    catalog.view(view).is_some() && catalog.suspension(view).is_none()
+    catalog.view(view).is_some() && catalog.suspension(view).is_none() || catalog.ad_hoc_queries().contains_key(&view)
 }
 
 /// The error that the readers of a suspended view get.

@@ -20,9 +20,9 @@ use deltaflow_model::{Chunk, NARROW_ROW_BYTES, containment};
 use parking_lot::{Condvar, Mutex};
 
 use super::{Pieces, in_bounded_pieces};
-use crate::PIECE_WEIGHT;
 use crate::arrangement::{Found, Groups, MemoryBudget, RunFormat, Snapshot};
 use crate::wiring::Meter;
+use crate::{MORE_MEMORY_HINT, PIECE_WEIGHT};
 
 /// This fraction of the budget can be reserved. It is about the margin above full arrangements, which aim to leave a
 /// sixteenth of the budget free while a process may pass its budget by a tenth.
@@ -143,8 +143,7 @@ impl Workspace {
 
     /// Fails the view, because what `purpose` names needs more than can be reserved.
     pub(super) fn fail(&self, purpose: &str) -> ! {
-        let other_way =
-            if self.limit_bytes() < MAX_RESERVABLE_BYTES { ", or give the workers more --memory" } else { "" };
+        let other_way = if self.limit_bytes() < MAX_RESERVABLE_BYTES { MORE_MEMORY_HINT } else { "" };
         containment::fail(format!(
             "{purpose} would take more than {} MiB at once. Make it smaller{other_way}",
             self.limit_bytes() >> 20

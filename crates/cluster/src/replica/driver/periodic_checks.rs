@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
-use deltaflow_dataflow::{NodeStats, RowStore};
+use deltaflow_dataflow::{MORE_MEMORY_HINT, NodeStats, RowStore};
 use deltaflow_ir::NodeId;
 use deltaflow_log::flow_control::STRAGGLING_AFTER;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
@@ -88,19 +88,27 @@ impl Driver {
     }
 
     /// Takes out of `troubles` those of queries that may be due to this machine alone, and so must not stop a query on
-    /// every replica. It returns those of live queries, which are reviewed as those of views are.
+    /// every replica. It returns those that are to be reviewed as those of views are.
     fn take_queries_short_of_room(&mut self, troubles: &mut BTreeMap<ViewId, Trouble>) -> Vec<(ViewId, Trouble)> {
         let catalog = self.position.catalog.clone();
-        let is_ad_hoc = |id| self.queries.is_awaited(id) || catalog.ad_hoc_queries().contains_key(&id);
-        let (live, ad_hoc) = take_short_of_room(troubles, |id| catalog.live_queries().contains_key(&id), is_ad_hoc);
-        // The detail has the gateway ask the other replica. A query that was sent elsewhere goes on in memory.
-        for (query, Trouble { reason, .. }) in ad_hoc {
+        let is_query = |id| {
+            self.queries.is_awaited(id)
+                || catalog.ad_hoc_queries().contains_key(&id)
+                || catalog.live_queries().contains_key(&id)
+        };
+        let mut for_review = Vec::new();
+        for (query, trouble) in take_short_of_room(troubles, is_query) {
             if self.queries.is_awaited(query) {
-                let error = Error::new(Code::TooLarge, format!("the query was stopped: {reason}"));
-                self.end_query(query, error.with_detail(RowStore::NO_ROOM));
+                // The detail, or else the reason itself, has the gateway ask the other replica.
+                let error = Error::new(Code::TooLarge, format!("the query was stopped: {}", trouble.reason));
+                let has_failed = trouble.cause == Cause::Failed;
+                self.end_query(query, if has_failed { error } else { error.with_detail(RowStore::NO_ROOM) });
+            } else if trouble.cause != Cause::Disk || catalog.live_queries().contains_key(&query) {
+                // An ad-hoc query that was sent elsewhere and only lacks disk goes on in memory.
+                for_review.push((query, trouble));
             }
         }
-        live
+        for_review
     }
 
     /// The most severe trouble of each view and query that has any.
@@ -256,16 +264,17 @@ impl Driver {
     }
 }
 
-type Troubles = Vec<(ViewId, Trouble)>;
-
-/// Takes out the troubles of live queries that lack disk or memory, and those of ad-hoc queries that lack disk.
+/// Takes out the troubles of queries that lack disk or memory.
 fn take_short_of_room(
     troubles: &mut BTreeMap<ViewId, Trouble>,
-    is_live: impl Fn(ViewId) -> bool,
-    is_ad_hoc: impl Fn(ViewId) -> bool,
-) -> (Troubles, Troubles) {
-    let live = troubles.extract_if(.., |&id, it| is_live(id) && matches!(it.cause, Cause::Disk | Cause::Memory));
-    (live.collect(), troubles.extract_if(.., |&id, it| is_ad_hoc(id) && it.cause == Cause::Disk).collect())
+    is_query: impl Fn(ViewId) -> bool,
+) -> Vec<(ViewId, Trouble)> {
+    let lacks_room = |Trouble { cause, reason }: &Trouble| {
+        matches!(cause, Cause::Disk | Cause::Memory)
+            || reason.contains(RowStore::NO_ROOM)
+            || reason.ends_with(MORE_MEMORY_HINT)
+    };
+    troubles.extract_if(.., |&id, trouble| is_query(id) && lacks_room(trouble)).collect()
 }
 
 /// Whether, of views with these `lags`, at least half are fresh and all the others are far enough behind to count as
@@ -292,11 +301,13 @@ mod tests {
     #[test]
     fn a_query_that_only_lacks_room_on_one_worker_is_not_stopped_everywhere_at_once() {
         use Cause::{Disk, Failed, Memory};
-        // The first three are live queries, and the others are ad hoc.
-        let causes = (0..).map(ViewId).zip([Disk, Memory, Failed, Disk, Memory, Failed]);
-        let mut troubles = causes.map(|(id, cause)| (id, Trouble { cause, reason: String::new() })).collect();
-        let (live, ad_hoc) = take_short_of_room(&mut troubles, |id| id.0 < 3, |id| id.0 >= 3);
-        let ids = |troubles: Troubles| Vec::from_iter(troubles.into_iter().map(|(id, _)| id.0));
-        assert_eq!([ids(live), ids(ad_hoc), ids(Vec::from_iter(troubles))], [vec![0, 1], vec![3], vec![2, 4, 5]]);
+        let failures = [MORE_MEMORY_HINT, RowStore::NO_ROOM, "it has panicked"].map(|reason| (Failed, reason));
+        // The last is that of a view.
+        let causes = [(Disk, ""), (Memory, "")].into_iter().chain(failures).chain([(Memory, "")]);
+        let causes = (0..).map(ViewId).zip(causes);
+        let mut troubles = causes.map(|(id, (cause, reason))| (id, Trouble { cause, reason: reason.into() })).collect();
+        let taken = take_short_of_room(&mut troubles, |id| id.0 < 5);
+        assert_eq!(Vec::from_iter(taken.into_iter().map(|(id, _)| id.0)), [0, 1, 2, 3]);
+        assert_eq!(Vec::from_iter(troubles.into_keys().map(|id| id.0)), [4, 5]);
     }
 }

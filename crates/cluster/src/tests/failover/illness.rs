@@ -173,7 +173,11 @@ async fn a_query_goes_to_the_other_replica_if_the_first_is_cut_off_or_fails_for_
     let stamp = world.churn().await;
     let cluster = Cluster::start(&world, 2, 1).await;
     let no_room = Error::new(Code::TooLarge, format!("the query was stopped: {}", RowStore::NO_ROOM));
-    for failure in [None, Some(no_room), Some(Error::new(Code::Overloaded, "no sequencer answers"))] {
+    let no_memory = Error::new(
+        Code::TooLarge,
+        format!("the query was stopped: it is large{}", deltaflow_dataflow::MORE_MEMORY_HINT),
+    );
+    for failure in [None, Some(no_room), Some(no_memory), Some(Error::new(Code::Overloaded, "no sequencer answers"))] {
         let mut topology = cluster.topology.borrow().clone();
         let has_been_asked = Arc::new(AtomicBool::new(false));
         let mut impostors = Vec::new();
