@@ -26,8 +26,10 @@ pub(super) fn script(tables: &BTreeMap<TableId, TableFiles>, position: &Position
             format!("SELECT 'A view lacks the rows of {blob}, whose values Parquet cannot hold.' AS warning;\n")
         }));
         if !files.is_empty() {
+            // A column that was added lately may be in no file.
+            let nulls = columns.iter().map(|column| format!("NULL AS {column}")).join(", ");
+            let union = format!("({}\n  UNION ALL BY NAME (SELECT {nulls} WHERE false))", union(&reader, &files));
             let columns = columns.join(", ");
-            let union = union(&reader, &files);
             let filter = filter.unwrap_or_default();
             script += &format!(
                 "CREATE OR REPLACE MACRO {reader}(path) AS TABLE FROM read_parquet(path) AS file({columns});\n"

@@ -256,3 +256,14 @@ async fn the_script_for_duckdb_names_columns_by_position_and_keeps_apart_names_t
         assert!(script.contains(part), "{script}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_script_for_duckdb_lists_every_column_since_a_new_one_is_in_no_file() {
+    let (stores, server) = start(Table { lateness: None, ..scans() }).await;
+    server.writer.submit(batch(rows([(1, START)]))).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+
+    let name = stores.names("snapshots").into_iter().filter(|name| name.extension() == "sql").max().unwrap();
+    let script = String::from_utf8(stores.log().blobs.get(&name).await.unwrap().unwrap().into()).unwrap();
+    assert!(script.contains(r#"BY NAME (SELECT NULL AS "id", NULL AS "at" WHERE false)"#), "{script}");
+}
