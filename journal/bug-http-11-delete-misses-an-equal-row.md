@@ -9,7 +9,7 @@ or a `jsonb` was written in another way than it had been inserted.
 limits of the caller's role, and deletes them as they are stored. A row that is stored as it was sent is preferred. The
 batch is guarded as a transaction is, and after a conflict it is tried again under a table lease. If it had found no
 other form, it then searches only the rows that the log has admitted since, so a large table is not read within the
-lease. At cluster version 1 there is no guard.
+lease. For cluster version 1, see [found-160](bug-found-160-unguarded-delete-before-finalizing.md).
 
 **Test.** `a_delete_removes_one_equal_row_however_its_values_are_written`,
 `deletes_that_are_sent_at_once_remove_different_copies` and

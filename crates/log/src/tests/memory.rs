@@ -28,6 +28,7 @@ pub(super) struct Memory {
     refuses_writes: bool,
     refuses_deletions: bool,
     may_be_shared: bool,
+    is_before_finalization: bool,
 }
 
 #[derive(Default)]
@@ -48,6 +49,11 @@ impl Memory {
     /// A new log that keeps its blobs in these stores, as in a bucket.
     pub(super) fn as_bucket(&self) -> Log {
         Log { blobs: Arc::new(Self { may_be_shared: true, ..self.clone() }), ..Self::default().log() }
+    }
+
+    /// The log of a cluster whose upgrade to this release has not been finalized.
+    pub(super) fn before_finalization(&self) -> Log {
+        Self { is_before_finalization: true, ..self.clone() }.log()
     }
 
     /// The log as if nothing had ever been removed.
@@ -175,6 +181,10 @@ impl BlobStore for Memory {
 
 #[async_trait]
 impl TickStore for Memory {
+    fn cluster_version(&self) -> u32 {
+        deltaflow_wire::release::CLUSTER_VERSION - u32::from(self.is_before_finalization)
+    }
+
     async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
         if self.cannot_append.load(Ordering::Relaxed) {
             return Err(Error::new(Code::Unavailable, "cut off"));

@@ -85,3 +85,23 @@ async fn a_new_sequencer_does_not_trust_a_table_whose_writes_were_compacted_away
     let server = Server::start(log, RuntimeClock::from(now));
     assert_eq!(server.writer.transact_if(Vec::new(), Vec::new(), Some(reading), None).await, Ok(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_does_not_rely_on_an_outdated_reading_before_an_upgrade_is_finalized() {
+    let server = Server::start(Memory::default().before_finalization(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    for batch in [batch(rows([(1, START)])), numbered(1, rows([(2, START)]))] {
+        let reading = async || Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time };
+        // The other writer waits until the lease has expired.
+        for lease in [Some(server.lease().await), None] {
+            let outdated = reading().await;
+            server.wait().await;
+            let refusal = server.writer.submit_if(batch.clone(), outdated, lease).await.unwrap_err();
+            assert_eq!(refusal.code, deltaflow_model::Code::Conflict);
+        }
+
+        let lease = server.lease().await;
+        assert!(!server.writer.submit_if(batch, reading().await, Some(lease)).await.unwrap().duplicate);
+    }
+    assert_eq!(server.ids().await.unwrap(), [0, 0, 1, 0, 0, 2]);
+}

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Item};
-use deltaflow_model::{CommitTime, Result, TableId};
+use deltaflow_model::{Code, CommitTime, Error, Result, TableId};
 
 use super::{Batch, Receipt, Writer, check_in_time};
 use crate::Position;
@@ -13,6 +13,9 @@ use crate::request::{Request, table};
 use crate::segment::Write;
 use crate::segment::{Claim, Guard};
 use crate::tasks::unique_id;
+
+/// A batch that relies on a lease alone needs this much of it to be left. It is four ticks.
+const MIN_LEASE_LEFT: Duration = Duration::from_millis(200);
 
 /// What a transaction has read.
 #[derive(Clone, Debug)]
@@ -28,6 +31,7 @@ pub struct TableLease {
     writer: Writer,
     /// The id of the lease's claim, or `None` once the lease has been used.
     claim: Option<u64>,
+    expires: CommitTime,
 }
 
 impl Writer {
@@ -52,13 +56,16 @@ impl Writer {
 
     /// Like [`submit`](Self::submit), but fails with `Conflict` if a table has been written to since it was read.
     pub async fn submit_if(&self, batch: Batch, reading: Reading, mut lease: Option<TableLease>) -> Result<Receipt> {
-        // A sequencer of cluster version 1 would give a receipt even to a batch whose guard has a conflict.
-        if self.0.log.ticks.cluster_version() < 2 {
-            drop(lease);
-            return self.submit(batch).await;
-        }
         let ends = lease.as_ref().and_then(|lease| lease.claim);
-        let guard = Guard { tables: reading.tables, since: reading.time, ends };
+        let mut guard = Guard { tables: reading.tables, since: reading.time, ends };
+        // A sequencer of cluster version 1 would give a receipt even to a batch whose guard has a conflict. So a batch that
+        // gets a receipt relies on a lease alone.
+        if batch.origin.is_some() && self.0.log.ticks.cluster_version() < 2 {
+            if lease.as_ref().is_none_or(|lease| lease.expires.since(self.latest().time) < MIN_LEASE_LEFT) {
+                return Err(Error::new(Code::Conflict, "the table may have been written to since it was read"));
+            }
+            guard.tables.clear();
+        }
         let receipt = self.submit_guarded(batch, Some(guard)).await?;
         lease.iter_mut().for_each(|lease| lease.claim = None);
         Ok(receipt)
@@ -97,8 +104,11 @@ impl Writer {
     /// the head of the log includes every write that precedes the lease.
     pub async fn lease_tables(&self, tables: Vec<TableId>, length: Duration) -> Result<TableLease> {
         let id = unique_id();
-        self.ask(Request::Claim(Claim { id, tables, length })).await?;
-        Ok(TableLease { writer: self.clone(), claim: Some(id) })
+        let expires = match self.ask(Request::Claim(Claim { id, tables, length })).await? {
+            Outcome::Applied { stamp, .. } => stamp.time.saturating_add(length),
+            Outcome::Outdated => CommitTime::default(),
+        };
+        Ok(TableLease { writer: self.clone(), claim: Some(id), expires })
     }
 }
 
