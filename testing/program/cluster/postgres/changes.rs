@@ -236,3 +236,52 @@ async fn a_table_whose_lateness_has_been_reset_takes_rows_of_any_age() {
     database.run("INSERT INTO t VALUES (2, '2019-01-01')").await;
     database.is_replicated(sql, "t", "id").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_whose_changes_are_never_streamed_stops_the_source() {
+    let (database, engine) = replicating(PARTITIONED, WHOLE).await;
+    let sql = &engine.sql;
+    database.run("ALTER TABLE t_1 SET UNLOGGED; INSERT INTO t VALUES (2, 2), (12, 12)").await;
+    sql.fails_with("erp", "public.t_1 is unlogged or foreign").await;
+    assert_eq!(sql.rows("TABLE t ORDER BY id").await, json!([[1, 1], [11, 11]]));
+    database.run("ALTER TABLE t_1 SET LOGGED").await;
+    database.is_replicated(sql, "t", "id n").await;
+
+    println!("a foreign partition, which is published by itself");
+    let foreign = "
+        CREATE FOREIGN DATA WRAPPER elsewhere; CREATE SERVER far FOREIGN DATA WRAPPER elsewhere;
+        CREATE TABLE r (id int) PARTITION BY RANGE (id); CREATE FOREIGN TABLE r_0 PARTITION OF r DEFAULT SERVER far;
+        ALTER PUBLICATION erp SET (publish_via_partition_root = false); ALTER PUBLICATION erp SET TABLE r";
+    database.run(foreign).await;
+    sql.fails_with("erp", "public.r_0 is unlogged or foreign").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_the_partitions_do_not_enforce_is_no_key() {
+    let schema = "
+        CREATE TABLE t (id int NOT NULL, n int) PARTITION BY RANGE (id); CREATE TABLE t_0 PARTITION OF t DEFAULT;
+        ALTER TABLE ONLY t ADD PRIMARY KEY (id); INSERT INTO t VALUES (1, 1), (1, 2)";
+    let (database, engine) = replicating(schema, WHOLE).await;
+    database.run("INSERT INTO t VALUES (1, 3)").await;
+    database.is_replicated(&engine.sql, "t", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_row_that_is_spoilt_again_before_its_snapshot_still_arrives_once_it_fits() {
+    let schema = "
+        CREATE TABLE t (id int PRIMARY KEY, n date, body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL;
+        INSERT INTO t VALUES (1, 'infinity', repeat('x', 9000))";
+    let (database, engine) = replicating(schema, "TABLE t").await;
+    let sql = &engine.sql;
+    pause(&database, sql).await;
+    database.run("UPDATE t SET n = '2027-01-01'").await;
+    // The snapshot waits for this transaction, so the stream never gives it.
+    let spoiler = database.connect_as("erp").await;
+    spoiler.batch_execute("BEGIN; UPDATE t SET n = 'infinity'").await.unwrap();
+    sql.run("ALTER SOURCE erp RESUME").await;
+    sql.shows("erp", |line| line["status"] == "snapshotting").await;
+    spoiler.batch_execute("COMMIT").await.unwrap();
+    sql.shows("erp", |line| line["status"] == "running").await;
+    database.run("UPDATE t SET n = '2027-01-02'").await;
+    database.is_replicated(sql, "t", "id body").await;
+}

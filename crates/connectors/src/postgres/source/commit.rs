@@ -63,9 +63,9 @@ impl PostgresSource<'_> {
                 net.write(target, &mut writes)?;
                 let name = &target.table.name;
                 let lacking = net.keys_that_only_lack_values(target);
-                reloaded.retain(|(table, key)| table != name || lacking.contains(key) || !net.has_changed(key));
-                for key in lacking {
-                    writes.lacks_values |= reloaded.insert((name.clone(), key));
+                reloaded.retain(|(table, key), _| table != name || lacking.contains_key(key) || !net.has_changed(key));
+                for (key, left_out) in lacking {
+                    writes.lacks_values |= reloaded.insert((name.clone(), key), left_out).is_none();
                 }
             }
             Ok((writes, reloaded))

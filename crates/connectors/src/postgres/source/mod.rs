@@ -23,8 +23,9 @@ mod slot;
 mod snapshot;
 mod stream;
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use deltaflow_catalog::{Connector, Flow, PostgresInflow};
 use deltaflow_log::Position;
@@ -56,10 +57,13 @@ struct PostgresSource<'a> {
     encoding: DatabaseEncoding,
     /// The most memory that the changes of one commit may take.
     max_stamp_bytes: usize,
-    /// The table and the key of each row for whose large values this instance has taken a snapshot. If such a row is
-    /// still missing, it is those values that do not fit, and another snapshot would not help.
-    reloaded_rows: Mutex<HashSet<(String, Vec<TupleValue>)>>,
+    /// The rows for whose large values this instance has taken a snapshot. If such a row is still missing, it is those
+    /// values that do not fit, and another snapshot would not help.
+    reloaded_rows: Arc<Mutex<ReloadedRows>>,
 }
+
+/// The columns that an update left out of each row, by the name of its table and its key.
+type ReloadedRows = HashMap<(String, Vec<TupleValue>), Vec<usize>>;
 
 /// Why streaming has stopped, though nothing has failed.
 enum StreamEnd {
@@ -83,7 +87,7 @@ pub(crate) async fn run(
     let mut control = connect(connector, ConnectionMode::Ordinary, &application_name(connector)).await?;
     let encoding = DatabaseEncoding::read(&mut control).await?;
     let source =
-        PostgresSource { context, connector, reporter, encoding, max_stamp_bytes, reloaded_rows: Mutex::default() };
+        PostgresSource { context, connector, reporter, encoding, max_stamp_bytes, reloaded_rows: Arc::default() };
     let mut ended = None;
     loop {
         let head = context.writer.head().await?;

@@ -3,7 +3,8 @@
 //! Invariant: emptying the table if it was truncated, then applying the deletes, and then the upserts, has the effect
 //! of the changes in their order.
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
+use itertools::Itertools;
 
 use deltaflow_model::Result;
 
@@ -86,10 +87,13 @@ impl NetRowChanges {
         self.is_truncated || self.by_key.contains_key(key)
     }
 
-    /// The keys of the rows that fit `target`, as far as can be told while they lack some unchanged values.
-    pub(super) fn keys_that_only_lack_values(&self, target: &TargetTable) -> HashSet<Vec<TupleValue>> {
+    /// The keys of the rows that fit `target`, as far as can be told while they lack some unchanged values, each with
+    /// the columns of those values.
+    pub(super) fn keys_that_only_lack_values(&self, target: &TargetTable) -> HashMap<Vec<TupleValue>, Vec<usize>> {
         let only_lacks = |row: &NetRow| row.values.contains(&TupleValue::Unchanged) && target.may_fit(&row.values);
-        self.by_key.iter().filter(|(_, row)| row.as_ref().is_some_and(only_lacks)).map(|(key, _)| key.clone()).collect()
+        let left_out = |row: &NetRow| row.values.iter().positions(|value| *value == TupleValue::Unchanged).collect();
+        let rows = self.by_key.iter().filter_map(|(key, row)| Some((key, row.as_ref()?)));
+        rows.filter(|(_, row)| only_lacks(row)).map(|(key, row)| (key.clone(), left_out(row))).collect()
     }
 
     /// Adds the deletes and the upserts to `writes`.

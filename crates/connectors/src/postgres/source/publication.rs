@@ -2,14 +2,15 @@
 
 use deltaflow_catalog::{ReplicationState, UpstreamTable};
 use deltaflow_model::{Code, Error, Result};
+use itertools::Itertools;
 use serde::Deserialize;
 
 use crate::postgres::connection::{PostgresConnection, broken};
 use crate::postgres::literal;
 
 /// Describes each table of the publication `$1` as JSON. Row filters and column lists are read through `to_jsonb`,
-/// since servers before version 15 have neither. A key is used only if all its columns are published and it is checked
-/// after each row, because the stream gives rows one at a time.
+/// since servers before version 15 have neither. A key is used only if all its columns are published, all partitions
+/// enforce it, and it is checked after each row, because the stream gives rows one at a time.
 ///
 /// Every change to a row of PostgreSQL's catalog gives that row a new `xmin`, so `catalog_rows` differs even after a
 /// change that has been undone. It lists the rows of the publication and its members, of the table's schema, parents,
@@ -24,6 +25,9 @@ const TABLES_QUERY: &str = "
         'partitions', ARRAY(
             SELECT jsonb_build_array(part::bigint, pg_relation_filenode(part)::bigint) FROM unnest(parts) AS part
             WHERE part <> class.oid ORDER BY part),
+        'unlogged_part', (
+            SELECT min(relnamespace::regnamespace || '.' || relname) FROM pg_class
+            WHERE oid = ANY (parts) AND (relkind = 'f' OR relkind = 'r' AND relpersistence <> 'p')),
         'files', ARRAY(SELECT relfilenode::bigint FROM pg_class WHERE oid = ANY (parts) ORDER BY oid),
         'rewrite_marker', CASE
             WHEN class.relkind = 'p' THEN NULL
@@ -57,7 +61,7 @@ const TABLES_QUERY: &str = "
                   AND coalesce(to_jsonb(listed) -> 'attnames' ? attname, true)),
             identity AS (
                 SELECT (indkey::int2[])[0:indnkeyatts - 1] AS columns FROM pg_index
-                WHERE indrelid = class.oid AND indimmediate
+                WHERE indrelid = class.oid AND indimmediate AND indisvalid
                   AND CASE class.relreplident WHEN 'i' THEN indisreplident ELSE indisprimary END)
             SELECT coalesce(jsonb_agg(jsonb_build_object(
                 'name', attname, 'number', attnum, 'type_oid', atttypid::bigint, 'type_modifier', atttypmod,
@@ -103,6 +107,9 @@ pub(super) struct PublishedTable {
     last_defaulted_column: i16,
     /// The id of each partition, at any depth, with its present file, which is not subject to a transaction's snapshot.
     pub partitions: Vec<(u32, Option<u32>)>,
+    /// The name of a partition, or of the table itself if it is one, whose changes PostgreSQL does not log. It refuses to
+    /// publish such a table by name, but not through its parent.
+    unlogged_part: Option<String>,
     /// The files of the table and its partitions. A statement that gives one another file may have changed its rows.
     pub files: Vec<u32>,
     /// A value that changes whenever the table gets a new file in a way that may change rows without logging them, and
@@ -124,7 +131,7 @@ pub(super) enum PublicationChange {
     Other,
 }
 
-/// Returns the tables of a publication, in the order of their ids.
+/// Returns the tables of a publication, in the order of their ids. Fails if the stream would not give all their changes.
 pub(super) async fn describe(connection: &mut PostgresConnection, publication: &str) -> Result<Vec<PublishedTable>> {
     let name = literal(publication);
     let flags = format!(
@@ -140,7 +147,15 @@ pub(super) async fn describe(connection: &mut PostgresConnection, publication: &
     }
     let query = TABLES_QUERY.replace("$1", &name);
     let descriptions = connection.query(&query).await?.rows.into_iter().flatten().flatten();
-    descriptions.map(|json| serde_json::from_str(&json).map_err(broken)).collect()
+    let tables: Vec<PublishedTable> = descriptions.map(|it| serde_json::from_str(&it).map_err(broken)).try_collect()?;
+    if let Some(part) = tables.iter().find_map(|table| table.unlogged_part.as_ref()) {
+        let message = format!(
+            "partition {part} is unlogged or foreign, so PostgreSQL does not send its changes; run ALTER TABLE ... SET \
+             LOGGED, detach it, or publish the other partitions by name"
+        );
+        return Err(Error::new(Code::InvalidDefinition, message));
+    }
+    Ok(tables)
 }
 
 /// Compares the `published` tables with those of `state`.

@@ -11,12 +11,12 @@ use deltaflow_model::{Code, Error, Result};
 use itertools::Itertools;
 use tokio::sync::mpsc;
 
-use super::PostgresSource;
 use super::encoding::DatabaseEncoding;
 use super::identity::UpstreamIdentity;
 use super::publication::{self, PublishedTable};
 use super::rows::{SourceWrites, TargetTable, Tuple, TupleValue, tuple_bytes};
 use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
+use super::{PostgresSource, ReloadedRows};
 use crate::context::required_table;
 use crate::offsets::SourceCommitter;
 use crate::postgres::connection::{PostgresConnection, ServerMessage, malformed};
@@ -87,7 +87,9 @@ impl PostgresSource<'_> {
         let decoding = async move {
             while let Some((target, tuples)) = read.recv().await {
                 let mut writes = SourceWrites::new(refused.clone(), self.context.writer.latest().time);
+                let reloaded = self.reloaded_rows.clone();
                 let decode = move || {
+                    forget_spoilt_rows(&mut reloaded.lock(), &target, &tuples);
                     let rows = Vec::from_iter(tuples.iter().map(|tuple| (tuple, lsn)));
                     writes.upsert(&target, &rows).map(|()| writes)
                 };
@@ -104,6 +106,24 @@ impl PostgresSource<'_> {
         };
         tokio::try_join!(reading, decoding, committing)?;
         self.swap_in_staging_tables(state.snapshots_begun).await
+    }
+}
+
+/// Forgets the `reloaded` rows among `tuples` that do not fit even without their large values. Those values have not been
+/// tried, so such a row deserves another snapshot once it is corrected.
+fn forget_spoilt_rows(reloaded: &mut ReloadedRows, target: &TargetTable, tuples: &[Tuple]) {
+    if reloaded.is_empty() {
+        return;
+    }
+    for tuple in tuples {
+        let key = target.table.key.iter().map(|&column| tuple[column].clone()).collect();
+        let row = (target.replicated.name.clone(), key);
+        let Some(left_out) = reloaded.get(&row) else { continue };
+        let mut rest = tuple.clone();
+        left_out.iter().for_each(|&column| rest[column] = TupleValue::Unchanged);
+        if !target.may_fit(&rest) {
+            reloaded.remove(&row);
+        }
     }
 }
 
