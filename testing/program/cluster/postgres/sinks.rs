@@ -172,3 +172,46 @@ async fn a_sink_writes_no_value_that_its_column_would_round() {
     }
     database.is_delivered(sql, "v", "price at").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_does_not_carry_on_in_a_table_whose_values_have_been_replaced() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    sql.run(&format!("{SCHEMA}; {}", create_sink(&database))).await;
+    all_are_delivered(&database, sql).await;
+    for change in [
+        "ALTER TABLE live.loads ALTER share TYPE int USING share + 1",
+        "TRUNCATE live.loads; INSERT INTO live.loads SELECT n, n, n FROM generate_series(1, 3) AS n",
+    ] {
+        database.run(change).await;
+        all_are_delivered(&database, sql).await;
+    }
+
+    println!("a column takes the sink's index with it");
+    database.run("ALTER TABLE live.loads DROP share, ADD share int").await;
+    sql.fails_with("boards", "empty it or drop it").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_sink_takes_over_a_former_sinks_table_only_as_that_left_it() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    sql.run(SCHEMA).await;
+    let drop_sink = async || {
+        sql.run("DROP SINK boards").await;
+        let connections = "SELECT count(*) FROM pg_stat_activity WHERE application_name ~ '^deltaflow'";
+        database.comes_to(connections, &json!([["0"]])).await;
+    };
+    for id in [1, 2] {
+        sql.run(&format!("DELETE FROM scans WHERE id = {id}")).await;
+        sql.run(&create_sink(&database)).await;
+        all_are_delivered(&database, sql).await;
+        drop_sink().await;
+    }
+    database.run("DELETE FROM live.loads; INSERT INTO live.loads VALUES (9, 9, 9)").await;
+    sql.run(&create_sink(&database)).await;
+    sql.fails_with("boards", "it has rows that no sink wrote").await;
+    assert_eq!(database.rows("TABLE live.loads").await, json!([["9", "9", "9"]]));
+}

@@ -62,8 +62,9 @@ pub(crate) async fn run(
             let tables = format!("{:?}", (&outflow.schema, &outflow.views));
             let application = format!("deltaflow sink {:016x}", xxh3_64(tables.as_bytes()));
             let mut connection = connect(connector, ConnectionMode::Ordinary, &application).await?;
+            let is_new = reporter.read().delivered.is_none();
             let (progress, tables, delivered) =
-                ProgressTable::acquire(&mut connection, &outflow.schema, &views).await?;
+                ProgressTable::acquire(&mut connection, &outflow.schema, &views, is_new).await?;
             let checksums = Vec::new();
             PostgresSink { context, reporter, connection, progress, tables, feeds, checksums }.deliver(delivered).await
         };

@@ -7,7 +7,7 @@ use deltaflow_catalog::{View, split_name};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 use itertools::Itertools;
 
-use super::table::SinkTable;
+use super::table::{Authorship, SinkTable};
 use crate::postgres::connection::PostgresConnection;
 use crate::postgres::{identifier, literal};
 
@@ -32,11 +32,12 @@ pub(super) struct DeliveredContent {
 
 impl ProgressTable {
     /// Fences every other instance that writes the tables of these `views`, and creates whatever is missing. Also
-    /// returns what the tables hold, if they are all at one time.
+    /// returns what the tables hold, if they are all at one time. A sink `is_new` until it has delivered something.
     pub(super) async fn acquire(
         connection: &mut PostgresConnection,
         schema: &str,
         views: &[Arc<View>],
+        is_new: bool,
     ) -> Result<(Self, Vec<SinkTable>, Option<DeliveredContent>)> {
         let relation = format!("{}.{NAME}", identifier(schema));
         let tables = views.iter().map(|view| literal(split_name(&view.name).1)).collect();
@@ -58,15 +59,21 @@ impl ProgressTable {
         let mut sink_tables = Vec::new();
         let mut delivered = Vec::new();
         for (view, name) in views.iter().zip(&progress.tables) {
+            let last_transaction = format!("SELECT xmin FROM {relation} WHERE table_name = {name} FOR UPDATE");
+            let last_transaction = connection.query_value(&last_transaction).await?;
             let claim = format!(
                 "INSERT INTO {relation} VALUES ({name}, {instance}) \
                  ON CONFLICT (table_name) DO UPDATE SET instance = {instance} RETURNING complete, checksum"
             );
             let recorded = Vec::from_iter(connection.query(&claim).await?.rows.into_iter().flatten().flatten());
             // The checksum stays while the time is null, which it is until a table with a new column has been loaded.
-            let has_written = !recorded.is_empty();
+            let authorship = match last_transaction {
+                _ if recorded.is_empty() => Authorship::Nobody,
+                Some(last) if is_new => Authorship::FormerSink(last),
+                _ => Authorship::ThisSink,
+            };
             let recorded: Option<(i64, i64)> = recorded.iter().filter_map(|text| text.parse().ok()).collect_tuple();
-            let (table, is_created) = SinkTable::provide(connection, schema, view, has_written).await?;
+            let (table, is_created) = SinkTable::provide(connection, schema, view, authorship).await?;
             if is_created {
                 connection.query(&format!("UPDATE {relation} SET complete = NULL WHERE table_name = {name}")).await?;
             }

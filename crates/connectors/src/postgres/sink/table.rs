@@ -35,17 +35,29 @@ pub(super) struct SinkTable {
     /// The file that held the table's rows when this instance began. It changes if the table is replaced, truncated or
     /// rewritten.
     file: String,
+    /// The id of the sink's index, which goes if one of the view's columns is dropped or given another type.
+    index_id: String,
+}
+
+/// What the progress table says about who wrote the rows of a table.
+pub(super) enum Authorship {
+    /// No sink has written a table of this name.
+    Nobody,
+    /// This sink may have written them.
+    ThisSink,
+    /// A former sink wrote none after the transaction with this id. The table may have been put to another use since.
+    FormerSink(String),
 }
 
 impl SinkTable {
     /// Creates the view's table, its columns and its index where they are missing, and also returns whether any of
-    /// those was created. A table that exists must be empty, unless a sink `has_written` one of its name and it has a
-    /// sink's index.
+    /// those was created. A table that exists must be empty, unless it has a sink's index and, by its
+    /// `authorship`, a sink's rows.
     pub(super) async fn provide(
         connection: &mut PostgresConnection,
         schema: &str,
         view: &Arc<View>,
-        has_written: bool,
+        authorship: Authorship,
     ) -> Result<(Self, bool)> {
         let relation = format!("{}.{}", identifier(schema), identifier(split_name(&view.name).1));
         let oid = format!("to_regclass({})", literal(&relation));
@@ -60,7 +72,15 @@ impl SinkTable {
              WHERE indrelid = {oid} AND starts_with(relname, '{INDEX_PREFIX}')"
         );
         let indexes = Vec::from_iter(connection.query(&indexes).await?.rows.into_iter().flatten().flatten());
-        let is_ours = has_written && !indexes.is_empty();
+        let is_ours = match authorship {
+            _ if indexes.is_empty() => false,
+            Authorship::Nobody => false,
+            Authorship::ThisSink => true,
+            Authorship::FormerSink(last) => {
+                let later = format!("SELECT 1 FROM ONLY {relation} WHERE age(xmin) < age('{last}'::xid) LIMIT 1");
+                connection.query_value(&later).await?.is_none()
+            }
+        };
         match kind.as_deref() {
             None => drop(connection.query(&format!("CREATE TABLE {relation} ()")).await?),
             Some("rp") if is_ours => {}
@@ -97,7 +117,7 @@ impl SinkTable {
 
         let file =
             connection.query_value(&format!("SELECT pg_relation_filenode({oid})")).await?.ok_or_else(malformed)?;
-        let table = Self { view: view.clone(), relation, types, file };
+        let mut table = Self { view: view.clone(), relation, types, file, index_id: String::new() };
         let definition = format!("{} ({})", table.relation, table.hash(table.columns()));
         let mut index = format!("{INDEX_PREFIX}{:016x}", xxh3_64(definition.as_bytes()));
         if !indexes.iter().any(|existing| existing.starts_with(&index)) {
@@ -108,6 +128,11 @@ impl SinkTable {
             }
             connection.query(&format!("CREATE INDEX {index} ON {definition}")).await?;
         }
+        let index_id = format!(
+            "SELECT min(oid) FROM pg_index JOIN pg_class ON oid = indexrelid \
+             WHERE indrelid = {oid} AND starts_with(relname, '{index}')"
+        );
+        table.index_id = connection.query_value(&index_id).await?.ok_or_else(malformed)?;
         Ok((table, is_created))
     }
 
@@ -118,7 +143,12 @@ impl SinkTable {
     /// Locks the tables for the open transaction, and fails unless they are still those that this instance began with.
     pub(super) async fn lock_all(connection: &mut PostgresConnection, tables: &[Self]) -> Result<()> {
         let names = tables.iter().map(|table| format!("ONLY {}", table.relation)).join(", ");
-        let is_same = |it: &Self| format!("pg_relation_filenode({}) = {}", literal(&it.relation), it.file);
+        let is_same = |Self { relation, file, index_id, .. }: &Self| {
+            format!(
+                "pg_relation_filenode({}) = {file} AND pg_relation_filenode({index_id}) IS NOT NULL",
+                literal(relation)
+            )
+        };
         let check = format!("LOCK {names} IN ROW EXCLUSIVE MODE; SELECT {}", tables.iter().map(is_same).join(" AND "));
         if connection.query_value(&check).await?.as_deref() != Some("t") {
             return Err(Error::new(Code::Unavailable, "one of its tables has been replaced, truncated or rewritten"));
@@ -134,12 +164,14 @@ impl SinkTable {
         Ok(held == Some(count.to_string()))
     }
 
-    /// The checksum of the table when it holds `rows`. It covers the columns' names and types too, and the checksum of
-    /// any changes can be added to it.
+    /// The checksum of the table when it holds `rows`. The checksum of any changes can be added to it.
+    ///
+    /// It covers the columns' names and types too, and the table's file and index, so that no later instance resumes in a
+    /// table whose values may have been replaced.
     pub(super) fn checksum_of_content(&self, rows: &RowSet) -> u64 {
         let columns =
             self.view.fields.iter().map(|field| format!("{} {}", identifier(&field.name), field.ty)).join(", ");
-        xxh3_64(columns.as_bytes()).wrapping_add(rows.checksum())
+        xxh3_64(format!("{columns} {} {}", self.file, self.index_id).as_bytes()).wrapping_add(rows.checksum())
     }
 
     /// Deletes every row. Unlike `TRUNCATE`, this blocks no reader, and shows none an empty table.
