@@ -125,6 +125,17 @@ impl Broker {
         fs::write(path, &log[..last_marker.expect("a transaction has ended")]).unwrap();
     }
 
+    /// Empties a partition of a stopped broker, as the restore of an old copy of its disk would.
+    pub(super) fn lose_records(&self, topic: &str, partition: usize) {
+        for file in fs::read_dir(self.folder.path().join(format!("data-0/{topic}-{partition}"))).unwrap() {
+            let path = file.unwrap().path();
+            // This file has the topic's id.
+            if !path.ends_with("partition.metadata") {
+                fs::remove_file(path).unwrap();
+            }
+        }
+    }
+
     pub(super) fn client(&self, settings: &[(&str, &str)]) -> ClientConfig {
         let address = self.addresses();
         let usual = [("bootstrap.servers", &*address), ("reconnect.backoff.max.ms", "200")];

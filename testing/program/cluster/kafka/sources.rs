@@ -135,6 +135,29 @@ async fn a_source_stops_at_a_topic_that_has_been_made_again_however_long_that_is
 }
 
 #[tokio::test]
+async fn a_source_that_has_seen_its_topic_lose_records_stays_stopped() {
+    let mut broker = Broker::with(&["scans"]).await;
+    let mut engine = broker.engine();
+    let produce = |broker: &Broker, count| {
+        let producer = broker.producer(&[]);
+        (0..count).for_each(|id| producer.send("scans", 0, "", json!({"id": id}).to_string()));
+        producer.flush();
+    };
+    produce(&broker, 2);
+    let source = format!("CREATE SOURCE s INTO scans FROM KAFKA ({})", broker.topic("scans"));
+    engine.sql.run(&format!("CREATE TABLE scans (id int); {source}")).await;
+    engine.sql.comes_to("SELECT count(*) FROM scans", json!([[2]])).await;
+    broker.kill(0).await;
+    broker.lose_records("scans", 0);
+    broker.start().await;
+    engine.sql.fails_with("s", "partition 0 ends before offset 2").await;
+    produce(&broker, 5);
+    engine.crash_and_restart().await;
+    engine.sql.fails_with("s", "the topic has lost records that were read").await;
+    assert_eq!(engine.sql.rows("SELECT count(*) FROM scans").await, json!([[2]]));
+}
+
+#[tokio::test]
 async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory() {
     let broker = Broker::with(&["events"]).await;
     let engine = broker.engine_with(&["--memory", "512MiB"]);

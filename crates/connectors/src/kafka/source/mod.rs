@@ -17,6 +17,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use deltaflow_catalog::{Catalog, Connector, Inflow};
 use deltaflow_log::{Divert, Write};
 use deltaflow_model::{Code, Error, Result, Table};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc};
 
 use self::batch::SourceBatch;
@@ -44,6 +45,15 @@ struct SourceTables {
     refused: Arc<Table>,
 }
 
+/// What the log holds of the topic that a source's offsets belong to.
+#[derive(Default, Serialize, Deserialize)]
+struct TopicIdentity {
+    id: Option<String>,
+    /// The brokers at which a partition was found to end before the source's offset. The partition will grow again, so
+    /// this is remembered. It holds only for those brokers, since they may have been named by mistake.
+    lost_records_at: Option<String>,
+}
+
 /// Runs one instance of a source until it fails. Reading and committing overlap.
 pub(crate) async fn run(
     context: &ConnectorContext,
@@ -55,19 +65,31 @@ pub(crate) async fn run(
     let tables = SourceTables::of(inflow, &head.catalog)?;
     let mut committed = Offsets::at(&head, source.id);
     let mut committer = SourceCommitter::at(context, source.id, &head);
-    let mut topic_id: Option<String> =
-        recorded_identity(&head, source.id).and_then(|it| serde_json::from_slice(it).ok());
+    let mut identity: TopicIdentity =
+        recorded_identity(&head, source.id).and_then(|it| serde_json::from_slice(it).ok()).unwrap_or_default();
+    if identity.lost_records_at.as_ref() == Some(&source.endpoint.addresses) {
+        let message = "the topic has lost records that were read, so its offsets now stand for other records; drop the \
+            source and create it again";
+        return Err(Error::new(Code::HistoryGone, message));
+    }
     let mut recorder = SourceCommitter::of_identity(context, source.id, &head);
     let open = {
         let source = source.clone();
         let inflow = inflow.clone();
         let table = tables.rows.clone();
         let from = committed.clone();
-        let topic_id = topic_id.clone();
+        let topic_id = identity.id.clone();
         let avro = RegistryClient::of(&source.endpoint)?.map(AvroTranscoder::new);
         move || TopicReader::open(&source, inflow, table, from, topic_id, avro)
     };
-    let reader = DedicatedThread::start("kafka", open).await?;
+    let reader = match DedicatedThread::start("kafka", open).await {
+        Err(error) if error.code == Code::HistoryGone => {
+            identity.lost_records_at = Some(source.endpoint.addresses.clone());
+            recorder.commit_rows(serde_json::json!(identity).to_string(), Vec::new()).await?;
+            return Err(error);
+        }
+        reader => reader?,
+    };
 
     let (hand_over, mut read) = mpsc::channel(MAX_BATCHES_PER_COMMIT);
     let max_bytes = (context.replicas.row_store().budget_bytes() / MEMORY_FRACTION).min(MAX_BYTES_PER_COMMIT);
@@ -90,9 +112,9 @@ pub(crate) async fn run(
             let last = &batches[batches.len() - 1];
             let offsets = last.offsets.clone();
             let records_behind = last.records_behind;
-            if topic_id.is_none() && last.topic_id.is_some() {
-                topic_id.clone_from(&last.topic_id);
-                recorder.commit_rows(serde_json::json!(topic_id).to_string(), Vec::new()).await?;
+            if identity.id.is_none() && last.topic_id.is_some() {
+                identity.id.clone_from(&last.topic_id);
+                recorder.commit_rows(serde_json::json!(identity).to_string(), Vec::new()).await?;
             }
             if committed.as_ref() != Some(&offsets) {
                 // The records may have a column that was added after they were decoded, and that the rows therefore

@@ -48,7 +48,8 @@ pub(super) struct TopicReader {
 }
 
 impl TopicReader {
-    /// Starts reading at the offsets `from`, or where the source's options say if it has no offsets yet.
+    /// Starts reading at the offsets `from`, or where the source's options say if it has no offsets yet. Fails with
+    /// `HistoryGone` if a partition has lost records that were read.
     pub(super) fn open(
         source: &Connector,
         inflow: Inflow,
@@ -64,10 +65,14 @@ impl TopicReader {
         let mut lost = Vec::new();
         for (partition, next) in next.iter_mut().enumerate() {
             if ends.get(partition).is_none_or(|end| end < next) {
-                return Err(consumer.failure(format_args!(
+                let error = consumer.failure(format_args!(
                     "partition {partition} ends before offset {next}, which has been reached; if the topic was made \
                      again, drop the source and create it again"
-                )));
+                ));
+                // A broker may not know of a new partition yet, and an open transaction hides the records after it.
+                let written = Consumer::new(source, &[("isolation.level", "read_uncommitted")])?.extents()?;
+                let is_lost = written.get(partition).is_some_and(|(_, end)| end < next);
+                return Err(if is_lost { Error::new(Code::HistoryGone, error.message) } else { error });
             }
             if *next < firsts[partition] {
                 let why = format!("offsets {next} to {} left the topic before they were read", firsts[partition] - 1);
