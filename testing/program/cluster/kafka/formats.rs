@@ -192,6 +192,31 @@ async fn a_key_that_is_written_in_other_bytes_is_not_deleted() {
     assert!(registry.confluent(&broker, "consume", "scales").await.iter().all(|record| !record[1].is_null()));
 }
 
+#[tokio::test]
+async fn a_key_that_has_been_deleted_does_not_return_in_other_bytes() {
+    let broker = Broker::with(&["changed", "kept"]).await;
+    let engine = broker.engine();
+    let sql = &engine.sql;
+    let view = |name, ty| {
+        let key = format!("id::{ty}, nullif(id % 2, 0)::text AS note, timestamptz '2027-01-01 10:00+02' AS at");
+        format!("CREATE OR REPLACE MATERIALIZED VIEW {name}_view AS SELECT {key} FROM t")
+    };
+    sql.run("CREATE TABLE t (id int); INSERT INTO t SELECT generate_series(1, 30)").await;
+    for name in ["changed", "kept"] {
+        let options = format!("{}, format = 'upsert', key = 'id, note, at'", broker.topic(name));
+        let script = format!("{}; CREATE SINK {name} FROM {name}_view INTO KAFKA ({options})", view(name, "int"));
+        sql.has_delivered(name, sql.run(&script).await).await;
+    }
+    let emptied = sql.run("DELETE FROM t").await;
+    sql.has_delivered("changed", emptied).await;
+    sql.has_delivered("kept", emptied).await;
+
+    sql.run(&view("changed", "numeric(10, 2)")).await;
+    sql.fails_with("changed", "would move to other partitions").await;
+    sql.run(&view("kept", "bigint")).await;
+    sql.has_delivered("kept", sql.run("INSERT INTO t VALUES (1), (2)").await).await;
+}
+
 async fn copies_agree(sql: &Sql) {
     let expected = sql.rows("SELECT * FROM listed ORDER BY id").await;
     for (name, ..) in SINKS {

@@ -11,7 +11,7 @@ use deltaflow_catalog::{Outflow, SinkFormat, View};
 use deltaflow_cluster::RowSet;
 use deltaflow_codec::avro::{AvroRowWriter, AvroSchema};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
-use deltaflow_model::{Chunk, Diff, Result, Type, ValueRef};
+use deltaflow_model::{Chunk, Diff, Field, Result, Type, Value, ValueRef};
 use deltaflow_scalar::text;
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -152,12 +152,8 @@ impl KeyedEncoder {
     /// A hash of the value that a consumer takes a key to be, however the key is written. It is `None` for a key of
     /// another schema.
     pub(super) fn hash_of_key_value(&self, key: &[u8]) -> Option<u128> {
-        let json = match &self.avro {
-            Some(avro) => avro.key_schema.to_json(key.strip_prefix(&avro.key[..])?, usize::MAX).ok()?,
-            None => key.to_vec(),
-        };
-        let members: HashMap<String, &RawValue> = serde_json::from_slice(&json).ok()?;
-        let plain = |(name, json): (String, &RawValue)| {
+        let members = self.members_of_key(key)?;
+        let plain = |(name, json): (String, Box<RawValue>)| {
             let text = serde_json::from_str(json.get()).unwrap_or_else(|_| json.get().to_owned());
             let field = self.view.fields.iter().find(|field| field.name == name);
             let plain = match field.map_or(Type::Numeric(None), |field| field.ty) {
@@ -169,6 +165,38 @@ impl KeyedEncoder {
             xxh3_128(format!("{name}\0{plain}").as_bytes())
         };
         Some(members.into_iter().map(plain).fold(0, u128::wrapping_add))
+    }
+
+    /// Whether a key that has the value of `key` would be written in other bytes now. A key of another schema cannot be
+    /// read, so it may be.
+    pub(super) fn writes_key_otherwise(&self, key: &[u8]) -> bool {
+        let Some(members) = self.members_of_key(key) else { return true };
+        let value = |(column, field): (usize, &Field)| {
+            let json = if self.key.contains(&column) { members.get(&field.name)?.get() } else { "null" };
+            let text = serde_json::from_str(json).unwrap_or_else(|_| json.to_owned());
+            let text = match field.ty {
+                _ if json == "null" => return Some(Value::Null),
+                Type::Json | Type::Jsonb => json,
+                Type::Int2 | Type::Int4 | Type::Int8 => without_trailing_zeros(&text),
+                _ => &text,
+            };
+            text::parse(text, field.ty, &mut Vec::new()).map(ValueRef::to_value).ok()
+        };
+        let fields = &self.view.fields;
+        // A key that has no value in the view's types never returns.
+        let Some(values) = fields.iter().enumerate().map(value).collect::<Option<Vec<_>>>() else { return false };
+        let row = Chunk::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), [(values, 1)]);
+        self.encode_key(&row, 0)
+            .is_ok_and(|now| now != key && self.hash_of_key_value(&now) == self.hash_of_key_value(key))
+    }
+
+    /// The JSON of each column of a key, or `None` for a key of another schema.
+    fn members_of_key(&self, key: &[u8]) -> Option<HashMap<String, Box<RawValue>>> {
+        let json = match &self.avro {
+            Some(avro) => avro.key_schema.to_json(key.strip_prefix(&avro.key[..])?, usize::MAX).ok()?,
+            None => key.to_vec(),
+        };
+        serde_json::from_slice(&json).ok()
     }
 
     fn encode_key(&self, rows: &Chunk, row: usize) -> Result<Vec<u8>> {

@@ -19,7 +19,7 @@ use deltaflow_catalog::{Connector, Outflow};
 use deltaflow_cluster::{FeedSubscription, RowSet, ViewFeed};
 use deltaflow_model::{Code, CommitTime, Error, Result};
 
-use self::difference::{KeyedRows, KeyedView};
+use self::difference::KeyedView;
 use self::format::KeyedEncoder;
 use self::topic::KeyedTopic;
 use crate::context::ConnectorContext;
@@ -139,13 +139,14 @@ impl KeyedSink<'_> {
         self.state.call(move |(_, view)| view.reset_to(&rows)).await?;
         self.reporter.recovering();
 
-        let held: KeyedRows = topic::read_rows(self.connector, self.max_bytes).await?;
+        let encoder = self.state.call(|(topic, _)| Ok(topic.encoder())).await?;
+        let (held, has_former_key) = topic::read_rows(self.connector, encoder, self.max_bytes).await?;
         let (subscription, rows) = self.present_content().await?;
         let time = subscription.position();
         let deliver = move |(topic, view): &mut (KeyedTopic, KeyedView)| {
             topic.correct_checksum(held.checksum());
             let changes = view.difference_from(held, &rows, time)?;
-            topic.check_keys_keep_their_bytes(&changes)?;
+            topic.check_keys_keep_their_bytes(&changes, has_former_key)?;
             topic.deliver(changes)
         };
         self.state.call(deliver).await.map(|()| subscription)

@@ -70,18 +70,26 @@ impl KeyedTopic {
 
     /// Fails if `changes` may delete a key and add it again in other bytes, as after a change of its type. The two
     /// records could go to different partitions, and a consumer that read the tombstone last would lose the row.
-    pub(super) fn check_keys_keep_their_bytes(&self, changes: &[KeyedChange]) -> Result<()> {
+    /// The same holds for a key that returns later, so it also fails if `changes` delete a *former* key, whose value
+    /// the view now writes in other bytes, or if the topic has the tombstone of one.
+    pub(super) fn check_keys_keep_their_bytes(&self, changes: &[KeyedChange], has_former_key: bool) -> Result<()> {
         let deleted = changes.iter().filter(|change| change.after.is_none());
+        let has_former_key = has_former_key || deleted.clone().any(|it| self.encoder.writes_key_otherwise(&it.key));
         let deleted = HashSet::from_iter(deleted.map(|change| self.encoder.hash_of_key_value(&change.key)));
         // A key of another schema cannot be read, so it may be any.
         let is_deleted = |key| deleted.contains(&None) || deleted.contains(&self.encoder.hash_of_key_value(key));
         let mut added = changes.iter().filter(|change| change.before.is_none());
-        if self.checksums.len() > 1 && !deleted.is_empty() && added.any(|change| is_deleted(&change.key)) {
+        let may_move = has_former_key || !deleted.is_empty() && added.any(|change| is_deleted(&change.key));
+        if self.checksums.len() > 1 && may_move {
             let message = "the view's keys are no longer written as those in the topic are, and would move to other \
                 partitions; give the key its former type, or give the sink a new topic";
             return Err(Error::new(Code::InvalidDefinition, message));
         }
         Ok(())
+    }
+
+    pub(super) fn encoder(&self) -> Arc<KeyedEncoder> {
+        self.encoder.clone()
     }
 
     /// Fails if the topic has lost its latest records.
@@ -116,18 +124,26 @@ impl KeyedTopic {
     }
 }
 
-/// Reads the whole topic, and returns the last row of each key. Fails if those take more than `max_bytes`.
-pub(super) async fn read_rows(sink: &Connector, max_bytes: usize) -> Result<KeyedRows> {
-    let add = |rows: &mut KeyedRows, record: &BorrowedMessage<'_>| {
+/// Reads the whole topic, and returns the last row of each key, and whether it has the tombstone of a key that `encoder`
+/// writes in other bytes. Fails if the rows take more than `max_bytes`.
+pub(super) async fn read_rows(
+    sink: &Connector,
+    encoder: Arc<KeyedEncoder>,
+    max_bytes: usize,
+) -> Result<(KeyedRows, bool)> {
+    let add = |(rows, has_former_key, encoder): &mut (KeyedRows, bool, Arc<KeyedEncoder>),
+               record: &BorrowedMessage<'_>| {
         let (Some(key), Some(headers)) = (record.key(), RecordHeaders::of(record)) else {
             let message = "the topic has records that no sink of this format wrote; give the sink a topic of its own";
             return Err(Error::new(Code::InvalidDefinition, message));
         };
         let value = record.payload().unwrap_or_default();
         let row = headers.place.and_then(|(frame, rest)| Some([value.get(..frame)?, value.get(rest)?].concat()));
+        *has_former_key |= record.payload().is_none() && encoder.writes_key_otherwise(key);
         rows.set(key.into(), row)
     };
-    replay::whole_topic(sink, KeyedRows::new(max_bytes), add).await
+    let (rows, has_former_key, _) = replay::whole_topic(sink, (KeyedRows::new(max_bytes), false, encoder), add).await?;
+    Ok((rows, has_former_key))
 }
 
 impl RecordHeaders {
