@@ -14,4 +14,5 @@ hashes by key, and bisects them. A lookup reads each rank once, however many of 
 `crates/dataflow/src/arrangement/tests.rs`, and `keys_that_were_chosen_to_collide_are_removed_without_comparing_all_pairs` in
 `crates/log/src/compaction/net.rs`.
 
-**Cost.** No format changes. A tick that looks up a colliding key still reads the stored rows of its rank once.
+**Cost.** No format changes. A lookup of a colliding key still read the stored rows of its rank, which was
+[a bug too](bug-found-171-crowded-rank.md).

@@ -21,6 +21,8 @@ use crate::PIECE_WEIGHT;
 const PAGES_AT_ONCE: usize = 32;
 /// How many reads a lookup keeps in flight. This fills a disk's queue, and takes about 10 MB of the system's cache.
 const READS_IN_FLIGHT: usize = 256;
+/// A rank whose rows weigh more than this is searched by key. Reading this much takes far longer than that search.
+const CROWDED_WEIGHT: usize = 1024;
 
 /// The runs whose sum is an arrangement's content at one time. A snapshot keeps its runs alive, but delays no merge.
 #[derive(Clone)]
@@ -99,13 +101,15 @@ impl Snapshot {
 
     /// Reads the rows from `first` through `last`.
     pub(crate) fn between(&self, first: &RowMark, last: &RowMark) -> MergeCursor {
-        self.cursor(|run| {
-            if first.rank == last.rank && !run.may_hold(first.rank) {
-                return 0..0;
-            }
-            let start = run.seek(&self.format, 0..run.len(), first, Ordering::is_lt);
-            start..run.seek(&self.format, start..run.len(), last, Ordering::is_le)
-        })
+        self.cursor(|run| self.positions_between(run, first, last))
+    }
+
+    fn positions_between(&self, run: &Run, first: &RowMark, last: &RowMark) -> Range<usize> {
+        if first.rank == last.rank && !run.may_hold(first.rank) {
+            return 0..0;
+        }
+        let start = run.seek(&self.format, 0..run.len(), first, Ordering::is_lt);
+        start..run.seek(&self.format, start..run.len(), last, Ordering::is_le)
     }
 
     /// The earliest time after `time` at which a schedule has a change, or [`CommitTime::END`] if it has none.
@@ -151,9 +155,9 @@ impl Snapshot {
     pub(crate) fn updates(&self, groups: &Groups) -> Vec<usize> {
         let mut updates = vec![0; groups.len()];
         let hits = self.locate(groups, (0..groups.len() as u32).collect(), false);
-        hits.into_iter().for_each(|hit| updates[hit.group as usize] += hit.rows.len());
-        for group in (1..groups.len()).filter(|&group| groups.ranks[group] == groups.ranks[group - 1]) {
-            updates[group] = updates[group - 1];
+        for hit in hits {
+            let sharing = &mut updates[hit.group as usize..][..hit.group_count as usize];
+            sharing.iter_mut().for_each(|updates| *updates += hit.rows.len());
         }
         updates
     }
@@ -205,12 +209,52 @@ impl Snapshot {
         self.resolve(groups, &self.locate(groups, (0..groups.len() as u32).collect(), self.format.is_unique), columns)
     }
 
+    /// Finds where the rows of the `wanted` groups are, among at most a few others that have the same ranks. The
+    /// arguments are those of [`locate_ranks`](Self::locate_ranks).
+    fn locate(&self, groups: &Groups, wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
+        let mut hits = self.locate_ranks(groups, wanted, only_newest);
+        if self.format.key.is_empty() || self.format.word_key().is_some() {
+            return hits;
+        }
+        // A client can give any number of keys one rank, so the rows of a rank may be far more than those of its key.
+        let Some((first, last)) = hits.iter().map(|hit| hit.group as usize).minmax().into_option() else { return hits };
+        let mut weights = vec![0; last - first + 1];
+        hits.iter().for_each(|hit| weights[hit.group as usize - first] += hit.page.weight_of(hit.rows.len()));
+        let crowded = hits.extract_if(.., |hit| weights[hit.group as usize - first] > CROWDED_WEIGHT).collect_vec();
+        hits.extend(self.locate_keys(groups, groups_of(&crowded), only_newest));
+        hits
+    }
+
+    /// Finds exactly the rows of the `wanted` groups by comparing keys, from the newest run to the oldest. With
+    /// `only_newest`, each key is reported only from the newest run that has it.
+    fn locate_keys(&self, groups: &Groups, wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
+        let mut sought = Vec::from_iter(wanted.into_iter().map(|group| (group, self.mark_of(groups, group as usize))));
+        let mut hits = Vec::new();
+        for run in self.runs.iter().rev() {
+            sought.retain(|(group, key)| {
+                let before = hits.len();
+                for (page, rows) in run.extents(self.positions_between(run, key, key)) {
+                    if !rows.is_empty() && page.expiries.last >= self.expired_before {
+                        hits.push(Hit {
+                            group: *group,
+                            group_count: 1,
+                            page,
+                            rows: rows.start as u32..rows.end as u32,
+                        });
+                    }
+                }
+                !only_newest || hits.len() == before
+            });
+        }
+        hits
+    }
+
     /// Finds where the rows with the ranks of the `wanted` groups are, searching from the newest run to the oldest.
     /// With `only_newest`, each rank is reported only from the newest run that has it. `wanted` must ascend, and have
     /// no gap among the groups of one rank.
     ///
     /// All runs are searched before any page is read from disk, so that the reads can be in flight together.
-    fn locate(&self, groups: &Groups, wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
+    fn locate_ranks(&self, groups: &Groups, wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
         let rank = |group: u32| groups.ranks[group as usize];
         let wanted = wanted.chunk_by(|&this, &that| rank(this) == rank(that));
         let wanted = Vec::from_iter(wanted.map(|alike| (alike[0], alike.len() as u32)));
@@ -254,7 +298,7 @@ impl Snapshot {
             hits.retain(|hit| missed.binary_search(&hit.group).is_err());
             // A group's first hit is from the newest run that has its rank. If another key with that rank pushes the
             // wanted one on to the next page, `resolve` sees the collision.
-            hits.extend(self.locate(groups, missed, false).into_iter().unique_by(|hit| hit.group));
+            hits.extend(self.locate_ranks(groups, missed, false).into_iter().unique_by(|hit| hit.group));
         }
         hits
     }

@@ -493,3 +493,21 @@ fn a_neighbourhood_is_bounded_although_no_run_is_as_long_as_its_reach() {
     assert_eq!(bounds(32), [460, 539].map(|n: i64| Some(n.into())));
     assert_eq!(bounds(500), [None, None]);
 }
+
+#[test]
+fn a_lookup_reads_only_its_own_keys_among_those_that_were_chosen_to_collide() {
+    const KEYS: u64 = 20_000;
+    let plain = || RunFormat::new(&[Layout::Bytes], &[0], &[]);
+    for format in [plain(), plain().unique()] {
+        let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+        let format = arrangement.format();
+        arrangement.apply(CommitTime(1), &colliding_keys(0..KEYS));
+        arrangement.apply(CommitTime(2), &colliding_keys((0..KEYS).step_by(3)).negate());
+        arrangement.apply(CommitTime(3), &colliding_keys([6].into_iter()));
+        let groups = format.groups(format.sort(&colliding_keys([3, 4, 6, KEYS - 1, KEYS].into_iter())));
+        let found = arrangement.latest().lookup_within(&groups, 100).expect("few rows have these keys");
+        assert!(found.rows == colliding_keys([4, 6, KEYS - 1].into_iter()));
+        assert_eq!(found.groups, [1, 2, 3]);
+        assert!(arrangement.latest().updates(&groups).iter().all(|&updates| updates <= 3));
+    }
+}
