@@ -7,7 +7,7 @@ use deltaflow_ir::{Graph, Node, Relation, ViewPlan};
 use deltaflow_model::{CommitTime, Field, SortKey, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::NameResolution;
+use crate::{NameResolution, ReplicatedTable};
 
 /// Separates a view's name from its id in the name of a shadow view.
 const SHADOW_INFIX: &str = " (replacement ";
@@ -70,10 +70,10 @@ impl View {
         self.sql.ends_with(" EMIT FINAL")
     }
 
-    /// Whether the view has a name that some shadow view might need.
-    pub fn is_named_like_a_shadow(&self) -> bool {
-        let id = self.name.strip_suffix(')').and_then(|rest| rest.rsplit_once(SHADOW_INFIX));
-        id.is_some_and(|(_, id)| id.parse::<u64>().is_ok())
+    /// Whether the view has a name that some shadow view or staging table might need.
+    pub fn has_reserved_name(&self) -> bool {
+        let id = |infix| self.name.strip_suffix(')')?.rsplit_once(infix)?.1.parse::<u64>().ok();
+        id(SHADOW_INFIX).or(id(ReplicatedTable::STAGING_INFIX)).is_some()
     }
 
     /// Whether this is a shadow view, which exists only to backfill the replacement for another view.

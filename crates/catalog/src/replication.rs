@@ -103,6 +103,11 @@ impl Connector {
     }
 }
 
+impl ReplicatedTable {
+    /// What comes between a table's name and the id of its staging table, in the name of the latter.
+    pub const STAGING_INFIX: &str = " (snapshot ";
+}
+
 impl Catalog {
     /// Fails if the table called `name` belongs to a PostgreSQL source or holds an archive's progress, so that nothing else
     /// may write to it.

@@ -75,7 +75,7 @@ impl Rights {
     }
 
     fn check_definition(&self, view: &View, visible: &Catalog) -> Result<()> {
-        if view.is_named_like_a_shadow() || view.dependencies.iter().any(|name| visible.get(name).is_none()) {
+        if view.has_reserved_name() || view.dependencies.iter().any(|name| visible.get(name).is_none()) {
             return self.check_admin();
         }
         view.dependencies.iter().try_for_each(|name| self.check(Privilege::Select, name))?;

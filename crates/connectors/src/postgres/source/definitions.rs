@@ -202,7 +202,7 @@ impl CatalogDraft {
         }
 
         let id = TableId(self.catalog.next_id());
-        let staging = format!("{name} (snapshot {})", id.0);
+        let staging = format!("{name}{}{})", ReplicatedTable::STAGING_INFIX, id.0);
         self.apply(Edit::Create(Item::Table(Arc::new(Table { id, name: staging.clone(), ..table }))))?;
         let is_filled = known.is_some_and(|known| known.is_filled);
         Ok(ReplicatedTable { name, staging: Some(staging), is_filled, upstream: upstream.clone(), targets })
