@@ -21,6 +21,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
@@ -362,7 +363,9 @@ async fn a_roles_view_takes_no_name_that_an_administrator_relies_on() {
         let query = format!("SET search_path = dev, public; SELECT person FROM {name}");
         assert_eq!(depot.owner.rows(&query).await, json!([[person]]));
     }
-    wall.sql("CREATE MATERIALIZED VIEW \"by_hub (replacement 900)\" AS SELECT 1").await.fails(403, "forbidden");
+    for name in ["by_hub (replacement 900)", "scans (snapshot 900)"] {
+        wall.sql(&format!("CREATE MATERIALIZED VIEW \"{name}\" AS SELECT 1")).await.fails(403, "forbidden");
+    }
 }
 
 #[tokio::test]
@@ -467,6 +470,42 @@ async fn a_live_query_is_dropped_with_its_role() {
     // The engine's clock stands still, so the query would never be found to be unused.
     let dropped = async { while depot.owner.rows("SHOW LIVE QUERIES").await != json!([]) {} };
     tokio::time::timeout(Duration::from_secs(100), dropped).await.expect("the query is dropped");
+}
+
+/// A query whose first answer takes hours, though it makes too few rows to be stopped for their number.
+fn endless_query() -> String {
+    let costly = (9000..9100).map(|length| format!("md5(repeat(n::text, {length})) = ''")).join(" OR ");
+    format!("SELECT count(*) FROM generate_series(1, 900000) n WHERE {costly} UNION ALL SELECT 1 FROM by_hub")
+}
+
+/// Subscribes to the [`endless_query`], and returns the request once the query is running.
+async fn await_endless_query(depot: &Depot) -> JoinHandle<reqwest::Result<reqwest::Response>> {
+    let wall = depot.client("wall", "dashboard").await;
+    let request = tokio::spawn(live::query(&wall, &endless_query(), &json!([])).send());
+    while depot.owner.rows("SHOW LIVE QUERIES").await == json!([]) {}
+    request
+}
+
+#[tokio::test]
+async fn a_live_query_that_has_no_answer_yet_is_dropped_once_nobody_waits_for_it() {
+    let depot = Depot::open().await;
+    await_endless_query(&depot).await.abort();
+    let dropped = async {
+        while depot.owner.rows("SHOW LIVE QUERIES").await != json!([]) {
+            live::skip(&depot.engine, &depot.owner, 30).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(100), dropped).await.expect("the query is dropped");
+}
+
+#[tokio::test]
+async fn revoking_ends_a_subscription_that_is_waiting_for_its_first_answer() {
+    let depot = Depot::open().await;
+    let request = await_endless_query(&depot).await;
+    depot.owner.sql("REVOKE ALL ON by_hub FROM dashboard").await.expect(200);
+    let response = tokio::time::timeout(Duration::from_secs(100), request).await.expect("the subscription ends");
+    assert_eq!(response.unwrap().unwrap().status(), 403);
+    depot.owner.sql("DROP ROLE dashboard CASCADE").await.expect(200);
 }
 
 #[tokio::test]

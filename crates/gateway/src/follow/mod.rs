@@ -170,7 +170,13 @@ impl ViewFollower {
         let after = after.map(|time| declared(time, head)).transpose()?;
         let mut access_changes = gateway.access_changes();
         access_changes.mark_changed();
-        let (cursor, content) = Box::pin(LiveCursor::open(gateway, caller, head, request, after)).await?;
+        // The first answer can take hours, and the query is kept for as long as somebody waits for it.
+        let query = Some(request.query.view.clone());
+        let (cursor, content) = tokio::select! {
+            biased;
+            opened = Box::pin(LiveCursor::open(gateway, caller, head, request, after)) => opened?,
+            error = loss_of_rights(gateway.clone(), caller.clone(), access_changes.clone(), query, Vec::new()) => return Err(error),
+        };
         let views = vec![cursor.view().clone()];
         let watermark = watermark_after(gateway, head, &views, after).await?;
         gateway.counters.subscribers.fetch_add(1, Relaxed);
@@ -255,34 +261,10 @@ impl ViewFollower {
     }
 
     /// Resolves once the caller may no longer follow these views. A step can wait for hours, as after a purge.
-    ///
-    /// What has been dropped has lost its grants too. It is left out, since the step gives the better error for it.
     fn loss_of_rights(&self) -> impl Future<Output = Error> + use<> {
-        let gateway = self.gateway.clone();
-        let caller = self.caller.clone();
-        let mut changes = self.access_changes.clone();
         let query = self.live.as_ref().map(|cursor| cursor.view().clone());
         let views = Vec::from_iter(self.views.iter().cloned().zip(self.origins.iter().copied()));
-        let check = move || {
-            let rights = gateway.rights(&caller)?;
-            let catalog = gateway.writer.latest().catalog;
-            match &query {
-                Some(view) if view.dependencies.iter().any(|name| catalog.get(name).is_none()) => Ok(()),
-                Some(view) => rights.check_live_query(view),
-                None => {
-                    let kept = views.iter().filter_map(|(view, origin)| catalog.successor(&view.name, *origin));
-                    rights.check_views(&Vec::from_iter(kept.cloned()))
-                }
-            }
-        };
-        async move {
-            loop {
-                changes.changed().await.expect("the gateway holds the sender");
-                if let Err(error) = check() {
-                    return error;
-                }
-            }
-        }
+        loss_of_rights(self.gateway.clone(), self.caller.clone(), self.access_changes.clone(), query, views)
     }
 
     /// Fails if the subscriber would get another view if it resumed from a time that is yet to be sent.
@@ -489,6 +471,36 @@ impl ViewFollower {
         let mut out = Vec::with_capacity(LINE_BYTES);
         self.encoding.complete(time, sealed, &mut out);
         Ok(out.into())
+    }
+}
+
+/// Resolves once `caller` may no longer follow a `query`, or else some `views`, each of which is given with its origin.
+///
+/// What has been dropped has lost its grants too. It is left out, since the subscription gives the better error for it.
+async fn loss_of_rights(
+    gateway: Gateway,
+    caller: Principal,
+    mut access_changes: watch::Receiver<()>,
+    query: Option<Arc<View>>,
+    views: Vec<(Arc<View>, ViewId)>,
+) -> Error {
+    let check = || {
+        let rights = gateway.rights(&caller)?;
+        let catalog = gateway.writer.latest().catalog;
+        match &query {
+            Some(view) if view.dependencies.iter().any(|name| catalog.get(name).is_none()) => Ok(()),
+            Some(view) => rights.check_live_query(view),
+            None => {
+                let kept = views.iter().filter_map(|(view, origin)| catalog.successor(&view.name, *origin));
+                rights.check_views(&Vec::from_iter(kept.cloned()))
+            }
+        }
+    };
+    loop {
+        access_changes.changed().await.expect("the gateway holds the sender");
+        if let Err(error) = check() {
+            return error;
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_catalog::LiveQuery;
 use deltaflow_cluster::{ChangeSet, FeedSubscription, Update, unreadable};
+use deltaflow_ir::{Operator, Relation};
 use deltaflow_log::Writer;
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Op, Result, Value, ValueRef};
@@ -124,6 +125,7 @@ impl LiveRouter {
         let Err(reason) = tokio::select! {
             stopped = self.follow(&gateway, listed_at) => stopped,
             never = self.keep_renewing(&gateway.writer) => Ok(never),
+            never = self.watch_for_abandonment(&gateway) => Ok(never),
         };
         // Subscribers keep their own answers, from which they can move to the live query that takes over.
         *self.answers.lock() = HashMap::new();
@@ -321,6 +323,24 @@ impl LiveRouter {
             match renew.await {
                 Ok(()) => renewed_at = now,
                 Err(_) => tokio::time::sleep(RENEWAL_RETRY).await,
+            }
+        }
+    }
+
+    /// Finds the query to be unused if it is far behind, or has no answer yet, and has no lease. Its own changes would
+    /// show that only when it got that far, so the table of leases is read instead.
+    async fn watch_for_abandonment(&self, gateway: &Gateway) -> Infallible {
+        let mut positions = gateway.writer.positions();
+        loop {
+            let began = gateway.writer.latest().time;
+            let due = positions.wait_for(|position| position.time.since(began) >= LiveQuery::LEASE).await;
+            let now = due.map(|position| position.time).expect("the writer follows the log while it is held");
+            // The lag is measured from before the wait, so that an outage of the log does not count.
+            let complete = self.progress.borrow().clone().ok().flatten();
+            if complete.is_none_or(|complete| began.since(complete) > LiveQuery::LEASE) {
+                let any_lease = Relation::from(Operator::Table(self.query.leases.clone())).select([]).distinct();
+                let answer = gateway.replicas.while_live(gateway.replicas.query(any_lease, now, None)).await;
+                self.is_unused.store(answer.is_ok_and(|answer| answer.rows.is_empty()), Relaxed);
             }
         }
     }
