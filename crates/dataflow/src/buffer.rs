@@ -6,12 +6,15 @@
 //! writes the oldest buffers to disk to make room for new ones. Fresh views take their changes at once, so the oldest
 //! buffers are those that will be needed last.
 //!
+//! What an operator has taken from its queue cannot spill until its step ends, and hundreds of operators may be in the
+//! middle of a step. So the pool counts those bytes as a [`Loan`], and once they are many, operators take smaller parts.
+//!
 //! Invariant: as long as writes to disk succeed, a pool holds no more than its limit and one item.
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use deltaflow_model::containment::escalate;
 use deltaflow_model::{Chunk, Packed};
@@ -33,6 +36,9 @@ const MAX_QUEUE_BYTES: usize = 4 << 20;
 /// While the disk refuses writes, a pool may keep this much however small the budget is. It is a few of the widest
 /// rows, and less than the program itself takes.
 const MIN_OVERDRAFT_BYTES: usize = 16 << 20;
+/// Under a smaller budget than this, steps get the room that they would under this one. Smaller steps would spare little
+/// beside the program itself, and each would read the same state from disk again.
+const LEAST_BUDGET_FOR_STEPS: usize = 256 << 20;
 
 /// Data that a [`Buffer`] can hold. Cloning it should be cheap.
 pub trait Spillable: Clone + Serialize + DeserializeOwned {
@@ -51,6 +57,7 @@ pub struct BufferPool<T = Chunk> {
     limit_bytes: usize,
     resident_bytes: AtomicUsize,
     resident_buffers: AtomicUsize,
+    lent_bytes: AtomicUsize,
     /// Every buffer that is in memory, oldest first, mixed with stale entries for buffers that have been dropped.
     by_age: Mutex<VecDeque<Weak<Buffer<T>>>>,
 }
@@ -63,7 +70,15 @@ pub struct Buffer<T = Chunk> {
     storage: Mutex<Storage<T>>,
     /// The copy that some reader is working on, if one is.
     shared: Mutex<Weak<T>>,
+    /// The item in smaller buffers, once some reader has asked for those.
+    pieces: OnceLock<Box<[Arc<Self>]>>,
     pool: Arc<BufferPool<T>>,
+}
+
+/// The bytes that one step has taken out of a pool, which are counted until this is dropped.
+pub(crate) struct Loan {
+    pool: Arc<BufferPool>,
+    bytes: usize,
 }
 
 enum Storage<T> {
@@ -109,6 +124,7 @@ impl<T: Spillable> BufferPool<T> {
             limit_bytes,
             resident_bytes: AtomicUsize::new(0),
             resident_buffers: AtomicUsize::new(0),
+            lent_bytes: AtomicUsize::new(0),
             by_age: Mutex::default(),
         })
     }
@@ -121,7 +137,9 @@ impl<T: Spillable> BufferPool<T> {
         let resident_buffers = self.resident_buffers.fetch_add(1, Relaxed);
         let weight = item.weight();
         let storage = Mutex::new(Storage::Resident(item));
-        let buffer = Arc::new(Buffer { bytes, weight, storage, shared: Mutex::default(), pool: Arc::clone(self) });
+        let pool = Arc::clone(self);
+        let buffer =
+            Arc::new(Buffer { bytes, weight, storage, shared: Mutex::default(), pieces: OnceLock::new(), pool });
 
         let mut by_age = self.by_age.lock();
         if by_age.len() > 2 * resident_buffers + 64 {
@@ -170,6 +188,42 @@ impl<T: Spillable> BufferPool<T> {
             }
             by_age.pop_front();
         }
+    }
+}
+
+impl BufferPool {
+    /// Counts `bytes` that an operator holds for the length of a step.
+    pub(crate) fn lend(self: &Arc<Self>, bytes: usize) -> Loan {
+        self.lent_bytes.fetch_add(bytes, Relaxed);
+        Loan { pool: Arc::clone(self), bytes }
+    }
+
+    /// The room that the steps under way share.
+    pub(crate) fn step_bytes(&self) -> usize {
+        self.limit_bytes * (LEAST_BUDGET_FOR_STEPS / self.memory.budget_bytes().max(1)).max(1)
+    }
+
+    /// Whether the steps that are under way hold so much that each further one should take no more than a fair share.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.lent_bytes.load(Relaxed) > self.step_bytes() / 4
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.pool.lent_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl Buffer {
+    /// The rows in consecutive pieces, or none if they cannot be divided. All readers share the same pieces, which have
+    /// the `weight` that the first of them asked for.
+    pub(crate) fn pieces(&self, weight: usize) -> &[Arc<Self>] {
+        self.pieces.get_or_init(|| {
+            let rows = self.read_shared();
+            let smaller = rows.pieces(weight).filter(|piece| piece.len() < rows.len());
+            smaller.map(|piece| self.pool.hold(piece)).collect()
+        })
     }
 }
 

@@ -97,6 +97,20 @@ fn views_that_work_on_one_large_write_share_it() {
 }
 
 #[test]
+fn many_new_views_read_a_table_in_small_pieces() {
+    let _turn = take_turn();
+    let mut rig = start("CREATE TABLE t (id int, body text) WITH (append_only = true)");
+    let rows = (0..4000).map(|id| vec![Some(id.to_string()), Some(format!("{id:0500}"))]);
+    rig.tick(rig.time().next(), &[batch("t", Op::Upsert, rows)]);
+    rig.settle();
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT max(md5(body || id * {n})) FROM t;");
+    within_bounds(|| {
+        rig.define(&(1..=150).map(view).join("")).unwrap();
+        rig.settle();
+    });
+}
+
+#[test]
 fn a_merge_takes_fewer_runs_at_once_if_their_rows_are_very_wide() {
     let _turn = take_turn();
     let folder = tempfile::tempdir().unwrap();

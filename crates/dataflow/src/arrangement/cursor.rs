@@ -22,6 +22,7 @@ use itertools::Itertools;
 
 use super::format::{RunFormat, Sorted, with_words};
 use super::mark::RowMark;
+use super::memory::OpenRead;
 use super::page::{PAGE_ROWS, Page};
 use super::rank::KeyRank;
 use super::run::Run;
@@ -29,6 +30,8 @@ use crate::PIECE_WEIGHT;
 
 /// How many pieces ahead the disk is asked to prefetch.
 const PIECES_AHEAD: usize = 3;
+/// However many cursors are being read, a run may give this weight to a piece. Less would not pay for the search.
+const MIN_WEIGHT_PER_RUN: usize = 32;
 
 /// Yields pieces that follow each other in the runs' sort order. The rows within one piece are in no particular order.
 ///
@@ -38,6 +41,8 @@ pub(crate) struct MergeCursor {
     cursors: Vec<RunCursor>,
     /// The rows that expire before this time are left out.
     expired_before: CommitTime,
+    /// This is `None` until the cursor is read as an iterator.
+    read: Option<OpenRead>,
 }
 
 /// The position in one run. The rows at `start..passed` belong to the next piece, and those at `passed..end` remain.
@@ -60,7 +65,7 @@ impl MergeCursor {
             (start < end).then(|| RunCursor { run: Arc::clone(run), start, passed: start, end })
         };
         let cursors = runs.iter().filter_map(cursor).collect();
-        Self { format: Arc::clone(format), cursors, expired_before: CommitTime::default() }
+        Self { format: Arc::clone(format), cursors, expired_before: CommitTime::default(), read: None }
     }
 
     /// Makes the cursor leave out the rows that expire before `time`.
@@ -237,6 +242,9 @@ impl Iterator for MergeCursor {
     type Item = Chunk;
 
     fn next(&mut self) -> Option<Chunk> {
-        self.next_piece(PIECE_WEIGHT / 2)
+        let memory = self.cursors.first()?.run.memory();
+        let fair_weight = self.read.get_or_insert_with(|| OpenRead::new(memory)).fair_weight();
+        // Runs seldom all overlap, so a piece is far less than the sum of their limits.
+        self.next_piece((fair_weight / self.cursors.len().isqrt()).clamp(MIN_WEIGHT_PER_RUN, PIECE_WEIGHT / 2))
     }
 }

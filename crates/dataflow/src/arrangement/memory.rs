@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Once, Weak};
 use std::time::{Duration, Instant};
 
-use deltaflow_model::DiskSpace;
+use deltaflow_model::{DiskSpace, NARROW_ROW_BYTES};
 use parking_lot::Mutex;
 
 use super::disk::{SpillDisk, Spilled};
@@ -30,6 +30,16 @@ const BURST_BYTES: usize = 8 << 20;
 /// The allocator keeps freed blocks of less than this size for a while, to use them again. This is its own default.
 const USUAL_KEPT_KIB: c_long = 32 << 10;
 
+/// The operators' caches and buffers together may take this fraction of the budget before each is held to a fair share.
+const BUFFERS_FRACTION: usize = 16;
+/// A fair share is at least this, since fewer rows are not worth a run.
+const MIN_BUFFER_BYTES: usize = 16 << 10;
+
+/// The pieces that scans and lookups have read, and that operators are still working on, share this fraction.
+const READS_FRACTION: usize = 16;
+/// They share this much however small the budget is, since smaller pieces would spare little beside the program itself.
+const MIN_READS_BYTES: usize = 16 << 20;
+
 /// The memory that all the runs of a process share.
 #[derive(Debug)]
 pub struct MemoryBudget {
@@ -42,6 +52,10 @@ pub struct MemoryBudget {
     /// The size of the bodies that are only on disk. Threads may report out of order, so for a moment it can be
     /// negative.
     cold_bytes: AtomicIsize,
+    /// The part of the used memory that is in caches and buffers, and how many of those hold anything.
+    buffered_bytes: AtomicUsize,
+    buffers: AtomicUsize,
+    open_reads: AtomicUsize,
     /// The resident size of the process when the eviction thread last looked.
     resident_bytes: AtomicUsize,
     /// Counts the pages that have joined `evictable`.
@@ -62,6 +76,9 @@ impl MemoryBudget {
             used_bytes: AtomicUsize::new(0),
             loose_bytes: AtomicUsize::new(0),
             cold_bytes: AtomicIsize::new(0),
+            buffered_bytes: AtomicUsize::new(0),
+            buffers: AtomicUsize::new(0),
+            open_reads: AtomicUsize::new(0),
             resident_bytes: AtomicUsize::new(0),
             clock: AtomicU64::new(0),
             evictable: Mutex::default(),
@@ -294,6 +311,68 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.set(0);
+    }
+}
+
+/// The [`Charge`] for rows that an operator keeps in memory only to save time, and could write as a run at any moment.
+/// Each such buffer is small, but there may be thousands.
+#[derive(Debug)]
+pub(crate) struct BufferCharge(Charge);
+
+impl BufferCharge {
+    pub(crate) fn new(memory: &Arc<MemoryBudget>) -> Self {
+        Self(Charge::new(memory))
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.bytes
+    }
+
+    pub(crate) fn set(&mut self, bytes: usize) {
+        let Charge { memory, bytes: before } = &self.0;
+        if bytes != *before {
+            memory.buffered_bytes.fetch_add(bytes.wrapping_sub(*before), Relaxed);
+            memory.buffers.fetch_add(usize::from(bytes > 0).wrapping_sub(usize::from(*before > 0)), Relaxed);
+            self.0.set(bytes);
+        }
+    }
+
+    /// Whether the buffer should be written out, because all of them together hold too much and it has more than its share.
+    pub(crate) fn is_over_share(&self) -> bool {
+        let Charge { memory, bytes } = &self.0;
+        let limit_bytes = memory.budget_bytes / BUFFERS_FRACTION;
+        *bytes > MIN_BUFFER_BYTES
+            && memory.buffered_bytes.load(Relaxed) > limit_bytes
+            && *bytes > limit_bytes / memory.buffers.load(Relaxed).max(1)
+    }
+}
+
+impl Drop for BufferCharge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+/// A scan or a lookup that is read in pieces, which is counted until this is dropped. Its reader holds each piece for as
+/// many turns as it needs, and hundreds of views may be doing so at once.
+pub(super) struct OpenRead(Arc<MemoryBudget>);
+
+impl OpenRead {
+    pub(super) fn new(memory: &Arc<MemoryBudget>) -> Self {
+        memory.open_reads.fetch_add(1, Relaxed);
+        Self(Arc::clone(memory))
+    }
+
+    /// The weight that the next piece may have, if all the open reads are to have an equal share.
+    pub(super) fn fair_weight(&self) -> usize {
+        let shared_bytes = (self.0.budget_bytes / READS_FRACTION).max(MIN_READS_BYTES);
+        (shared_bytes / self.0.open_reads.load(Relaxed)).max(MIN_BUFFER_BYTES) / NARROW_ROW_BYTES
+    }
+}
+
+impl Drop for OpenRead {
+    fn drop(&mut self) {
+        self.0.open_reads.fetch_sub(1, Relaxed);
     }
 }
 

@@ -49,7 +49,7 @@ pub(crate) use self::disk::Spilled;
 pub use self::disk::{Lease, PageFile};
 pub(crate) use self::format::{Groups, Picks, RunFormat, Sorted};
 pub(crate) use self::mark::RowMark;
-use self::memory::Charge;
+pub(crate) use self::memory::BufferCharge;
 pub use self::memory::MemoryBudget;
 use self::merge_thread::BackgroundJob;
 pub(crate) use self::merge_thread::merge_thread_busy;
@@ -84,7 +84,8 @@ struct WriterState {
     expired: Option<Sorted>,
     /// The time of the last change.
     changed_at: CommitTime,
-    cache_charge: Charge,
+    cache_charge: BufferCharge,
+    deferred_charge: BufferCharge,
 }
 
 /// The size of some runs, counting updates that will cancel when they are merged.
@@ -108,7 +109,7 @@ impl Arrangement {
     /// Creates an arrangement that holds `runs`, oldest first, as of `time`.
     pub(crate) fn new(format: RunFormat, memory: &Arc<MemoryBudget>, time: CommitTime, runs: Vec<Arc<Run>>) -> Self {
         let format = Arc::new(format);
-        let cache_charge = Charge::new(memory);
+        let cache_charge = BufferCharge::new(memory);
         let mut trace = Trace::new(&format, memory);
         let cache = Cache::new(&format, runs.is_empty());
         trace.restore(time, runs);
@@ -123,6 +124,7 @@ impl Arrangement {
             expired: None,
             changed_at: time,
             cache_charge,
+            deferred_charge: BufferCharge::new(memory),
         };
         Self { format, memory: Arc::clone(memory), writer: Rc::new(RefCell::new(writer)) }
     }
@@ -170,8 +172,11 @@ impl Arrangement {
         let mut writer = self.writer.borrow_mut();
         writer.deferred_size += Size { rows: changes.len(), bytes: changes.heap_bytes(), ..Size::default() };
         writer.deferred.extend(Some(changes).filter(|changes| !changes.is_empty()));
-        let is_enough =
-            writer.deferred.len() >= MAX_DEFERRED || writer.deferred_size.bytes > self.memory.cache_bytes() / 4;
+        let bytes = writer.deferred_size.bytes;
+        writer.deferred_charge.set(bytes);
+        let is_enough = writer.deferred.len() >= MAX_DEFERRED
+            || bytes > self.memory.cache_bytes() / 4
+            || writer.deferred_charge.is_over_share();
         drop(writer);
         if is_enough || has_large_diff || self.is_read() {
             self.write_back();
@@ -192,14 +197,16 @@ impl Arrangement {
         writer.cache.replace(&self.format, held, rows);
         writer.changed_at = time;
         let bytes = writer.cache.bytes();
-        let is_full = bytes > self.memory.cache_bytes();
-        writer.cache_charge.set(if is_full { 0 } else { bytes });
+        writer.cache_charge.set(bytes);
+        let is_full = bytes > self.memory.cache_bytes() || writer.cache_charge.is_over_share();
         drop(writer);
         if is_full || self.is_read() {
             self.write_back();
         }
         if is_full {
-            self.writer.borrow_mut().cache = Cache::new(&self.format, false);
+            let mut writer = self.writer.borrow_mut();
+            writer.cache = Cache::new(&self.format, false);
+            writer.cache_charge.set(0);
         }
     }
 
@@ -287,6 +294,7 @@ impl Arrangement {
         let time = writer.changed_at;
         let deferred = std::mem::take(&mut writer.deferred);
         writer.deferred_size = Size::default();
+        writer.deferred_charge.set(0);
         let cached = (writer.cache.unwritten_rows() > 0).then(|| writer.cache.take_unwritten(&self.format));
         drop(writer);
         cached.inspect(|rows| self.write(time, rows));

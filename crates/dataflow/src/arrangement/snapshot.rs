@@ -11,6 +11,7 @@ use itertools::Itertools;
 use super::cursor::MergeCursor;
 use super::format::{Groups, RunFormat, with_words};
 use super::mark::RowMark;
+use super::memory::OpenRead;
 use super::page::Page;
 use super::rank::KeyRank;
 use super::run::Run;
@@ -165,6 +166,7 @@ impl Snapshot {
         // A range of groups whose rows are too many for one piece is halved. A single such group is read with a cursor.
         let mut waiting = vec![(0, groups.len())];
         let mut large: Option<(u32, MergeCursor)> = None;
+        let mut read = None;
         std::iter::from_fn(move || {
             loop {
                 if let Some((group, cursor)) = &mut large
@@ -174,7 +176,9 @@ impl Snapshot {
                 }
                 let (start, end) = waiting.pop()?;
                 let hits = self.locate(&groups, (start as u32..end as u32).collect(), self.format.is_unique);
-                if weight_of(&hits) <= 4 * PIECE_WEIGHT {
+                let fair_weight =
+                    |run: &Arc<Run>| read.get_or_insert_with(|| OpenRead::new(run.memory())).fair_weight();
+                if weight_of(&hits) <= self.runs.first().map_or(0, fair_weight).min(4 * PIECE_WEIGHT) {
                     let mut found = self.resolve(&groups, &hits, &columns);
                     found.rows = found.rows.spread(&self.format.layouts, &columns);
                     let cancels = found.rows.diffs().iter().any(|&diff| diff < 0);

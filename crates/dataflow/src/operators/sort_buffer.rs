@@ -9,7 +9,7 @@ use deltaflow_model::{Chunk, CommitTime};
 
 use super::workspace::Workspace;
 use super::{Pieces, one};
-use crate::arrangement::{Arrangement, RunFormat};
+use crate::arrangement::{Arrangement, BufferCharge, RunFormat};
 
 /// Changes that will be read back in the order of a format.
 pub(super) struct SortBuffer {
@@ -17,6 +17,7 @@ pub(super) struct SortBuffer {
     workspace: Workspace,
     recent: Vec<Chunk>,
     recent_weight: usize,
+    recent_charge: BufferCharge,
     spilled: Option<Spill>,
 }
 
@@ -30,13 +31,22 @@ struct Spill {
 impl SortBuffer {
     pub(super) fn new(format: &Arc<RunFormat>, workspace: &Workspace) -> Self {
         let format = Arc::clone(format);
-        Self { format, workspace: workspace.clone(), recent: Vec::new(), recent_weight: 0, spilled: None }
+        let recent_charge = BufferCharge::new(workspace.budget());
+        Self {
+            format,
+            workspace: workspace.clone(),
+            recent: Vec::new(),
+            recent_weight: 0,
+            recent_charge,
+            spilled: None,
+        }
     }
 
     pub(super) fn push(&mut self, changes: Chunk) {
         self.recent_weight += changes.weight();
+        self.recent_charge.set(self.recent_charge.bytes() + changes.heap_bytes());
         self.recent.push(changes);
-        if self.recent_weight > 4 * self.workspace.piece_weight() {
+        if self.recent_weight > 4 * self.workspace.piece_weight() || self.recent_charge.is_over_share() {
             self.spill();
         }
     }
@@ -67,6 +77,7 @@ impl SortBuffer {
         });
         spill.changes.apply(CommitTime(1), &Chunk::concat(&std::mem::take(&mut self.recent)));
         self.recent_weight = 0;
+        self.recent_charge.set(0);
         spill.set_bytes(spill.changes.size().bytes);
     }
 
@@ -83,6 +94,7 @@ impl SortBuffer {
             self.spill();
         }
         self.recent_weight = 0;
+        self.recent_charge.set(0);
         let Some(spill) = self.spilled.take() else {
             self.recent.push(Chunk::empty(&self.format.layouts));
             return one(Chunk::concat(&std::mem::take(&mut self.recent)));
@@ -107,5 +119,30 @@ impl Spill {
 impl Drop for Spill {
     fn drop(&mut self) {
         self.set_bytes(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::rc::Rc;
+
+    use super::*;
+    use crate::MemoryBudget;
+    use crate::operators::WorkingMemory;
+
+    #[test]
+    fn hundreds_of_buffers_keep_only_a_share_of_the_budget_from_being_evicted() {
+        const BUDGET_BYTES: usize = 256 << 20;
+        let folder = tempfile::tempdir().unwrap();
+        let memory = WorkingMemory::new(&MemoryBudget::new(BUDGET_BYTES, folder.path().into()));
+        let workspace = Workspace::new(&memory, &Rc::default());
+        let rows = Chunk::new(vec![Vec::from_iter(0..10_000).into(); 4], vec![1; 10_000]);
+        let format = Arc::new(RunFormat::new(&rows.layouts(), &[0], &[]));
+        let mut buffers = Vec::from_iter((0..200).map(|_| SortBuffer::new(&format, &workspace)));
+        buffers.iter_mut().for_each(|buffer| buffer.push(rows.clone()));
+
+        let resident_rows: usize = buffers.iter().map(SortBuffer::resident_weight).sum();
+        assert!(resident_rows * rows.fixed_row_bytes() < BUDGET_BYTES / 8);
+        assert!(buffers.iter_mut().all(|buffer| Chunk::concat(&Vec::from_iter(buffer.drain())) == rows));
     }
 }

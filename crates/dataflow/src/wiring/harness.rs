@@ -172,7 +172,9 @@ impl Harness {
                 if let Some(time) = self.next_step(turn.now) {
                     let weight = match scrambler {
                         Some(scrambler) => scrambler.part_weight(self.queue.earliest_weight()),
-                        None if self.operator.intake() == Intake::AsItComes => turn.fair_weight.clamp(1, PART_WEIGHT),
+                        None if self.operator.intake() == Intake::AsItComes || self.must_take_little(turn.pool) => {
+                            turn.fair_weight.clamp(1, PART_WEIGHT)
+                        }
                         None => PART_WEIGHT,
                     };
                     self.step(time, weight, turn.pool);
@@ -209,6 +211,15 @@ impl Harness {
         can_begin.then_some(time)
     }
 
+    /// Whether the next part must be no more than a fair share, even if that means cutting a chunk.
+    ///
+    /// An operator that only carries rows holds none between its turns. Nor is the input of tables and their indexes cut.
+    /// They are few, and every view and lookup waits for them.
+    fn must_take_little(&self, pool: &BufferPool) -> bool {
+        let is_of_table = || self.operator.intake() == Intake::InOrder || self.outlet.never_waits.get();
+        pool.is_crowded() && self.counts_updates && !is_of_table()
+    }
+
     /// Hands the operator the next part of the changes at `time`, which has about this `weight`.
     fn step(&mut self, time: CommitTime, weight: usize, pool: &Arc<BufferPool>) {
         let intake = self.operator.intake();
@@ -222,7 +233,9 @@ impl Harness {
             self.queue.sort_earliest_by_inlet();
         }
         let mut shared = Vec::new();
-        let part = self.queue.take_part(PartSize { weight, additions_first, is_complete }, prepare, pool, &mut shared);
+        let size = PartSize { weight, cuts_chunks: self.must_take_little(pool), additions_first, is_complete };
+        let part = self.queue.take_part(size, prepare, pool, &mut shared);
+        let loan = pool.lend(part.iter().map(|(_, rows)| rows.heap_bytes()).sum());
 
         let is_told_of_last_part = match intake {
             Intake::AsItComes | Intake::InOrder => false,
@@ -248,7 +261,7 @@ impl Harness {
         if intake != Intake::AsItComes {
             shared.clear();
         }
-        self.emitting.push((time, Box::new(pieces.inspect(move |_| _ = &shared))));
+        self.emitting.push((time, Box::new(pieces.inspect(move |_| _ = (&shared, &loan)))));
     }
 
     /// Sends on some of the earliest step's output.
@@ -330,5 +343,52 @@ fn check_row_sizes(rows: &Chunk) {
             "one row takes more than {} MiB. Select fewer of its long values",
             MAX_ROW_BYTES >> 20
         ));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::MemoryBudget;
+    use crate::wiring::Scheduler;
+
+    /// Counts the rows that it is given, and never finishes its first step.
+    struct Endless(Intake, Rc<Cell<usize>>);
+
+    impl PhysicalOperator for Endless {
+        fn step(&mut self, _: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+            self.1.update(|rows| rows + changes[0].iter().map(Chunk::len).sum::<usize>());
+            Box::new(std::iter::repeat(Chunk::empty(&[])))
+        }
+
+        fn intake(&self) -> Intake {
+            self.0
+        }
+    }
+
+    #[test]
+    fn operators_in_the_middle_of_a_step_share_the_room_for_their_input_but_a_sink_takes_a_whole_chunk() {
+        const ROWS: usize = 100_000;
+        let folder = tempfile::tempdir().unwrap();
+        let pool = BufferPool::for_worker(&MemoryBudget::new(64 << 20, folder.path().into()), 1);
+        let mut scheduler = Scheduler::new(Arc::clone(&pool), StepRecorder::new(None, 0), None);
+        let table = Outlet::default();
+        let inlets = || vec![Inlet::new(0, table.subscribe(CommitTime(1)), None)];
+        let [held, carried] = [(); 2].map(|()| Rc::new(Cell::new(0)));
+        let mut running = Vec::new();
+        for intake in [Intake::AsItComes, Intake::InParts, Intake::ByInput].repeat(20) {
+            let operator = Box::new(Endless(intake, Rc::clone(&held)));
+            running.push(scheduler.launch(Harness::new(operator, inlets(), CommitTime(0), Rc::default())));
+        }
+        let sink = Box::new(Endless(Intake::AsItComes, Rc::clone(&carried)));
+        running.push(scheduler.launch(Harness::on_behalf(sink, inlets(), Rc::default())));
+
+        table.send(CommitTime(1), &pool.hold(Chunk::new(vec![vec![0; ROWS].into()], vec![1; ROWS])));
+        table.advance_to(CommitTime(2));
+        scheduler.sweep(CommitTime(1));
+        assert!(held.get() < 20 * ROWS, "60 operators hold {} rows", held.get());
+        assert_eq!(carried.get(), ROWS);
     }
 }

@@ -19,6 +19,9 @@ use deltaflow_model::{Chunk, CommitTime};
 use super::Scrambler;
 use crate::buffer::{Buffer, BufferPool};
 
+/// No chunk is cut into lighter pieces than this, which is 64 KiB at most. They would cost more time than their rows do.
+const MIN_PIECE_WEIGHT: usize = 256;
+
 /// An operator's input, by time.
 #[derive(Default)]
 pub(super) struct InputQueue {
@@ -40,10 +43,20 @@ struct QueuedTime {
 pub(super) struct PartSize {
     /// The part ends with the chunk that brings it to this weight.
     pub(super) weight: usize,
+    /// Whether a chunk that is much heavier than that is cut first.
+    pub(super) cuts_chunks: bool,
     /// Whether retractions are set aside, unless the part is all that there is at its time.
     pub(super) additions_first: bool,
     /// Whether nothing more will arrive at the time.
     pub(super) is_complete: bool,
+}
+
+impl PartSize {
+    /// The pieces that should take the place of `buffer`, or none if it is to be taken as it is.
+    fn pieces_of(self, buffer: &Buffer) -> &[Arc<Buffer>] {
+        let weight = self.weight.max(MIN_PIECE_WEIGHT);
+        if self.cuts_chunks && buffer.weight() > 2 * weight { buffer.pieces(weight) } else { &[] }
+    }
 }
 
 impl InputQueue {
@@ -115,9 +128,19 @@ impl InputQueue {
         let mut part = Vec::new();
         let mut weight = 0;
 
-        while let Some((inlet, buffer)) = pending.arrived.pop_front_if(|_| is_all || weight < size.weight) {
+        while (is_all || weight < size.weight)
+            && let Some((inlet, buffer)) = pending.arrived.pop_front()
+        {
             self.bytes -= buffer.bytes();
             pending.arrived_weight -= buffer.weight();
+            if let pieces @ [_, ..] = size.pieces_of(&buffer) {
+                for piece in pieces.iter().rev() {
+                    self.bytes += piece.bytes();
+                    pending.arrived_weight += piece.weight();
+                    pending.arrived.push_front((inlet, Arc::clone(piece)));
+                }
+                continue;
+            }
             weight += buffer.weight();
             let rows = buffer.read_shared();
             let changes = prepare(inlet, Chunk::clone(&rows));
@@ -137,6 +160,13 @@ impl InputQueue {
             pending.retractions.pop_front_if(|_| has_all_additions && weight < size.weight)
         {
             self.bytes -= buffer.bytes();
+            if let pieces @ [_, ..] = size.pieces_of(&buffer) {
+                for piece in pieces.iter().rev() {
+                    self.bytes += piece.bytes();
+                    pending.retractions.push_front((inlet, Arc::clone(piece)));
+                }
+                continue;
+            }
             weight += buffer.weight();
             part.push((inlet, buffer.read()));
         }
@@ -146,5 +176,30 @@ impl InputQueue {
             earliest.remove();
         }
         part
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryBudget;
+
+    #[test]
+    fn a_heavy_chunk_is_cut_into_light_parts_whose_retractions_still_come_last() {
+        let pool = BufferPool::for_worker(&MemoryBudget::unbounded(), 1);
+        let rows = Chunk::new(vec![Vec::from_iter(0..8000).into()], (0..8000).map(|row| row % 2 * 2 - 1).collect());
+        let mut queue = InputQueue::default();
+        queue.set_aside(CommitTime(1), 0, pool.hold(rows.filter(|row| row < 4000 && row % 2 == 0)));
+        queue.push(CommitTime(1), 0, pool.hold(rows.filter(|row| row >= 4000 || row % 2 == 1)));
+
+        let size = PartSize { weight: MIN_PIECE_WEIGHT, cuts_chunks: true, additions_first: true, is_complete: true };
+        let mut taken = Vec::new();
+        while queue.earliest().is_some() {
+            taken.extend(queue.take_part(size, |_, rows| rows, &pool, &mut Vec::new()).into_iter().map(|(_, it)| it));
+        }
+        assert!(taken.iter().all(|chunk| chunk.len() <= MIN_PIECE_WEIGHT));
+        let all = Chunk::concat(&taken);
+        assert!(all.diffs().is_sorted_by(|this, next| this >= next));
+        assert_eq!((all.len(), all.checksum(), queue.bytes()), (rows.len(), rows.checksum(), 0));
     }
 }

@@ -174,7 +174,7 @@ impl Scheduler {
     /// Gives `task` a turn, keeps the list of backlogged tasks true, and returns the time that the turn took.
     fn run(&mut self, task: &Rc<ScheduledTask>, now: CommitTime, slice: Duration) -> Duration {
         let mut harness = task.harness.borrow_mut();
-        let fair_weight = self.pool.limit_bytes() / NARROW_ROW_BYTES / self.backlogged.len().max(1);
+        let fair_weight = self.pool.step_bytes() / NARROW_ROW_BYTES / self.backlogged.len().max(1);
         let scrambler = self.scrambler.as_ref();
         let worked =
             harness.work(TimeSlice { now, slice, fair_weight, pool: &self.pool, recorder: &self.recorder, scrambler });
