@@ -194,8 +194,12 @@ impl MergeCursor {
         let limit =
             |cursor: &RunCursor| if cursor.passed < cursor.end { limit(cursor).min(cursor.end) } else { cursor.end };
         // Only a run that has rows beyond its limit constrains the others. The horizon is the least of the last rows
-        // that such runs offer.
-        let stopping_early = self.cursors.iter().filter(|cursor| limit(cursor) < cursor.end);
+        // that such runs offer. A run that offers a very wide row counts as one too, or the piece would have the last row
+        // of every run.
+        let stops_early = |cursor: &&RunCursor| {
+            limit(cursor) < cursor.end || cursor.run.weight_of(cursor.passed..cursor.end) > PIECE_WEIGHT
+        };
+        let stopping_early = self.cursors.iter().filter(stops_early);
         let lasts = stopping_early.map(|cursor| cursor.run.mark_at(&self.format, limit(cursor) - 1));
         let horizon: Option<Cow<'_, RowMark>> = lasts.min_by(|this, that| that.compare_mark(&self.format, this));
         // Every run contributes its rows up to and including the horizon.

@@ -241,6 +241,19 @@ fn pages_and_pieces_of_wide_rows_are_bounded_in_bytes() {
 }
 
 #[test]
+fn a_scan_of_many_runs_that_each_have_one_very_wide_row_takes_them_one_at_a_time() {
+    let format = || RunFormat::new(&[Layout::Word, Layout::Bytes], &[0], &[]);
+    let run_of = |key: i64| {
+        let arrangement = Arrangement::new(format(), &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+        arrangement.apply(CommitTime(1), &wide_rows(key..=key, 3 << 20));
+        arrangement.latest().runs
+    };
+    let snapshot = Snapshot::new(format(), (0..10).flat_map(run_of).collect(), CommitTime(1));
+    let keys = snapshot.scan().map(|piece| piece.column(0).words().to_vec());
+    assert_eq!(Vec::from_iter(keys), Vec::from_iter((0..10).map(|key| vec![key])));
+}
+
+#[test]
 fn a_long_string_that_many_rows_share_does_not_make_their_pages_small() {
     let text = deltaflow_model::Column::repeat(Layout::Bytes, ValueRef::Bytes(&[b'x'; 100_000]), 2000);
     let rows = Chunk::new(vec![Vec::from_iter(0..2000).into(), text], vec![1; 2000]);
