@@ -122,6 +122,15 @@ pub fn use_huge_pages(is_wanted: bool) {
     rustix::thread::disable_transparent_huge_pages(!is_wanted).ok();
 }
 
+/// Turns huge pages off if the process has a small memory budget. They add 50 to 100 MiB that no eviction gives back.
+pub fn fit_pages_to(budget_bytes: usize) {
+    /// The tenth by which a budget of this size may be passed has room for that waste, and for a burst besides.
+    const MIN_BUDGET_BYTES: usize = 2 << 30;
+    if budget_bytes < MIN_BUDGET_BYTES {
+        use_huge_pages(false);
+    }
+}
+
 fn start_logging(default: &str) {
     let filter = EnvFilter::try_from_env("DELTAFLOW_LOG").unwrap_or_else(|_| EnvFilter::new(default));
     // The parser logs the text that it reads, which holds the values of inserted rows.

@@ -152,6 +152,7 @@ impl Server {
         let pg = options.listen(options.pg, &alone.0)?.served_by(process::postgres_runtime());
 
         let budget_bytes = memory_bytes(options.memory);
+        process::fit_pages_to(budget_bytes);
         let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, log.clone(), clock, 0);
         let host = Host::new(log.clone(), sequencer.link(), &options.data, budget_bytes);
         let replicas = Replicas::local(host, options.workers);

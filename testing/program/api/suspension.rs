@@ -196,6 +196,16 @@ async fn a_group_that_cannot_be_divided_and_does_not_fit_suspends_its_view_but_a
     assert_eq!(client.rows("TABLE running").await, json!([[8000]]));
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_server_with_a_small_budget_takes_no_huge_pages() {
+    let data = TempDir::new().unwrap();
+    let command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (child, _client) = launch_with(command, data.path(), &["--memory=256MiB"]).await;
+    let status = std::fs::read_to_string(format!("/proc/{}/status", child.id().unwrap())).unwrap();
+    assert!(!status.contains("THP_enabled:\t1"), "{status}");
+}
+
 #[tokio::test]
 async fn a_long_backfill_shows_its_progress_until_the_view_is_suspended() {
     let engine = Engine::with(TABLE).await;

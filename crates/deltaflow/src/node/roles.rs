@@ -23,7 +23,7 @@ use tokio::sync::{SetOnce, watch};
 use super::configuration::LiveConfiguration;
 use super::neighbours::ConfiguredNeighbours;
 use crate::backup;
-use crate::process::explain;
+use crate::process::{explain, fit_pages_to};
 use crate::serve::{memory_bytes, watched_tls};
 use crate::usage::NodeMeter;
 
@@ -199,6 +199,7 @@ impl NodeProcess {
         let exchange = listen(self.listen_address.second()).await?;
         let pool = self.cluster_config.pool_of(self.name).expect("a worker is in a pool");
         let index = pool.index_of(self.name).expect("a worker is in its own pool");
+        fit_pages_to(memory_bytes(pool.memory));
         let host = Host::new(self.log().await?, self.link(), &self.data, memory_bytes(pool.memory));
         let worker =
             ClusterWorker::start(host, self.live.pool_of(self.name, pool), index, Listeners { control, exchange });
@@ -234,6 +235,7 @@ impl NodeProcess {
         let neighbours = Box::new(ConfiguredNeighbours { live: self.live.clone(), own_name: self.name });
         let place =
             GatewayPlace { name: self.name.to_string(), number: self.name.number, data: &self.data, neighbours };
+        fit_pages_to(memory_bytes(self.cluster_config.memory));
         let replicas = Replicas::remote(self.live.pools(), &self.data, memory_bytes(self.cluster_config.memory));
         let gateway = Gateway::new(writer, replicas, token.as_deref(), place);
         self.gateway.get_or_init(|| gateway.clone());
