@@ -46,7 +46,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 
 ## What is left
 
-**found-03 is open.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views. It is probably the
+**[found-03](bug-found-03-replay-reads-large-ticks-ahead.md) has since been addressed.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views. It is probably the
 known overrun of small budgets, memory-33, but the cause was not proved. Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.
 
 **[found-04](bug-found-04-interrupted-rolling-restart.md) has since been fixed.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waited

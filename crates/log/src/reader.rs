@@ -1,17 +1,19 @@
 //! Reads ticks in order, with their rows.
 //!
 //! Several ticks are fetched and unpacked at once, ahead of the caller, so that a replay goes at the pace of whatever
-//! consumes it. At the head this adds no delay.
+//! consumes it. At the head this adds no delay. Fewer are fetched at once if they are large.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use deltaflow_catalog::CatalogChange;
 use deltaflow_ir::Place;
 use deltaflow_model::Result;
 use futures::future::try_join_all;
-use futures::{Stream, StreamExt, TryStreamExt};
-use tokio::sync::mpsc;
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::BlobName;
 use crate::entry::TickEntry;
@@ -23,6 +25,8 @@ use crate::{Log, Position, TickIndex};
 
 /// How many ticks are being fetched at once, and how many more may be buffered.
 const PREFETCH_TICKS: usize = 8;
+/// The room for the rows of all those ticks. It holds 16 ticks at 400,000 narrow rows a second.
+const PREFETCH_BYTES: usize = 24 << 20;
 /// Segments up to this size are decoded in place, since that takes about as long as waking another thread.
 const INLINE_DECODE_BYTES: usize = 32 << 10;
 
@@ -39,7 +43,7 @@ pub struct Tick {
 
 /// Reads consecutive ticks, prefetching in the background until it is dropped.
 pub struct LogReader {
-    ticks: mpsc::Receiver<Result<Tick>>,
+    ticks: mpsc::Receiver<Result<(Tick, OwnedSemaphorePermit)>>,
     _fetcher: Task,
 }
 
@@ -49,6 +53,14 @@ pub(crate) struct Fetched {
     /// One header for each of [`TickEntry::segments`].
     pub headers: Vec<Arc<Header>>,
     pub batches: Vec<Write>,
+}
+
+/// Limits the memory of the ticks that one reader has fetched ahead. A tick does not say how large it is, so that is
+/// guessed from the segments before it.
+struct PrefetchRoom {
+    free_bytes: Arc<Semaphore>,
+    /// The size of the largest recent segment once it is unpacked. Until one has been seen, it is taken to be large.
+    segment_bytes: AtomicUsize,
 }
 
 impl Log {
@@ -61,17 +73,18 @@ impl Log {
     /// possible.
     pub fn read_share_after(&self, mut position: Position, place: Place) -> LogReader {
         let (sender, ticks) = mpsc::channel(PREFETCH_TICKS);
-        let mut fetched = self.prefetch(position.next, move |log, entry| log.fetch_share(entry, place)).boxed();
+        let fetch = move |log: Self, entry| log.fetch_share(entry, place);
+        let mut fetched = self.prefetch(position.next, fetch, |(_, batches, _)| batches).boxed();
         let fetcher = spawn(async move {
             let failure = loop {
-                let (entry, batches, changing) = match fetched.next().await.expect("the log has no end") {
+                let ((entry, batches, changing), room) = match fetched.next().await.expect("the log has no end") {
                     Ok(tick) => tick,
                     Err(error) => break error,
                 };
                 let batches = batches.into_iter().map(|write| position.fit(write)).collect();
                 position.advance(&entry, changing.as_deref());
                 let change = changing.and_then(|header| header.change().cloned());
-                sender.send(Ok(Tick { position: position.clone(), batches, change })).await.ok();
+                sender.send(Ok((Tick { position: position.clone(), batches, change }, room))).await.ok();
             };
             while sender.send(Err(failure.clone())).await.is_ok() {}
         });
@@ -79,19 +92,34 @@ impl Log {
     }
 
     pub(crate) fn fetched(&self, from: TickIndex) -> impl Stream<Item = Result<Fetched>> + use<> {
-        self.prefetch(from, Self::fetch_whole)
+        self.prefetch(from, Self::fetch_whole, |tick| &tick.batches).map_ok(|(tick, _)| tick)
     }
 
-    fn prefetch<T, Fetch, F>(&self, from: TickIndex, fetch: Fetch) -> impl Stream<Item = Result<T>> + use<T, Fetch, F>
+    /// Yields each tick with its claim on the room for prefetching, which is to be dropped once the tick has been taken.
+    fn prefetch<T, Fetch, F>(
+        &self,
+        from: TickIndex,
+        fetch: Fetch,
+        batches_of: fn(&T) -> &Vec<Write>,
+    ) -> impl Stream<Item = Result<(T, OwnedSemaphorePermit)>> + use<T, Fetch, F>
     where
         Fetch: Fn(Self, TickEntry) -> F,
         F: Future<Output = Result<T>>,
     {
         let log = self.clone();
-        self.entries(from)
-            .map_ok(move |entry| fetch(log.clone(), entry))
-            .map(|tick| async { tick?.await })
-            .buffered(PREFETCH_TICKS)
+        let room = Arc::new(PrefetchRoom::new());
+        // Claims are made one after another, so no tick waits for room that a later one holds.
+        let claimed = self.entries(from).and_then({
+            let room = Arc::clone(&room);
+            move |entry| room.claim(entry.admitted.len()).map(|claim| Ok((entry, claim)))
+        });
+        let fetching = claimed.map_ok(move |(entry, claim)| {
+            let room = Arc::clone(&room);
+            let segments = entry.admitted.len();
+            let noted = fetch(log.clone(), entry).inspect_ok(move |tick| room.note(segments, batches_of(tick)));
+            noted.map_ok(|tick| (tick, claim))
+        });
+        fetching.map(|tick| async { tick?.await }).buffered(PREFETCH_TICKS)
     }
 
     async fn fetch_whole(self, entry: TickEntry) -> Result<Fetched> {
@@ -124,14 +152,34 @@ impl LogReader {
     /// Errors are final: `HistoryGone` if the tick has been trimmed, or else `Damaged` or `UnknownVersion`.
     pub async fn next(&mut self) -> Result<Tick> {
         match self.ticks.recv().await {
-            Some(tick) => tick,
+            Some(tick) => tick.map(|(tick, _)| tick),
             None => std::future::pending().await,
         }
     }
 
     /// The next tick, if it has been fetched already.
     pub fn try_next(&mut self) -> Result<Option<Tick>> {
-        self.ticks.try_recv().ok().transpose()
+        self.ticks.try_recv().ok().map(|tick| tick.map(|(tick, _)| tick)).transpose()
+    }
+}
+
+impl PrefetchRoom {
+    fn new() -> Self {
+        Self { free_bytes: Arc::new(Semaphore::new(PREFETCH_BYTES)), segment_bytes: PREFETCH_BYTES.into() }
+    }
+
+    /// Waits for room for a tick of this many `segments`. Two ticks always fit, so one is fetched while another waits.
+    fn claim(&self, segments: usize) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
+        let bytes = (segments * self.segment_bytes.load(Relaxed)).min(PREFETCH_BYTES / 2);
+        Arc::clone(&self.free_bytes).acquire_many_owned(bytes as u32).map(|claim| claim.expect("it is never closed"))
+    }
+
+    /// Records that a tick of this many `segments` had these `batches`. A large segment is forgotten by degrees.
+    fn note(&self, segments: usize, batches: &[Write]) {
+        let bytes: usize = batches.iter().map(|(.., rows)| rows.heap_bytes()).sum();
+        if let Some(each) = bytes.checked_div(segments) {
+            self.segment_bytes.store(each.max(self.segment_bytes.load(Relaxed) / 4 * 3), Relaxed);
+        }
     }
 }
 

@@ -103,6 +103,30 @@ async fn a_burst_of_few_wide_rows_is_spread_over_segments_and_ticks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_fetches_few_ticks_ahead_if_they_are_large() {
+    let (stores, server) = start(photos(vec![])).await;
+    // A replica that has applied everything, and needs all of the log.
+    let replica = Progress::start(server.sequencer.link(), 0);
+    replica.applied(AppliedTicks::before(u64::MAX));
+    replica.keep_from(0);
+    let before = server.writer.head().await.unwrap();
+    for id in 0..12 {
+        server.writer.submit(batch(wide_rows(id * 8..(id + 1) * 8, MIB))).await.unwrap();
+    }
+    let reads = || stores.names("segments").iter().map(|name| stores.reads_of(name)).sum::<usize>();
+    sleep(Duration::from_secs(5)).await;
+    let reads_before = reads();
+
+    let mut reader = server.log.read_after(before);
+    sleep(Duration::from_secs(5)).await;
+    assert!((1..=3).contains(&(reads() - reads_before)), "{} segments were read", reads() - reads_before);
+    let mut rows = 0;
+    while rows < 12 * 8 {
+        rows += reader.next().await.unwrap().batches.iter().map(|(.., rows)| rows.len()).sum::<usize>();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_transaction_too_large_for_one_message_is_refused() {
     let (_, server) = start(photos(vec![])).await;
     let photo = Column::repeat(Layout::Bytes, ValueRef::Bytes(&vec![b'x'; MIB / 2]), 2000);
