@@ -18,7 +18,7 @@ use deltaflow_model::{CommitTime, ViewId};
 
 use super::trouble::{Cause, Trouble};
 use crate::host::MAX_HELD_LOG_BYTES;
-use crate::stats::{MemoryUse, Usage};
+use crate::stats::{CAUGHT_UP_WITHIN, MemoryUse, Usage};
 
 /// A node that cannot hold this much, on disk or in memory, has a problem that stopping a view would not cure. It is a
 /// few times the size of the program itself.
@@ -50,6 +50,8 @@ pub(super) struct LastResort {
     /// The choice stands for as long as its cause does, since the replicas need some seconds to act on it.
     blamed: Vec<(ViewId, Trouble)>,
     rests_until: Duration,
+    /// The time of the last tick that had been read at the previous review.
+    read_through: CommitTime,
 }
 
 /// How much log a replica has read, by time. Rows are counted at their size in memory, which is more than on disk.
@@ -129,6 +131,13 @@ pub(super) fn shortage(MemoryUse { budget_bytes, resident_bytes, unspillable_byt
 }
 
 impl LastResort {
+    /// Whether a replica that has read the log through `position`, and is to be reviewed now, is still being fed old
+    /// ticks. One that is stuck on a single large time, as when a table expires after an outage, is given no more rows.
+    pub(super) fn is_replaying(&mut self, position: CommitTime, head: CommitTime) -> bool {
+        let has_read_more = std::mem::replace(&mut self.read_through, position) < position;
+        has_read_more && head.since(position) > CAUGHT_UP_WITHIN
+    }
+
     /// The troubles at `now` of a replica whose processes have these `usages`, given the nodes of each view. They include
     /// one of [`Trouble::WHOLE_REPLICA`] if it has run out of room, whether or not any view is to blame.
     ///

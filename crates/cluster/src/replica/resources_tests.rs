@@ -108,6 +108,14 @@ fn views_are_stopped_for_memory_once_holding_back_input_has_not_helped_unless_th
 }
 
 #[test]
+fn a_replica_that_reads_no_more_ticks_does_not_count_as_replaying_however_far_behind_it_is() {
+    let mut last_resort = LastResort::default();
+    let head = CommitTime(1_000_000);
+    let positions = [100, 200, 200, 200, 300, head.0].map(CommitTime);
+    assert_eq!(positions.map(|it| last_resort.is_replaying(it, head)), [true, true, false, false, true, false]);
+}
+
+#[test]
 fn queries_are_stopped_before_a_costlier_view_if_that_frees_enough() {
     let blamed = |query_mib| {
         let nodes = usage(0, &[(200, 0), (200, 0), (query_mib, 0), (query_mib, 0), (query_mib, 0)]).nodes;

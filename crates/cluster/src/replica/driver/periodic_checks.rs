@@ -115,7 +115,7 @@ impl Driver {
         troubles.extend(self.lag_troubles(usages));
         troubles.extend(exploding.chain(failed).map(caused(Cause::Failed)));
         let footprints = Vec::from_iter(self.footprints.iter().map(|(&id, footprint)| (id, &footprint.nodes[..])));
-        let is_replaying = self.writer.latest().time.since(self.position.time) > CAUGHT_UP_WITHIN;
+        let is_replaying = self.last_resort.is_replaying(self.position.time, self.writer.latest().time);
         let queries = self.footprints.keys().copied().filter(|&id| !self.is_named_view(id)).collect();
         troubles.extend(self.last_resort.review(self.running, usages, &footprints, &queries, is_replaying));
         // Collecting into a map keeps the last entry for each view, which after sorting is the most severe.
