@@ -10,13 +10,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use deltaflow_model::{CommitTime, Result};
 use deltaflow_wire::{Format, FormatError};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::Manifest;
 use crate::answer::ReceiptDetail;
 use crate::ledger::ConflictTracker;
 use crate::ledger::DedupState;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Receipts};
 use crate::log::unreadable;
 use crate::tasks::offload;
 use crate::{BlobName, Log};
@@ -31,6 +32,11 @@ const FEW_RECEIPTS: usize = 100;
 /// At this many layers, all are merged. Producers that send seldom keep their receipts for hours, in layers that would
 /// otherwise never be merged.
 const MAX_LAYERS: usize = 32;
+/// A layer is encoded and decoded whole, which takes several times what its receipts do. So a span of time is divided into
+/// layers of no more than one part in this many of all receipts, or else [`MANY_RECEIPTS`]. A merge of all layers then leaves
+/// well under [`MAX_LAYERS`].
+const LAYER_FRACTION: usize = 12;
+const MANY_RECEIPTS: usize = 100_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Layer {
@@ -47,13 +53,6 @@ struct DetailedDedupState {
     details: Vec<Option<ReceiptDetail>>,
 }
 
-/// A layer that has yet to be written.
-struct LayerDraft {
-    bytes: Bytes,
-    end: CommitTime,
-    receipts: usize,
-}
-
 impl Log {
     /// Writes the new layers of the snapshot that follows `parent`, and returns all its layers. The ledger is moved to
     /// another thread meanwhile, and is returned too.
@@ -64,12 +63,20 @@ impl Log {
         ledger: Ledger,
     ) -> Result<(Vec<Layer>, Ledger)> {
         let mut layers = parent.dedup.clone();
-        let (mut layers, drafts, ledger) = offload(move || {
-            let drafts = revise(&mut layers, &ledger);
-            (layers, drafts, ledger)
+        let (mut layers, spans, mut ledger) = offload(move || {
+            let spans = revise(&mut layers, &ledger);
+            (layers, spans, ledger)
         })
         .await;
-        for LayerDraft { bytes, end, receipts } in drafts {
+        for span in spans {
+            let end = span.end;
+            let draft = move || {
+                let DedupState { receipts, admitted } = &ledger.dedup;
+                let slice = DedupState { receipts: receipts.slice(&span), admitted: admitted.clone() };
+                (slice.receipts.count_before(end), encode(slice), ledger)
+            };
+            let (receipts, bytes);
+            (receipts, bytes, ledger) = offload(draft).await;
             let blob = self.put_snapshot(parent.generation + 1, epoch, "receipts", bytes).await?;
             layers.push(Layer { blob, end, receipts });
         }
@@ -95,18 +102,14 @@ impl Log {
     }
 }
 
-/// Drafts a layer for the new receipts. If the oldest layers are worth merging, removes them and drafts their
-/// replacement too.
+/// Returns the spans of the layers to write, which hold the new receipts. If the oldest layers are worth merging, removes
+/// them and includes their span too.
 ///
 /// For example, if the two oldest layers were saved with 1,000 receipts each and 500 of those are still remembered,
 /// they are merged, since 500 is within a quarter of 2,000 plus [`FEW_RECEIPTS`].
-fn revise(layers: &mut Vec<Layer>, ledger: &Ledger) -> Vec<LayerDraft> {
-    let DedupState { receipts, admitted } = &ledger.dedup;
-    let draft = |span: Range<CommitTime>| {
-        let slice = DedupState { receipts: receipts.slice(&span), admitted: admitted.clone() };
-        LayerDraft { receipts: slice.receipts.count_before(span.end), end: span.end, bytes: encode(slice) }
-    };
-    let newest = draft(layers.last().map_or(CommitTime(0), |last| last.end)..ledger.position.time.next());
+fn revise(layers: &mut Vec<Layer>, ledger: &Ledger) -> Vec<Range<CommitTime>> {
+    let receipts = &ledger.dedup.receipts;
+    let newest = layers.last().map_or(CommitTime(0), |last| last.end)..ledger.position.time.next();
 
     let is_mostly_forgotten = |oldest: &[Layer]| {
         let saved: usize = oldest.iter().map(|layer| layer.receipts).sum();
@@ -114,12 +117,23 @@ fn revise(layers: &mut Vec<Layer>, ledger: &Ledger) -> Vec<LayerDraft> {
     };
     let merged = (2..=layers.len()).take_while(|&count| is_mostly_forgotten(&layers[..count])).last();
     let merged = if layers.len() < MAX_LAYERS { merged.unwrap_or(0) } else { layers.len() };
-    let oldest = layers.drain(..merged).next_back().map(|last| draft(CommitTime(0)..last.end));
-    oldest.into_iter().chain([newest]).collect()
+    let oldest = layers.drain(..merged).next_back().map(|last| CommitTime(0)..last.end);
+    let max_receipts = MANY_RECEIPTS.max(receipts.len() / LAYER_FRACTION);
+    oldest.into_iter().chain([newest]).flat_map(|span| divide(span, receipts, max_receipts)).collect()
 }
 
-fn encode(mut state: DedupState) -> Bytes {
-    let details = Vec::from_iter(state.receipts.details().map(Option::take));
+/// Divides a `span` of time into consecutive spans with about `max_receipts` or fewer, without parting those of one tick.
+fn divide(span: Range<CommitTime>, receipts: &Receipts, max_receipts: usize) -> Vec<Range<CommitTime>> {
+    let mut times = Vec::from_iter(receipts.times_in(&span));
+    times.sort_unstable();
+    let mut starts = vec![span.start];
+    starts.extend(times.into_iter().step_by(max_receipts).skip(1));
+    starts.dedup();
+    starts.into_iter().chain([span.end]).tuple_windows().map(|(start, end)| start..end).collect()
+}
+
+fn encode(state: DedupState) -> Bytes {
+    let details = Vec::from_iter(state.receipts.details());
     if details.iter().any(Option::is_some) {
         DETAILED_FORMAT.encode(&DetailedDedupState { state, details })
     } else {
@@ -132,6 +146,6 @@ fn decode(bytes: &[u8]) -> Result<DedupState, FormatError> {
         Err(FormatError::UnknownVersion { .. }) => return FORMAT.decode(bytes),
         detailed => detailed?,
     };
-    state.receipts.details().zip(details).for_each(|(place, detail)| *place = detail);
+    state.receipts.set_details(details.into_iter());
     Ok(state)
 }

@@ -2,6 +2,7 @@
 //! the same.
 
 mod conflicts;
+mod receipt_list;
 mod receipts;
 
 use std::collections::BTreeMap;

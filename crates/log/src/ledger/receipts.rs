@@ -5,7 +5,7 @@
 //! Sequences are kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a
 //! hundred. Memory is bounded by refusing batches that would need more, and never by forgetting early.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use deltaflow_model::CommitTime;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::receipt_list::{Kept, ReceiptList};
 use crate::Position;
 use crate::answer::ReceiptDetail;
 use crate::entry::{PassedOver, Stamp};
@@ -29,11 +30,11 @@ const OLD_RUN_BYTES: usize = 1 << 10;
 /// count, since the producer may be waiting to resend.
 const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 
-/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes 6 kB,
-/// and a sequencer holds two ledgers while it compacts.
+/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes about
+/// half of that, in the two ledgers of a sequencer that compacts.
 const BUDGET_BYTES_PER_PRODUCER: usize = 8 << 10;
-/// There is room for this many producers under any budget.
-const MIN_PRODUCERS: usize = 62_500;
+/// There is room for this many producers under any budget. They fit in 256 MiB.
+const MIN_PRODUCERS: usize = 32_768;
 /// One part in this many of the room is kept for producers that have an [owner](owner_of).
 const RESERVED_FRACTION: usize = 5;
 /// This many gaps between ranges of sequences count as one producer, since they take as much memory.
@@ -69,18 +70,7 @@ struct Producer {
     /// The first and last sequence of each range of applied sequences.
     applied: BTreeMap<i64, i64>,
     /// The receipts that are still kept, oldest first.
-    recent: VecDeque<Kept>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Kept {
-    sequence: i64,
-    digest: u64,
-    stamp: Stamp,
-    running_seconds: u64,
-    /// This is saved apart, as [`Receipts::details`], so that the rest keeps the format of cluster version 1.
-    #[serde(skip)]
-    detail: Option<ReceiptDetail>,
+    recent: ReceiptList,
 }
 
 impl Receipts {
@@ -97,14 +87,14 @@ impl Receipts {
             producer.filter(|producer| producer.has_applied(origin.sequence))
         };
         if let Some(producer) = applied_by(&origin.producer) {
-            let receipt = producer.receipt(origin.sequence);
+            let receipt = producer.recent.find(origin.sequence);
             return Some(receipt.map_or(PassedOver::AlreadyApplied, |kept| kept.compare(origin, detail)));
         }
         // Another token may have loaded this batch of a file. That is believed only if its receipt shows the same content
         // and the same table. The table's name is not enough, since the token may have sent it before a `TRUNCATE`.
         let loaders = load_of(&origin.producer).and_then(|load| self.loads.get(load));
         if let Some(producer) = loaders.into_iter().flatten().find_map(applied_by) {
-            let receipt = producer.receipt(origin.sequence).filter(|kept| kept.digest == origin.digest);
+            let receipt = producer.recent.find(origin.sequence).filter(|kept| kept.digest == origin.digest);
             return Some(receipt.map_or(PassedOver::SequenceConflict, |kept| kept.compare(origin, detail)));
         }
         if self.refused.is_empty() {
@@ -147,19 +137,19 @@ impl Receipts {
         };
         let room_before = producer.room();
         if !producer.is_remembered(stamp.time, running) {
-            *producer = Producer { since: stamp.time, applied: BTreeMap::new(), recent: VecDeque::with_capacity(1) };
+            *producer = Producer { since: stamp.time, ..Producer::default() };
         }
         if producer.has_applied(sequence) {
             // Release 0.1.0 counted outages as idle time, so the tick's author may have forgotten the producer.
             assert!(stamp.time.since(producer.since) > IDLE_LIMIT, "sequence {sequence} was applied twice");
-            producer.recent.retain(|kept| kept.sequence != sequence);
+            producer.recent = producer.recent.iter().filter(|kept| kept.sequence != sequence).collect();
         } else {
             producer.mark_applied(sequence);
         }
         self.taken.change(name, room_before, producer.room());
         producer.forget_old(running, LATEST_KEPT - 1);
         let detail = batch.detail.clone();
-        producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail });
+        producer.recent.extend([Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail }]);
     }
 
     /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
@@ -167,36 +157,52 @@ impl Receipts {
         self.refused.retain(|_, judged_at| now.time.since(*judged_at) < ADMISSION_WINDOW);
         self.producers.retain(|_, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
-            producer.recent.shrink_to(2 * producer.recent.len());
             producer.forget_old_runs(now.running);
             producer.is_remembered(now.time, now.running)
         });
         self.count_room();
     }
 
+    /// How many receipts there are.
+    pub(crate) fn len(&self) -> usize {
+        self.producers.values().map(|producer| producer.recent.len()).sum()
+    }
+
+    /// The times of the receipts that were stamped in a span of time, in no order.
+    pub(crate) fn times_in(&self, span: &Range<CommitTime>) -> impl Iterator<Item = CommitTime> {
+        self.producers.values().flat_map(|producer| {
+            producer.recent.since(span.start).map(|kept| kept.stamp.time).take_while(|time| *time < span.end)
+        })
+    }
+
     /// How many of the receipts were stamped before `time`.
     pub(crate) fn count_before(&self, time: CommitTime) -> usize {
-        self.producers.values().map(|producer| producer.count_before(time)).sum()
+        self.producers.values().map(|producer| producer.recent.count_before(time)).sum()
     }
 
     /// The receipts that were stamped in a span of time, and all else that is known of their producers.
     pub(crate) fn slice(&self, span: &Range<CommitTime>) -> Self {
         let slice = |(name, producer): (&String, &Producer)| {
-            let recent = producer.recent.range(producer.count_before(span.start)..producer.count_before(span.end));
-            (recent.len() > 0).then(|| {
-                let applied = producer.applied.clone();
-                let recent = recent.cloned().collect();
-                (name.clone(), Producer { since: producer.since, applied, recent })
-            })
+            let recent = producer.recent.since(span.start).take_while(|kept| kept.stamp.time < span.end);
+            let recent = ReceiptList::from_iter(recent);
+            (recent.len() > 0)
+                .then(|| (name.clone(), Producer { since: producer.since, applied: producer.applied.clone(), recent }))
         };
         let producers = self.producers.iter().filter_map(slice).collect();
         Self { producers, refused: self.refused.clone(), ..Self::default() }
     }
 
     /// The detail of every receipt, in the order of the producers' names and then of the stamps.
-    pub(crate) fn details(&mut self) -> impl Iterator<Item = &mut Option<ReceiptDetail>> {
-        let producers = self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name);
-        producers.flat_map(|(_, producer)| &mut producer.recent).map(|kept| &mut kept.detail)
+    pub(crate) fn details(&self) -> impl Iterator<Item = Option<ReceiptDetail>> {
+        let producers = self.producers.iter().sorted_unstable_by_key(|&(name, _)| name);
+        producers.flat_map(|(_, producer)| producer.recent.iter()).map(|kept| kept.detail)
+    }
+
+    /// Gives the receipts the [`details`](Self::details) that were saved apart from them.
+    pub(crate) fn set_details(&mut self, mut details: impl Iterator<Item = Option<ReceiptDetail>>) {
+        for (_, Producer { recent, .. }) in self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name) {
+            *recent = recent.iter().map(|kept| Kept { detail: details.next().flatten(), ..kept }).collect();
+        }
     }
 
     /// Adds the [`slice`](Self::slice) of the next span of time.
@@ -206,7 +212,7 @@ impl Receipts {
             match self.producers.get_mut(&name) {
                 Some(producer) if producer.since == later.since => {
                     producer.applied = later.applied;
-                    producer.recent.extend(later.recent);
+                    producer.recent.extend(later.recent.iter());
                 }
                 _ => drop(self.producers.insert(name, later)),
             }
@@ -276,14 +282,10 @@ impl Producer {
     /// Whether the producer has been active within [`IDLE_LIMIT`]. The answer does not depend on when the receipts were
     /// last tidied, so all sequencers agree.
     fn is_remembered(&self, now: CommitTime, running: Duration) -> bool {
-        self.recent.back().is_some_and(|last| {
+        self.recent.last().is_some_and(|(time, running_seconds)| {
             // Running time is kept in whole seconds, so it alone could forget a producer a moment early.
-            now.since(last.stamp.time) <= IDLE_LIMIT || running.as_secs() <= last.running_seconds + IDLE_LIMIT.as_secs()
+            now.since(time) <= IDLE_LIMIT || running.as_secs() <= running_seconds + IDLE_LIMIT.as_secs()
         })
-    }
-
-    fn count_before(&self, time: CommitTime) -> usize {
-        self.recent.partition_point(|kept| kept.stamp.time < time)
     }
 
     /// The room that the producer takes, counted in gaps. It takes none until it has applied a sequence.
@@ -309,30 +311,19 @@ impl Producer {
         }
     }
 
-    /// The receipt for a sequence, if it is still kept. Sequences nearly always rise, so a binary search is tried
-    /// first.
-    fn receipt(&self, sequence: i64) -> Option<&Kept> {
-        match self.recent.binary_search_by_key(&sequence, |kept| kept.sequence) {
-            Ok(at) => Some(&self.recent[at]),
-            Err(_) => self.recent.iter().rfind(|kept| kept.sequence == sequence),
-        }
-    }
-
     fn forget_old_runs(&mut self, running: Duration) {
-        let old = self.recent.iter_mut().take_while(|kept| kept.running_seconds + RECENT_SECONDS < running.as_secs());
-        let mut answers = Vec::from_iter(old.filter_map(|kept| Some(&mut kept.detail.as_mut()?.answer)));
         let mut room_bytes = OLD_RUN_BYTES;
-        while let Some(answer) = answers.pop() {
-            match room_bytes.checked_sub(answer.run_bytes()) {
-                Some(left_bytes) => room_bytes = left_bytes,
-                None => answer.forget_runs(),
+        self.recent.edit_runs(|running_seconds, answer| {
+            if running_seconds + RECENT_SECONDS < running.as_secs() {
+                match room_bytes.checked_sub(answer.run_bytes()) {
+                    Some(left_bytes) => room_bytes = left_bytes,
+                    None => answer.forget_runs(),
+                }
             }
-        }
+        });
     }
 
     fn forget_old(&mut self, running: Duration, keep: usize) {
-        while self.recent.len() > keep && self.recent[0].running_seconds + RECENT_SECONDS < running.as_secs() {
-            self.recent.pop_front();
-        }
+        self.recent.forget_before(running.as_secs().saturating_sub(RECENT_SECONDS), keep);
     }
 }

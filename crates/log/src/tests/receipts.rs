@@ -16,6 +16,9 @@ fn refused(receipt: &Receipt) -> Vec<(usize, Code)> {
     receipt.refused.iter().map(|refusal| (refusal.row, refusal.error.code)).collect()
 }
 
+/// A budget that has room for 62,500 producers.
+const BUDGET_BYTES: usize = 62_500 * (8 << 10);
+
 #[tokio::test(start_paused = true)]
 async fn refusals_count_rows_as_the_request_did() {
     let server = Server::with(Table { earliness: Some(LATENESS), ..scans() }).await;
@@ -198,7 +201,7 @@ async fn a_receipt_counts_the_accepted_rows_that_had_expired_already() {
 #[tokio::test(start_paused = true)]
 async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothing() {
     let start = |log: Log, from| {
-        let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(from), 0);
+        let sequencer = Sequencer::configured(crate::TICK, BUDGET_BYTES, log.clone(), RuntimeClock::from(from), 0);
         Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
     };
     let mut server = start(Memory::default().log(), START);
@@ -228,7 +231,7 @@ async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothi
 #[tokio::test(start_paused = true)]
 async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
     let log = Memory::default().log();
-    let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(START), 0);
+    let sequencer = Sequencer::configured(crate::TICK, BUDGET_BYTES, log.clone(), RuntimeClock::from(START), 0);
     let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
     server.create(Table { lateness: None, ..scans() }).await;
     let applied = async |prefix: &str, producers: usize| {
@@ -245,4 +248,18 @@ async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
     assert_eq!(applied("careless/", 33_000).await, 31_250);
     assert_eq!(applied("unowned-", 20_000).await, 18_750);
     assert_eq!(applied("careful/", 1_000).await, 1_000);
+}
+
+#[test]
+fn a_small_budget_takes_no_more_producers_than_fit_in_it() {
+    let mut receipts = Receipts::default();
+    let stamp = Stamp { time: START, order: 0, judged_at: START };
+    for producer in 0..48_000 {
+        let origin = Origin { producer: producer.to_string(), sequence: 0, digest: 0 };
+        if receipts.has_room_for(&origin, &Receipts::default(), 256 << 20) {
+            let batch = BatchHeader { weight: 1, origin: Some(origin), ..BatchHeader::default() };
+            receipts.record(&batch, stamp, Duration::ZERO);
+        }
+    }
+    assert_eq!(receipts.count_before(START.next()), 26_215);
 }

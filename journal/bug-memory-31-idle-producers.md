@@ -1,0 +1,15 @@
+# The receipts of idle producers did not fit in a small budget
+
+**How it showed.** Under `--memory 256MiB`, 48,000 producers that each sent 34 batches took the process to 430 MiB, and it stayed there.
+
+**Cause.** There was room for 62,500 producers under any budget. A receipt took 88 bytes, in each of the two ledgers of a sequencer that
+compacts, and a snapshot that merged all layers copied every receipt several times more.
+
+**Fix.** Receipts are packed in blocks, at about 40 bytes each, and the two ledgers share equal blocks (`crates/log/src/ledger/receipt_list.rs`).
+A layer has at most about a twelfth of all receipts, and layers are written one at a time. The room under a small budget is what fits in 256 MiB. No format has changed.
+
+**Test.** `a_small_budget_takes_no_more_producers_than_fit_in_it` in `crates/log/src/tests/receipts.rs`, and
+`two_ledgers_keep_a_producers_receipts_in_under_three_kilobytes_together` in `crates/log/src/ledger/receipt_list.rs`.
+
+**Cost.** Recording a batch packs one or two blocks of 16 receipts again. Under a budget of less than 488 MiB there is room for fewer producers:
+32,768 at 256 MiB, of which 26,215 may have names without an owner. Known producers always carry on.
