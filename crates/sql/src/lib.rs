@@ -27,7 +27,7 @@ mod write;
 pub use copy::{CopyIn, Quotes, Spelling};
 pub use live_query::{bind_live_query, bind_live_query_beside};
 pub use operator_command::{AuditKind, OperatorCommand, SESSION_IDS};
-pub use parse::{Parsed, parse};
+pub use parse::{Parsed, parse, parse_within};
 pub use settings::{MAX_STALENESS, Settings, parse_staleness};
 pub use statement::{
     Control, CursorCommand, CursorDeclaration, Description, Invocation, Issue, SelectSource, Statement, Subscribed,

@@ -24,8 +24,19 @@ impl SqlSession {
         let for_role = script.len() * SYNTAX_BYTES_A_BYTE;
         let (for_gateway, script) =
             offload_if(script.len() > QUICK_TEXT_BYTES, || (estimate_bytes(&script), script)).await;
-        let room = self.room_for(for_role, for_gateway)?;
-        let parse = move || deltaflow_sql::parse(&script).map(|statements| (statements, room));
+        let mut room = self.room_for(for_role, for_gateway)?;
+        let gateway = self.gateway.clone();
+        let caller = self.caller.clone();
+        let parse = move || {
+            // The text suffices for ordinary statements, but only the tokens show which lists have large items.
+            let reserve = |bytes: usize| {
+                if bytes > for_gateway {
+                    room.extend(gateway.charge_statement(&caller, bytes - for_gateway)?.into_iter().map(Arc::new));
+                }
+                Ok(())
+            };
+            deltaflow_sql::parse_within(&script, reserve).map(|statements| (statements, room))
+        };
         let (statements, room) = self.gateway.interpret(&self.caller, parse).await?;
         let call = |parsed| StatementCall {
             parsed: Arc::new(parsed),

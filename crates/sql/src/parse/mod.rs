@@ -9,6 +9,7 @@ mod copy;
 mod cursor;
 mod dialect;
 mod excerpt;
+mod memory;
 mod objects;
 mod operator_command;
 mod postgres_grammar;
@@ -132,9 +133,15 @@ pub(crate) enum Listing {
 
 /// The statements of `script`, leaving out empty ones. A syntax error anywhere fails them all.
 pub fn parse(script: &str) -> Result<Vec<Parsed>> {
+    parse_within(script, |_| Ok(()))
+}
+
+/// Like [`parse`], but first has `reserve` grant or refuse the memory that the script's tokens will take as statements.
+pub fn parse_within(script: &str, reserve: impl FnOnce(usize) -> Result<()>) -> Result<Vec<Parsed>> {
     let tokens = Tokenizer::new(&PostgreSqlDialect {}, script).tokenize_with_location();
     let mut tokens = tokens.map_err(|error| postgres_grammar::reconsider(syntax_error(error.into()), script, &[]))?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    reserve(memory::estimate_bytes(&tokens))?;
     let statements = tokens.split(|token| token.token == Token::SemiColon);
     let mut cursor = ScriptCursor::new(script);
     budget::for_parsing(tokens.len() * TOKEN_UNITS + script.len(), || {

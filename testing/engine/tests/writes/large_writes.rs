@@ -52,6 +52,23 @@ fn a_statement_whose_syntax_would_not_fit_in_memory_is_refused() {
 }
 
 #[test]
+fn a_list_is_charged_for_the_size_of_its_items() {
+    let server = TestServer::start_within(128 << 20, 1, Arc::new(SystemClock)).unwrap();
+    let mut client = server.connect().unwrap();
+    let list = |item| vec![item; 50_000].join(",");
+    ask(&mut client, &format!("SELECT 1 WHERE 1 IN ({})", list("1"))).unwrap();
+    for statement in [
+        format!("SELECT 1 ORDER BY {}", list("1")),
+        format!("VALUES (1) ORDER BY {}", list("1")),
+        format!("SELECT 1 WHERE 1 IN (VALUES (1) ORDER BY {})", list("1")),
+        format!("SELECT 1 FROM {}", list("t")),
+        format!("SELECT 1 FROM {}", vec!["t JOIN t"; 20_000].join(",")),
+    ] {
+        assert_eq!(ask(&mut client, &statement), Err(TOO_LARGE.into()), "{}", &statement[..50]);
+    }
+}
+
+#[test]
 fn a_transaction_may_not_keep_more_statements_than_fit_in_memory() {
     let server = TestServer::start_within(128 << 20, 1, Arc::new(SystemClock)).unwrap();
     let mut client = server.connect().unwrap();
