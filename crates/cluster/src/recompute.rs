@@ -19,12 +19,10 @@ use itertools::Itertools;
 use tokio::sync::mpsc;
 
 use crate::Content;
+use crate::replica::shortage;
+use crate::stats::MemoryUse;
 use crate::threads::blocking;
 
-/// The memory budget of a recomputation. State beyond it spills to the system's temporary folder.
-const MEMORY_BYTES: usize = 512 << 20;
-/// The recomputation fails if the state that cannot spill exceeds this.
-const MAX_BYTES: usize = 4 * MEMORY_BYTES;
 const STEPS_IN_FLIGHT: u64 = 4;
 
 /// Computes the content of a materialized view of `catalog` at `time`, a tick no earlier than the start of `replay`.
@@ -34,11 +32,12 @@ pub async fn recompute(
     catalog: Arc<Catalog>,
     view: ViewId,
     time: CommitTime,
+    store: &RowStore,
     report: impl Fn(u64),
 ) -> Result<Content> {
     let planned = catalog.clone();
     let Migration { graph, tables, views, .. } = blocking(move || Planner::alone(&planned, view)).await;
-    let mut run = Recomputation::start();
+    let mut run = Recomputation::start(store);
     // Load the tables first, with no view installed.
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
     run.send(Command::Install { graph: graph.clone(), tables: tables.clone(), views: Vec::new() });
@@ -83,7 +82,7 @@ pub async fn recompute_windows(
         Table { is_streamed: true, name: table.name.clone(), ..table.anonymous() }
     };
     let Migration { graph, tables, views, .. } = blocking(move || Planner::alone_over(&planned, view, streamed)).await;
-    let mut run = Recomputation::start();
+    let mut run = Recomputation::start(&store);
     run.send(Command::Tick { time: run.sent, batches: Vec::new() });
     let views = views.into_iter().map(|(id, plan)| (id, plan, Opening::Content)).collect();
     run.send(Command::Install { graph, tables, views });
@@ -142,6 +141,7 @@ fn only_windows(relation: &Relation, column: usize, starts: &Range<EventTime>) -
 struct Recomputation {
     /// The engine is `None` only while the recomputation is being dropped.
     engine: Option<Engine>,
+    /// The budget of the whole process, which the engine shares with whatever else runs there.
     memory: Arc<MemoryBudget>,
     reports: mpsc::UnboundedReceiver<EngineReport>,
     /// The last tick sent. Tables are loaded at artificial times near zero, at which no row has expired.
@@ -150,8 +150,8 @@ struct Recomputation {
 }
 
 impl Recomputation {
-    fn start() -> Self {
-        let memory = MemoryBudget::new(MEMORY_BYTES, std::env::temp_dir());
+    fn start(store: &RowStore) -> Self {
+        let memory = store.memory().clone();
         let (sender, reports) = mpsc::unbounded_channel();
         let shape = Shape { memory: memory.clone(), ..Shape::alone(1) };
         let engine = Some(Engine::start(shape, Vec::new(), move |report| drop(sender.send(report))));
@@ -174,7 +174,8 @@ impl Recomputation {
     }
 
     async fn next_report(&mut self) -> Result<EngineReport> {
-        while self.memory.used_bytes() <= MAX_BYTES {
+        // It gives up as soon as memory is short, which is before a replica in this process would suspend a view for that.
+        while shortage(MemoryUse::of(&self.memory)).is_none() {
             match tokio::time::timeout(Duration::from_millis(100), self.reports.recv()).await {
                 Ok(Some(EngineReport::Failed(reason))) => return Err(Error::new(Code::Damaged, reason)),
                 Ok(Some(EngineReport::ViewsFailed(views))) => {

@@ -85,6 +85,16 @@ pub(crate) struct MemoryUse {
     pub(crate) unspillable_bytes: u64,
 }
 
+impl MemoryUse {
+    pub(crate) fn of(memory: &deltaflow_dataflow::MemoryBudget) -> Self {
+        Self {
+            budget_bytes: memory.budget_bytes() as u64,
+            resident_bytes: memory.resident_bytes() as u64,
+            unspillable_bytes: memory.unspillable_bytes() as u64,
+        }
+    }
+}
+
 /// The health readings that a process's tasks share and update.
 pub(crate) type SharedHealth = Arc<Mutex<HealthReadings>>;
 

@@ -41,9 +41,9 @@ impl Gateway {
                 held_rows.max(loaded_rows)
             ));
         };
-        let expected = recompute(replay, head.catalog, id, held.time, report).await?;
-
         let store = self.replicas.row_store().clone();
+        let expected = recompute(replay, head.catalog, id, held.time, &store, report).await?;
+
         let compare = move || {
             let count: i64 = expected.rows.stream().map(|rows| diffs::sum(rows.diffs())).sum();
             let surplus = held.less(expected, view.fields.len(), &store);

@@ -44,6 +44,7 @@ pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{Process, STATS_EVERY};
 use self::publisher::Publisher;
 use self::queries::QueryRequest;
+pub(crate) use self::resources::shortage;
 pub(crate) use self::suspension::OtherReplicas;
 pub(crate) use self::trouble::Condition;
 use crate::Host;

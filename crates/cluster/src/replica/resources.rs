@@ -36,7 +36,7 @@ const BLAMED_FRACTION: u64 = 10;
 
 /// How short of memory a process is, because of state that cannot go to disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Shortage {
+pub(crate) enum Shortage {
     /// The process should be given no more rows.
     Short,
     /// The process will soon be killed, unless state is freed.
@@ -115,7 +115,7 @@ pub(super) fn lag_trouble(
 ///
 /// Eviction aims well below the budget, so a process that is over it has little left to evict. A burst of other work can
 /// take it there too, but neither refusing rows nor stopping a view is called for unless state has a real part in it.
-pub(super) fn shortage(MemoryUse { budget_bytes, resident_bytes, unspillable_bytes }: MemoryUse) -> Option<Shortage> {
+pub(crate) fn shortage(MemoryUse { budget_bytes, resident_bytes, unspillable_bytes }: MemoryUse) -> Option<Shortage> {
     if budget_bytes < MIN_BLAMED_BYTES {
         return (unspillable_bytes > MIN_BLAMED_BYTES).then_some(Shortage::Critical);
     }

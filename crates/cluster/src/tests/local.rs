@@ -192,6 +192,45 @@ async fn a_new_view_that_keeps_too_much_of_the_log_before_it_has_any_content_is_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn errors_of_many_views_suspend_those_with_the_most() {
+    let mut world = TestWorld::new().await;
+    // The 300 parcels of a round raise 100 bytes of errors for each number, so these views have 20, 15 and 0.03 MB.
+    for (name, numbers) in [("most", 660), ("many", 500), ("few", 1)] {
+        let sum = "sum((id || '-' || n || repeat('x', 20))::int)";
+        let query = format!("SELECT {sum} FROM parcels, generate_series(1, {numbers}) n");
+        world.define(&format!("CREATE MATERIALIZED VIEW {name} AS {query}")).await;
+    }
+    let replicas = start(&world, "replica", 2);
+    let most = world.view(&replicas, "most").await.unwrap();
+    let stamp = world.churn().await;
+    for name in ["many", "few"] {
+        with_timeout(world.view(&replicas, name).await.unwrap().reach(stamp)).await.unwrap();
+    }
+    let later = world.define("CREATE TABLE marker (n int)").await;
+    let refusal = with_timeout(most.reach(later)).await.unwrap_err();
+    assert!(refusal.message.contains("the most different errors"), "{refusal:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recomputation_takes_its_memory_from_the_budget_of_the_process() {
+    let mut world = TestWorld::new().await;
+    for _ in 0..10 {
+        world.churn().await;
+    }
+    let Position { catalog, time, .. } = world.head().await;
+    let tables = vec![catalog.get("parcels").unwrap().as_table().unwrap().id];
+    let replay = world.writer.replay(tables).await.unwrap();
+    let view = catalog.require_materialized_view("loads").unwrap().id;
+    let memory = deltaflow_dataflow::MemoryBudget::new(256 << 20, world.directory.path().into());
+    let store = crate::RowStore::new(&memory);
+    let holders = std::cell::Cell::new(0);
+    let report = |_| holders.set(Arc::strong_count(&memory));
+    let idle_holders = Arc::strong_count(&memory);
+    crate::recompute(replay, catalog, view, time, &store, report).await.unwrap();
+    assert!(holders.get() > idle_holders, "the engine has a budget of its own");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn errors_that_pile_up_over_many_ticks_and_a_restart_suspend_their_view_but_repeated_ones_do_not() {
     let mut world = TestWorld::new().await;
     // The 300 parcels of a round raise 10 MB of errors, so two rounds are within the limit and four are not.

@@ -57,7 +57,8 @@ impl RowStore {
         Self(Arc::clone(memory))
     }
 
-    pub(crate) fn memory(&self) -> &Arc<MemoryBudget> {
+    /// The budget of which the store takes its share.
+    pub fn memory(&self) -> &Arc<MemoryBudget> {
         &self.0
     }
 
