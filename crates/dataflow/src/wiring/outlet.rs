@@ -26,6 +26,8 @@ pub(crate) struct Outlet {
 /// Gathers an outlet's changes from some time on for one reader, until it is dropped.
 pub(crate) struct Subscription {
     from: CommitTime,
+    /// The time from which nothing more is delivered.
+    until: Cell<CommitTime>,
     frontier: Cell<CommitTime>,
     changes: RefCell<Vec<(CommitTime, Arc<Buffer>)>>,
     /// The reader's demand, less what has been sent since the reader stated it.
@@ -54,7 +56,7 @@ impl Outlet {
     pub(crate) fn send(&self, time: CommitTime, changes: &Arc<Buffer>) {
         assert!(time >= self.frontier(), "changes at {time} came after the frontier {}", self.frontier());
         self.notify(|subscription| {
-            if time >= subscription.from {
+            if (subscription.from..subscription.until.get()).contains(&time) {
                 subscription.changes.borrow_mut().push((time, Arc::clone(changes)));
                 let less = |demand: ReaderDemand| demand.room_bytes.saturating_sub(changes.bytes());
                 subscription.demand.update(|demand| ReaderDemand { room_bytes: less(demand), ..demand });
@@ -66,7 +68,7 @@ impl Outlet {
     pub(crate) fn advance_to(&self, frontier: CommitTime) {
         if frontier > self.frontier() {
             self.frontier.set(frontier);
-            self.notify(|subscription| subscription.frontier.set(frontier.max(subscription.from)));
+            self.notify(|subscription| subscription.advance_to(frontier));
         }
     }
 
@@ -96,6 +98,7 @@ impl Outlet {
         assert!(self.frontier() <= from, "a subscription from {from} came after {}", self.frontier());
         let subscription = Rc::new(Subscription {
             from,
+            until: CommitTime::END.into(),
             frontier: from.into(),
             changes: RefCell::default(),
             demand: ReaderDemand::UNLIMITED.into(),
@@ -126,6 +129,22 @@ impl Subscription {
     pub(crate) fn owning(self: Rc<Self>, writer: impl Any) -> Rc<Self> {
         assert!(self.writer.set(Box::new(writer)).is_ok(), "a subscription has one writer");
         self
+    }
+
+    /// Delivers only the changes before `until`, and then closes. No later change may have come yet.
+    pub(crate) fn end_at(&self, until: CommitTime) {
+        self.until.set(until);
+        self.advance_to(self.frontier());
+    }
+
+    /// Whether no more changes will come.
+    pub(crate) fn is_closed(&self) -> bool {
+        self.frontier() == CommitTime::END
+    }
+
+    fn advance_to(&self, frontier: CommitTime) {
+        let frontier = frontier.max(self.from);
+        self.frontier.set(if frontier < self.until.get() { frontier } else { CommitTime::END });
     }
 
     /// Registers `reader` to be woken whenever changes arrive or the frontier moves.

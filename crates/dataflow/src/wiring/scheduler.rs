@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use deltaflow_model::{CommitTime, NARROW_ROW_BYTES};
 
+use super::Inlet;
 use super::fair_queue::{FairQueue, FairTurn, QueuePlace, is_costly};
 use super::harness::TimeSlice;
 use super::{Harness, Meter, Outlet, Scrambler};
@@ -219,6 +220,13 @@ fn fits_in_period(turn: Duration, now: CommitTime) -> bool {
 }
 
 impl Running {
+    /// Gives the operator another stream into an input that it has already. Its changes must all be yet to come.
+    pub(crate) fn add_inlet(&self, inlet: Inlet) {
+        inlet.subscription.is_read_by(&self.task);
+        self.task.harness.borrow_mut().inlets.push(inlet);
+        self.task.wake();
+    }
+
     /// Why the operator has stopped for good, if it has.
     pub(crate) fn failure(&self) -> Option<&String> {
         self.meter.failure.get()

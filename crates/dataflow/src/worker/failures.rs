@@ -23,7 +23,7 @@ impl Worker {
             }
             nodes.extend(node.running.failure().map(|reason| (id, reason)));
         }
-        nodes.extend(self.relays.iter().filter_map(|(&id, relay)| Some((id, relay.running.failure()?))));
+        nodes.extend(self.relays.iter().filter_map(|(&id, relay)| Some((id, relay.failure()?))));
         for (&id, sink) in &self.sinks {
             let Some(reason) = sink.running.failure() else { continue };
             match id.purpose {

@@ -275,6 +275,7 @@ impl Worker {
         assert!(time >= self.clock.frontier(), "a tick at {time} came after one at {}", self.now);
         self.report_backfills();
         self.advance_backfills(time);
+        self.release_former_sources();
         self.note_gap_before(time);
         self.now = time;
         self.indexes.tick(time);

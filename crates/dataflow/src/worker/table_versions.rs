@@ -9,6 +9,9 @@
 //!              └─ narrow ─▶ t (a, b) ─▶ old views
 //! ```
 //!
+//! When the table is altered again, every old version is fed from the newest from the next tick on, so that those in between
+//! can be dropped.
+//!
 //! See `journal/adding-a-column.md`.
 
 use std::rc::Rc;
@@ -24,7 +27,17 @@ use crate::wiring::{Backfill, Harness, Inlet, Meter, Outlet, Running, Subscripti
 /// Feeds an older version of a table from a newer one.
 pub(super) struct Relay {
     source: NodeId,
+    changes: Rc<Subscription>,
+    /// The former sources, which are kept running until they have sent their last changes.
+    former_sources: Vec<(Rc<Subscription>, Running)>,
     pub(super) running: Running,
+}
+
+impl Relay {
+    /// Why the relay or one of its former sources has failed, if one has.
+    pub(super) fn failure(&self) -> Option<&String> {
+        self.running.failure().or_else(|| self.former_sources.iter().find_map(|(_, source)| source.failure()))
+    }
 }
 
 impl Worker {
@@ -60,7 +73,10 @@ impl Worker {
             Some((former, its_sent)) => {
                 // The former version's input may be in the middle of a leap, and the relay may be dropped at once.
                 its_sent.advance_to(self.now.next());
-                self.relay(node, *former, Rc::clone(its_sent));
+                let former = *former;
+                let its_sent = Rc::clone(its_sent);
+                self.redirect_relays(former, node);
+                self.relay(node, former, its_sent);
             }
             None => {}
         }
@@ -78,12 +94,30 @@ impl Worker {
         roots
     }
 
+    /// Stops the former sources of relays that have sent all that was wanted of them.
+    pub(super) fn release_former_sources(&mut self) {
+        self.relays.values_mut().for_each(|relay| relay.former_sources.retain(|(changes, _)| !changes.is_closed()));
+    }
+
+    /// Has the relays that read the `former` version read the `newest` from the next tick on.
+    fn redirect_relays(&mut self, former: NodeId, newest: NodeId) {
+        for relay in self.relays.values_mut().filter(|relay| relay.source == former) {
+            let changes = self.nodes[&newest].outlet().subscribe(self.now.next());
+            relay.running.add_inlet(Inlet::new(0, Rc::clone(&changes), None));
+            let ending = std::mem::replace(&mut relay.changes, changes);
+            ending.end_at(self.now.next());
+            relay.former_sources.push((ending, self.nodes[&former].running.clone()));
+            relay.source = newest;
+        }
+    }
+
     fn relay(&mut self, source: NodeId, follower: NodeId, sent: Rc<Outlet>) {
-        let changes = Inlet::new(0, self.nodes[&source].outlet().subscribe(self.now.next()), None);
+        let changes = self.nodes[&source].outlet().subscribe(self.now.next());
+        let inlet = Inlet::new(0, Rc::clone(&changes), None);
         let narrow = Box::new(operators::Narrow { width: self.table_of(follower).fields.len() });
         let running =
-            self.scheduler.launch(Harness::new(narrow, vec![changes], self.now, Rc::default()).sending_to(sent));
-        self.relays.insert(follower, Relay { source, running });
+            self.scheduler.launch(Harness::new(narrow, vec![inlet], self.now, Rc::default()).sending_to(sent));
+        self.relays.insert(follower, Relay { source, changes, former_sources: Vec::new(), running });
     }
 
     fn table_of(&self, node: NodeId) -> &Table {

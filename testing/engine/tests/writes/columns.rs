@@ -17,6 +17,21 @@ fn views_of_every_age_cannot_tell_when_a_column_was_added() {
     }
 }
 
+#[test]
+fn versions_that_no_view_reads_are_freed() {
+    let nodes_after = |alterations: u64| {
+        let mut rig = Rig::start(Size::one_process(2), CommitTime(1));
+        rig.define("CREATE TABLE t (k int PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t").unwrap();
+        for column in 0..alterations {
+            let rows = vec![std::iter::once(Some(column.to_string())).chain((0..column).map(|_| None)).collect()];
+            rig.tick(CommitTime(2 + column), &[Batch { table: "t".into(), op: Op::Upsert, rows }]);
+            rig.define(&format!("ALTER TABLE t ADD c{column} int")).unwrap();
+        }
+        rig.stats().iter().map(|worker| worker.nodes.len()).sum::<usize>()
+    };
+    assert_eq!(nodes_after(10), nodes_after(1));
+}
+
 fn play(dice: &Dice, seed: u64) {
     let size = || Size::one_process(1 + dice.roll(3));
     let shards = dice.several(1..=3, || vec![size()]);
