@@ -27,6 +27,7 @@ pub(super) struct Publisher {
     /// The latest status of the sliced backfills. It goes stale once there are none.
     pub(super) backfills: watch::Receiver<BackfillStatus>,
     sinks: Arc<Mutex<HashMap<ViewId, ReportSink>>>,
+    errors: Arc<Mutex<HeldErrors>>,
     failed: Arc<Mutex<Vec<(ViewId, String)>>>,
     /// The largest output that each view has been seen to produce for a time that may be incomplete.
     outputs: Arc<Mutex<HashMap<ViewId, OutputSize>>>,
@@ -37,7 +38,7 @@ enum ReportSink {
     /// The next report is the view's first content.
     Content(Arc<ViewFeed>),
     /// The next report holds the view's changes at one tick.
-    Changes(Arc<ViewFeed>, Arc<Mutex<HeldErrors>>),
+    Changes(Arc<ViewFeed>),
     /// The next report is the answer to an ad-hoc query.
     Answer(oneshot::Sender<Result<Content>>),
 }
@@ -55,10 +56,12 @@ impl Publisher {
             applied,
             backfills,
             sinks,
+            errors: Arc::new(Mutex::new(HeldErrors::within(feed.store().budget_bytes()))),
             failed,
             outputs: Arc::default(),
         };
         let sinks = publisher.sinks.clone();
+        let errors = publisher.errors.clone();
         let failed = publisher.failed.clone();
         let outputs = publisher.outputs.clone();
         let publish = move |report| match report {
@@ -71,7 +74,8 @@ impl Publisher {
             }
             EngineReport::Completed { time, views } => {
                 for (view, changes) in views {
-                    deliver(&sinks, view, time, changes).unwrap_or_else(|reason| failed.lock().push((view, reason)));
+                    let suspended = deliver(&sinks, &errors, view, time, changes);
+                    failed.lock().extend(suspended);
                 }
                 feed.pulse();
             }
@@ -110,10 +114,11 @@ impl Publisher {
         let listed = self.feed.listing().views;
         let mut sinks = self.sinks.lock();
         dropped_views.iter().for_each(|id| drop(sinks.remove(id)));
+        dropped_views.iter().for_each(|&id| self.errors.lock().forget(id));
         let views = views.into_iter().map(|(id, plan)| {
             sinks.extend(listed.get(&id).cloned().map(|view| match opening {
                 Opening::Content => (id, ReportSink::Content(view)),
-                Opening::Changes => (id, ReportSink::Changes(view, Arc::default())),
+                Opening::Changes => (id, ReportSink::Changes(view)),
             }));
             (id, plan, opening)
         });
@@ -146,35 +151,32 @@ impl Publisher {
     }
 }
 
-/// Passes a report on. An error is the reason why the view has failed, and it then takes no further report.
+/// Passes a report on. Returns the views that have failed, with the reasons. Those take no further report.
 fn deliver(
     sinks: &Mutex<HashMap<ViewId, ReportSink>>,
+    errors: &Mutex<HeldErrors>,
     id: ViewId,
     time: CommitTime,
     changes: ChangeSet,
-) -> Result<(), String> {
-    let sink = {
-        let mut sinks = sinks.lock();
-        let sink = sinks.remove(&id);
-        let next = match &sink {
-            Some(ReportSink::Content(view)) => Some(ReportSink::Changes(view.clone(), Arc::default())),
-            Some(ReportSink::Changes(view, errors)) => Some(ReportSink::Changes(view.clone(), errors.clone())),
-            _ => None,
-        };
-        sinks.extend(next.map(|next| (id, next)));
-        sink
-    };
+) -> Vec<(ViewId, String)> {
+    let mut sinks = sinks.lock();
+    let mut sink = sinks.remove(&id);
+    let mut failed = Vec::new();
+    if let Some(ReportSink::Content(view) | ReportSink::Changes(view)) = &sink {
+        sinks.insert(id, ReportSink::Changes(view.clone()));
+        failed = errors.lock().admit(view, time, &changes.errors);
+        failed.iter().for_each(|(view, _)| drop(sinks.remove(view)));
+        sink.take_if(|_| !sinks.contains_key(&id));
+    }
+    drop(sinks);
     match sink {
         Some(ReportSink::Content(view)) => view.begin(time, changes),
-        Some(ReportSink::Changes(view, errors)) => {
-            errors.lock().admit(&view, time, &changes.errors).inspect_err(|_| drop(sinks.lock().remove(&id)))?;
-            view.advance(time, &changes);
-        }
+        Some(ReportSink::Changes(view)) => view.advance(time, &changes),
         Some(ReportSink::Answer(answer)) => drop(answer.send(to_answer(time, changes))),
         // The view was dropped while this report was on its way, or it is a query that the other replica proposed.
         None => {}
     }
-    Ok(())
+    failed
 }
 
 fn to_answer(time: CommitTime, ChangeSet { rows, errors }: ChangeSet) -> Result<Content> {

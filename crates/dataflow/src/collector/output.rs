@@ -10,6 +10,7 @@ use deltaflow_model::containment::{self, contain};
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Layout, ViewId};
 use foldhash::HashMap;
 
+use crate::row_set::ErrorCharge;
 use crate::shard_exchange::{ReceivedRows, unpack_batch};
 use crate::{ChangeSet, MAX_ERROR_BYTES, PIECE_WEIGHT, RowSet, RowSorter, RowStore};
 
@@ -17,6 +18,9 @@ use crate::{ChangeSet, MAX_ERROR_BYTES, PIECE_WEIGHT, RowSet, RowSorter, RowStor
 const SLICE: Duration = Duration::from_millis(5);
 /// The longest that merges keep the collector from its events. It is one tick.
 const MAX_MERGING: Duration = Duration::from_millis(50);
+
+/// While the errors of all views fill their share of memory, one view may raise only this much at one time.
+const FEW_ERROR_BYTES: usize = 256 << 10;
 
 /// For each time, the views that are complete then.
 pub(super) type Completed = BTreeMap<CommitTime, Vec<(ViewId, ChangeSet)>>;
@@ -29,6 +33,8 @@ pub(super) struct PartialChanges {
     pub(super) errors: Vec<Chunk>,
     /// The size of the errors that have come since they were last added up.
     error_bytes: usize,
+    /// The size of all of `errors`, as a part of what the process's views hold.
+    error_charge: Option<ErrorCharge>,
     /// How many rows the workers have produced.
     pub(super) produced_rows: usize,
     /// Rows from the exchange that have yet to be given to the sorter.
@@ -67,18 +73,22 @@ impl PartialChanges {
     }
 
     /// Adds rows that end in an error's code and message.
-    pub(super) fn add_errors(&mut self, errors: &Chunk) {
+    pub(super) fn add_errors(&mut self, store: &RowStore, errors: &Chunk) {
         let errors = errors.project(errors.width() - 2..errors.width()).consolidate();
         self.error_bytes += errors.value_bytes();
+        let charge = self.error_charge.get_or_insert_with(|| ErrorCharge::new(store));
+        charge.set(charge.bytes() + errors.value_bytes());
         self.errors.push(errors);
-        if self.error_bytes > MAX_ERROR_BYTES {
+        let max_bytes = if charge.is_crowded() { FEW_ERROR_BYTES } else { MAX_ERROR_BYTES };
+        if self.error_bytes > max_bytes {
             let sum = Chunk::concat(&self.errors).consolidate();
             self.error_bytes = 0;
             // The errors that are retracted were within the limit when the view held them.
             let raised = sum.filter(|row| sum.diffs()[row] > 0);
-            if raised.value_bytes() > MAX_ERROR_BYTES {
+            if raised.value_bytes() > max_bytes {
                 containment::fail(format!("its rows raise {} different errors at one time", raised.len()));
             }
+            charge.set(sum.value_bytes());
             self.errors = vec![sum];
         }
     }
@@ -119,12 +129,12 @@ impl ViewOutputs {
         &mut self,
         view: ViewId,
         time: CommitTime,
-        sum: impl FnOnce() -> PartialChanges,
+        sum: impl FnOnce(&RowStore) -> PartialChanges,
         completed: &mut Completed,
     ) {
         let Some(output) = self.views.get_mut(&view) else { return };
         let outcome = contain(|| {
-            let mut changes = sum();
+            let mut changes = sum(&self.store);
             changes.unpack_some(&self.store);
             let is_small = changes.received.is_empty() && changes.rows.as_ref().is_none_or(RowSorter::is_small);
             if is_small && output.waiting.is_empty() {

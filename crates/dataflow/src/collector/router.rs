@@ -184,7 +184,7 @@ impl Router {
         completed: &mut Completed,
     ) {
         if !self.is_exchanged(view) {
-            return self.outputs.complete(view, time, || share, completed);
+            return self.outputs.complete(view, time, |_| share, completed);
         }
         let rows = share.rows.into_iter().flat_map(|rows| rows.into_pieces()).map(|rows| Packed::new(&rows)).collect();
         let errors = share.errors.iter().map(Packed::new).collect();
@@ -198,9 +198,9 @@ impl Router {
         for (channel, time, ReceivedPayload { rows, errors }) in self.incoming.take_complete(ticks) {
             match channel {
                 ExchangeChannel::View(view) => {
-                    let sum = || {
+                    let sum = |store: &RowStore| {
                         let mut sum = PartialChanges::received(rows);
-                        errors.iter().for_each(|errors| sum.add_errors(&errors.unpack()));
+                        errors.iter().for_each(|errors| sum.add_errors(store, &errors.unpack()));
                         sum
                     };
                     self.outputs.complete(view, time, sum, completed);

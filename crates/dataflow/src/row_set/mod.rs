@@ -26,6 +26,7 @@ pub use self::run::{EncodedRows, SortedRun, SortedRunBuilder};
 pub use self::sorter::RowSorter;
 pub(crate) use self::store::RowSetAccounts;
 pub use self::store::RowStore;
+pub(crate) use self::store::{ErrorCharge, RowSetAccounts};
 
 const LOST_ROW: &str = "a view lacks a row that it lost";
 

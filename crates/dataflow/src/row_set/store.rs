@@ -10,13 +10,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use deltaflow_model::containment;
 
-use crate::MemoryBudget;
 use crate::arrangement::Spilled;
+use crate::{MAX_ERROR_BYTES, MemoryBudget};
 
 /// The blocks in memory may take this fraction of the budget, and the rows that await sorting as much again.
 const BUDGET_FRACTION: usize = 32;
 /// While the disk refuses blocks, they may take this fraction instead. A full disk then stops only large views.
 const OVERDRAFT_FRACTION: usize = 4;
+/// The errors that await reporting may take this fraction, and no less than one view needs to replace all of its own.
+const ERROR_FRACTION: usize = 8;
 
 /// The part of a process's memory and disk that holds sets of rows.
 #[derive(Clone, Debug)]
@@ -27,6 +29,7 @@ pub struct RowStore(Arc<MemoryBudget>);
 pub(crate) struct RowSetAccounts {
     block_bytes: AtomicUsize,
     sorter_bytes: AtomicUsize,
+    error_bytes: AtomicUsize,
 }
 
 /// Immutable bytes, in memory or on disk.
@@ -44,6 +47,12 @@ enum BytesPlace {
 
 /// The memory that one sorter's unsorted rows or the inputs of one merge take, which is counted until this is dropped.
 pub(super) struct SorterCharge {
+    store: RowStore,
+    bytes: usize,
+}
+
+/// The memory that one view's errors at one time take until they are reported, which is counted until this is dropped.
+pub(crate) struct ErrorCharge {
     store: RowStore,
     bytes: usize,
 }
@@ -182,6 +191,33 @@ impl SorterCharge {
 }
 
 impl Drop for SorterCharge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+impl ErrorCharge {
+    pub(crate) fn new(store: &RowStore) -> Self {
+        Self { store: store.clone(), bytes: 0 }
+    }
+
+    pub(crate) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub(crate) fn set(&mut self, bytes: usize) {
+        self.store.0.row_sets.error_bytes.fetch_add(bytes.wrapping_sub(self.bytes), Relaxed);
+        self.bytes = bytes;
+    }
+
+    /// Whether the errors of all views together take more than their share.
+    pub(crate) fn is_crowded(&self) -> bool {
+        let limit_bytes = (self.store.budget_bytes() / ERROR_FRACTION).max(2 * MAX_ERROR_BYTES);
+        self.store.0.row_sets.error_bytes.load(Relaxed) > limit_bytes
+    }
+}
+
+impl Drop for ErrorCharge {
     fn drop(&mut self) {
         self.set(0);
     }
