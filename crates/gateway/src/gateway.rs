@@ -14,6 +14,7 @@ use deltaflow_model::{Code, Error, NodeLiveness, NodeUsage, Result};
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
 use crate::decoding::DecodingRoom;
+use crate::follow::ReaderMemory;
 use crate::intake::IntakeStats;
 use crate::live::LiveQueries;
 use crate::monitoring::ClusterMonitor;
@@ -44,6 +45,7 @@ pub struct Parts {
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
     pub(crate) statement_memory: StatementMemory,
+    pub(crate) reader_memory: ReaderMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) intake: IntakeStats,
@@ -130,6 +132,7 @@ impl Gateway {
         Self(Arc::new(Parts {
             writer,
             statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
+            reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),

@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 
 /// An update costs about as much to unpack as this many rows, however few it has.
 const FIXED_COST_ROWS: usize = 16;
+/// A run takes about 400 bytes of memory and 4 KiB of disk however few rows it has, so smaller updates stay as they are.
+const MIN_SPILLED_BYTES: usize = 2 << 10;
+/// A row of a few columns takes about this much more once it is unpacked.
+const UNPACKED_ROW_BYTES: usize = 32;
 
 /// A view's consolidated changes at one time. All readers of a feed share the same object.
 ///
@@ -162,9 +166,21 @@ impl Update {
         self.run_count > 0
     }
 
-    /// Whether the rows take more than `bytes` once they are unpacked, as far as is known without unpacking them.
+    /// The least that the rows take once they are unpacked, as far as is known without unpacking them.
+    pub fn min_value_bytes(&self) -> usize {
+        self.packed.len() + self.runs().iter().map(|run| run.value_bytes()).sum::<usize>()
+    }
+
+    /// About the most memory that one reader of the rows holds at a time.
+    pub fn reading_bytes(&self) -> usize {
+        let in_runs: usize = self.runs().iter().map(|run| run.len()).sum();
+        let unpacked_bytes = self.packed.len() + (self.rows - in_runs) * UNPACKED_ROW_BYTES;
+        unpacked_bytes + self.runs().iter().map(|run| run.stream_bytes()).sum::<usize>()
+    }
+
+    /// Whether the rows are known to take more than `bytes` once they are unpacked.
     pub fn is_larger_than(&self, bytes: usize) -> bool {
-        self.packed.len() + self.runs().iter().map(|run| run.value_bytes()).sum::<usize>() > bytes
+        self.min_value_bytes() > bytes
     }
 
     /// The approximate packed size of the update with its runs.

@@ -130,6 +130,17 @@ impl ViewFeed {
         content.map_err(|reason| if reason == RowStore::NO_ROOM { unreadable(reason) } else { self.fail(&reason) })
     }
 
+    /// About the most memory that one reader of the view's content holds at a time.
+    pub fn reading_bytes(&self) -> usize {
+        let estimate = |history: &History| {
+            let since_base = history.between(history.base.time(), history.outline.complete);
+            // Beyond this size, a reader sorts the latest changes into runs, which the store counts.
+            let latest_bytes = since_base.map(|update| update.reading_bytes()).sum::<usize>();
+            history.base.reading_bytes() + latest_bytes.min(self.store.small_bytes())
+        };
+        self.with_history(CommitTime(u64::MAX), estimate).unwrap_or(0)
+    }
+
     /// The reason why the view has ended and will advance no further, or `None` if it has not ended.
     pub fn ending(&self) -> Option<Error> {
         match &*self.state.lock() {

@@ -94,6 +94,11 @@ impl RowSet {
         self.chunk.value_bytes() + self.runs.iter().map(|signed| signed.run.value_bytes()).sum::<usize>()
     }
 
+    /// About the most memory that a [stream](Self::stream) of the set holds.
+    pub fn stream_bytes(&self) -> usize {
+        self.chunk.value_bytes() + self.runs.iter().map(|signed| signed.run.stream_bytes()).sum::<usize>()
+    }
+
     /// The bytes, in memory or on disk, that would be freed if this set were dropped now.
     pub fn unshared_bytes(&self) -> usize {
         let unshared = self.runs.iter().filter(|signed| Arc::strong_count(&signed.run) == 1);

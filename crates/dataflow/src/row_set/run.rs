@@ -92,6 +92,11 @@ impl SortedRun {
         blocks.iter().map(|block| EncodedRows { summary: block.summary, packed: block.packed.read() }).collect()
     }
 
+    /// About the most memory that a reader holds for this run: a block, its part of a sum, and the list of the others.
+    pub fn stream_bytes(&self) -> usize {
+        2 * self.largest_block_bytes + size_of_val(&*self.blocks)
+    }
+
     /// The unpacked size of the largest block, which a reader of the run must have room for.
     pub(super) fn largest_block_bytes(&self) -> usize {
         self.largest_block_bytes

@@ -11,6 +11,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::principal::Principal;
 use crate::Gateway;
 use crate::budget::{AccountCharge, Allowance};
+use crate::follow::ReaderAccount;
 use crate::offload::{offload, offload_scan, offload_untrusted};
 
 /// Counts one connection against a token's limit until it is dropped.
@@ -48,6 +49,11 @@ impl Gateway {
     pub(crate) fn answer_allowance(&self, caller: &Principal) -> Allowance {
         let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).answer_bytes);
         self.answers.empty_allowance(caller.limited().map(charge))
+    }
+
+    /// Returns an account for one reader, in the gateway's memory for rows that are being sent.
+    pub(crate) fn reader_account(&self, caller: &Principal) -> ReaderAccount {
+        self.reader_memory.account(caller.limited().map(|it| self.authenticator.accounts.of(it).reader_bytes.clone()))
     }
 
     /// Charges the caller's token for keeping `bytes` of a statement, its parameters or its answer. A caller without

@@ -10,6 +10,7 @@ mod encoding;
 mod json_nulls;
 mod lag_tracker;
 mod long_line;
+mod memory;
 mod succession;
 
 use std::collections::VecDeque;
@@ -28,6 +29,7 @@ use tokio::sync::watch;
 pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
+pub(crate) use self::memory::{ReaderAccount, ReaderMemory, Reservation};
 use self::succession::{check_name, feeds_of, successors};
 pub(crate) use self::succession::{have_same_columns, start_again};
 use crate::Gateway;
@@ -77,6 +79,9 @@ pub(crate) struct ViewFollower {
     /// The complete time that the subscriber will have reached once `due` has been sent.
     position: CommitTime,
     lag_tracker: LagTracker,
+    account: ReaderAccount,
+    /// The room for the piece that is being made, and for the rest of its last line.
+    room: Reservation,
 }
 
 /// A line that has yet to be encoded. A view is given by its index in the subscription.
@@ -104,6 +109,8 @@ impl ViewFollower {
         encoding: Arc<dyn LineEncoding>,
     ) -> Result<Self> {
         let after = after.map(|time| declared(time, head)).transpose()?;
+        let account = gateway.reader_account(caller);
+        account.admit(0)?;
         let access_changes = gateway.access_changes();
         let rights = gateway.rights(caller)?;
         rights.check_views(&views)?;
@@ -155,6 +162,8 @@ impl ViewFollower {
             subscription,
             live: None,
             lag_tracker: LagTracker::default(),
+            account,
+            room: Reservation::default(),
         })
     }
 
@@ -168,6 +177,8 @@ impl ViewFollower {
         encoding: Arc<dyn LineEncoding>,
     ) -> Result<Self> {
         let after = after.map(|time| declared(time, head)).transpose()?;
+        let account = gateway.reader_account(caller);
+        account.admit(0)?;
         let mut access_changes = gateway.access_changes();
         access_changes.mark_changed();
         let (cursor, content) = Box::pin(LiveCursor::open(gateway, caller, head, request, after)).await?;
@@ -192,6 +203,8 @@ impl ViewFollower {
             subscription: None,
             live: Some(Box::new(cursor)),
             lag_tracker: LagTracker::default(),
+            account,
+            room: Reservation::default(),
         };
         content.into_iter().for_each(|content| follower.queue_live(content, true));
         Ok(follower)
@@ -224,6 +237,7 @@ impl ViewFollower {
     }
 
     async fn next_piece(&mut self) -> Result<Bytes> {
+        self.account.wait_for_turn().await;
         if self.due.is_empty() && self.unfinished.is_none() {
             let loss_of_rights = self.loss_of_rights();
             tokio::select! {
@@ -251,6 +265,10 @@ impl ViewFollower {
             None => self.write_due().await?,
         };
         self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
+        let piece = self.account.counted(piece);
+        if self.unfinished.is_none() {
+            self.room = Reservation::default();
+        }
         Ok(piece)
     }
 
@@ -310,6 +328,16 @@ impl ViewFollower {
             && self.unfinished.is_none()
             && let Some(line) = self.due.pop_front()
         {
+            // Only an empty piece waits for room, so that a subscriber holds nothing uncounted while it waits.
+            let needed_bytes = self.room_needed(&line);
+            match self.account.try_reserve(needed_bytes) {
+                Some(room) => self.room.add(room),
+                None if lines.is_empty() => self.room = self.account.reserve(needed_bytes).await?,
+                None => {
+                    self.due.push_front(line);
+                    break;
+                }
+            }
             let line = match line {
                 Line::Content(view) => self.content(view).await?,
                 Line::Update(view, update) if update.is_larger_than(LARGE_UPDATE_BYTES) => {
@@ -323,6 +351,19 @@ impl ViewFollower {
             lines.push(line);
         }
         Ok(lines.concat().into())
+    }
+
+    /// The memory that it takes to send a `line`, besides what is shared with the feed.
+    fn room_needed(&self, line: &Line) -> usize {
+        // A line's text is about twice the size of its values, and is copied once into its piece.
+        let in_pieces = |stream_bytes: usize| stream_bytes + 4 * stream_bytes.min(PIECE_BYTES / 2);
+        match line {
+            Line::Content(view) => in_pieces(self.feeds[*view].reading_bytes()),
+            Line::Update(_, update) if update.is_larger_than(LARGE_UPDATE_BYTES) => in_pieces(update.reading_bytes()),
+            Line::Update(_, update) => 4 * update.reading_bytes().max(update.min_value_bytes()),
+            Line::Live { changes, .. } => in_pieces(changes.rows.stream_bytes()),
+            Line::Complete(_) => 0,
+        }
     }
 
     /// Waits until this gateway has read the log up to the subscription's position. Changes come from workers but

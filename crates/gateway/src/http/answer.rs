@@ -3,12 +3,14 @@
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
+use deltaflow_cluster::RowSet;
 use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Field, Result};
 use futures::{StreamExt, stream};
 use serde_json::json;
 
 use crate::budget::Allowance;
+use crate::follow::{ReaderAccount, Reservation};
 use crate::listing::RowListing;
 use crate::read::{Answer, outward};
 
@@ -20,10 +22,18 @@ struct AnswerPieces {
     bigints: Bigints,
     listing: RowListing,
     has_rows: bool,
-    _room: Option<Allowance>,
+    _room: (Option<Allowance>, Reservation),
 }
 
-/// Makes the response for an answer, with perhaps one `extra` member. The allowance `room` is held until the answer's
+/// Reserves what a slow reader of these `rows` would hold: their stream, and the pieces in its connection's buffer.
+pub(super) fn reserve(account: &ReaderAccount, rows: &RowSet) -> Result<Reservation> {
+    if rows.value_bytes() <= PIECE_BYTES {
+        return Ok(Reservation::default());
+    }
+    account.admit(rows.stream_bytes() + 2 * PIECE_BYTES)
+}
+
+/// Makes the response for an answer, with perhaps one `extra` member. The `room` is held until the answer's
 /// rows have been sent.
 ///
 /// If the rows cannot be read after the first piece, the connection is broken off, so the client cannot mistake what it
@@ -32,7 +42,7 @@ pub(super) async fn respond(
     answer: Answer,
     extra: Option<(&str, serde_json::Value)>,
     bigints: Bigints,
-    room: Option<Allowance>,
+    room: (Option<Allowance>, Reservation),
 ) -> Result<Response> {
     let opening = opening(&answer, extra);
     let listing = RowListing::new(&answer.rows);

@@ -1,0 +1,149 @@
+//! Bounds the memory that readers hold while rows are being sent to them, however many there are and however slowly
+//! they read.
+//!
+//! A reader reserves room before it unpacks or encodes many rows, and each piece is counted until its connection has
+//! written it. A reader that keeps up holds next to nothing, so only slow readers use up the room.
+//!
+//! Invariant: a limited token holds no more than it leaves free, so it cannot keep others from reading.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use deltaflow_model::{Code, Error, Result};
+
+use crate::budget::AccountCharge;
+
+/// Readers may take this fraction of the process's budget, or else [`MIN_LIMIT_BYTES`].
+const BUDGET_FRACTION: usize = 4;
+const MIN_LIMIT_BYTES: usize = 64 << 20;
+/// New readers may not take the last part in this many, which is for those that have begun. No reservation is larger.
+const SPARE_FRACTION: usize = 4;
+/// Rows of up to this size are sent without a reservation. A connection's own buffers take as much.
+const UNRESERVED_BYTES: usize = 16 << 10;
+/// How long a subscriber waits for room. A burst of readers that keep up is over sooner.
+const MAX_WAIT: Duration = Duration::from_secs(20);
+const RETRY_EVERY: Duration = Duration::from_millis(50);
+
+/// The count of what all readers hold, and its limit.
+#[derive(Clone)]
+pub(crate) struct ReaderMemory {
+    limit_bytes: usize,
+    held_bytes: Arc<AtomicUsize>,
+}
+
+/// One reader's access to the [`ReaderMemory`].
+pub(crate) struct ReaderAccount {
+    memory: ReaderMemory,
+    /// What all the readers of the same token hold, if that token has limits.
+    token_bytes: Option<Arc<AtomicUsize>>,
+    /// The size of this reader's pieces that have yet to be written.
+    unwritten_bytes: Arc<AtomicUsize>,
+}
+
+/// Memory that is counted until this is dropped.
+#[derive(Default)]
+pub(crate) struct Reservation {
+    charges: Vec<AccountCharge>,
+}
+
+struct CountedPiece {
+    bytes: Bytes,
+    _charges: [Option<AccountCharge>; 3],
+}
+
+impl ReaderMemory {
+    /// The share of a process that has this budget.
+    pub(crate) fn within(budget_bytes: usize) -> Self {
+        Self { limit_bytes: (budget_bytes / BUDGET_FRACTION).max(MIN_LIMIT_BYTES), held_bytes: Arc::default() }
+    }
+
+    pub(crate) fn account(&self, token_bytes: Option<Arc<AtomicUsize>>) -> ReaderAccount {
+        ReaderAccount { memory: self.clone(), token_bytes, unwritten_bytes: Arc::default() }
+    }
+}
+
+impl ReaderAccount {
+    /// Reserves `bytes` for a new reader, or refuses it.
+    pub(crate) fn admit(&self, bytes: usize) -> Result<Reservation> {
+        self.reserve_leaving(bytes, self.memory.limit_bytes / SPARE_FRACTION).ok_or_else(exhausted)
+    }
+
+    /// Reserves `bytes`, if they are free now.
+    pub(super) fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
+        if bytes <= UNRESERVED_BYTES { Some(Reservation::default()) } else { self.reserve_leaving(bytes, 0) }
+    }
+
+    /// Reserves `bytes`, and fails if they do not become free in time.
+    pub(super) async fn reserve(&self, bytes: usize) -> Result<Reservation> {
+        for _ in 0..MAX_WAIT.as_millis() / RETRY_EVERY.as_millis() {
+            match self.try_reserve(bytes) {
+                Some(reservation) => return Ok(reservation),
+                None => tokio::time::sleep(RETRY_EVERY).await,
+            }
+        }
+        Err(exhausted())
+    }
+
+    /// Waits while the room is used up and this reader has yet to take its earlier pieces.
+    pub(super) async fn wait_for_turn(&self) {
+        while self.unwritten_bytes.load(Relaxed) > 0 && self.reserve_leaving(0, 0).is_none() {
+            tokio::time::sleep(RETRY_EVERY).await;
+        }
+    }
+
+    /// Returns the same `bytes`, which are counted until the last reference to them is dropped.
+    pub(super) fn counted(&self, bytes: Bytes) -> Bytes {
+        let totals = [Some(&self.memory.held_bytes), Some(&self.unwritten_bytes), self.token_bytes.as_ref()];
+        let _charges = totals.map(|total| AccountCharge::within(total?, bytes.len(), usize::MAX));
+        Bytes::from_owner(CountedPiece { bytes, _charges })
+    }
+
+    fn reserve_leaving(&self, bytes: usize, spare_bytes: usize) -> Option<Reservation> {
+        let ReaderMemory { limit_bytes, held_bytes } = &self.memory;
+        let bytes = bytes.min(limit_bytes / SPARE_FRACTION);
+        let of_token = self.token_bytes.as_ref().map_or(0, |held| held.load(Relaxed));
+        let limit = limit_bytes.saturating_sub(spare_bytes + of_token);
+        let mut reservation = Reservation { charges: vec![AccountCharge::within(held_bytes, bytes, limit)?] };
+        reservation
+            .charges
+            .extend(self.token_bytes.iter().flat_map(|held| AccountCharge::within(held, bytes, usize::MAX)));
+        Some(reservation)
+    }
+}
+
+impl Reservation {
+    pub(super) fn add(&mut self, other: Self) {
+        self.charges.extend(other.charges);
+    }
+}
+
+impl AsRef<[u8]> for CountedPiece {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+fn exhausted() -> Error {
+    Error::new(Code::Overloaded, "this node holds as many rows for slow readers as it may")
+        .with_hint("Try again shortly, or at another node.")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn one_tokens_slow_readers_leave_room_for_others_and_give_theirs_back() {
+        let memory = ReaderMemory::within(0);
+        let hostile = memory.account(Some(Arc::default()));
+        let piece = hostile.counted(vec![0; 1 << 20].into());
+        let held = Vec::from_iter(std::iter::from_fn(|| hostile.try_reserve(1 << 20)));
+        assert_eq!(hostile.reserve(1 << 20).await.err().unwrap().code, Code::Overloaded);
+        assert!(hostile.admit(0).is_err() && memory.account(None).admit(1 << 20).is_ok());
+        drop((piece, held));
+        assert_eq!(memory.held_bytes.load(Relaxed), 0);
+    }
+}
