@@ -134,6 +134,14 @@ impl History {
         }
     }
 
+    /// Puts `update` in the place of the one at the same time, if that is still kept.
+    pub(super) fn replace(&mut self, update: Arc<Update>) {
+        let at = self.count_through(update.time()).checked_sub(1);
+        if let Some(kept) = at.map(|at| &mut self.updates[at]).filter(|kept| kept.time() == update.time()) {
+            *kept = update;
+        }
+    }
+
     /// Drops the updates that are older than the oldest mark to be kept, unless they are later than the base.
     ///
     /// Older marks are kept for the earliest of the `pinned` times that can be afforded. The memory that this takes is

@@ -180,3 +180,26 @@ async fn a_view_that_a_mirrors_disk_refused_is_fetched_again_but_never_from_the_
     mirror.assert_holds(START + 1, 10..ROWS).await;
     assert!(!mirror.feed.refetch_refused());
 }
+
+#[tokio::test]
+async fn a_history_of_many_small_changes_goes_to_disk_and_is_right_at_every_time() {
+    let replica = SpillingFeed::empty();
+    replica.feed.list(CommitTime(START), Some([(ViewId(0), None), (ViewId(1), None)].into()));
+    let small = |rows: Chunk| ChangeSet { rows: rows.into(), errors: Vec::new() };
+    let view = replica.view(0);
+    view.begin(CommitTime(START), small(rows(0..100, 1)));
+    for step in 1..=300 {
+        let changes = [rows(100 * (step - 1)..100 * step, -1), rows(100 * step..100 * (step + 1), 1)];
+        view.advance(CommitTime(START + step as u64), &small(Chunk::concat(&changes)));
+    }
+    compact(vec![view.clone()], 0);
+    let packed_bytes: usize = view.history().unwrap().updates.iter().map(|update| update.bytes_without_runs()).sum();
+    assert!(packed_bytes + replica.feed.store().resident_bytes() < BUDGET_BYTES / 4, "{packed_bytes} bytes are packed");
+
+    let mirror = SpillingFeed::empty();
+    FeedConnection::open(&replica, &mirror).pass_until(&mirror, START + 300).await;
+    for (feed, step) in [(&replica, 0), (&replica, 150), (&mirror, 7), (&mirror, 300)] {
+        let content = feed.view(0).read_as_of(CommitTime(START + step as u64)).await.unwrap();
+        assert!(content.rows.to_chunk().sort(&[]) == rows(100 * step..100 * (step + 1), 1).sort(&[]));
+    }
+}

@@ -15,6 +15,7 @@ mod transfer;
 mod update;
 mod view;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -41,6 +42,8 @@ const COMPACT_EVERY: Duration = Duration::from_millis(500);
 const HEAVY_WEIGHT: usize = 1 << 20;
 /// The changes that are kept only for pins may take this fraction of the memory budget.
 const PIN_BUDGET_FRACTION: usize = 16;
+/// The small updates of all views may take this fraction of the memory budget. Beyond that, the oldest go to disk.
+const UPDATE_BUDGET_FRACTION: usize = 16;
 
 /// A handle on a set of views and their recent histories. Clones refer to the same feed.
 #[derive(Clone)]
@@ -158,14 +161,31 @@ async fn keep_compacting(directory: Weak<ViewDirectory>, pin_allowance_bytes: us
 }
 
 /// Rebases and trims `views`. It returns those that are too heavy to rebase while the others wait.
-fn compact(mut views: Vec<Arc<ViewFeed>>, mut pin_allowance_bytes: usize) -> Vec<Arc<ViewFeed>> {
-    views.retain(|view| {
+fn compact(views: Vec<Arc<ViewFeed>>, mut pin_allowance_bytes: usize) -> Vec<Arc<ViewFeed>> {
+    let mut heavy = views.clone();
+    heavy.retain(|view| {
         let mut due = view.due_rebase();
         due.take_if(|content| content.weight() <= HEAVY_WEIGHT).into_iter().for_each(|content| view.rebase(content));
         view.stop_if_it_fails(|| view.trim(&mut pin_allowance_bytes));
         due.is_some()
     });
-    views
+    spill_oldest_updates(&views);
+    heavy
+}
+
+/// Keeps in memory only as many of the latest updates of `views` as fit in their share of the budget.
+fn spill_oldest_updates(views: &[Arc<ViewFeed>]) {
+    let Some(any) = views.first() else { return };
+    let mut updates = Vec::from_iter(views.iter().flat_map(|view| view.spillable_updates()));
+    updates.sort_unstable_by_key(|&(time, _)| Reverse(time));
+    let mut kept_bytes = 0;
+    let first_too_many = updates.into_iter().find(|&(_, bytes)| {
+        kept_bytes += bytes;
+        kept_bytes > any.store.budget_bytes() / UPDATE_BUDGET_FRACTION
+    });
+    if let Some((time, _)) = first_too_many {
+        views.iter().for_each(|view| view.spill_through(time));
+    }
 }
 
 fn dropped() -> Error {

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use deltaflow_dataflow::{ChangeSet, Changes, RowSet, SortedRun};
+use deltaflow_dataflow::{ChangeSet, Changes, RowSet, RowStore, SortedRun};
 use deltaflow_model::{CommitTime, Diff, Error, diffs, weight};
 use deltaflow_tagged::UnknownFields;
 use parking_lot::Mutex;
@@ -37,6 +37,9 @@ pub struct Update {
     /// The runs, largest first. Only the base of a history has more than one, or has packed rows as well.
     #[serde(skip)]
     runs: OnceLock<Box<[Arc<SortedRun>]>>,
+    /// Whether the update came from [`Self::in_runs`], so that what is still packed is errors, which do not spill.
+    #[serde(skip)]
+    is_spilled: bool,
     #[serde(skip)]
     encodings: Mutex<Encodings>,
 }
@@ -76,8 +79,24 @@ impl Update {
             packed: packed.into(),
             run_count: runs.len().try_into().expect("each run is several times the size of the next"),
             runs: runs.into_boxed_slice().into(),
+            is_spilled: false,
             encodings: Mutex::default(),
         }
+    }
+
+    /// The memory that [`Self::in_runs`] would free. It is zero if that is not worth a block of the disk.
+    pub(super) fn spillable_bytes(&self) -> usize {
+        let is_worth_it = self.packed.len() >= MIN_SPILLED_BYTES && self.run_count == 0 && !self.is_spilled;
+        if is_worth_it { self.packed.len() } else { 0 }
+    }
+
+    /// The same update with its rows in a run, which `store` keeps on disk unless it has room in memory.
+    pub(super) fn in_runs(&self, store: &RowStore) -> Self {
+        let Changes { rows, errors } = self.unpack();
+        let update =
+            Self::new(self.time, &ChangeSet { rows: RowSet::in_run(rows, store), errors }, self.checksum_before);
+        assert_eq!(update.checksum, self.checksum, "an update keeps its rows when they are spilled");
+        Self { is_spilled: true, encodings: Mutex::new(Encodings::Released), ..update }
     }
 
     /// The time at which the changes take effect.

@@ -319,6 +319,28 @@ impl ViewFeed {
         });
     }
 
+    /// The time and the size of each update that could be [spilled](Self::spill_through).
+    pub(super) fn spillable_updates(&self) -> Vec<(CommitTime, usize)> {
+        let list = |history: &History| {
+            let updates = history.updates.iter().map(|update| (update.time(), update.spillable_bytes()));
+            updates.filter(|&(_, bytes)| bytes > 0).collect()
+        };
+        self.with_history(CommitTime(u64::MAX), list).unwrap_or_default()
+    }
+
+    /// Moves the rows of the updates up to `time` into runs, as those of large updates are.
+    pub(super) fn spill_through(&self, time: CommitTime) {
+        let due = |history: &History| {
+            Vec::from_iter(history.between(CommitTime(0), time).filter(|it| it.spillable_bytes() > 0).cloned())
+        };
+        for update in self.with_history(CommitTime(u64::MAX), due).unwrap_or_default() {
+            let Some(spilled) = self.stop_if_it_fails(|| update.in_runs(&self.store)) else { return };
+            if let ViewFeedState::Live { history, .. } = &mut *self.state.lock() {
+                history.replace(Arc::new(spilled));
+            }
+        }
+    }
+
     /// Drops old history and frees cached encodings. What is kept for pins is deducted from `pin_allowance_bytes`.
     pub(super) fn trim(&self, pin_allowance_bytes: &mut usize) {
         let ViewFeedState::Live { history, released_through } = &mut *self.state.lock() else { return };

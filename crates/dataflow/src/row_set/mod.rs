@@ -24,7 +24,6 @@ use deltaflow_model::{Chunk, Diff, RowOrder, SortKey, containment, diffs};
 use self::merge::{RunMerge, SignedRun};
 pub use self::run::{EncodedRows, SortedRun, SortedRunBuilder};
 pub use self::sorter::RowSorter;
-pub(crate) use self::store::RowSetAccounts;
 pub use self::store::RowStore;
 pub(crate) use self::store::{ErrorCharge, RowSetAccounts};
 
@@ -62,6 +61,13 @@ impl RowSet {
     pub fn of_runs(no_rows: Chunk, runs: impl IntoIterator<Item = Arc<SortedRun>>) -> Self {
         assert!(no_rows.is_empty(), "a set's rows are either in its chunk or in its runs");
         Self { runs: runs.into_iter().map(SignedRun::from).collect(), ..no_rows.into() }
+    }
+
+    /// A set that keeps these `rows` in a run, however few they are.
+    pub fn in_run(rows: Chunk, store: &RowStore) -> Self {
+        let mut run = SortedRunBuilder::new(store);
+        run.push(sort_and_sum(&rows, &[]));
+        Self::of_runs(Chunk::empty(&rows.layouts()), Some(run.finish()).filter(|run| !run.is_empty()))
     }
 
     /// The rows of a small set, and an empty chunk of the right layouts for a large one.
