@@ -40,6 +40,12 @@ pub(super) enum Polled<'a> {
     Nothing,
 }
 
+/// A compressed batch that is damaged, or that expands to more than the client's `receive.message.max.bytes`.
+pub(super) struct UnreadableBatch {
+    pub first_offset: i64,
+    pub error: Error,
+}
+
 /// Receives the callbacks of one librdkafka client.
 #[derive(Default)]
 pub(super) struct Context {
@@ -134,15 +140,35 @@ impl Consumer {
         listed.and_then(|()| self.client.incremental_assign(&list)).map_err(|error| self.failure(error))
     }
 
+    /// Goes on reading a partition from `offset`, and discards what has been fetched from it.
+    pub(super) fn seek(&self, partition: usize, offset: i64) -> Result<()> {
+        let outcome = self.client.seek(&self.topic, partition as i32, Offset::Offset(offset), BROKER_TIMEOUT);
+        outcome.map_err(|error| self.failure(error))
+    }
+
     /// Waits up to `wait` for the next record.
     pub(super) fn poll(&self, wait: Duration) -> Result<Polled<'_>> {
-        use RDKafkaErrorCode::{BrokerTransportFailure, OperationTimedOut, Resolve};
+        self.poll_batches(wait)?.map_err(|batch| batch.error)
+    }
+
+    /// Like [`Self::poll`], but tells an unreadable batch from other failures.
+    pub(super) fn poll_batches(&self, wait: Duration) -> Result<Result<Polled<'_>, UnreadableBatch>> {
+        use RDKafkaErrorCode::{BadCompression, BrokerTransportFailure, OperationTimedOut, Resolve};
         match self.client.poll(wait) {
-            Some(Ok(record)) => Ok(Polled::Record(record)),
-            Some(Err(KafkaError::PartitionEOF(partition))) => Ok(Polled::EndOf(partition as usize)),
+            Some(Ok(record)) => Ok(Ok(Polled::Record(record))),
+            Some(Err(KafkaError::PartitionEOF(partition))) => Ok(Ok(Polled::EndOf(partition as usize))),
+            Some(Err(error @ KafkaError::MessageConsumption(BadCompression))) => {
+                // The client's safe interface has the offset only in its text, as in "of message at 7 of 5120 bytes".
+                let error = self.failure(error);
+                let offset = error.message.split_once(" of message at ").and_then(|(_, rest)| rest.split(' ').next());
+                match offset.and_then(|offset| offset.parse().ok()) {
+                    Some(first_offset) => Ok(Err(UnreadableBatch { first_offset, error })),
+                    None => Err(error),
+                }
+            }
             // The client recovers from the loss of one broker by itself.
             None | Some(Err(KafkaError::MessageConsumption(BrokerTransportFailure | OperationTimedOut | Resolve))) => {
-                Ok(Polled::Nothing)
+                Ok(Ok(Polled::Nothing))
             }
             Some(Err(error)) => Err(self.failure(error)),
         }

@@ -149,3 +149,24 @@ async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory()
     println!("the peak was {peak_mib} MiB");
     assert!(peak_mib < 768);
 }
+
+#[tokio::test]
+async fn a_batch_that_expands_too_far_is_refused_and_the_records_around_it_arrive() {
+    let broker = Broker::with(&["events"]).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    let whole = [("message.max.bytes", "1000000000"), ("batch.size", "1000000000"), ("linger.ms", "60000")];
+    let producer = broker.producer(&[&whole[..], &[("compression.type", "zstd")]].concat());
+    for (id, count, padding) in [(1, 1, 0), (2, 110, 1_000_000), (3, 1, 0), (4, 110, 1_000_000), (5, 1, 0)] {
+        let record = json!({"id": id}).to_string() + &" ".repeat(padding);
+        (0..count).for_each(|_| producer.send("events", 1, "", &record));
+        producer.flush();
+    }
+    producer.send("events", 0, "", json!({"id": 6}).to_string());
+    producer.flush();
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
+    engine.sql.run(&format!("CREATE TABLE t (id int); {source}")).await;
+    engine.sql.comes_to("SELECT id FROM t ORDER BY id", json!([[1], [3], [5], [6]])).await;
+    let refused = "SELECT kafka_partition, code, split_part(message, ' are ', 1) FROM s_refused ORDER BY kafka_offset";
+    let expected = json!([[1, "too_large", "offsets 1 to 110"], [1, "too_large", "offsets 112 to 221"]]);
+    assert_eq!(engine.sql.rows(refused).await, expected);
+}

@@ -8,6 +8,7 @@ mod batch;
 mod debezium;
 mod offsets;
 mod reader;
+mod unreadable;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -65,7 +66,8 @@ pub(crate) async fn run(
         let from = committed.clone();
         let topic_id = topic_id.clone();
         let avro = RegistryClient::of(&source.endpoint)?.map(AvroTranscoder::new);
-        move || TopicReader::open(&source, inflow, table, from, topic_id, avro)
+        let budget_bytes = context.replicas.row_store().budget_bytes();
+        move || TopicReader::open(&source, inflow, table, from, topic_id, avro, budget_bytes)
     };
     let reader = DedicatedThread::start("kafka", open).await?;
 

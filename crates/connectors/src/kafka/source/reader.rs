@@ -1,7 +1,8 @@
 //! Reads every partition of a topic from given offsets on, one batch at a time.
 //!
 //! Invariant: no offset is skipped silently. The client is told never to choose an offset itself, and records that the
-//! broker deleted before they were read are reported as refused. Offsets mean something only in the topic that they
+//! broker deleted before they were read, or that cannot be decompressed, are reported as refused.
+//! Offsets mean something only in the topic that they
 //! were read from, so no batch is given once the topic has another id.
 
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use rdkafka::Message;
 
 use super::batch::{Records, SourceBatch, SourceRecord};
 use super::offsets::Offsets;
+use super::unreadable;
 use crate::kafka::client::{Consumer, Polled};
 use crate::kafka::registry::AvroTranscoder;
 
@@ -26,12 +28,18 @@ const GATHER_FOR: Duration = Duration::from_millis(8);
 /// How often a quiet topic yields an empty batch, which updates the source's lag.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
+/// The client may expand a batch of zstd to this fraction of the process's budget, and always to its own default.
+const EXPANSION_FRACTION: usize = 4;
+const MIN_EXPANSION_BYTES: usize = 100_000_000;
 const SETTINGS: [(&str, &str); 3] =
     [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000"), ("debug", "topic")];
 
 /// Reads and decodes a source's topic. Its methods block.
 pub(super) struct TopicReader {
+    source: Connector,
     consumer: Consumer,
+    /// The consumer's setting for the most bytes to which it expands a batch.
+    max_expansion: String,
     /// The reader of the records' schemas, if they are in Avro.
     avro: Option<AvroTranscoder>,
     inflow: Inflow,
@@ -43,7 +51,8 @@ pub(super) struct TopicReader {
     refreshed_at: Instant,
     /// The id of the topic that `next` belongs to, once it is known.
     topic_id: Option<String>,
-    /// Ranges of offsets that the broker deleted before they were read. The first batch reports them as refused.
+    /// Ranges of offsets that the broker deleted before they were read, or that cannot be read. The next batch reports
+    /// them as refused.
     lost: Vec<(SourceRecord<'static>, Error)>,
 }
 
@@ -56,8 +65,12 @@ impl TopicReader {
         from: Option<Offsets>,
         topic_id: Option<String>,
         avro: Option<AvroTranscoder>,
+        budget_bytes: usize,
     ) -> Result<Self> {
-        let consumer = Consumer::new(source, &SETTINGS)?;
+        let max_expansion =
+            (budget_bytes / EXPANSION_FRACTION).clamp(MIN_EXPANSION_BYTES, i32::MAX as usize).to_string();
+        let consumer =
+            Consumer::new(source, &[&SETTINGS[..], &[("receive.message.max.bytes", &max_expansion)]].concat())?;
         let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
         let mut next = from.map_or_else(|| if inflow.starts_at_end { &ends } else { &firsts }.clone(), |from| from.0);
         next.resize(next.len().max(ends.len()), 0);
@@ -77,7 +90,19 @@ impl TopicReader {
             }
         }
         consumer.follow(next.iter().copied().enumerate())?;
-        Ok(Self { consumer, avro, inflow, table, next, ends, refreshed_at: Instant::now(), topic_id, lost })
+        Ok(Self {
+            source: source.clone(),
+            consumer,
+            max_expansion,
+            avro,
+            inflow,
+            table,
+            next,
+            ends,
+            refreshed_at: Instant::now(),
+            topic_id,
+            lost,
+        })
     }
 
     /// Reads a batch. In its rows' defaults, `now()` gives what `now` returns once the records have arrived.
@@ -108,13 +133,21 @@ impl TopicReader {
 
     fn gather(&mut self) -> Result<Records> {
         let mut records = Records::default();
+        let mut failure = None;
         let mut until = Instant::now() + IDLE_WAIT;
         let max_records = MAX_BATCH_RECORDS.min(MAX_BATCH_CELLS.div_ceil(self.table.fields.len().max(1)));
         while records.len() < max_records
             && records.bytes() < MAX_BATCH_BYTES
             && let Some(wait) = until.checked_duration_since(Instant::now())
         {
-            let Polled::Record(message) = self.consumer.poll(wait)? else { continue };
+            let message = match self.consumer.poll_batches(wait)? {
+                Ok(Polled::Record(message)) => message,
+                Ok(_) => continue,
+                Err(batch) => {
+                    failure = Some(batch.error);
+                    break;
+                }
+            };
             if records.len() == 0 {
                 // The first record settles which topic is being read, so that a batch never has records of two.
                 self.topic_id = self.topic_id.take().or_else(|| self.consumer.topic_id());
@@ -133,7 +166,32 @@ impl TopicReader {
                 None => records.push(record),
             }
         }
+        if let Some(failure) = failure
+            && !self.refuse_unreadable_batches()?
+        {
+            return Err(failure);
+        }
         Ok(records)
+    }
+
+    /// Refuses the next batch of each partition if it cannot be decompressed, and returns whether there was any.
+    fn refuse_unreadable_batches(&mut self) -> Result<bool> {
+        let lost_before = self.lost.len();
+        for (partition, (next, (_, end))) in self.next.iter_mut().zip(self.consumer.extents()?).enumerate() {
+            if *next < end
+                && let Some(after) = unreadable::end_of_batch(&self.source, &self.max_expansion, partition, *next, end)?
+            {
+                let why = format!(
+                    "offsets {next} to {} are in a compressed batch that is damaged, or too large for this node's memory",
+                    after - 1
+                );
+                let record = SourceRecord { partition, offset: *next, key: None, value: None };
+                self.lost.push((record, Error::new(Code::TooLarge, why)));
+                self.consumer.seek(partition, after)?;
+                *next = after;
+            }
+        }
+        Ok(self.lost.len() > lost_before)
     }
 
     /// Updates the partitions' positions and end offsets, and starts to read any new partitions.
