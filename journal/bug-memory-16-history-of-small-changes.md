@@ -6,7 +6,7 @@
 
 **Fix.** Twice a second, a feed adds up its updates of 2 KiB and more. Beyond a sixteenth of the budget, it turns the oldest into runs, which are
 spilled, sent and saved like those of large updates. Gateways do the same with their copies. Smaller updates are not worth a block of the disk,
-and remain uncounted (found-140).
+and have [a limit of their own](bug-found-140-history-of-tiny-changes.md).
 
 **Test.** `a_history_of_many_small_changes_goes_to_disk_and_is_right_at_every_time` in `crates/cluster/src/feed/large_tests.rs`.
 

@@ -34,6 +34,8 @@ const MAX_PINNED_MARKS: usize = 3600;
 const MAX_PINNED_BASES: usize = 4;
 /// The memory that an update takes besides its rows.
 const UPDATE_BYTES: usize = size_of::<Update>() + 32;
+/// The same for a run, besides its blocks.
+const RUN_BYTES: usize = 300;
 
 /// A view's content and changes, from which it can be read at any time from `outline.since` to `outline.complete`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -132,6 +134,14 @@ impl History {
             assert_eq!(base.checksum(), self.checksum_at(base.time()), "content is the sum of its changes");
             self.base = base;
         }
+    }
+
+    /// The memory that the updates take and that spilling them would not free.
+    pub(super) fn unspillable_bytes(&self) -> usize {
+        let bytes = |update: &Arc<Update>| {
+            UPDATE_BYTES + update.bytes_without_runs() - update.spillable_bytes() + RUN_BYTES * update.runs().len()
+        };
+        self.updates.iter().map(bytes).sum()
     }
 
     /// Puts `update` in the place of the one at the same time, if that is still kept.

@@ -203,3 +203,18 @@ async fn a_history_of_many_small_changes_goes_to_disk_and_is_right_at_every_time
         assert!(content.rows.to_chunk().sort(&[]) == rows(100 * step..100 * (step + 1), 1).sort(&[]));
     }
 }
+
+#[tokio::test]
+async fn changes_that_are_too_small_to_spill_stop_the_views_with_the_most() {
+    let replica = SpillingFeed::empty();
+    replica.feed.list(CommitTime(START), Some([(ViewId(0), None), (ViewId(1), None)].into()));
+    let views = [replica.view(0), replica.view(1)];
+    for (view, steps) in views.iter().zip([1_000, 10]) {
+        view.begin(CommitTime(START), replica.changes(&[]));
+        (1..steps).for_each(|step| view.advance(CommitTime(START + step), &replica.changes(&[(0..1, 1)])));
+    }
+    stop_largest_histories(&views, 1 << 20);
+    assert!(views[0].failure().is_none());
+    stop_largest_histories(&views, 100 << 10);
+    assert!(views[0].failure().unwrap().message.contains("minute of changes") && views[1].failure().is_none());
+}

@@ -44,6 +44,10 @@ const HEAVY_WEIGHT: usize = 1 << 20;
 const PIN_BUDGET_FRACTION: usize = 16;
 /// The small updates of all views may take this fraction of the memory budget. Beyond that, the oldest go to disk.
 const UPDATE_BUDGET_FRACTION: usize = 16;
+/// The updates that cannot go to disk may take this fraction, even if the process is over its budget.
+const UNSPILLABLE_BUDGET_FRACTION: usize = 2;
+/// No view is stopped under a smaller budget, which the program itself may pass.
+const MIN_ENFORCED_BUDGET_BYTES: usize = 256 << 20;
 
 /// A handle on a set of views and their recent histories. Clones refer to the same feed.
 #[derive(Clone)]
@@ -170,6 +174,10 @@ fn compact(views: Vec<Arc<ViewFeed>>, mut pin_allowance_bytes: usize) -> Vec<Arc
         due.is_some()
     });
     spill_oldest_updates(&views);
+    let budget = views.first().map(|view| view.store.memory()).filter(|it| it.resident_bytes() > it.budget_bytes());
+    if let Some(bytes) = budget.map(|it| it.budget_bytes()).filter(|&bytes| bytes >= MIN_ENFORCED_BUDGET_BYTES) {
+        stop_largest_histories(&views, bytes / UNSPILLABLE_BUDGET_FRACTION);
+    }
     heavy
 }
 
@@ -185,6 +193,20 @@ fn spill_oldest_updates(views: &[Arc<ViewFeed>]) {
     });
     if let Some((time, _)) = first_too_many {
         views.iter().for_each(|view| view.spill_through(time));
+    }
+}
+
+/// Stops as few of `views` as leaves at most `limit_bytes` of updates that cannot go to disk.
+fn stop_largest_histories(views: &[Arc<ViewFeed>], limit_bytes: usize) {
+    let bytes = |view: &ViewFeed| view.with_history(CommitTime(u64::MAX), History::unspillable_bytes).unwrap_or(0);
+    let mut sizes = Vec::from_iter(views.iter().map(|view| (bytes(view), view)));
+    sizes.sort_by_key(|&(bytes, view)| (bytes, view.id()));
+    let mut kept_bytes = 0;
+    for (bytes, view) in sizes {
+        kept_bytes += bytes;
+        if kept_bytes > limit_bytes {
+            view.fail("its last minute of changes is among the largest, and those of all views have filled --memory");
+        }
     }
 }
 
