@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use deltaflow_dataflow::{ChangeSet, Changes, RowSet, SortedRun};
+use deltaflow_dataflow::{ChangeSet, Changes, RowSet, RowStore, SortedRun};
 use deltaflow_model::{CommitTime, Diff, Error, diffs, weight};
 use deltaflow_tagged::UnknownFields;
 use parking_lot::Mutex;
@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 
 /// An update costs about as much to unpack as this many rows, however few it has.
 const FIXED_COST_ROWS: usize = 16;
+/// A run takes about 400 bytes of memory and 4 KiB of disk however few rows it has, so smaller updates stay as they are.
+const MIN_SPILLED_BYTES: usize = 2 << 10;
+/// A row of a few columns takes about this much more once it is unpacked.
+const UNPACKED_ROW_BYTES: usize = 32;
 
 /// A view's consolidated changes at one time. All readers of a feed share the same object.
 ///
@@ -33,6 +37,9 @@ pub struct Update {
     /// The runs, largest first. Only the base of a history has more than one, or has packed rows as well.
     #[serde(skip)]
     runs: OnceLock<Box<[Arc<SortedRun>]>>,
+    /// Whether the update came from [`Self::in_runs`], so that what is still packed is errors, which do not spill.
+    #[serde(skip)]
+    is_spilled: bool,
     #[serde(skip)]
     encodings: Mutex<Encodings>,
 }
@@ -72,8 +79,24 @@ impl Update {
             packed: packed.into(),
             run_count: runs.len().try_into().expect("each run is several times the size of the next"),
             runs: runs.into_boxed_slice().into(),
+            is_spilled: false,
             encodings: Mutex::default(),
         }
+    }
+
+    /// The memory that [`Self::in_runs`] would free. It is zero if that is not worth a block of the disk.
+    pub(super) fn spillable_bytes(&self) -> usize {
+        let is_worth_it = self.packed.len() >= MIN_SPILLED_BYTES && self.run_count == 0 && !self.is_spilled;
+        if is_worth_it { self.packed.len() } else { 0 }
+    }
+
+    /// The same update with its rows in a run, which `store` keeps on disk unless it has room in memory.
+    pub(super) fn in_runs(&self, store: &RowStore) -> Self {
+        let Changes { rows, errors } = self.unpack();
+        let update =
+            Self::new(self.time, &ChangeSet { rows: RowSet::in_run(rows, store), errors }, self.checksum_before);
+        assert_eq!(update.checksum, self.checksum, "an update keeps its rows when they are spilled");
+        Self { is_spilled: true, encodings: Mutex::new(Encodings::Released), ..update }
     }
 
     /// The time at which the changes take effect.
@@ -162,9 +185,21 @@ impl Update {
         self.run_count > 0
     }
 
-    /// Whether the rows take more than `bytes` once they are unpacked, as far as is known without unpacking them.
+    /// The least that the rows take once they are unpacked, as far as is known without unpacking them.
+    pub fn min_value_bytes(&self) -> usize {
+        self.packed.len() + self.runs().iter().map(|run| run.value_bytes()).sum::<usize>()
+    }
+
+    /// About the most memory that one reader of the rows holds at a time.
+    pub fn reading_bytes(&self) -> usize {
+        let in_runs: usize = self.runs().iter().map(|run| run.len()).sum();
+        let unpacked_bytes = self.packed.len() + (self.rows - in_runs) * UNPACKED_ROW_BYTES;
+        unpacked_bytes + self.runs().iter().map(|run| run.stream_bytes()).sum::<usize>()
+    }
+
+    /// Whether the rows are known to take more than `bytes` once they are unpacked.
     pub fn is_larger_than(&self, bytes: usize) -> bool {
-        self.packed.len() + self.runs().iter().map(|run| run.value_bytes()).sum::<usize>() > bytes
+        self.min_value_bytes() > bytes
     }
 
     /// The approximate packed size of the update with its runs.

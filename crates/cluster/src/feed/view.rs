@@ -130,6 +130,17 @@ impl ViewFeed {
         content.map_err(|reason| if reason == RowStore::NO_ROOM { unreadable(reason) } else { self.fail(&reason) })
     }
 
+    /// About the most memory that one reader of the view's content holds at a time.
+    pub fn reading_bytes(&self) -> usize {
+        let estimate = |history: &History| {
+            let since_base = history.between(history.base.time(), history.outline.complete);
+            // Beyond this size, a reader sorts the latest changes into runs, which the store counts.
+            let latest_bytes = since_base.map(|update| update.reading_bytes()).sum::<usize>();
+            history.base.reading_bytes() + latest_bytes.min(self.store.small_bytes())
+        };
+        self.with_history(CommitTime(u64::MAX), estimate).unwrap_or(0)
+    }
+
     /// The reason why the view has ended and will advance no further, or `None` if it has not ended.
     pub fn ending(&self) -> Option<Error> {
         match &*self.state.lock() {
@@ -306,6 +317,28 @@ impl ViewFeed {
                 history.rebase(base);
             }
         });
+    }
+
+    /// The time and the size of each update that could be [spilled](Self::spill_through).
+    pub(super) fn spillable_updates(&self) -> Vec<(CommitTime, usize)> {
+        let list = |history: &History| {
+            let updates = history.updates.iter().map(|update| (update.time(), update.spillable_bytes()));
+            updates.filter(|&(_, bytes)| bytes > 0).collect()
+        };
+        self.with_history(CommitTime(u64::MAX), list).unwrap_or_default()
+    }
+
+    /// Moves the rows of the updates up to `time` into runs, as those of large updates are.
+    pub(super) fn spill_through(&self, time: CommitTime) {
+        let due = |history: &History| {
+            Vec::from_iter(history.between(CommitTime(0), time).filter(|it| it.spillable_bytes() > 0).cloned())
+        };
+        for update in self.with_history(CommitTime(u64::MAX), due).unwrap_or_default() {
+            let Some(spilled) = self.stop_if_it_fails(|| update.in_runs(&self.store)) else { return };
+            if let ViewFeedState::Live { history, .. } = &mut *self.state.lock() {
+                history.replace(Arc::new(spilled));
+            }
+        }
     }
 
     /// Drops old history and frees cached encodings. What is kept for pins is deducted from `pin_allowance_bytes`.

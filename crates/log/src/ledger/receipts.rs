@@ -5,7 +5,7 @@
 //! Sequences are kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a
 //! hundred. Memory is bounded by refusing batches that would need more, and never by forgetting early.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use deltaflow_model::CommitTime;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::receipt_list::{Kept, ReceiptList};
 use crate::Position;
 use crate::answer::ReceiptDetail;
 use crate::entry::{PassedOver, Stamp};
@@ -27,8 +28,8 @@ const RECENT_SECONDS: u64 = 65;
 /// count, since the producer may be waiting to resend.
 const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 
-/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes 6 kB,
-/// and a sequencer holds two ledgers while it compacts.
+/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes about
+/// half of that, in the two ledgers of a sequencer that compacts.
 const BUDGET_BYTES_PER_PRODUCER: usize = 8 << 10;
 /// There is room for this many producers under any budget.
 const MIN_PRODUCERS: usize = 62_500;
@@ -88,18 +89,7 @@ struct Producer {
     /// The first and last sequence of each range of applied sequences.
     applied: BTreeMap<i64, i64>,
     /// The receipts that are still kept, oldest first.
-    recent: VecDeque<Kept>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Kept {
-    sequence: i64,
-    digest: u64,
-    stamp: Stamp,
-    running_seconds: u64,
-    /// This is saved apart, as [`Receipts::details`], so that the rest keeps the format of cluster version 1.
-    #[serde(skip)]
-    detail: Option<ReceiptDetail>,
+    recent: ReceiptList,
 }
 
 impl Receipts {
@@ -116,14 +106,14 @@ impl Receipts {
             producer.filter(|producer| producer.has_applied(origin.sequence))
         };
         if let Some(producer) = applied_by(&origin.producer) {
-            let receipt = producer.receipt(origin.sequence);
+            let receipt = producer.recent.find(origin.sequence);
             return Some(receipt.map_or(PassedOver::AlreadyApplied, |kept| kept.compare(origin, detail)));
         }
         // Another token may have loaded this batch of a file. That is believed only if its receipt shows the same content
         // and the same table. The table's name is not enough, since the token may have sent it before a `TRUNCATE`.
         let loaders = load_of(&origin.producer).and_then(|load| self.loads.get(load));
         if let Some(producer) = loaders.into_iter().flatten().find_map(applied_by) {
-            let receipt = producer.receipt(origin.sequence).filter(|kept| kept.digest == origin.digest);
+            let receipt = producer.recent.find(origin.sequence).filter(|kept| kept.digest == origin.digest);
             return Some(receipt.map_or(PassedOver::SequenceConflict, |kept| kept.compare(origin, detail)));
         }
         if self.refused.is_empty() {
@@ -181,20 +171,20 @@ impl Receipts {
         };
         let room_before = producer.room();
         if !producer.is_remembered(stamp.time, running) {
-            *producer = Producer { since: stamp.time, applied: BTreeMap::new(), recent: VecDeque::with_capacity(1) };
+            *producer = Producer { since: stamp.time, ..Producer::default() };
         }
         if producer.has_applied(sequence) {
             // Release 0.1.0 counted outages as idle time, so the tick's author may have forgotten the producer.
             assert!(stamp.time.since(producer.since) > IDLE_LIMIT, "sequence {sequence} was applied twice");
-            producer.recent.retain(|kept| kept.sequence != sequence);
+            producer.recent = producer.recent.iter().filter(|kept| kept.sequence != sequence).collect();
         } else {
             producer.mark_applied(sequence);
         }
         self.taken.change(name, room_before, producer.room());
         producer.forget_old(running, LATEST_KEPT - 1);
-        self.lists.add(name, batch.detail.as_ref());
+        self.lists.add(name, long_list_bytes(batch.detail.as_ref()));
         let detail = batch.detail.clone();
-        producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail });
+        producer.recent.extend([Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail }]);
     }
 
     /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
@@ -202,35 +192,51 @@ impl Receipts {
         self.refused.retain(|_, judged_at| now.time.since(*judged_at) < ADMISSION_WINDOW);
         self.producers.retain(|_, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
-            producer.recent.shrink_to(2 * producer.recent.len());
             producer.is_remembered(now.time, now.running)
         });
         self.count_room();
     }
 
+    /// How many receipts there are.
+    pub(crate) fn len(&self) -> usize {
+        self.producers.values().map(|producer| producer.recent.len()).sum()
+    }
+
+    /// The times of the receipts that were stamped in a span of time, in no order.
+    pub(crate) fn times_in(&self, span: &Range<CommitTime>) -> impl Iterator<Item = CommitTime> {
+        self.producers.values().flat_map(|producer| {
+            producer.recent.since(span.start).map(|kept| kept.stamp.time).take_while(|time| *time < span.end)
+        })
+    }
+
     /// How many of the receipts were stamped before `time`.
     pub(crate) fn count_before(&self, time: CommitTime) -> usize {
-        self.producers.values().map(|producer| producer.count_before(time)).sum()
+        self.producers.values().map(|producer| producer.recent.count_before(time)).sum()
     }
 
     /// The receipts that were stamped in a span of time, and all else that is known of their producers.
     pub(crate) fn slice(&self, span: &Range<CommitTime>) -> Self {
         let slice = |(name, producer): (&String, &Producer)| {
-            let recent = producer.recent.range(producer.count_before(span.start)..producer.count_before(span.end));
-            (recent.len() > 0).then(|| {
-                let applied = producer.applied.clone();
-                let recent = recent.cloned().collect();
-                (name.clone(), Producer { since: producer.since, applied, recent })
-            })
+            let recent = producer.recent.since(span.start).take_while(|kept| kept.stamp.time < span.end);
+            let recent = ReceiptList::from_iter(recent);
+            (recent.len() > 0)
+                .then(|| (name.clone(), Producer { since: producer.since, applied: producer.applied.clone(), recent }))
         };
         let producers = self.producers.iter().filter_map(slice).collect();
         Self { producers, refused: self.refused.clone(), ..Self::default() }
     }
 
     /// The detail of every receipt, in the order of the producers' names and then of the stamps.
-    pub(crate) fn details(&mut self) -> impl Iterator<Item = &mut Option<ReceiptDetail>> {
-        let producers = self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name);
-        producers.flat_map(|(_, producer)| &mut producer.recent).map(|kept| &mut kept.detail)
+    pub(crate) fn details(&self) -> impl Iterator<Item = Option<ReceiptDetail>> {
+        let producers = self.producers.iter().sorted_unstable_by_key(|&(name, _)| name);
+        producers.flat_map(|(_, producer)| producer.recent.iter()).map(|kept| kept.detail)
+    }
+
+    /// Gives the receipts the [`details`](Self::details) that were saved apart from them.
+    pub(crate) fn set_details(&mut self, mut details: impl Iterator<Item = Option<ReceiptDetail>>) {
+        for (_, Producer { recent, .. }) in self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name) {
+            *recent = recent.iter().map(|kept| Kept { detail: details.next().flatten(), ..kept }).collect();
+        }
     }
 
     /// Adds the [`slice`](Self::slice) of the next span of time.
@@ -240,7 +246,7 @@ impl Receipts {
             match self.producers.get_mut(&name) {
                 Some(producer) if producer.since == later.since => {
                     producer.applied = later.applied;
-                    producer.recent.extend(later.recent);
+                    producer.recent.extend(later.recent.iter());
                 }
                 _ => drop(self.producers.insert(name, later)),
             }
@@ -252,9 +258,7 @@ impl Receipts {
         self.taken = RoomTaken::default();
         self.producers.iter().for_each(|(name, producer)| self.taken.change(name, 0, producer.room()));
         self.lists = ListBytes::default();
-        for (name, producer) in &self.producers {
-            producer.recent.iter().for_each(|kept| self.lists.add(name, kept.detail.as_ref()));
-        }
+        self.producers.iter().for_each(|(name, producer)| self.lists.add(name, producer.recent.long_list_bytes()));
         self.loads.clear();
         self.producers.keys().for_each(|name| note_load(&mut self.loads, name));
     }
@@ -295,9 +299,8 @@ impl RoomTaken {
 }
 
 impl ListBytes {
-    /// Counts the list of a receipt that has this `detail`, and whose producer has this `name`.
-    fn add(&mut self, name: &str, detail: Option<&ReceiptDetail>) {
-        let bytes = long_list_bytes(detail);
+    /// Counts `bytes` of lists for the producer that has this `name`.
+    fn add(&mut self, name: &str, bytes: usize) {
         if bytes > 0 {
             self.total += bytes;
             *self.by_owner.entry(owner_of(name).to_owned()).or_default() += bytes;
@@ -306,7 +309,7 @@ impl ListBytes {
 }
 
 /// The size of a receipt's list of refused rows, or zero if it is short.
-fn long_list_bytes(detail: Option<&ReceiptDetail>) -> usize {
+pub(super) fn long_list_bytes(detail: Option<&ReceiptDetail>) -> usize {
     detail.map(|detail| detail.answer.run_bytes()).filter(|&bytes| bytes > SHORT_LIST_BYTES).unwrap_or(0)
 }
 
@@ -334,14 +337,10 @@ impl Producer {
     /// Whether the producer has been active within [`IDLE_LIMIT`]. The answer does not depend on when the receipts were
     /// last tidied, so all sequencers agree.
     fn is_remembered(&self, now: CommitTime, running: Duration) -> bool {
-        self.recent.back().is_some_and(|last| {
+        self.recent.last().is_some_and(|(time, running_seconds)| {
             // Running time is kept in whole seconds, so it alone could forget a producer a moment early.
-            now.since(last.stamp.time) <= IDLE_LIMIT || running.as_secs() <= last.running_seconds + IDLE_LIMIT.as_secs()
+            now.since(time) <= IDLE_LIMIT || running.as_secs() <= running_seconds + IDLE_LIMIT.as_secs()
         })
-    }
-
-    fn count_before(&self, time: CommitTime) -> usize {
-        self.recent.partition_point(|kept| kept.stamp.time < time)
     }
 
     /// The room that the producer takes, counted in gaps. It takes none until it has applied a sequence.
@@ -367,18 +366,7 @@ impl Producer {
         }
     }
 
-    /// The receipt for a sequence, if it is still kept. Sequences nearly always rise, so a binary search is tried
-    /// first.
-    fn receipt(&self, sequence: i64) -> Option<&Kept> {
-        match self.recent.binary_search_by_key(&sequence, |kept| kept.sequence) {
-            Ok(at) => Some(&self.recent[at]),
-            Err(_) => self.recent.iter().rfind(|kept| kept.sequence == sequence),
-        }
-    }
-
     fn forget_old(&mut self, running: Duration, keep: usize) {
-        while self.recent.len() > keep && self.recent[0].running_seconds + RECENT_SECONDS < running.as_secs() {
-            self.recent.pop_front();
-        }
+        self.recent.forget_before(running.as_secs().saturating_sub(RECENT_SECONDS), keep);
     }
 }
