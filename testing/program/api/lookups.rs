@@ -371,6 +371,24 @@ async fn pages_count_only_the_copies_of_a_row_when_others_differ_from_it_in_a_ne
 }
 
 #[tokio::test]
+async fn pages_list_each_row_once_after_their_view_is_replaced_by_one_with_a_further_column() {
+    let engine =
+        Engine::with("CREATE TABLE t (a int, b int); INSERT INTO t VALUES (1, 5), (1, 6), (1, 7), (2, 8)").await;
+    for (options, query, expected) in [
+        ("", "SELECT a FROM t ORDER BY a, b", [1, 1, 1, 2]),
+        ("", "SELECT a, b FROM t ORDER BY a", [1, 1, 1, 2]),
+        ("order=a.desc", "SELECT a, b FROM t ORDER BY a", [2, 1, 1, 1]),
+    ] {
+        let define = "DROP MATERIALIZED VIEW IF EXISTS v; CREATE MATERIALIZED VIEW v AS SELECT a FROM t ORDER BY a";
+        engine.sql(define).await.expect(200);
+        let replace = format!("CREATE OR REPLACE MATERIALIZED VIEW v AS {query}");
+        let change = async |_| drop(engine.sql(&replace).await.expect(200));
+        let rows = pages(&engine, &format!("/v1/views/v?{options}"), 2, change).await;
+        assert_eq!(json!(Vec::from_iter(rows.iter().map(|row| &row[0]))), json!(expected), "{query}");
+    }
+}
+
+#[tokio::test]
 async fn pages_keep_their_place_in_an_order_by_hidden_or_long_values() {
     let engine = Engine::with("CREATE TABLE t (id int PRIMARY KEY, score int, price numeric, note text)").await;
     let fill = "DELETE FROM t; INSERT INTO t SELECT n, n, n, n || repeat('x', 2100) FROM generate_series(1, 6) n";

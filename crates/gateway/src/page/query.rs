@@ -154,7 +154,8 @@ impl PageQuery {
             return Err(cursor::invalid());
         }
         // The place counts the copies of one whole row, which is null in the columns that its table has gained since.
-        if place.listed > 0 && place.digest.is_none() {
+        // A view that has been replaced may have any value in a new column, so there the place counts all that match it.
+        if place.listed > 0 && place.digest.is_none() && matches!(source.operator(), Operator::Table(_)) {
             place.position.resize(order.len(), Value::Null);
         }
         if !place.position.is_empty() {
