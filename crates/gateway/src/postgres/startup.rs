@@ -11,12 +11,15 @@ use bytes::Bytes;
 use deltaflow_model::{Code, Error};
 use futures::SinkExt;
 use parking_lot::Mutex;
-use pgwire::api::auth::sasl::SASLAuthStartupHandler;
+use pgwire::api::auth::driver::AuthOutcome;
+use pgwire::api::auth::mechanism::AuthMechanismFactory;
+use pgwire::api::auth::sasl::SaslMechanisms;
 use pgwire::api::auth::sasl::scram::{ScramAuth, ScramSecret};
-use pgwire::api::auth::{self, AuthSource, LoginInfo, Password, ServerParameterProvider, StartupHandler};
+use pgwire::api::auth::{self, AuthDriver, AuthSource, DefaultServerParameterProvider, LoginInfo, Password};
 use pgwire::api::{ClientInfo, PgWireConnectionState, PidSecretKeyGenerator, RandomPidSecretKeyGenerator};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
-use pgwire::messages::startup::SecretKey;
+use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus};
 use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as Frontend};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
@@ -79,14 +82,6 @@ impl LoginService {
         };
         listed.log_in(&caller, socket.metadata().get("application_name").map(String::as_str));
         let mut settings = initial_settings(socket.metadata()).map_err(fatal)?;
-        // JDBC's zone is refused as `SET` would refuse it, but by a warning.
-        if let Some(zone) = zone_of_jdbc(socket.metadata())
-            && let Err(why) = settings.set("timezone", Some(zone))
-        {
-            let mut warning = error_info("WARNING", why);
-            warning.code = WARNING_STATE.into();
-            socket.feed(Backend::NoticeResponse(warning.into())).await?;
-        }
         let (pid, secret) = socket.pid_and_secret_key();
         settings.process_id = pid;
         let session = SqlSession::new(self.gateway.clone(), caller, settings, listed.activity());
@@ -118,11 +113,7 @@ impl LoginService {
         let claim = Arc::new(LoginClaim { gateway: self.gateway.clone(), caller: Mutex::default() });
         let mut scram = ScramAuth::new(claim.clone());
         certificate.iter().try_for_each(|certificate| scram.configure_certificate(&certificate.pem))?;
-        let keys = Arc::new(SessionKeys(listed.id));
-        let scram = (!self.gateway.is_open()).then(|| {
-            let handler = SASLAuthStartupHandler::new(Arc::new(Reported));
-            handler.with_pid_secret_key_generator(keys.clone()).with_scram(scram)
-        });
+        let scram = (!self.gateway.is_open()).then(|| SaslMechanisms::new(vec![Arc::new(scram)]));
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
             let Some(message) = receive(&mut socket, MAX_STARTUP_BYTES).await? else { return Ok(None) };
             if let Frontend::CancelRequest(request) = message {
@@ -131,7 +122,7 @@ impl LoginService {
                 }
                 return Ok(None);
             }
-            if let Err(error) = self.authenticate(scram.as_ref(), &keys, &mut socket, message).await {
+            if let Err(error) = self.authenticate(scram.as_ref(), listed.id, &mut socket, message).await {
                 let mut info = ErrorInfo::from(error);
                 // The client's own message names the user, which might be a secret in the wrong place.
                 if info.code.starts_with(AUTHORIZATION_CLASS) {
@@ -149,41 +140,61 @@ impl LoginService {
 
     async fn authenticate(
         &self,
-        scram: Option<&SASLAuthStartupHandler<Reported>>,
-        keys: &SessionKeys,
+        scram: Option<&SaslMechanisms>,
+        session_id: u32,
         socket: &mut PostgresSocket,
         message: Frontend,
     ) -> PgWireResult<()> {
         if let Frontend::Startup(startup) = &message {
             initial_settings(&startup.parameters.clone().into_iter().collect()).map_err(fatal)?;
         }
-        match (scram, message) {
+        // The driver only checks the password, and reports no parameters.
+        let driver = AuthDriver::new(DefaultServerParameterProvider::default());
+        let outcome = match (scram, message) {
             _ if self.tls.is_some() && !socket.is_secure() => {
                 let error = Error::new(Code::Unauthorized, "this server speaks only over TLS");
-                Err(fatal(error.with_hint("Connect with sslmode=verify-full.")))
+                return Err(fatal(error.with_hint("Connect with sslmode=verify-full.")));
             }
-            (Some(scram), message @ (Frontend::Startup(_) | Frontend::PasswordMessageFamily(_))) => {
-                scram.on_startup(socket, message).await
-            }
-            (None, Frontend::Startup(startup)) => {
+            (_, Frontend::Startup(startup)) => {
                 auth::protocol_negotiation(socket, &startup).await?;
                 auth::save_startup_parameters_to_metadata(socket, &startup);
-                let (pid, secret) = keys.generate(socket);
-                socket.set_pid_and_secret_key(pid, secret);
-                auth::finish_authentication(socket, &Reported).await
+                match scram {
+                    Some(scram) => driver.begin_authentication(socket, scram.create()).await?,
+                    None => AuthOutcome::Authenticated { identity: None, final_message: None },
+                }
             }
-            _ => Err(fatal(Error::new(Code::BadRequest, "a message came before the connection was set up"))),
+            (Some(_), Frontend::PasswordMessageFamily(proof)) => driver.advance_authentication(socket, proof).await?,
+            _ => return Err(fatal(Error::new(Code::BadRequest, "a message came before the connection was set up"))),
+        };
+        let AuthOutcome::Authenticated { final_message, .. } = outcome else { return Ok(()) };
+        for message in final_message.into_iter().chain([Authentication::Ok]) {
+            socket.feed(Backend::Authentication(message)).await?;
         }
+        finish_startup(socket, session_id).await
     }
 }
 
-/// Tells a client its session's id as the process id, with a random key for cancelling its statements.
-struct SessionKeys(u32);
-
-impl PidSecretKeyGenerator for SessionKeys {
-    fn generate(&self, client: &dyn ClientInfo) -> (i32, SecretKey) {
-        (self.0.cast_signed(), RandomPidSecretKeyGenerator::default().generate(client).1)
+/// Tells an authenticated client its settings, and its session's id as the process id, with a random key for cancelling
+/// its statements.
+async fn finish_startup(socket: &mut PostgresSocket, session_id: u32) -> PgWireResult<()> {
+    let mut settings = initial_settings(socket.metadata()).map_err(fatal)?;
+    for (name, value) in settings.reported() {
+        socket.feed(Backend::ParameterStatus(ParameterStatus::new(name.into(), value.into()))).await?;
     }
+    let (_, secret) = RandomPidSecretKeyGenerator::default().generate(socket);
+    socket.set_pid_and_secret_key(session_id.cast_signed(), secret.clone());
+    socket.feed(Backend::BackendKeyData(BackendKeyData::new(session_id.cast_signed(), secret))).await?;
+    // JDBC's zone is refused as `SET` would refuse it, but by a warning. JDBC would discard one that came any later.
+    if let Some(zone) = zone_of_jdbc(socket.metadata())
+        && let Err(why) = settings.set("timezone", Some(zone))
+    {
+        let mut warning = error_info("WARNING", why);
+        warning.code = WARNING_STATE.into();
+        socket.feed(Backend::NoticeResponse(warning.into())).await?;
+    }
+    socket.send(Backend::ReadyForQuery(ReadyForQuery::new(TransactionStatus::Idle))).await?;
+    socket.set_state(PgWireConnectionState::ReadyForQuery);
+    Ok(())
 }
 
 /// Looks up one connection's user, and remembers who the client will have proved to be if its password fits.
@@ -281,19 +292,4 @@ fn split_options(options: &str) -> Vec<String> {
 
 fn fatal(error: Error) -> PgWireError {
     PgWireError::UserError(error_info("FATAL", error).into())
-}
-
-/// Supplies the settings that are reported to a client at startup.
-struct Reported;
-
-impl ServerParameterProvider for Reported {
-    fn server_parameters<C: ClientInfo>(&self, client: &C) -> Option<HashMap<String, String>> {
-        Some(
-            initial_settings(client.metadata())
-                .ok()?
-                .reported()
-                .map(|(name, value)| (name.into(), value.into()))
-                .collect(),
-        )
-    }
 }

@@ -13,13 +13,15 @@ struct Wire {
     socket: BufReader<TcpStream>,
     /// The key by which the connection's statements are cancelled.
     key: Vec<u8>,
+    /// How many notices have been read.
+    notices: usize,
 }
 
 impl Wire {
     /// Connects with these `parameters`, each a name and a value that end in zero bytes. Fails with a SQLSTATE.
     fn connect(race: &Race, parameters: &str) -> Result<Self, String> {
-        let mut wire =
-            Self { socket: BufReader::new(TcpStream::connect(race.server.postgres()).unwrap()), key: Vec::new() };
+        let socket = BufReader::new(TcpStream::connect(race.server.postgres()).unwrap());
+        let mut wire = Self { socket, key: Vec::new(), notices: 0 };
         wire.write(&[], format!("\0\x03\0\0user\0deltaflow\0{parameters}\0").as_bytes());
         wire.finish().map(|_| wire)
     }
@@ -51,6 +53,7 @@ impl Wire {
                 b'D' => rows.push(text(&body[6..])),
                 b'E' => error = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C")).map(text),
                 b'K' => self.key = body,
+                b'N' => self.notices += 1,
                 _ => {}
             }
         }
@@ -76,8 +79,11 @@ fn a_write_that_has_committed_is_not_cancelled() {
     wire.send(&[(b'Q', b"DELETE FROM queue RETURNING body\0")]);
     // The rows are more than the sockets hold, so most have yet to be sent when the first arrives.
     while wire.read().unwrap().0 != b'D' {}
-    let mut canceller =
-        Wire { socket: BufReader::new(TcpStream::connect(race.server.postgres()).unwrap()), key: Vec::new() };
+    let mut canceller = Wire {
+        socket: BufReader::new(TcpStream::connect(race.server.postgres()).unwrap()),
+        key: Vec::new(),
+        notices: 0,
+    };
     canceller.write(&[], &[&80_877_102_u32.to_be_bytes()[..], &wire.key].concat());
     assert_eq!(canceller.read(), None);
     assert_eq!(wire.finish().map(|rows| rows.len()), Ok(2999));
@@ -147,11 +153,12 @@ fn nothing_that_is_asked_for_on_connecting_is_dropped_in_silence() {
     let mut wire = Wire::connect(&race, parameters).unwrap();
     assert_eq!(wire.send(&[(b'Q', b"SHOW app.my_name\0")]).finish(), Ok(vec!["a=b".into()]));
 
-    // JDBC connects whatever its machine's zone is, and is warned unless that is UTC.
-    for (zone, first_message) in [("Asia/Tokyo", b'N'), ("Etc/UTC", b'T')] {
+    // JDBC connects whatever its machine's zone is, and is warned unless that is UTC. It would discard a later warning.
+    for (zone, notices) in [("Asia/Tokyo", 1), ("Etc/UTC", 0)] {
         let mut wire = Wire::connect(&race, &format!("DateStyle\0ISO\0TimeZone\0{zone}\0")).unwrap();
-        assert_eq!(wire.send(&[(b'Q', b"SHOW TimeZone\0")]).read().unwrap().0, first_message);
-        assert_eq!(wire.finish(), Ok(vec!["UTC".into()]));
+        assert_eq!(wire.notices, notices, "{zone}");
+        assert_eq!(wire.send(&[(b'Q', b"SHOW TimeZone\0")]).finish(), Ok(vec!["UTC".into()]));
+        assert_eq!(wire.notices, notices, "{zone}");
     }
 }
 
