@@ -6,7 +6,7 @@ A token could do the same under its plain name, by leaving gaps between its sequ
 **Cause.** One owner could take half of the room that all share, and a name without a slash could take four fifths.
 
 **Fix.** An owner takes at most 64 producers' worth of the common room. Owners that need more share a second room of the same size, under the former rule of halves.
-A name without a slash is its own owner. So however many tokens are stolen, and whether or not they have been revoked, a sender with few producers has its place.
+A name without a slash is its own owner. So a sender with few producers has its place until about 780 tokens have been stolen, whether or not they have been revoked.
 
 Forgetting the producers of a dropped token was ruled out. A token of the same name may be issued again, and its resends would then be applied twice.
 

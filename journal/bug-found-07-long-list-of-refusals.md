@@ -13,4 +13,6 @@ is room for, which is what they could take before. An owner may take half of wha
 The first replaces a test that expected `already_applied`.
 
 **Cost.** An owner that has filled its share gets 413 for further batches with such lists. Under the smallest budget that takes 1,280 receipts for batches of
-100,000 rows of which half were refused, or 10,000 of which one row in a hundred was. Receipts may now hold a bitmap, in the unreleased format 3.
+100,000 rows of which half were refused, or 10,000 of which one row in a hundred was.
+The room is shared by all owners, and a producer's latest 64 lists stay until it sends batches without such lists, or has been idle for a week. So about 40 loads
+of the former kind fill it for everyone. Receipts may now hold a bitmap, in the unreleased format 3.
