@@ -7,7 +7,8 @@ running after its token had been dropped, and no checkpoint was taken meanwhile.
 lag](bug-access-17-slow-live-queries.md) needs a complete time. This query had neither.
 
 **Fix.** Once a minute, a gateway reads the table of leases of a query that has no answer yet or is over a minute
-behind. If that table is empty, the query is dropped.
+behind. If that table is empty, the query is dropped. A connection by the PostgreSQL protocol now notices that its
+client has hung up while it waits for that answer.
 
 **Test.** `a_live_query_that_has_no_answer_yet_is_dropped_once_nobody_waits_for_it` in
 `testing/program/api/intruders.rs`.

@@ -490,7 +490,18 @@ async fn await_endless_query(depot: &Depot) -> JoinHandle<reqwest::Result<reqwes
 async fn a_live_query_that_has_no_answer_yet_is_dropped_once_nobody_waits_for_it() {
     let depot = Depot::open().await;
     await_endless_query(&depot).await.abort();
+    let token = depot.issue("desk", "dashboard").await;
+    let address = format!("host=127.0.0.1 port={} user=desk password={token}", depot.engine.server.pg.port());
+    let (desk, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
+    let subscribe = format!("SUBSCRIBE ({} UNION ALL SELECT 2)", endless_query());
+    let both_run = async { while depot.owner.rows("SHOW LIVE QUERIES").await.as_array().unwrap().len() < 2 {} };
+    // This hangs up once the second query is running.
+    tokio::select! {
+        ended = futures::future::join(connection, desk.batch_execute(&subscribe)) => panic!("{ended:?}"),
+        () = both_run => {}
+    }
     let dropped = async {
+        while depot.owner.rows("SHOW SESSIONS").await.to_string().contains("desk") {}
         while depot.owner.rows("SHOW LIVE QUERIES").await != json!([]) {
             live::skip(&depot.engine, &depot.owner, 30).await;
         }

@@ -89,6 +89,15 @@ pub(super) async fn fill(socket: &mut PostgresSocket, bytes: usize) -> io::Resul
     Ok(true)
 }
 
+/// Resolves if the client hangs up, unless it has sent many more messages first. Those stay in the buffer.
+pub(super) async fn hang_up(socket: &mut PostgresSocket) -> io::Error {
+    match fill(socket, READ_BYTES).await {
+        Ok(true) => std::future::pending().await,
+        Ok(false) => io::ErrorKind::UnexpectedEof.into(),
+        Err(error) => error,
+    }
+}
+
 /// Fails unless the strings in the `body` of a `Query` or a `Parse` are UTF-8, and end where they should.
 fn check_text(kind: u8, body: &[u8]) -> Result<(), Error> {
     let strings = match kind {

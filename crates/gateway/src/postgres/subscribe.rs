@@ -14,7 +14,7 @@ use super::connection::Connection;
 use super::copy::{copy_out_response, copy_row};
 use super::portal::Following;
 use super::rows::Formats;
-use super::socket::Stop;
+use super::socket::{Stop, hang_up};
 use crate::follow::{LineEncoding, SharedAs, ViewFollower, start_again};
 use crate::live::LiveRequest;
 use crate::operations::SessionPhase;
@@ -60,6 +60,7 @@ impl Connection {
         };
         let gateway = &self.gateway;
         let caller = &self.session.caller;
+        let is_query = matches!(target, SubscribeTarget::Query { .. });
         let opening = async {
             match target {
                 SubscribeTarget::Views { views, is_all } => {
@@ -78,7 +79,12 @@ impl Connection {
                 }
             }
         };
-        let follower = self.session.interruptible(opening).await?;
+        // A query's first answer can take hours, and the query is kept for as long as somebody waits for it.
+        let follower = tokio::select! {
+            biased;
+            opened = self.session.interruptible(opening) => opened?,
+            error = hang_up(&mut self.socket), if is_query => return Err(error.into()),
+        };
         if copy {
             self.queue(copy_header).await?;
         }
