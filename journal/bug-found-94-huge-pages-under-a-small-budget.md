@@ -9,4 +9,5 @@ of which 55 were resident but not allocated. Without transparent huge pages the 
 
 **Test.** `a_server_with_a_small_budget_takes_no_huge_pages` in `testing/program/api/suspension.rs`.
 
-**Cost.** Under such a budget the workers take more page faults and misses of the TLB.
+**Cost.** Under such a budget the workers take more page faults and misses of the TLB. Marrow at 50,000 scans a second in 1 GiB took a median of 1.22 cores in place of 1.14, and had a p99 of 112 ms in place of 109.
+Those are three runs each, whose ranges overlap, of a build that had the other fixes of memory too.

@@ -132,7 +132,10 @@ impl<T: Spillable> BufferPool<T> {
     /// Takes charge of `item`, after making room for it.
     pub fn hold(self: &Arc<Self>, item: T) -> Arc<Buffer<T>> {
         let bytes = item.bytes();
-        self.spill_down_to(self.limit_bytes.saturating_sub(bytes));
+        // A process that is over its budget keeps room for only two full queues.
+        let limit_bytes =
+            if self.memory.is_overrun() { self.limit_bytes / (QUEUE_FRACTION / 2) } else { self.limit_bytes };
+        self.spill_down_to(limit_bytes.saturating_sub(bytes));
         self.resident_bytes.fetch_add(bytes, Relaxed);
         let resident_buffers = self.resident_buffers.fetch_add(1, Relaxed);
         let weight = item.weight();
@@ -307,6 +310,20 @@ mod tests {
         assert!((0..).zip(&buffers).all(|(first, buffer)| buffer.read() == numbers(first)));
         drop(buffers);
         assert_eq!(pool.resident_bytes.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn a_pool_gives_up_most_of_its_memory_while_the_process_is_over_its_budget() {
+        let folder = tempfile::tempdir().unwrap();
+        let memory = MemoryBudget::new(256 << 20, folder.path().into());
+        let pool = BufferPool::for_worker(&memory, 16);
+        let mut buffers = Vec::new();
+        let kept_quarters = [200 << 20, 260 << 20].map(|resident_bytes| {
+            memory.pretend_resident(resident_bytes);
+            buffers.extend((0..200).map(|first| pool.hold(numbers(first))));
+            (4 * pool.resident_bytes.load(Relaxed)).div_ceil(pool.limit_bytes())
+        });
+        assert_eq!(kept_quarters, [4, 1]);
     }
 
     #[test]

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use super::disk::{SpillDisk, Spilled};
 use super::page::Page;
-use super::share::{MemorySample, SLACK, min_row_bytes};
+use super::share::{LEAST_KEPT_BUDGET_BYTES, MemorySample, SLACK, min_row_bytes};
 use crate::row_set::RowSetAccounts;
 
 /// The page to evict is the least recently used of so many, drawn at random. So using a page takes no lock.
@@ -118,6 +118,18 @@ impl MemoryBudget {
     /// The resident size of the whole process a moment ago, if it is being [watched](Self::watch_process).
     pub fn resident_bytes(&self) -> usize {
         self.resident_bytes.load(Relaxed)
+    }
+
+    /// Whether the process was over its budget a moment ago, and that budget is large enough to be kept.
+    pub(crate) fn is_overrun(&self) -> bool {
+        self.budget_bytes >= LEAST_KEPT_BUDGET_BYTES && self.resident_bytes() > self.budget_bytes
+    }
+
+    /// Makes the process seem to have this resident size from now on.
+    #[cfg(test)]
+    pub(crate) fn pretend_resident(&self, bytes: usize) {
+        self.eviction_thread.call_once(|| {});
+        self.resident_bytes.store(bytes, Relaxed);
     }
 
     /// Writes `bytes` that are no arrangement's to disk, unless the disk will not have them.

@@ -18,7 +18,7 @@ const HEADROOM_BYTES: usize = 256 << 20;
 const OVERRUN_PENALTY: usize = 4;
 /// Under a smaller budget than this an overrun takes nothing from rows, since that would spare little beside the size of
 /// the program itself.
-const LEAST_KEPT_BUDGET_BYTES: usize = 256 << 20;
+pub(super) const LEAST_KEPT_BUDGET_BYTES: usize = 256 << 20;
 
 /// All in bytes.
 #[derive(Clone, Copy)]
