@@ -21,6 +21,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
@@ -351,6 +352,23 @@ async fn a_stale_read_shows_a_revoked_token_nothing_from_after_its_revocation() 
 }
 
 #[tokio::test]
+async fn a_stale_read_names_no_time_at_which_its_name_belonged_to_another_view() {
+    let gateways = TwoGateways::start(Some("sesame"), false).await;
+    let near = gateways.near.bearing("sesame");
+    let far = gateways.far.bearing("sesame");
+    let schema = "CREATE TABLE t (k int);
+        CREATE MATERIALIZED VIEW a AS SELECT 'former', count(*) FROM t;
+        CREATE MATERIALIZED VIEW b AS SELECT 'latter', count(*) FROM t";
+    near.sql(schema).await.expect(200);
+    while far.get("/v1/views/a?max_staleness=60s").await.status != 200 {}
+
+    gateways.cut.send_replace(true);
+    near.sql("ALTER MATERIALIZED VIEW a RENAME TO c; ALTER MATERIALIZED VIEW b RENAME TO a").await.expect(200);
+    near.get("/v1/views/c").await.expect(200);
+    far.get("/v1/views/a?max_staleness=60s").await.fails(503, "unavailable");
+}
+
+#[tokio::test]
 async fn a_roles_view_takes_no_name_that_an_administrator_relies_on() {
     let depot = Depot::open().await;
     depot.owner.sql("CREATE SCHEMA dev; ALTER ROLE dashboard VIEW LIMIT 9").await.expect(200);
@@ -362,7 +380,9 @@ async fn a_roles_view_takes_no_name_that_an_administrator_relies_on() {
         let query = format!("SET search_path = dev, public; SELECT person FROM {name}");
         assert_eq!(depot.owner.rows(&query).await, json!([[person]]));
     }
-    wall.sql("CREATE MATERIALIZED VIEW \"by_hub (replacement 900)\" AS SELECT 1").await.fails(403, "forbidden");
+    for name in ["by_hub (replacement 900)", "scans (snapshot 900)"] {
+        wall.sql(&format!("CREATE MATERIALIZED VIEW \"{name}\" AS SELECT 1")).await.fails(403, "forbidden");
+    }
 }
 
 #[tokio::test]
@@ -445,17 +465,20 @@ async fn a_burst_of_kills_costs_no_live_query() {
 }
 
 #[tokio::test]
-async fn a_server_that_keeps_dying_soon_after_its_start_drops_its_live_queries() {
+async fn a_server_that_keeps_dying_soon_after_its_start_drops_the_live_queries_that_never_caught_up() {
     let data = TempDir::new().unwrap();
     let start = || launch(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data.path());
     let (mut server, client) = start().await;
     while live::query(&client, "SELECT 1", &json!([])).send().await.unwrap().status() != 200 {}
+    let sound = client.rows("SHOW LIVE QUERIES").await;
+    while live::query(&client, "SELECT 'suspect'", &json!([])).send().await.unwrap().status() != 200 {}
     server.kill().await.unwrap();
-    // Three starts have not lasted, and the first of them was long ago.
-    std::fs::write(data.path().join("failed-starts"), "3 0").unwrap();
+    // Three starts have not lasted, over two minutes, and only the first query has caught up in them.
+    std::fs::write(data.path().join("failed-starts"), format!("3 120000 0 {}", sound[0][0].as_str().unwrap())).unwrap();
     let (_server, client) = start().await;
     while client.get("/readyz").await.status != 200 {}
-    assert_eq!(client.rows("SHOW LIVE QUERIES").await, json!([]));
+    let left = client.rows("SHOW LIVE QUERIES").await;
+    assert_eq!(Vec::from_iter(left.as_array().unwrap().iter().map(|query| &query[0])), [&sound[0][0]]);
 }
 
 #[tokio::test]
@@ -467,6 +490,42 @@ async fn a_live_query_is_dropped_with_its_role() {
     // The engine's clock stands still, so the query would never be found to be unused.
     let dropped = async { while depot.owner.rows("SHOW LIVE QUERIES").await != json!([]) {} };
     tokio::time::timeout(Duration::from_secs(100), dropped).await.expect("the query is dropped");
+}
+
+/// A query whose first answer takes hours, though it makes too few rows to be stopped for their number.
+fn endless_query() -> String {
+    let costly = (9000..9100).map(|length| format!("md5(repeat(n::text, {length})) = ''")).join(" OR ");
+    format!("SELECT count(*) FROM generate_series(1, 900000) n WHERE {costly} UNION ALL SELECT 1 FROM by_hub")
+}
+
+/// Subscribes to the [`endless_query`], and returns the request once the query is running.
+async fn await_endless_query(depot: &Depot) -> JoinHandle<reqwest::Result<reqwest::Response>> {
+    let wall = depot.client("wall", "dashboard").await;
+    let request = tokio::spawn(live::query(&wall, &endless_query(), &json!([])).send());
+    while depot.owner.rows("SHOW LIVE QUERIES").await == json!([]) {}
+    request
+}
+
+#[tokio::test]
+async fn a_live_query_that_has_no_answer_yet_is_dropped_once_nobody_waits_for_it() {
+    let depot = Depot::open().await;
+    await_endless_query(&depot).await.abort();
+    let dropped = async {
+        while depot.owner.rows("SHOW LIVE QUERIES").await != json!([]) {
+            live::skip(&depot.engine, &depot.owner, 30).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(100), dropped).await.expect("the query is dropped");
+}
+
+#[tokio::test]
+async fn revoking_ends_a_subscription_that_is_waiting_for_its_first_answer() {
+    let depot = Depot::open().await;
+    let request = await_endless_query(&depot).await;
+    depot.owner.sql("REVOKE ALL ON by_hub FROM dashboard").await.expect(200);
+    let response = tokio::time::timeout(Duration::from_secs(100), request).await.expect("the subscription ends");
+    assert_eq!(response.unwrap().unwrap().status(), 403);
+    depot.owner.sql("DROP ROLE dashboard CASCADE").await.expect(200);
 }
 
 #[tokio::test]

@@ -15,7 +15,8 @@ mod transfer;
 mod update;
 mod view;
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -41,6 +42,12 @@ const COMPACT_EVERY: Duration = Duration::from_millis(500);
 const HEAVY_WEIGHT: usize = 1 << 20;
 /// The changes that are kept only for pins may take this fraction of the memory budget.
 const PIN_BUDGET_FRACTION: usize = 16;
+/// The small updates of all views may take this fraction of the memory budget. Beyond that, the oldest go to disk.
+const UPDATE_BUDGET_FRACTION: usize = 16;
+/// The updates that cannot go to disk may take this fraction, even if the process is over its budget.
+const UNSPILLABLE_BUDGET_FRACTION: usize = 2;
+/// No view is stopped under a smaller budget, which the program itself may pass.
+const MIN_ENFORCED_BUDGET_BYTES: usize = 256 << 20;
 
 /// A handle on a set of views and their recent histories. Clones refer to the same feed.
 #[derive(Clone)]
@@ -56,6 +63,8 @@ pub(crate) struct ViewListing {
     pub(crate) views: Arc<BTreeMap<ViewId, Arc<ViewFeed>>>,
     /// How often views have been emptied in order to be fetched again. See [`Feed::refetch_refused`].
     refetches: u64,
+    /// The views that have ever been emptied in that way.
+    refetched: Arc<BTreeSet<ViewId>>,
 }
 
 /// Each view that exists, with the reason for its suspension if it is suspended.
@@ -120,10 +129,22 @@ impl Feed {
                 Vec::from_iter(listing.views.values().filter(|view| view.had_no_room()).map(|view| view.id()));
             for &id in &refused {
                 Arc::make_mut(&mut listing.views).insert(id, self.directory.view(id));
+                Arc::make_mut(&mut listing.refetched).insert(id);
                 listing.refetches += 1;
             }
             !refused.is_empty()
         })
+    }
+
+    /// The views that have failed in this feed, or that the disk refused and has yet to take, each with the reason.
+    pub(crate) fn missing_views(&self) -> Vec<(ViewId, String)> {
+        let ViewListing { views, refetched, .. } = self.listing();
+        let reason = |view: &ViewFeed| match view.failure() {
+            Some(failure) => Some(failure.message),
+            None => (refetched.contains(&view.id()) && view.is_backfilling()).then(|| RowStore::NO_ROOM.into()),
+        };
+        let without_content = views.values().filter(|view| view.complete().is_none());
+        without_content.filter_map(|view| Some((view.id(), reason(view)?))).collect()
     }
 }
 
@@ -158,14 +179,49 @@ async fn keep_compacting(directory: Weak<ViewDirectory>, pin_allowance_bytes: us
 }
 
 /// Rebases and trims `views`. It returns those that are too heavy to rebase while the others wait.
-fn compact(mut views: Vec<Arc<ViewFeed>>, mut pin_allowance_bytes: usize) -> Vec<Arc<ViewFeed>> {
-    views.retain(|view| {
+fn compact(views: Vec<Arc<ViewFeed>>, mut pin_allowance_bytes: usize) -> Vec<Arc<ViewFeed>> {
+    let mut heavy = views.clone();
+    heavy.retain(|view| {
         let mut due = view.due_rebase();
         due.take_if(|content| content.weight() <= HEAVY_WEIGHT).into_iter().for_each(|content| view.rebase(content));
         view.stop_if_it_fails(|| view.trim(&mut pin_allowance_bytes));
         due.is_some()
     });
-    views
+    spill_oldest_updates(&views);
+    let budget = views.first().map(|view| view.store.memory()).filter(|it| it.resident_bytes() > it.budget_bytes());
+    if let Some(bytes) = budget.map(|it| it.budget_bytes()).filter(|&bytes| bytes >= MIN_ENFORCED_BUDGET_BYTES) {
+        stop_largest_histories(&views, bytes / UNSPILLABLE_BUDGET_FRACTION);
+    }
+    heavy
+}
+
+/// Keeps in memory only as many of the latest updates of `views` as fit in their share of the budget.
+fn spill_oldest_updates(views: &[Arc<ViewFeed>]) {
+    let Some(any) = views.first() else { return };
+    let mut updates = Vec::from_iter(views.iter().flat_map(|view| view.spillable_updates()));
+    updates.sort_unstable_by_key(|&(time, _)| Reverse(time));
+    let mut kept_bytes = 0;
+    let first_too_many = updates.into_iter().find(|&(_, bytes)| {
+        kept_bytes += bytes;
+        kept_bytes > any.store.budget_bytes() / UPDATE_BUDGET_FRACTION
+    });
+    if let Some((time, _)) = first_too_many {
+        views.iter().for_each(|view| view.spill_through(time));
+    }
+}
+
+/// Stops as few of `views` as leaves at most `limit_bytes` of updates that cannot go to disk.
+fn stop_largest_histories(views: &[Arc<ViewFeed>], limit_bytes: usize) {
+    let bytes = |view: &ViewFeed| view.with_history(CommitTime(u64::MAX), History::unspillable_bytes).unwrap_or(0);
+    let mut sizes = Vec::from_iter(views.iter().map(|view| (bytes(view), view)));
+    sizes.sort_by_key(|&(bytes, view)| (bytes, view.id()));
+    let mut kept_bytes = 0;
+    for (bytes, view) in sizes {
+        kept_bytes += bytes;
+        if kept_bytes > limit_bytes {
+            view.fail("its last minute of changes is among the largest, and those of all views have filled --memory");
+        }
+    }
 }
 
 fn dropped() -> Error {

@@ -130,6 +130,17 @@ impl ViewFeed {
         content.map_err(|reason| if reason == RowStore::NO_ROOM { unreadable(reason) } else { self.fail(&reason) })
     }
 
+    /// About the most memory that one reader of the view's content holds at a time.
+    pub fn reading_bytes(&self) -> usize {
+        let estimate = |history: &History| {
+            let since_base = history.between(history.base.time(), history.outline.complete);
+            // Beyond this size, a reader sorts the latest changes into runs, which the store counts.
+            let latest_bytes = since_base.map(|update| update.reading_bytes()).sum::<usize>();
+            history.base.reading_bytes() + latest_bytes.min(self.store.small_bytes())
+        };
+        self.with_history(CommitTime(u64::MAX), estimate).unwrap_or(0)
+    }
+
     /// The reason why the view has ended and will advance no further, or `None` if it has not ended.
     pub fn ending(&self) -> Option<Error> {
         match &*self.state.lock() {
@@ -141,7 +152,7 @@ impl ViewFeed {
     /// The reason why the view has failed in this feed, if it has. Unlike a suspension, this is not recorded in the
     /// log.
     pub(crate) fn failure(&self) -> Option<Error> {
-        self.ending().filter(|ending| ending.code == Code::Damaged)
+        self.ending().filter(|ending| ending.code == Code::Damaged || *ending == stopped(RowStore::NO_ROOM))
     }
 
     /// Whether the view has failed in this feed because the disk would not take its rows.
@@ -308,6 +319,28 @@ impl ViewFeed {
         });
     }
 
+    /// The time and the size of each update that could be [spilled](Self::spill_through).
+    pub(super) fn spillable_updates(&self) -> Vec<(CommitTime, usize)> {
+        let list = |history: &History| {
+            let updates = history.updates.iter().map(|update| (update.time(), update.spillable_bytes()));
+            updates.filter(|&(_, bytes)| bytes > 0).collect()
+        };
+        self.with_history(CommitTime(u64::MAX), list).unwrap_or_default()
+    }
+
+    /// Moves the rows of the updates up to `time` into runs, as those of large updates are.
+    pub(super) fn spill_through(&self, time: CommitTime) {
+        let due = |history: &History| {
+            Vec::from_iter(history.between(CommitTime(0), time).filter(|it| it.spillable_bytes() > 0).cloned())
+        };
+        for update in self.with_history(CommitTime(u64::MAX), due).unwrap_or_default() {
+            let Some(spilled) = self.stop_if_it_fails(|| update.in_runs(&self.store)) else { return };
+            if let ViewFeedState::Live { history, .. } = &mut *self.state.lock() {
+                history.replace(Arc::new(spilled));
+            }
+        }
+    }
+
     /// Drops old history and frees cached encodings. What is kept for pins is deducted from `pin_allowance_bytes`.
     pub(super) fn trim(&self, pin_allowance_bytes: &mut usize) {
         let ViewFeedState::Live { history, released_through } = &mut *self.state.lock() else { return };
@@ -416,7 +449,11 @@ fn history_gone(wanted: CommitTime, since: CommitTime) -> Error {
 const HOW_TO_RESTART: &str = "To have it computed again, run ALTER MATERIALIZED VIEW ... SUSPEND, and then RESUME.";
 
 fn stopped(reason: &str) -> Error {
-    Error::new(Code::Damaged, format!("the view was stopped: {reason}")).with_hint(HOW_TO_RESTART)
+    let message = format!("the view was stopped: {reason}");
+    if reason == RowStore::NO_ROOM {
+        return Error::new(Code::Unavailable, message).with_hint("Try another node, or make room on this one's disk.");
+    }
+    Error::new(Code::Damaged, message).with_hint(HOW_TO_RESTART)
 }
 
 fn disagreement(time: CommitTime) -> Error {

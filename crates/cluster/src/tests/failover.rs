@@ -5,12 +5,21 @@ mod illness;
 use std::net::TcpListener;
 use std::sync::mpsc;
 
+use deltaflow_catalog::ADMIN;
+use deltaflow_dataflow::ChangeSet;
 use deltaflow_wire::ClusterId;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
 use super::*;
+use crate::protocol::{WorkerRequest, WorkerResponse, WorkerStatus};
+use crate::replica::Replica;
 use crate::{ClusterWorker, Listeners, Sharding, Topology, WorkerAddress};
+
+/// A top-k that takes some seconds for 300 parcels. It makes too few rows to be suspended, however busy the machine is.
+const SLOW_TOP: &str =
+    "SELECT a.id, b.id AS other FROM parcels a JOIN parcels b ON md5(repeat((a.id + b.id)::text, 6000)) <> ''
+     ORDER BY 1, 2 LIMIT 3";
 
 struct Cluster {
     topology: watch::Sender<Topology>,
@@ -407,6 +416,37 @@ async fn a_standby_pool_suspends_no_view_and_once_it_serves_a_subscriber_goes_on
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_standby_pool_waits_for_a_view_that_lags_and_names_it_but_never_for_a_live_query() {
+    let world = TestWorld::new().await;
+    let catalog = world.head().await.catalog;
+    let loads = catalog.get("loads").unwrap().as_view().unwrap().id;
+    let query = deltaflow_sql::bind_live_query("SELECT count(*) FROM parcels", &[], ADMIN, &catalog).unwrap();
+    let live = query.view.id;
+    world.change(CatalogChange { version: catalog.version(), edits: vec![Edit::AddLiveQuery(query.into())] }).await;
+    let pool = Cluster::pool(&world, 2, Sharding::WHOLE, 2, 1).await;
+
+    // A replica with the readings of a real one is given a feed in which the test decides how far each view has got.
+    let real = pool.nodes[0].as_ref().unwrap().worker.feed().unwrap();
+    let readings = pool.nodes[0].as_ref().unwrap().worker.health();
+    let why_not_fresh = |late: ViewId| {
+        let (replica, _) = Replica::new(&world.host("drawn"), Default::default());
+        replica.health.lock().lag = Some(Duration::ZERO);
+        replica.health.lock().view_names = readings.lock().view_names.clone();
+        replica.feed.list(CommitTime(9000), Some([(loads, None), (live, None)].into()));
+        for (&id, view) in replica.feed.listing().views.iter() {
+            let rows = RowSet::from(Chunk::from_rows(&[Layout::Word], [([Value::Word(0)], 1)]));
+            view.begin(CommitTime(if id == late { 4000 } else { 9000 }), ChangeSet { rows, errors: Vec::new() });
+        }
+        replica.why_not_fresh()
+    };
+    assert_eq!(why_not_fresh(live), None);
+    assert_eq!(why_not_fresh(loads).unwrap(), "is still 5.0s behind the log with the view \"loads\"");
+
+    real.listing().views[&live].fail("its memory is faulty");
+    pool.whole().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_overflow_among_several_shards_suspends_its_view_and_no_other() {
     let mut world = TestWorld::new().await;
     let cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
@@ -447,4 +487,57 @@ async fn shards_catch_up_after_a_crash_and_the_loss_of_a_disk_although_one_view_
     assert_eq!(world.head().await.catalog.suspension(slow.id()), None);
     assert!(slow.complete() < Some(stamp));
     auditor.audit(&mut world).await;
+}
+
+/// The view is created while the worker is down, and takes some seconds to compute.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_replica_has_not_caught_up_until_it_has_computed_the_views_that_the_other_serves() {
+    let mut world = TestWorld::new().await;
+    world.define("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM parcels").await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    let gateway = cluster.gateway();
+    let stamp = world.churn().await;
+    world.checkpointed("worker-1", stamp).await;
+    cluster.kill(1);
+    world.define(&format!("CREATE MATERIALIZED VIEW slow AS {SLOW_TOP}")).await;
+    let slow = world.view(&gateway, "slow").await.unwrap();
+    with_timeout(slow.reach(stamp)).await.unwrap();
+    cluster.revive(&world, 1);
+    cluster.whole().await;
+    let feed = cluster.nodes[1].as_ref().unwrap().worker.feed().unwrap();
+    assert!(feed.listing().views[&slow.id()].complete().is_some());
+}
+
+/// A replica of another size cannot use a checkpoint's state for a top-k, and so takes some seconds to compute it again.
+#[tokio::test(flavor = "multi_thread")]
+async fn old_replicas_make_way_only_once_the_new_one_has_computed_their_views() {
+    let mut world = TestWorld::new().await;
+    world.define("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM parcels").await;
+    world.churn().await;
+    let stamp = world.define(&format!("CREATE MATERIALIZED VIEW top AS {SLOW_TOP}")).await;
+    let cluster = Cluster::start(&world, 4, 1).await;
+    let gateway = cluster.gateway();
+    let top = world.view(&gateway, "top").await.unwrap().id();
+    for worker in at_work(&gateway, 2, None).await {
+        world.checkpointed(&format!("worker-{worker}"), stamp).await;
+    }
+    let resized_at = world.head().await.time;
+    cluster.topology.send_modify(|topology| topology.processes_per_replica = 2);
+
+    // The old replicas go by the status of the new one.
+    let workers = cluster.topology.borrow().workers.clone();
+    let clients = Vec::from_iter(workers.iter().map(|worker| worker.client(ClusterId::named("test"))));
+    until(async || {
+        for (client, node) in clients.iter().zip(cluster.nodes.iter().flatten()) {
+            if let Ok(WorkerResponse::Status(WorkerStatus::Leading { members, trails: Some(_), .. })) =
+                client.call(&WorkerRequest::Status).await
+                && members.len() == 2
+            {
+                assert!(node.worker.feed().unwrap().listing().views[&top].complete() > Some(resized_at));
+                return true;
+            }
+        }
+        false
+    })
+    .await;
 }

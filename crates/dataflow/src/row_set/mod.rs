@@ -24,8 +24,8 @@ use deltaflow_model::{Chunk, Diff, RowOrder, SortKey, containment, diffs};
 use self::merge::{RunMerge, SignedRun};
 pub use self::run::{EncodedRows, SortedRun, SortedRunBuilder};
 pub use self::sorter::RowSorter;
-pub(crate) use self::store::RowSetAccounts;
 pub use self::store::RowStore;
+pub(crate) use self::store::{ErrorCharge, RowSetAccounts};
 
 const LOST_ROW: &str = "a view lacks a row that it lost";
 
@@ -63,6 +63,13 @@ impl RowSet {
         Self { runs: runs.into_iter().map(SignedRun::from).collect(), ..no_rows.into() }
     }
 
+    /// A set that keeps these `rows` in a run, however few they are.
+    pub fn in_run(rows: Chunk, store: &RowStore) -> Self {
+        let mut run = SortedRunBuilder::new(store);
+        run.push(sort_and_sum(&rows, &[]));
+        Self::of_runs(Chunk::empty(&rows.layouts()), Some(run.finish()).filter(|run| !run.is_empty()))
+    }
+
     /// The rows of a small set, and an empty chunk of the right layouts for a large one.
     pub fn chunk(&self) -> &Chunk {
         &self.chunk
@@ -91,6 +98,11 @@ impl RowSet {
     /// The most memory that the rows would take as one chunk.
     pub fn value_bytes(&self) -> usize {
         self.chunk.value_bytes() + self.runs.iter().map(|signed| signed.run.value_bytes()).sum::<usize>()
+    }
+
+    /// About the most memory that a [stream](Self::stream) of the set holds.
+    pub fn stream_bytes(&self) -> usize {
+        self.chunk.value_bytes() + self.runs.iter().map(|signed| signed.run.stream_bytes()).sum::<usize>()
     }
 
     /// The bytes, in memory or on disk, that would be freed if this set were dropped now.

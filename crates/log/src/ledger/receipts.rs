@@ -5,7 +5,7 @@
 //! Sequences are kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a
 //! hundred. Memory is bounded by refusing batches that would need more, and never by forgetting early.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use deltaflow_model::CommitTime;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::receipt_list::{Kept, ReceiptList};
 use crate::Position;
 use crate::answer::ReceiptDetail;
 use crate::entry::{PassedOver, Stamp};
@@ -23,29 +24,37 @@ use crate::segment::{BatchHeader, Origin};
 const LATEST_KEPT: usize = 64;
 /// Every receipt is kept for at least this much running time, which is a minute and a little slack.
 const RECENT_SECONDS: u64 = 65;
-/// Beyond that age, a producer's latest receipts list their refused rows in at most this much room, newest first.
-const OLD_RUN_BYTES: usize = 1 << 10;
 /// A producer that has sent nothing for this much running time is forgotten. An outage, or the age of a backup, does not
 /// count, since the producer may be waiting to resend.
 const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 
-/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes 6 kB,
-/// and a sequencer holds two ledgers while it compacts.
+/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes about
+/// half of that, in the two ledgers of a sequencer that compacts.
 const BUDGET_BYTES_PER_PRODUCER: usize = 8 << 10;
 /// There is room for this many producers under any budget.
 const MIN_PRODUCERS: usize = 62_500;
-/// One part in this many of the room is kept for producers that have an [owner](owner_of).
+/// One part in this many of the common room is kept for producers whose names have a slash.
 const RESERVED_FRACTION: usize = 5;
 /// This many gaps between ranges of sequences count as one producer, since they take as much memory.
 const GAPS_PER_PRODUCER: usize = 64;
+/// How much of the common room an [owner](owner_of) may take. It is enough for a client that takes a new name at each
+/// start, and starts nine times a day.
+const COMMON_ROOM_PER_OWNER: usize = 64 * GAPS_PER_PRODUCER;
 /// Batches that are sent at once may arrive in any order, so a producer may always have this many ranges.
 const FREE_RANGES: usize = 64;
+/// A list of refused rows of up to this size counts as part of its receipt. Any batch of up to 252 rows has such a list.
+const SHORT_LIST_BYTES: usize = 64;
+/// Longer lists have a room of their own, of this much for each producer that there is room for.
+const LIST_BYTES_PER_PRODUCER: usize = 1 << 10;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Receipts {
     /// The room that the producers take. It follows from `producers`, so it is not saved.
     #[serde(skip)]
     taken: RoomTaken,
+    /// The room that long lists of refused rows take. Those that are forgotten count until the next [`Self::tidy`].
+    #[serde(skip)]
+    lists: ListBytes,
     /// The producers that have loaded each file, by its [name](load_of). It follows from `producers` too.
     #[serde(skip)]
     loads: HashMap<String, Vec<String>>,
@@ -59,6 +68,17 @@ pub(crate) struct Receipts {
 #[derive(Default)]
 struct RoomTaken {
     total: usize,
+    /// The sum of what each owner takes, up to [`COMMON_ROOM_PER_OWNER`].
+    common: usize,
+    /// All that the owners who have reached that limit take.
+    by_large_owners: usize,
+    by_owner: HashMap<String, usize>,
+}
+
+/// The size of the long lists of refused rows, in all and by [owner](owner_of).
+#[derive(Default)]
+struct ListBytes {
+    total: usize,
     by_owner: HashMap<String, usize>,
 }
 
@@ -69,18 +89,7 @@ struct Producer {
     /// The first and last sequence of each range of applied sequences.
     applied: BTreeMap<i64, i64>,
     /// The receipts that are still kept, oldest first.
-    recent: VecDeque<Kept>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Kept {
-    sequence: i64,
-    digest: u64,
-    stamp: Stamp,
-    running_seconds: u64,
-    /// This is saved apart, as [`Receipts::details`], so that the rest keeps the format of cluster version 1.
-    #[serde(skip)]
-    detail: Option<ReceiptDetail>,
+    recent: ReceiptList,
 }
 
 impl Receipts {
@@ -97,14 +106,14 @@ impl Receipts {
             producer.filter(|producer| producer.has_applied(origin.sequence))
         };
         if let Some(producer) = applied_by(&origin.producer) {
-            let receipt = producer.receipt(origin.sequence);
+            let receipt = producer.recent.find(origin.sequence);
             return Some(receipt.map_or(PassedOver::AlreadyApplied, |kept| kept.compare(origin, detail)));
         }
         // Another token may have loaded this batch of a file. That is believed only if its receipt shows the same content
         // and the same table. The table's name is not enough, since the token may have sent it before a `TRUNCATE`.
         let loaders = load_of(&origin.producer).and_then(|load| self.loads.get(load));
         if let Some(producer) = loaders.into_iter().flatten().find_map(applied_by) {
-            let receipt = producer.receipt(origin.sequence).filter(|kept| kept.digest == origin.digest);
+            let receipt = producer.recent.find(origin.sequence).filter(|kept| kept.digest == origin.digest);
             return Some(receipt.map_or(PassedOver::SequenceConflict, |kept| kept.compare(origin, detail)));
         }
         if self.refused.is_empty() {
@@ -115,19 +124,34 @@ impl Receipts {
     }
 
     /// Whether a batch that has no [`objection`](Self::objection) can be remembered within a process's `budget_bytes`,
-    /// besides the `earlier` ones of the same tick. A batch that follows on from its producer's others always can.
-    ///
-    /// An owner may take more only while it has less than is left, so no owner can keep the others out. For example, of
-    /// room for 1,000 producers, one owner gets at most 500, and a second then gets 250.
-    pub(crate) fn has_room_for(&self, origin: &Origin, earlier: &Self, budget_bytes: usize) -> bool {
-        let is_free = |producer: &Producer| producer.applied.len() < FREE_RANGES || producer.adjoins(origin.sequence);
-        let room = GAPS_PER_PRODUCER * MIN_PRODUCERS.max(budget_bytes / BUDGET_BYTES_PER_PRODUCER);
-        let left = room.saturating_sub(self.taken.total + earlier.taken.total);
-        let to_leave = match owner_of(&origin.producer) {
-            Some(owner) => [self, earlier].iter().filter_map(|receipts| receipts.taken.by_owner.get(owner)).sum(),
-            None => room / RESERVED_FRACTION,
+    /// besides the `earlier` ones of the same tick.
+    pub(crate) fn has_room_for(&self, batch: &BatchHeader, earlier: &Self, budget_bytes: usize) -> bool {
+        let Some(origin) = &batch.origin else { return true };
+        let producers = MIN_PRODUCERS.max(budget_bytes / BUDGET_BYTES_PER_PRODUCER);
+        let has_room_for_list = || {
+            let owner = owner_of(&origin.producer);
+            let own: usize = [self, earlier].iter().filter_map(|receipts| receipts.lists.by_owner.get(owner)).sum();
+            own < (producers * LIST_BYTES_PER_PRODUCER).saturating_sub(self.lists.total + earlier.lists.total)
         };
-        left > to_leave
+        (long_list_bytes(batch.detail.as_ref()) == 0 || has_room_for_list())
+            && self.has_room_for_sequence(origin, earlier, GAPS_PER_PRODUCER * producers)
+    }
+
+    /// Whether a sequence fits in this much `room`. One that follows on from its producer's others always does.
+    ///
+    /// An owner may take more only while it has less than is left. Beyond [`COMMON_ROOM_PER_OWNER`], it takes from a
+    /// second room of the same size, so that it cannot keep out those who have few producers. For example, of room for
+    /// 1,000 producers, one owner gets at most 500 and a second then gets 250, but 872 are left for everyone else.
+    fn has_room_for_sequence(&self, origin: &Origin, earlier: &Self, room: usize) -> bool {
+        let is_free = |producer: &Producer| producer.applied.len() < FREE_RANGES || producer.adjoins(origin.sequence);
+        let owner = owner_of(&origin.producer);
+        let own: usize = [self, earlier].iter().filter_map(|receipts| receipts.taken.by_owner.get(owner)).sum();
+        let (taken, to_leave) = if own >= COMMON_ROOM_PER_OWNER {
+            (self.taken.by_large_owners, own)
+        } else {
+            (self.taken.common, if owner == origin.producer { room / RESERVED_FRACTION } else { own })
+        };
+        room.saturating_sub(taken + earlier.taken.total) > to_leave
             || [self, earlier].iter().find_map(|receipts| receipts.producers.get(&origin.producer)).is_some_and(is_free)
     }
 
@@ -147,19 +171,20 @@ impl Receipts {
         };
         let room_before = producer.room();
         if !producer.is_remembered(stamp.time, running) {
-            *producer = Producer { since: stamp.time, applied: BTreeMap::new(), recent: VecDeque::with_capacity(1) };
+            *producer = Producer { since: stamp.time, ..Producer::default() };
         }
         if producer.has_applied(sequence) {
             // Release 0.1.0 counted outages as idle time, so the tick's author may have forgotten the producer.
             assert!(stamp.time.since(producer.since) > IDLE_LIMIT, "sequence {sequence} was applied twice");
-            producer.recent.retain(|kept| kept.sequence != sequence);
+            producer.recent = producer.recent.iter().filter(|kept| kept.sequence != sequence).collect();
         } else {
             producer.mark_applied(sequence);
         }
         self.taken.change(name, room_before, producer.room());
         producer.forget_old(running, LATEST_KEPT - 1);
+        self.lists.add(name, long_list_bytes(batch.detail.as_ref()));
         let detail = batch.detail.clone();
-        producer.recent.push_back(Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail });
+        producer.recent.extend([Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail }]);
     }
 
     /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
@@ -167,36 +192,51 @@ impl Receipts {
         self.refused.retain(|_, judged_at| now.time.since(*judged_at) < ADMISSION_WINDOW);
         self.producers.retain(|_, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
-            producer.recent.shrink_to(2 * producer.recent.len());
-            producer.forget_old_runs(now.running);
             producer.is_remembered(now.time, now.running)
         });
         self.count_room();
     }
 
+    /// How many receipts there are.
+    pub(crate) fn len(&self) -> usize {
+        self.producers.values().map(|producer| producer.recent.len()).sum()
+    }
+
+    /// The times of the receipts that were stamped in a span of time, in no order.
+    pub(crate) fn times_in(&self, span: &Range<CommitTime>) -> impl Iterator<Item = CommitTime> {
+        self.producers.values().flat_map(|producer| {
+            producer.recent.since(span.start).map(|kept| kept.stamp.time).take_while(|time| *time < span.end)
+        })
+    }
+
     /// How many of the receipts were stamped before `time`.
     pub(crate) fn count_before(&self, time: CommitTime) -> usize {
-        self.producers.values().map(|producer| producer.count_before(time)).sum()
+        self.producers.values().map(|producer| producer.recent.count_before(time)).sum()
     }
 
     /// The receipts that were stamped in a span of time, and all else that is known of their producers.
     pub(crate) fn slice(&self, span: &Range<CommitTime>) -> Self {
         let slice = |(name, producer): (&String, &Producer)| {
-            let recent = producer.recent.range(producer.count_before(span.start)..producer.count_before(span.end));
-            (recent.len() > 0).then(|| {
-                let applied = producer.applied.clone();
-                let recent = recent.cloned().collect();
-                (name.clone(), Producer { since: producer.since, applied, recent })
-            })
+            let recent = producer.recent.since(span.start).take_while(|kept| kept.stamp.time < span.end);
+            let recent = ReceiptList::from_iter(recent);
+            (recent.len() > 0)
+                .then(|| (name.clone(), Producer { since: producer.since, applied: producer.applied.clone(), recent }))
         };
         let producers = self.producers.iter().filter_map(slice).collect();
         Self { producers, refused: self.refused.clone(), ..Self::default() }
     }
 
     /// The detail of every receipt, in the order of the producers' names and then of the stamps.
-    pub(crate) fn details(&mut self) -> impl Iterator<Item = &mut Option<ReceiptDetail>> {
-        let producers = self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name);
-        producers.flat_map(|(_, producer)| &mut producer.recent).map(|kept| &mut kept.detail)
+    pub(crate) fn details(&self) -> impl Iterator<Item = Option<ReceiptDetail>> {
+        let producers = self.producers.iter().sorted_unstable_by_key(|&(name, _)| name);
+        producers.flat_map(|(_, producer)| producer.recent.iter()).map(|kept| kept.detail)
+    }
+
+    /// Gives the receipts the [`details`](Self::details) that were saved apart from them.
+    pub(crate) fn set_details(&mut self, mut details: impl Iterator<Item = Option<ReceiptDetail>>) {
+        for (_, Producer { recent, .. }) in self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name) {
+            *recent = recent.iter().map(|kept| Kept { detail: details.next().flatten(), ..kept }).collect();
+        }
     }
 
     /// Adds the [`slice`](Self::slice) of the next span of time.
@@ -206,7 +246,7 @@ impl Receipts {
             match self.producers.get_mut(&name) {
                 Some(producer) if producer.since == later.since => {
                     producer.applied = later.applied;
-                    producer.recent.extend(later.recent);
+                    producer.recent.extend(later.recent.iter());
                 }
                 _ => drop(self.producers.insert(name, later)),
             }
@@ -217,6 +257,8 @@ impl Receipts {
     fn count_room(&mut self) {
         self.taken = RoomTaken::default();
         self.producers.iter().for_each(|(name, producer)| self.taken.change(name, 0, producer.room()));
+        self.lists = ListBytes::default();
+        self.producers.iter().for_each(|(name, producer)| self.lists.add(name, producer.recent.long_list_bytes()));
         self.loads.clear();
         self.producers.keys().for_each(|name| note_load(&mut self.loads, name));
     }
@@ -244,18 +286,37 @@ impl Kept {
 impl RoomTaken {
     /// Notes that the producer of this `name` took the room `before`, and now takes the room `after`.
     fn change(&mut self, name: &str, before: usize, after: usize) {
+        if before == after {
+            return;
+        }
+        let own = self.by_owner.entry(owner_of(name).to_owned()).or_default();
+        let own_before = std::mem::replace(own, *own + after - before);
+        let if_large = |own: usize| if own >= COMMON_ROOM_PER_OWNER { own } else { 0 };
         self.total = self.total + after - before;
-        if let Some(owner) = owner_of(name).filter(|_| before != after) {
-            let taken = self.by_owner.entry(owner.to_owned()).or_default();
-            *taken = *taken + after - before;
+        self.common = self.common + COMMON_ROOM_PER_OWNER.min(*own) - COMMON_ROOM_PER_OWNER.min(own_before);
+        self.by_large_owners = self.by_large_owners + if_large(*own) - if_large(own_before);
+    }
+}
+
+impl ListBytes {
+    /// Counts `bytes` of lists for the producer that has this `name`.
+    fn add(&mut self, name: &str, bytes: usize) {
+        if bytes > 0 {
+            self.total += bytes;
+            *self.by_owner.entry(owner_of(name).to_owned()).or_default() += bytes;
         }
     }
 }
 
-/// The part of a producer's name before its first slash, if it has one. A role's token may use only its own name, or
+/// The size of a receipt's list of refused rows, or zero if it is short.
+pub(super) fn long_list_bytes(detail: Option<&ReceiptDetail>) -> usize {
+    detail.map(|detail| detail.answer.run_bytes()).filter(|&bytes| bytes > SHORT_LIST_BYTES).unwrap_or(0)
+}
+
+/// The part of a producer's name before its first slash, or the whole name if it has none. A role's token may use only
 /// names that it owns in this sense.
-fn owner_of(name: &str) -> Option<&str> {
-    name.split_once('/').map(|(owner, _)| owner)
+fn owner_of(name: &str) -> &str {
+    name.split_once('/').map_or(name, |(owner, _)| owner)
 }
 
 /// The name of a producer without its owner, if `deltaflow load` derived it from a table and a file. It is `load-` and
@@ -276,14 +337,10 @@ impl Producer {
     /// Whether the producer has been active within [`IDLE_LIMIT`]. The answer does not depend on when the receipts were
     /// last tidied, so all sequencers agree.
     fn is_remembered(&self, now: CommitTime, running: Duration) -> bool {
-        self.recent.back().is_some_and(|last| {
+        self.recent.last().is_some_and(|(time, running_seconds)| {
             // Running time is kept in whole seconds, so it alone could forget a producer a moment early.
-            now.since(last.stamp.time) <= IDLE_LIMIT || running.as_secs() <= last.running_seconds + IDLE_LIMIT.as_secs()
+            now.since(time) <= IDLE_LIMIT || running.as_secs() <= running_seconds + IDLE_LIMIT.as_secs()
         })
-    }
-
-    fn count_before(&self, time: CommitTime) -> usize {
-        self.recent.partition_point(|kept| kept.stamp.time < time)
     }
 
     /// The room that the producer takes, counted in gaps. It takes none until it has applied a sequence.
@@ -309,30 +366,7 @@ impl Producer {
         }
     }
 
-    /// The receipt for a sequence, if it is still kept. Sequences nearly always rise, so a binary search is tried
-    /// first.
-    fn receipt(&self, sequence: i64) -> Option<&Kept> {
-        match self.recent.binary_search_by_key(&sequence, |kept| kept.sequence) {
-            Ok(at) => Some(&self.recent[at]),
-            Err(_) => self.recent.iter().rfind(|kept| kept.sequence == sequence),
-        }
-    }
-
-    fn forget_old_runs(&mut self, running: Duration) {
-        let old = self.recent.iter_mut().take_while(|kept| kept.running_seconds + RECENT_SECONDS < running.as_secs());
-        let mut answers = Vec::from_iter(old.filter_map(|kept| Some(&mut kept.detail.as_mut()?.answer)));
-        let mut room_bytes = OLD_RUN_BYTES;
-        while let Some(answer) = answers.pop() {
-            match room_bytes.checked_sub(answer.run_bytes()) {
-                Some(left_bytes) => room_bytes = left_bytes,
-                None => answer.forget_runs(),
-            }
-        }
-    }
-
     fn forget_old(&mut self, running: Duration, keep: usize) {
-        while self.recent.len() > keep && self.recent[0].running_seconds + RECENT_SECONDS < running.as_secs() {
-            self.recent.pop_front();
-        }
+        self.recent.forget_before(running.as_secs().saturating_sub(RECENT_SECONDS), keep);
     }
 }

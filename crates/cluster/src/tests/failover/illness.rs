@@ -10,7 +10,7 @@ use deltaflow_wire::Replies;
 use tokio::task::JoinSet;
 
 use super::*;
-use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
+use crate::protocol::WorkerProtocol;
 
 const TWO_SHARDS: Sharding = Sharding { leaves: 2, root_shards: 0 };
 /// Nothing listens on this port, and the system never hands it out.
@@ -125,6 +125,25 @@ async fn a_spare_takes_the_place_of_a_worker_whose_disk_hangs() {
     }
 }
 
+/// A pipe that nobody writes to stands for a file whose disk hangs.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_whose_disk_hangs_as_it_starts_is_given_up() {
+    let world = TestWorld::new().await;
+    let mut cluster = Cluster::start(&world, 2, 1).await;
+    cluster.kill(0);
+    let mut make_pipe = std::process::Command::new("mkfifo");
+    make_pipe.arg(world.host("worker-0").failed_starts);
+    until(async || make_pipe.status().unwrap().success()).await;
+    cluster.revive(&world, 0);
+    cluster.complains(0, "has a disk that does not answer").await;
+    let client = cluster.topology.borrow().workers[0].client(ClusterId::named("test"));
+    until(async || {
+        let status = client.call(&WorkerRequest::Status).await;
+        matches!(status, Ok(WorkerResponse::Status(WorkerStatus::Assisting | WorkerStatus::Absent)))
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_forms_without_a_member_that_the_others_cannot_connect_to() {
     let mut world = TestWorld::new().await;
@@ -173,7 +192,11 @@ async fn a_query_goes_to_the_other_replica_if_the_first_is_cut_off_or_fails_for_
     let stamp = world.churn().await;
     let cluster = Cluster::start(&world, 2, 1).await;
     let no_room = Error::new(Code::TooLarge, format!("the query was stopped: {}", RowStore::NO_ROOM));
-    for failure in [None, Some(no_room), Some(Error::new(Code::Overloaded, "no sequencer answers"))] {
+    let no_memory = Error::new(
+        Code::TooLarge,
+        format!("the query was stopped: it is large{}", deltaflow_dataflow::MORE_MEMORY_HINT),
+    );
+    for failure in [None, Some(no_room), Some(no_memory), Some(Error::new(Code::Overloaded, "no sequencer answers"))] {
         let mut topology = cluster.topology.borrow().clone();
         let has_been_asked = Arc::new(AtomicBool::new(false));
         let mut impostors = Vec::new();
