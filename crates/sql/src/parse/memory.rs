@@ -10,7 +10,7 @@ use super::keyword;
 
 /// A name, a constant, a closing bracket, or a comma between constants.
 const PLAIN_BYTES: usize = 400;
-/// An operator or an opening bracket.
+/// An operator, a keyword or an opening bracket.
 const OPERATOR_BYTES: usize = 1_100;
 /// Any other comma. It may begin a term of `ORDER BY` or a table of `FROM`, which are the largest items of a list.
 const ITEM_BYTES: usize = 1_800;
@@ -18,6 +18,7 @@ const ITEM_BYTES: usize = 1_800;
 const CALL_BYTES: usize = 3_200;
 /// A query, a join or a subscript.
 const CLAUSE_BYTES: usize = 5_000;
+const SUBQUERY_BYTES: usize = 12_000;
 const STATEMENT_BYTES: usize = 7_000;
 
 /// What the commas within one pair of brackets, or outside all brackets, separate.
@@ -36,6 +37,8 @@ pub(super) fn estimate_bytes(tokens: &[TokenWithSpan]) -> usize {
     let mut enclosing = Vec::new();
     let mut list = ListKind::Other;
     let mut previous = &Token::SemiColon;
+    // Whether the previous token followed a dot, which makes a name of any keyword.
+    let mut is_qualified = false;
     let mut bytes = 0;
     for TokenWithSpan { token, .. } in tokens {
         // Only a word can begin another kind of list, as `ORDER BY` does. A constant or the name of a type cannot.
@@ -49,7 +52,7 @@ pub(super) fn estimate_bytes(tokens: &[TokenWithSpan]) -> usize {
         };
         bytes += match (token, keyword(token)) {
             (Token::LParen | Token::LBracket | Token::LBrace, _) => {
-                let has_values = list == ListKind::Rows || matches!(keyword(previous), IN | ARRAY);
+                let has_values = list == ListKind::Rows || !is_qualified && matches!(keyword(previous), IN | ARRAY);
                 enclosing
                     .push(std::mem::replace(&mut list, if has_values { ListKind::Values } else { ListKind::Other }));
                 match (token, previous) {
@@ -65,15 +68,16 @@ pub(super) fn estimate_bytes(tokens: &[TokenWithSpan]) -> usize {
             }
             (Token::Comma, _) if list == ListKind::Other => ITEM_BYTES,
             (Token::SemiColon, _) => STATEMENT_BYTES,
+            (_, SELECT) if *previous == Token::LParen => SUBQUERY_BYTES,
             (_, SELECT | JOIN | TABLE | UNION | EXCEPT | INTERSECT) | (Token::Colon, _) => CLAUSE_BYTES,
-            (_, AND | OR | NOT | IS | BETWEEN | LIKE | ILIKE | WHEN | BY | OVER) => OPERATOR_BYTES,
             (Token::Period, _) => ITEM_BYTES,
-            (Token::Word(_) | Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_), _) => {
-                PLAIN_BYTES
-            }
+            (Token::Word(_), NoKeyword | NULL | TRUE | FALSE | DEFAULT) => PLAIN_BYTES,
+            (Token::Word(_), _) if *previous == Token::DoubleColon => PLAIN_BYTES,
+            (Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_), _) => PLAIN_BYTES,
             (Token::Comma | Token::DoubleColon, _) => PLAIN_BYTES,
             _ => OPERATOR_BYTES,
         };
+        is_qualified = *previous == Token::Period;
         previous = token;
     }
     bytes
