@@ -73,7 +73,7 @@ impl Log {
             let draft = move || {
                 let DedupState { receipts, admitted } = &ledger.dedup;
                 let slice = DedupState { receipts: receipts.slice(&span), admitted: admitted.clone() };
-                (slice.receipts.count_before(end), encode(slice), ledger)
+                (receipts.times_in(&span).count(), encode(slice), ledger)
             };
             let (receipts, bytes);
             (receipts, bytes, ledger) = offload(draft).await;
@@ -132,8 +132,8 @@ fn divide(span: Range<CommitTime>, receipts: &Receipts, max_receipts: usize) -> 
     starts.into_iter().chain([span.end]).tuple_windows().map(|(start, end)| start..end).collect()
 }
 
-fn encode(state: DedupState) -> Bytes {
-    let details = Vec::from_iter(state.receipts.details());
+fn encode(mut state: DedupState) -> Bytes {
+    let details = Vec::from_iter(state.receipts.details().map(Option::take));
     if details.iter().any(Option::is_some) {
         DETAILED_FORMAT.encode(&DetailedDedupState { state, details })
     } else {
@@ -146,6 +146,6 @@ fn decode(bytes: &[u8]) -> Result<DedupState, FormatError> {
         Err(FormatError::UnknownVersion { .. }) => return FORMAT.decode(bytes),
         detailed => detailed?,
     };
-    state.receipts.set_details(details.into_iter());
+    state.receipts.details().zip(details).for_each(|(place, detail)| *place = detail);
     Ok(state)
 }

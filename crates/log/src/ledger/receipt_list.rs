@@ -7,7 +7,7 @@ use std::collections::{HashSet, VecDeque};
 use std::sync::{Arc, LazyLock, Mutex};
 
 use deltaflow_model::CommitTime;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use crate::answer::{BatchAnswer, BatchFingerprint, ReceiptDetail};
 use crate::entry::Stamp;
@@ -30,7 +30,7 @@ pub(super) struct Kept {
     pub detail: Option<ReceiptDetail>,
 }
 
-/// Receipts in the order of their stamps. It is serialized as a list of [`Kept`].
+/// Receipts in the order of their stamps.
 #[derive(Default)]
 pub(super) struct ReceiptList {
     blocks: VecDeque<ReceiptBlock>,
@@ -145,18 +145,6 @@ impl FromIterator<Kept> for ReceiptList {
         let mut list = Self::default();
         list.extend(receipts);
         list
-    }
-}
-
-impl Serialize for ReceiptList {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        Vec::from_iter(self.iter()).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for ReceiptList {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Vec::<Kept>::deserialize(deserializer).map(Self::from_iter)
     }
 }
 

@@ -5,7 +5,7 @@
 //! Sequences are kept as ranges, so a producer that counts upwards costs the same after a billion batches as after a
 //! hundred. Memory is bounded by refusing batches that would need more, and never by forgetting early.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -69,8 +69,11 @@ struct Producer {
     since: CommitTime,
     /// The first and last sequence of each range of applied sequences.
     applied: BTreeMap<i64, i64>,
-    /// The receipts that are still kept, oldest first.
-    recent: ReceiptList,
+    /// The receipts of a [slice](Receipts::slice), oldest first, as they are saved. A ledger has them in `kept` instead.
+    recent: VecDeque<Kept>,
+    /// The receipts that are still kept.
+    #[serde(skip)]
+    kept: ReceiptList,
 }
 
 impl Receipts {
@@ -87,14 +90,14 @@ impl Receipts {
             producer.filter(|producer| producer.has_applied(origin.sequence))
         };
         if let Some(producer) = applied_by(&origin.producer) {
-            let receipt = producer.recent.find(origin.sequence);
+            let receipt = producer.kept.find(origin.sequence);
             return Some(receipt.map_or(PassedOver::AlreadyApplied, |kept| kept.compare(origin, detail)));
         }
         // Another token may have loaded this batch of a file. That is believed only if its receipt shows the same content
         // and the same table. The table's name is not enough, since the token may have sent it before a `TRUNCATE`.
         let loaders = load_of(&origin.producer).and_then(|load| self.loads.get(load));
         if let Some(producer) = loaders.into_iter().flatten().find_map(applied_by) {
-            let receipt = producer.recent.find(origin.sequence).filter(|kept| kept.digest == origin.digest);
+            let receipt = producer.kept.find(origin.sequence).filter(|kept| kept.digest == origin.digest);
             return Some(receipt.map_or(PassedOver::SequenceConflict, |kept| kept.compare(origin, detail)));
         }
         if self.refused.is_empty() {
@@ -142,14 +145,14 @@ impl Receipts {
         if producer.has_applied(sequence) {
             // Release 0.1.0 counted outages as idle time, so the tick's author may have forgotten the producer.
             assert!(stamp.time.since(producer.since) > IDLE_LIMIT, "sequence {sequence} was applied twice");
-            producer.recent = producer.recent.iter().filter(|kept| kept.sequence != sequence).collect();
+            producer.kept = producer.kept.iter().filter(|kept| kept.sequence != sequence).collect();
         } else {
             producer.mark_applied(sequence);
         }
         self.taken.change(name, room_before, producer.room());
         producer.forget_old(running, LATEST_KEPT - 1);
         let detail = batch.detail.clone();
-        producer.recent.extend([Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail }]);
+        producer.kept.extend([Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail }]);
     }
 
     /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
@@ -165,44 +168,39 @@ impl Receipts {
 
     /// How many receipts there are.
     pub(crate) fn len(&self) -> usize {
-        self.producers.values().map(|producer| producer.recent.len()).sum()
+        self.producers.values().map(|producer| producer.kept.len()).sum()
     }
 
     /// The times of the receipts that were stamped in a span of time, in no order.
     pub(crate) fn times_in(&self, span: &Range<CommitTime>) -> impl Iterator<Item = CommitTime> {
         self.producers.values().flat_map(|producer| {
-            producer.recent.since(span.start).map(|kept| kept.stamp.time).take_while(|time| *time < span.end)
+            producer.kept.since(span.start).map(|kept| kept.stamp.time).take_while(|time| *time < span.end)
         })
     }
 
     /// How many of the receipts were stamped before `time`.
     pub(crate) fn count_before(&self, time: CommitTime) -> usize {
-        self.producers.values().map(|producer| producer.recent.count_before(time)).sum()
+        self.producers.values().map(|producer| producer.kept.count_before(time)).sum()
     }
 
     /// The receipts that were stamped in a span of time, and all else that is known of their producers.
     pub(crate) fn slice(&self, span: &Range<CommitTime>) -> Self {
         let slice = |(name, producer): (&String, &Producer)| {
-            let recent = producer.recent.since(span.start).take_while(|kept| kept.stamp.time < span.end);
-            let recent = ReceiptList::from_iter(recent);
-            (recent.len() > 0)
-                .then(|| (name.clone(), Producer { since: producer.since, applied: producer.applied.clone(), recent }))
+            let recent = producer.kept.since(span.start).take_while(|kept| kept.stamp.time < span.end);
+            let recent = VecDeque::from_iter(recent);
+            (!recent.is_empty()).then(|| {
+                let applied = producer.applied.clone();
+                (name.clone(), Producer { since: producer.since, applied, recent, kept: ReceiptList::default() })
+            })
         };
         let producers = self.producers.iter().filter_map(slice).collect();
         Self { producers, refused: self.refused.clone(), ..Self::default() }
     }
 
-    /// The detail of every receipt, in the order of the producers' names and then of the stamps.
-    pub(crate) fn details(&self) -> impl Iterator<Item = Option<ReceiptDetail>> {
-        let producers = self.producers.iter().sorted_unstable_by_key(|&(name, _)| name);
-        producers.flat_map(|(_, producer)| producer.recent.iter()).map(|kept| kept.detail)
-    }
-
-    /// Gives the receipts the [`details`](Self::details) that were saved apart from them.
-    pub(crate) fn set_details(&mut self, mut details: impl Iterator<Item = Option<ReceiptDetail>>) {
-        for (_, Producer { recent, .. }) in self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name) {
-            *recent = recent.iter().map(|kept| Kept { detail: details.next().flatten(), ..kept }).collect();
-        }
+    /// The detail of every receipt of a slice, in the order of the producers' names and then of the stamps.
+    pub(crate) fn details(&mut self) -> impl Iterator<Item = &mut Option<ReceiptDetail>> {
+        let producers = self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name);
+        producers.flat_map(|(_, producer)| &mut producer.recent).map(|kept| &mut kept.detail)
     }
 
     /// Adds the [`slice`](Self::slice) of the next span of time.
@@ -212,9 +210,12 @@ impl Receipts {
             match self.producers.get_mut(&name) {
                 Some(producer) if producer.since == later.since => {
                     producer.applied = later.applied;
-                    producer.recent.extend(later.recent.iter());
+                    producer.kept.extend(later.recent);
                 }
-                _ => drop(self.producers.insert(name, later)),
+                _ => {
+                    let kept = later.recent.into_iter().collect();
+                    self.producers.insert(name, Producer { recent: VecDeque::new(), kept, ..later });
+                }
             }
         }
         self.count_room();
@@ -282,7 +283,7 @@ impl Producer {
     /// Whether the producer has been active within [`IDLE_LIMIT`]. The answer does not depend on when the receipts were
     /// last tidied, so all sequencers agree.
     fn is_remembered(&self, now: CommitTime, running: Duration) -> bool {
-        self.recent.last().is_some_and(|(time, running_seconds)| {
+        self.kept.last().is_some_and(|(time, running_seconds)| {
             // Running time is kept in whole seconds, so it alone could forget a producer a moment early.
             now.since(time) <= IDLE_LIMIT || running.as_secs() <= running_seconds + IDLE_LIMIT.as_secs()
         })
@@ -313,7 +314,7 @@ impl Producer {
 
     fn forget_old_runs(&mut self, running: Duration) {
         let mut room_bytes = OLD_RUN_BYTES;
-        self.recent.edit_runs(|running_seconds, answer| {
+        self.kept.edit_runs(|running_seconds, answer| {
             if running_seconds + RECENT_SECONDS < running.as_secs() {
                 match room_bytes.checked_sub(answer.run_bytes()) {
                     Some(left_bytes) => room_bytes = left_bytes,
@@ -324,6 +325,6 @@ impl Producer {
     }
 
     fn forget_old(&mut self, running: Duration, keep: usize) {
-        self.recent.forget_before(running.as_secs().saturating_sub(RECENT_SECONDS), keep);
+        self.kept.forget_before(running.as_secs().saturating_sub(RECENT_SECONDS), keep);
     }
 }
