@@ -45,7 +45,7 @@ pub(crate) struct ReaderAccount {
 
 /// Memory that is counted until this is dropped.
 #[derive(Default)]
-pub(crate) struct Reservation {
+pub(crate) struct ReaderRoom {
     charges: Vec<AccountCharge>,
 }
 
@@ -67,17 +67,17 @@ impl ReaderMemory {
 
 impl ReaderAccount {
     /// Reserves `bytes` for a new reader, or refuses it.
-    pub(crate) fn admit(&self, bytes: usize) -> Result<Reservation> {
+    pub(crate) fn admit(&self, bytes: usize) -> Result<ReaderRoom> {
         self.reserve_leaving(bytes, self.memory.limit_bytes / SPARE_FRACTION).ok_or_else(exhausted)
     }
 
     /// Reserves `bytes`, if they are free now.
-    pub(super) fn try_reserve(&self, bytes: usize) -> Option<Reservation> {
-        if bytes <= UNRESERVED_BYTES { Some(Reservation::default()) } else { self.reserve_leaving(bytes, 0) }
+    pub(super) fn try_reserve(&self, bytes: usize) -> Option<ReaderRoom> {
+        if bytes <= UNRESERVED_BYTES { Some(ReaderRoom::default()) } else { self.reserve_leaving(bytes, 0) }
     }
 
     /// Reserves `bytes`, and fails if they do not become free in time.
-    pub(super) async fn reserve(&self, bytes: usize) -> Result<Reservation> {
+    pub(super) async fn reserve(&self, bytes: usize) -> Result<ReaderRoom> {
         for _ in 0..MAX_WAIT.as_millis() / RETRY_EVERY.as_millis() {
             match self.try_reserve(bytes) {
                 Some(reservation) => return Ok(reservation),
@@ -101,12 +101,12 @@ impl ReaderAccount {
         Bytes::from_owner(CountedPiece { bytes, _charges })
     }
 
-    fn reserve_leaving(&self, bytes: usize, spare_bytes: usize) -> Option<Reservation> {
+    fn reserve_leaving(&self, bytes: usize, spare_bytes: usize) -> Option<ReaderRoom> {
         let ReaderMemory { limit_bytes, held_bytes } = &self.memory;
         let bytes = bytes.min(limit_bytes / SPARE_FRACTION);
         let of_token = self.token_bytes.as_ref().map_or(0, |held| held.load(Relaxed));
         let limit = limit_bytes.saturating_sub(spare_bytes + of_token);
-        let mut reservation = Reservation { charges: vec![AccountCharge::within(held_bytes, bytes, limit)?] };
+        let mut reservation = ReaderRoom { charges: vec![AccountCharge::within(held_bytes, bytes, limit)?] };
         reservation
             .charges
             .extend(self.token_bytes.iter().flat_map(|held| AccountCharge::within(held, bytes, usize::MAX)));
@@ -114,7 +114,7 @@ impl ReaderAccount {
     }
 }
 
-impl Reservation {
+impl ReaderRoom {
     pub(super) fn add(&mut self, other: Self) {
         self.charges.extend(other.charges);
     }

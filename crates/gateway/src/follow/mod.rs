@@ -29,7 +29,7 @@ use tokio::sync::watch;
 pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
-pub(crate) use self::memory::{ReaderAccount, ReaderMemory, Reservation};
+pub(crate) use self::memory::{ReaderAccount, ReaderMemory, ReaderRoom};
 use self::succession::{check_name, feeds_of, successors};
 pub(crate) use self::succession::{have_same_columns, start_again};
 use crate::Gateway;
@@ -81,7 +81,7 @@ pub(crate) struct ViewFollower {
     lag_tracker: LagTracker,
     account: ReaderAccount,
     /// The room for the piece that is being made, and for the rest of its last line.
-    room: Reservation,
+    room: ReaderRoom,
 }
 
 /// A line that has yet to be encoded. A view is given by its index in the subscription.
@@ -163,7 +163,7 @@ impl ViewFollower {
             live: None,
             lag_tracker: LagTracker::default(),
             account,
-            room: Reservation::default(),
+            room: ReaderRoom::default(),
         })
     }
 
@@ -204,7 +204,7 @@ impl ViewFollower {
             live: Some(Box::new(cursor)),
             lag_tracker: LagTracker::default(),
             account,
-            room: Reservation::default(),
+            room: ReaderRoom::default(),
         };
         content.into_iter().for_each(|content| follower.queue_live(content, true));
         Ok(follower)
@@ -267,7 +267,7 @@ impl ViewFollower {
         self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
         let piece = self.account.counted(piece);
         if self.unfinished.is_none() {
-            self.room = Reservation::default();
+            self.room = ReaderRoom::default();
         }
         Ok(piece)
     }

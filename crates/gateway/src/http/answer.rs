@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use serde_json::json;
 
 use crate::budget::Allowance;
-use crate::follow::{ReaderAccount, Reservation};
+use crate::follow::{ReaderAccount, ReaderRoom};
 use crate::listing::RowListing;
 use crate::read::{Answer, outward};
 
@@ -22,13 +22,13 @@ struct AnswerPieces {
     bigints: Bigints,
     listing: RowListing,
     has_rows: bool,
-    _room: (Option<Allowance>, Reservation),
+    _room: (Option<Allowance>, ReaderRoom),
 }
 
 /// Reserves what a slow reader of these `rows` would hold: their stream, and the pieces in its connection's buffer.
-pub(super) fn reserve(account: &ReaderAccount, rows: &RowSet) -> Result<Reservation> {
+pub(super) fn reserve(account: &ReaderAccount, rows: &RowSet) -> Result<ReaderRoom> {
     if rows.value_bytes() <= PIECE_BYTES {
-        return Ok(Reservation::default());
+        return Ok(ReaderRoom::default());
     }
     account.admit(rows.stream_bytes() + 2 * PIECE_BYTES)
 }
@@ -42,7 +42,7 @@ pub(super) async fn respond(
     answer: Answer,
     extra: Option<(&str, serde_json::Value)>,
     bigints: Bigints,
-    room: (Option<Allowance>, Reservation),
+    room: (Option<Allowance>, ReaderRoom),
 ) -> Result<Response> {
     let opening = opening(&answer, extra);
     let listing = RowListing::new(&answer.rows);
