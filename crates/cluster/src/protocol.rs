@@ -73,6 +73,8 @@ pub(crate) enum WorkerRequest {
     Sketches { tables: Vec<TableId>, at_least: CommitTime },
     /// Probes the worker's share of a table, if it runs this `process` of a replica that has so many `processes`.
     Probe { probe: TableProbe, process: usize, processes: usize },
+    /// Asks for the worker's [`STATE_VERSION`](deltaflow_dataflow::STATE_VERSION).
+    StateVersion,
 }
 
 /// A worker's response, or one item of a stream of responses.
@@ -109,6 +111,7 @@ pub(crate) enum WorkerResponse {
     Condition(Condition),
     Sketches(Vec<TableSketch>),
     Probed(ProbeOutcome),
+    StateVersion(u32),
 }
 
 /// What a worker is doing, as seen by the other workers of its shard.
@@ -124,7 +127,7 @@ pub enum WorkerStatus {
     Leading {
         /// The ranks of the replica's members, the leader first.
         members: Vec<usize>,
-        /// How far the replica trails the log, or `None` if it has not caught up.
+        /// How far the replica trails the log, or `None` if it has not caught up or lacks a view that another serves.
         trails: Option<Duration>,
         /// Whether the replica has long been cut off from the log or from another shard, or one of its disks hangs.
         is_stuck: bool,

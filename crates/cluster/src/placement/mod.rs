@@ -24,9 +24,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltaflow_dataflow::STATE_VERSION;
 use deltaflow_log::Writer;
 use deltaflow_model::Error;
-use deltaflow_wire::{Client, ClusterId};
+use deltaflow_wire::{Client, ClusterId, WireError};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
 
@@ -57,6 +58,7 @@ pub struct Listeners {
 pub struct ClusterWorker {
     node: Arc<WorkerNode>,
     task: BackgroundTask,
+    _disk_probe: BackgroundTask,
 }
 
 /// The state that a worker's tasks share.
@@ -92,13 +94,14 @@ impl ClusterWorker {
             health: SharedHealth::default(),
             skipped: Mutex::default(),
         });
-        Self { task: BackgroundTask::spawn(node.clone().run(listeners.control)), node }
+        let _disk_probe = BackgroundTask::spawn(node.host.clone().keep_probing_disk());
+        Self { task: BackgroundTask::spawn(node.clone().run(listeners.control)), _disk_probe, node }
     }
 
     /// Succeeds if the cluster could now lose any worker of this worker's shard, and otherwise says why it could not.
     ///
-    /// The shard's replicas must have caught up with the log, and each of their processes must have a checkpoint on its
-    /// own disk. The reason names the workers that are at fault, since this one may be healthy. In a
+    /// The shard's replicas must have caught up with the log and with each other's views, and each of their processes
+    /// must have a checkpoint on its own disk. The reason names the workers that are at fault, since this one may be healthy. In a
     /// standby pool every view must be fresh too, so that the pool could take over unnoticed.
     pub async fn caught_up(&self) -> Result<(), String> {
         if self.node.host.folder.disk.is_hung() {
@@ -125,7 +128,9 @@ impl ClusterWorker {
             Err(_) if silent.is_empty() && !troubles.is_empty() && !self.node.host.is_serving() => {
                 Err(troubles.remove(0))
             }
-            Err(why_not) if silent.is_empty() => Err(why_not),
+            Err(why_not) if silent.is_empty() => {
+                Err(troubles.iter().take(1).fold(why_not, |all, it| all + ", and " + it))
+            }
             Err(why_not) => Err(format!("no answer from {}, and {why_not}", silent.join(", "))),
             // The replicas are complete, so a worker that did not answer is a spare and does not matter.
             Ok(()) => troubles.into_iter().next().map_or(Ok(()), Err),
@@ -136,6 +141,11 @@ impl ClusterWorker {
     #[cfg(test)]
     pub(crate) fn feed(&self) -> Option<crate::Feed> {
         self.node.leading.borrow().as_ref().map(|(replica, _)| replica.feed.clone())
+    }
+
+    #[cfg(test)]
+    pub(crate) fn health(&self) -> SharedHealth {
+        self.node.health.clone()
     }
 
     #[cfg(test)]
@@ -196,6 +206,21 @@ impl LeaderActions for WorkerNode {
             _ => WorkerStatus::Absent,
         };
         futures::future::join_all(self.shard().into_iter().map(ask)).await
+    }
+
+    async fn of_other_version(&self, workers: Vec<usize>) -> Vec<usize> {
+        // With several shards, a replica of another version could not exchange rows with the rest.
+        if !self.host.place.is_whole() {
+            return Vec::new();
+        }
+        let shard = self.shard();
+        let ask = async |rank: usize| match self.peer(shard.get(rank)?).call(&WorkerRequest::StateVersion).await {
+            Ok(WorkerResponse::StateVersion(version)) => (version != STATE_VERSION).then_some(rank),
+            // Release 0.1.0 does not know the request.
+            Err(WireError::Unanswered) => Some(rank),
+            _ => None,
+        };
+        futures::future::join_all(workers.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     async fn lead(&self, members: Vec<usize>) -> Error {

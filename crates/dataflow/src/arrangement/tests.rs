@@ -241,6 +241,19 @@ fn pages_and_pieces_of_wide_rows_are_bounded_in_bytes() {
 }
 
 #[test]
+fn a_scan_of_many_runs_that_each_have_one_very_wide_row_takes_them_one_at_a_time() {
+    let format = || RunFormat::new(&[Layout::Word, Layout::Bytes], &[0], &[]);
+    let run_of = |key: i64| {
+        let arrangement = Arrangement::new(format(), &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+        arrangement.apply(CommitTime(1), &wide_rows(key..=key, 3 << 20));
+        arrangement.latest().runs
+    };
+    let snapshot = Snapshot::new(format(), (0..10).flat_map(run_of).collect(), CommitTime(1));
+    let keys = snapshot.scan().map(|piece| piece.column(0).words().to_vec());
+    assert_eq!(Vec::from_iter(keys), Vec::from_iter((0..10).map(|key| vec![key])));
+}
+
+#[test]
 fn a_long_string_that_many_rows_share_does_not_make_their_pages_small() {
     let text = deltaflow_model::Column::repeat(Layout::Bytes, ValueRef::Bytes(&[b'x'; 100_000]), 2000);
     let rows = Chunk::new(vec![Vec::from_iter(0..2000).into(), text], vec![1; 2000]);
@@ -492,4 +505,22 @@ fn a_neighbourhood_is_bounded_although_no_run_is_as_long_as_its_reach() {
     assert_eq!(bounds(4), [496, 504].map(|n: i64| Some(n.into())));
     assert_eq!(bounds(32), [460, 539].map(|n: i64| Some(n.into())));
     assert_eq!(bounds(500), [None, None]);
+}
+
+#[test]
+fn a_lookup_reads_only_its_own_keys_among_those_that_were_chosen_to_collide() {
+    const KEYS: u64 = 20_000;
+    let plain = || RunFormat::new(&[Layout::Bytes], &[0], &[]);
+    for format in [plain(), plain().unique()] {
+        let arrangement = Arrangement::new(format, &MemoryBudget::unbounded(), CommitTime(0), Vec::new());
+        let format = arrangement.format();
+        arrangement.apply(CommitTime(1), &colliding_keys(0..KEYS));
+        arrangement.apply(CommitTime(2), &colliding_keys((0..KEYS).step_by(3)).negate());
+        arrangement.apply(CommitTime(3), &colliding_keys([6].into_iter()));
+        let groups = format.groups(format.sort(&colliding_keys([3, 4, 6, KEYS - 1, KEYS].into_iter())));
+        let found = arrangement.latest().lookup_within(&groups, 100).expect("few rows have these keys");
+        assert!(found.rows == colliding_keys([4, 6, KEYS - 1].into_iter()));
+        assert_eq!(found.groups, [1, 2, 3]);
+        assert!(arrangement.latest().updates(&groups).iter().all(|&updates| updates <= 3));
+    }
 }

@@ -11,6 +11,8 @@ mod json_nulls;
 mod lag_tracker;
 mod long_line;
 mod memory;
+mod new_views;
+mod rights_watch;
 mod succession;
 
 use std::collections::VecDeque;
@@ -24,12 +26,15 @@ use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, RowStore, Update, 
 use deltaflow_log::{Position, Watermark};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use futures::FutureExt;
 use tokio::sync::watch;
 
 pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
 pub(crate) use self::memory::{ReaderAccount, ReaderMemory, ReaderRoom};
+use self::new_views::NewViews;
+use self::rights_watch::{FollowedViews, RightsWatch};
 use self::succession::{check_name, feeds_of, successors};
 pub(crate) use self::succession::{have_same_columns, start_again};
 use crate::Gateway;
@@ -63,6 +68,7 @@ pub(crate) struct ViewFollower {
     is_all: bool,
     /// The version of the catalog in which the views' names were last checked.
     names_checked_in: u64,
+    new_views: NewViews,
     feeds: Vec<Arc<ViewFeed>>,
     /// The subscription to the feeds, or `None` if there are no views.
     subscription: Option<FeedSubscription>,
@@ -115,7 +121,8 @@ impl ViewFollower {
         let rights = gateway.rights(caller)?;
         rights.check_views(&views)?;
         if let Some(after) = after.filter(|_| is_all) {
-            head.check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
+            // The views were chosen by rights that may be later than `head`.
+            gateway.writer.latest().check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
         }
         let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
         let names_checked_in = head.catalog.version();
@@ -135,7 +142,9 @@ impl ViewFollower {
                 };
                 Ok((feeds, subscription))
             });
-            match subscription.await {
+            let watch =
+                RightsWatch::new(gateway, caller, access_changes.clone(), FollowedViews::views(&views, &origins));
+            match watch.guard(subscription.map(Ok)).await? {
                 Ok(opened) => break opened,
                 Err(ending) => (head, views) = successors(gateway, &views, &origins, ending).await?,
             }
@@ -158,6 +167,7 @@ impl ViewFollower {
             origins,
             is_all,
             names_checked_in,
+            new_views: NewViews::default(),
             feeds,
             subscription,
             live: None,
@@ -181,7 +191,9 @@ impl ViewFollower {
         account.admit(0)?;
         let mut access_changes = gateway.access_changes();
         access_changes.mark_changed();
-        let (cursor, content) = Box::pin(LiveCursor::open(gateway, caller, head, request, after)).await?;
+        let followed = FollowedViews::Query(request.query.view.clone());
+        let watch = RightsWatch::new(gateway, caller, access_changes.clone(), followed);
+        let (cursor, content) = watch.guard(Box::pin(LiveCursor::open(gateway, caller, head, request, after))).await?;
         let views = vec![cursor.view().clone()];
         let watermark = watermark_after(gateway, head, &views, after).await?;
         gateway.counters.subscribers.fetch_add(1, Relaxed);
@@ -199,6 +211,7 @@ impl ViewFollower {
             origins: Vec::new(),
             is_all: false,
             names_checked_in: 0,
+            new_views: NewViews::default(),
             feeds: Vec::new(),
             subscription: None,
             live: Some(Box::new(cursor)),
@@ -239,12 +252,12 @@ impl ViewFollower {
     async fn next_piece(&mut self) -> Result<Bytes> {
         self.account.wait_for_turn().await;
         if self.due.is_empty() && self.unfinished.is_none() {
-            let loss_of_rights = self.loss_of_rights();
-            tokio::select! {
-                biased;
-                outcome = self.step() => outcome?,
-                error = loss_of_rights => return Err(error),
-            }
+            let followed = match &self.live {
+                Some(cursor) => FollowedViews::Query(cursor.view().clone()),
+                None => FollowedViews::views(&self.views, &self.origins),
+            };
+            let watch = RightsWatch::new(&self.gateway, &self.caller, self.access_changes.clone(), followed);
+            watch.guard(self.step()).await?;
         }
         // Check the caller's rights and the views' names again before each piece, if they may have changed.
         if matches!(self.caller, Principal::Holder(_)) || self.subscription.is_some() {
@@ -259,6 +272,10 @@ impl ViewFollower {
             }
         }
         self.check_names()?;
+        if self.is_all {
+            let catalog = self.gateway.writer.catalog_at(self.position);
+            self.new_views.check(&catalog, &self.origins, || self.gateway.rights(&self.caller))?;
+        }
         let piece = match self.unfinished.take() {
             // The rest of a line gets a piece to itself, so that an error in a later line cannot discard it.
             Some(rest) => self.write_some(rest).await?,
@@ -270,37 +287,6 @@ impl ViewFollower {
             self.room = ReaderRoom::default();
         }
         Ok(piece)
-    }
-
-    /// Resolves once the caller may no longer follow these views. A step can wait for hours, as after a purge.
-    ///
-    /// What has been dropped has lost its grants too. It is left out, since the step gives the better error for it.
-    fn loss_of_rights(&self) -> impl Future<Output = Error> + use<> {
-        let gateway = self.gateway.clone();
-        let caller = self.caller.clone();
-        let mut changes = self.access_changes.clone();
-        let query = self.live.as_ref().map(|cursor| cursor.view().clone());
-        let views = Vec::from_iter(self.views.iter().cloned().zip(self.origins.iter().copied()));
-        let check = move || {
-            let rights = gateway.rights(&caller)?;
-            let catalog = gateway.writer.latest().catalog;
-            match &query {
-                Some(view) if view.dependencies.iter().any(|name| catalog.get(name).is_none()) => Ok(()),
-                Some(view) => rights.check_live_query(view),
-                None => {
-                    let kept = views.iter().filter_map(|(view, origin)| catalog.successor(&view.name, *origin));
-                    rights.check_views(&Vec::from_iter(kept.cloned()))
-                }
-            }
-        };
-        async move {
-            loop {
-                changes.changed().await.expect("the gateway holds the sender");
-                if let Err(error) = check() {
-                    return error;
-                }
-            }
-        }
     }
 
     /// Fails if the subscriber would get another view if it resumed from a time that is yet to be sent.

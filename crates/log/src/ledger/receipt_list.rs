@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use deltaflow_model::CommitTime;
 use serde::{Deserialize, Serialize};
 
+use super::receipts::long_list_bytes;
 use crate::answer::{BatchAnswer, BatchFingerprint, ReceiptDetail};
 use crate::entry::Stamp;
 
@@ -41,8 +42,8 @@ struct ReceiptBlock {
     /// A [`PackedReceipt`] for each receipt.
     packed: Arc<[u8]>,
     len: u8,
-    /// Whether some receipt lists its refused rows.
-    has_runs: bool,
+    /// The size of the receipts' long lists of refused rows.
+    long_list_bytes: u32,
     /// The lowest and the highest sequence.
     sequences: [i64; 2],
     /// The stamp's time and the running seconds of the last receipt.
@@ -63,6 +64,11 @@ struct PackedReceipt {
 impl ReceiptList {
     pub(super) fn len(&self) -> usize {
         self.len
+    }
+
+    /// The size of the receipts' long lists of refused rows.
+    pub(super) fn long_list_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| block.long_list_bytes as usize).sum()
     }
 
     /// The stamp's time and the running seconds of the latest receipt.
@@ -106,17 +112,6 @@ impl ReceiptList {
                 break;
             }
             self.blocks.pop_front();
-        }
-    }
-
-    /// Lets `edit` change the answers of the receipts that list refused rows, newest first. It is given some others too.
-    pub(super) fn edit_runs(&mut self, mut edit: impl FnMut(u64, &mut BatchAnswer)) {
-        for block in self.blocks.iter_mut().rev().filter(|block| block.has_runs) {
-            let mut receipts = Vec::from_iter(block.unpack());
-            for Kept { running_seconds, detail, .. } in receipts.iter_mut().rev() {
-                detail.iter_mut().for_each(|detail| edit(*running_seconds, &mut detail.answer));
-            }
-            *block = ReceiptBlock::pack(&receipts);
         }
     }
 }
@@ -174,7 +169,7 @@ impl ReceiptBlock {
         Self {
             packed,
             len: receipts.len() as u8,
-            has_runs: receipts.iter().flat_map(|kept| &kept.detail).any(|detail| detail.answer.run_bytes() > 0),
+            long_list_bytes: receipts.iter().map(|kept| long_list_bytes(kept.detail.as_ref()) as u32).sum(),
             sequences: receipts.iter().fold([last.sequence; 2], widen),
             last: (last.stamp.time, last.running_seconds),
         }

@@ -132,6 +132,23 @@ async fn a_stuck_replica_holds_back_input_only_if_no_other_does_its_shards_work(
 }
 
 #[tokio::test(start_paused = true)]
+async fn input_counts_as_taken_while_it_is_held_back_but_not_while_it_cannot_be_stored_or_stamped() {
+    let memory = Memory::default();
+    let server = Server::start(memory.log(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    assert_eq!(server.writer.check_input().await, Ok(()));
+    let unheard = crate::SequencerLink::local().0;
+    assert!(Writer::start(memory.log(), unheard).check_input().await.is_err());
+    assert!(Writer::start(memory.refusing(false, true), server.sequencer.link()).check_input().await.is_err());
+
+    let stuck = Progress::start(server.sequencer.link(), 0);
+    stuck.applied(crate::AppliedTicks::before(0));
+    sleep(Duration::from_secs(10)).await;
+    assert!(server.stamp(1, Duration::ZERO).await.is_err());
+    assert_eq!(server.writer.check_input().await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replica_too_slow_for_even_empty_ticks_is_given_fewer_and_still_takes_input() {
     let server = Server::with(scans()).await;
     let mut reader = server.log.read_after(server.writer.latest());
@@ -229,4 +246,20 @@ async fn a_replica_that_needs_longer_ticks_gets_them_without_staying_far_behind(
         let behind = server.writer.latest().time.since(position.time);
         assert!(tick < 100 || behind < Duration::from_millis(600), "at tick {tick} it is {behind:?} behind");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_is_decoded_again_if_its_default_time_has_become_late_in_a_short_outage() {
+    let server = Server::with(Table { lateness: Some(Duration::from_secs(1)), ..scans() }).await;
+    let before = server.writer.head().await.unwrap().time;
+    let table = server.writer.latest().catalog.table(SCANS).cloned();
+    let dated = |at| Batch {
+        decoded_by: table.clone(),
+        defaults_as_of: Some((before, Instant::now())),
+        ..batch(rows([(1, at)]))
+    };
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(server.writer.submit(dated(before)).await.unwrap_err().code, Code::Conflict);
+    let with_own_time = server.writer.submit(dated(before.next())).await.unwrap();
+    assert_eq!(with_own_time.refused[0].error.code, Code::TooLate);
 }

@@ -16,9 +16,6 @@ fn refused(receipt: &Receipt) -> Vec<(usize, Code)> {
     receipt.refused.iter().map(|refusal| (refusal.row, refusal.error.code)).collect()
 }
 
-/// A budget that has room for 62,500 producers.
-const BUDGET_BYTES: usize = 62_500 * (8 << 10);
-
 #[tokio::test(start_paused = true)]
 async fn refusals_count_rows_as_the_request_did() {
     let server = Server::with(Table { earliness: Some(LATENESS), ..scans() }).await;
@@ -201,7 +198,7 @@ async fn a_receipt_counts_the_accepted_rows_that_had_expired_already() {
 #[tokio::test(start_paused = true)]
 async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothing() {
     let start = |log: Log, from| {
-        let sequencer = Sequencer::configured(crate::TICK, BUDGET_BYTES, log.clone(), RuntimeClock::from(from), 0);
+        let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(from), 0);
         Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer }
     };
     let mut server = start(Memory::default().log(), START);
@@ -231,12 +228,12 @@ async fn a_log_that_has_no_room_refuses_new_producers_and_gaps_and_forgets_nothi
 #[tokio::test(start_paused = true)]
 async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
     let log = Memory::default().log();
-    let sequencer = Sequencer::configured(crate::TICK, BUDGET_BYTES, log.clone(), RuntimeClock::from(START), 0);
+    let sequencer = Sequencer::configured(crate::TICK, 0, log.clone(), RuntimeClock::from(START), 0);
     let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
     server.create(Table { lateness: None, ..scans() }).await;
-    let applied = async |prefix: &str, producers: usize| {
-        let submit = |number| {
-            let origin = Some(Origin { producer: format!("{prefix}{number}"), sequence: 0, digest: 0 });
+    let applied = async |pattern: &str, producers: usize| {
+        let submit = |number: usize| {
+            let origin = Some(Origin { producer: pattern.replace('#', &number.to_string()), sequence: 0, digest: 0 });
             server.writer.submit(Batch { origin, ..batch(rows([(1, START)])) })
         };
         let mut applied = 0;
@@ -245,21 +242,30 @@ async fn a_client_that_makes_many_producers_leaves_room_for_the_others() {
         }
         applied
     };
-    assert_eq!(applied("careless/", 33_000).await, 31_250);
-    assert_eq!(applied("unowned-", 20_000).await, 18_750);
-    assert_eq!(applied("careful/", 1_000).await, 1_000);
+    assert_eq!(applied("careless/#", 33_000).await, 31_250);
+    assert_eq!(applied("stolen/#", 16_000).await, 15_625);
+    // Those two owners have taken only their first 64 producers each from the common room.
+    assert_eq!(applied("unowned-#", 51_000).await, 50_000 - 2 * 64);
+    assert_eq!(applied("truck-#/boot", 12_000).await, 12_000);
+    assert_eq!(applied("careful/#", 1_000).await, 1_000);
 }
 
 #[test]
-fn a_small_budget_takes_no_more_producers_than_fit_in_it() {
-    let mut receipts = Receipts::default();
+fn a_producer_that_leaves_many_gaps_leaves_room_for_the_others() {
     let stamp = Stamp { time: START, order: 0, judged_at: START };
-    for producer in 0..48_000 {
-        let origin = Origin { producer: producer.to_string(), sequence: 0, digest: 0 };
-        if receipts.has_room_for(&origin, &Receipts::default(), 256 << 20) {
-            let batch = BatchHeader { weight: 1, origin: Some(origin), ..BatchHeader::default() };
-            receipts.record(&batch, stamp, Duration::ZERO);
+    let origin = |producer: String, sequence| Origin { producer, sequence, digest: 0 };
+    let mut receipts = Receipts::default();
+    let mut apply = |origin: Origin, running| {
+        let batch = BatchHeader { origin: Some(origin), weight: 1, ..BatchHeader::default() };
+        let has_room = receipts.has_room_for(&batch, &Receipts::default(), 0);
+        if has_room {
+            receipts.record(&batch, stamp, running);
         }
+        has_room
+    };
+    let mut gaps = 0;
+    while apply(origin("stolen".into(), 2 * gaps), Duration::from_millis(gaps as u64)) {
+        gaps += 1;
     }
-    assert_eq!(receipts.count_before(START.next()), 26_215);
+    assert!((0..39_000).all(|truck| apply(origin(format!("truck-{truck}"), 0), Duration::from_hours(1))));
 }

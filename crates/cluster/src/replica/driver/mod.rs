@@ -2,7 +2,7 @@
 
 mod periodic_checks;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -90,6 +90,8 @@ pub(super) struct Driver {
     live_lags: LiveQueryLags,
     /// Whether this start of the replica has been noted as one that lasted.
     has_lasted: bool,
+    /// The live queries that were noted to have caught up before then.
+    caught_up_queries: HashSet<ViewId>,
     /// The end of the log when the replica was first found to be caught up.
     caught_up_at: Option<CommitTime>,
     /// The views and queries that the engine has given up on, and why, until they are dropped.
@@ -135,6 +137,7 @@ impl Driver {
             backfill_progress: HashMap::new(),
             live_lags: LiveQueryLags::default(),
             has_lasted: false,
+            caught_up_queries: HashSet::new(),
             caught_up_at: None,
             failed: HashMap::new(),
             host,
@@ -192,7 +195,9 @@ impl Driver {
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
-                Ok(()) = self.slice_proposer.status.changed() => self.slice_proposer.propose(&self.position.catalog, &self.host),
+                Ok(()) = self.slice_proposer.status.changed() => {
+                    self.slice_proposer.propose(&self.position.catalog, self.build, &self.footprints, &self.host);
+                }
                 Ok(()) = views_moved.changed() => {}
                 _ = periodic_checks.tick() => self.run_periodic_checks(decision.done),
             }
@@ -233,10 +238,7 @@ impl Driver {
         let slices =
             change.iter().flat_map(|change| change.slices(pool)).filter(|_| position.catalog.build(pool) == self.build);
         let slices = Vec::from_iter(slices.copied());
-        let change = change.filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. }]));
-        if position.catalog.version() != self.position.catalog.version() {
-            self.slice_proposer.note_new_version(position.time);
-        }
+        let change = change.filter(|change| !matches!(change.edits[..], [Edit::Backfill { .. }, ..]));
         if change.is_some() {
             // The list must change before the tick is sent, or a dropped view might become complete at the very time at
             // which another of the same name begins.
