@@ -244,7 +244,7 @@ impl LocalCluster {
             awaited().retain(|&other| other != name);
             Ok(())
         };
-        stream::iter(names).map(Ok).try_for_each_concurrent(ASKED_AT_ONCE, |name| wait(name)).await
+        stream::iter(names).map(Ok).try_for_each_concurrent(ASKED_AT_ONCE, wait).await
     }
 
     /// Checks the health of every node, on whichever machine it runs.
