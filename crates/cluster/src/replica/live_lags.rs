@@ -33,7 +33,15 @@ impl LiveQueryLags {
 ///
 /// It has none until it has passed the time at which the replica caught up. Before that it may be computed again after a
 /// loss of state, during which its complete time stays where it was, however fast it gains.
-pub(super) fn own_lag(complete: CommitTime, caught_up_at: CommitTime, slowest: CommitTime) -> Option<Duration> {
+///
+/// A query that has no content yet is judged by the time that its backfill has `reached`, since checkpoints wait for that too.
+pub(super) fn own_lag(
+    complete: Option<CommitTime>,
+    reached: Option<CommitTime>,
+    caught_up_at: CommitTime,
+    slowest: CommitTime,
+) -> Option<Duration> {
+    let complete = complete.or(reached)?;
     (complete >= caught_up_at).then(|| slowest.since(complete))
 }
 
@@ -44,9 +52,16 @@ mod tests {
     #[test]
     fn a_live_query_is_not_blamed_for_a_rebuild_or_for_a_lag_that_views_share() {
         let at = |seconds: u64| CommitTime(seconds * 1000);
-        assert_eq!(own_lag(at(19), at(22), at(60)), None, "it is being computed again");
-        assert_eq!(own_lag(at(25), at(22), at(24)), Some(Duration::ZERO), "a view is further behind");
-        assert_eq!(own_lag(at(25), at(22), at(60)), Some(Duration::from_secs(35)));
+        assert_eq!(own_lag(Some(at(19)), None, at(22), at(60)), None, "it is being computed again");
+        assert_eq!(own_lag(Some(at(25)), None, at(22), at(24)), Some(Duration::ZERO), "a view is further behind");
+        assert_eq!(own_lag(Some(at(25)), None, at(22), at(60)), Some(Duration::from_secs(35)));
+    }
+
+    #[test]
+    fn a_live_query_is_blamed_for_a_backfill_that_falls_behind_unless_the_replica_began_with_it() {
+        let lag = |reached| own_lag(None, Some(CommitTime(reached)), CommitTime(22_000), CommitTime(60_000));
+        assert_eq!(lag(25_000), Some(Duration::from_secs(35)));
+        assert_eq!(lag(19_000), None);
     }
 
     #[test]
