@@ -16,24 +16,24 @@ const MAX_BLOCK_BYTES: usize = 64 << 10;
 /// A replica has about one block in use for each replica that sends to it, of which there are at most a hundred.
 const MIN_BLOCKS_IN_POOL: usize = 128;
 
-type Pieces = Arc<Vec<Arc<Packed>>>;
+type BlockContent = Arc<Vec<Arc<Packed>>>;
 
 /// Gathers received rows into blocks.
 pub(super) struct Blocks {
-    pool: Arc<BufferPool<Pieces>>,
+    pool: Arc<BufferPool<BlockContent>>,
     /// The block that is being filled, which is the only one outside the pool.
-    open: Arc<Mutex<Block>>,
+    open: Arc<Mutex<ReceivedBlock>>,
     open_bytes: usize,
 }
 
-enum Block {
+enum ReceivedBlock {
     Open(Vec<Arc<Packed>>),
-    Sealed(Arc<Buffer<Pieces>>),
+    Sealed(Arc<Buffer<BlockContent>>),
 }
 
 /// Packed rows that have arrived, and are in memory or on disk.
 pub(crate) struct ReceivedRows {
-    block: Arc<Mutex<Block>>,
+    block: Arc<Mutex<ReceivedBlock>>,
     index: usize,
     weight: usize,
     /// Whether the block has no other rows.
@@ -42,7 +42,7 @@ pub(crate) struct ReceivedRows {
 
 impl Blocks {
     pub(super) fn new(memory: &Arc<MemoryBudget>) -> Self {
-        Self { pool: BufferPool::for_shard_exchange(memory), open: Block::empty(), open_bytes: 0 }
+        Self { pool: BufferPool::for_shard_exchange(memory), open: ReceivedBlock::empty(), open_bytes: 0 }
     }
 
     /// Whether the blocks fit neither in memory nor on disk.
@@ -56,18 +56,18 @@ impl Blocks {
         let weight = rows.weight();
         let bytes = size_in_memory(&rows);
         if bytes >= block_bytes {
-            let block = Block::Sealed(self.pool.hold(Arc::new(vec![Arc::new(rows)])));
+            let block = ReceivedBlock::Sealed(self.pool.hold(Arc::new(vec![Arc::new(rows)])));
             return ReceivedRows { block: Arc::new(Mutex::new(block)), index: 0, weight, is_alone: true };
         }
         let block = Arc::clone(&self.open);
         let mut open = block.lock();
-        let Block::Open(pieces) = &mut *open else { unreachable!("a block is replaced when it is sealed") };
+        let ReceivedBlock::Open(pieces) = &mut *open else { unreachable!("a block is replaced when it is sealed") };
         let index = pieces.len();
         pieces.push(Arc::new(rows));
         self.open_bytes += bytes;
         if self.open_bytes >= block_bytes {
-            *open = Block::Sealed(self.pool.hold(Arc::new(std::mem::take(pieces))));
-            self.open = Block::empty();
+            *open = ReceivedBlock::Sealed(self.pool.hold(Arc::new(std::mem::take(pieces))));
+            self.open = ReceivedBlock::empty();
             self.open_bytes = 0;
         }
         drop(open);
@@ -75,7 +75,7 @@ impl Blocks {
     }
 }
 
-impl Block {
+impl ReceivedBlock {
     fn empty() -> Arc<Mutex<Self>> {
         Arc::new(Mutex::new(Self::Open(Vec::new())))
     }
@@ -85,8 +85,8 @@ impl ReceivedRows {
     /// The rows, which are read from disk if their block was spilled.
     pub(super) fn read(&self) -> Arc<Packed> {
         match &mut *self.block.lock() {
-            Block::Open(pieces) => Arc::clone(&pieces[self.index]),
-            Block::Sealed(buffer) => {
+            ReceivedBlock::Open(pieces) => Arc::clone(&pieces[self.index]),
+            ReceivedBlock::Sealed(buffer) => {
                 if !self.is_alone {
                     *buffer = buffer.in_memory();
                 }
@@ -97,7 +97,7 @@ impl ReceivedRows {
 
     /// Has the disk begin to read the rows, if their block was spilled.
     pub(super) fn prefetch(&self) {
-        if let Block::Sealed(buffer) = &*self.block.lock() {
+        if let ReceivedBlock::Sealed(buffer) = &*self.block.lock() {
             buffer.prefetch();
         }
     }
@@ -108,7 +108,7 @@ impl ReceivedRows {
     }
 }
 
-impl Spillable for Pieces {
+impl Spillable for BlockContent {
     fn bytes(&self) -> usize {
         self.iter().map(|rows| size_in_memory(rows)).sum()
     }
