@@ -30,6 +30,7 @@ use deltaflow_model::Error;
 use deltaflow_wire::{Client, ClusterId, WireError};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, watch};
+use tokio::time::timeout;
 
 use self::recovery::SkippedCheckpoints;
 pub use self::slot_assignment::{LeaderActions, SlotAssignment};
@@ -43,6 +44,8 @@ use crate::{Host, Topology, WorkerAddress};
 /// A replica that has been out of touch with the log or with another shard for this long is stuck. That is longer than
 /// a failover of either takes.
 const STUCK_AFTER: Duration = Duration::from_secs(10);
+/// A worker tells its state version from memory. One that takes longer is taken to have this one's until the next poll.
+const VERSION_TIMEOUT: Duration = Duration::from_millis(500);
 /// What is wrong with a worker whose disk hangs, as the predicate of a sentence.
 const DISK_HANGS: &str = "has a disk that does not answer";
 
@@ -210,11 +213,14 @@ impl LeaderActions for WorkerNode {
             return Vec::new();
         }
         let shard = self.shard();
-        let ask = async |rank: usize| match self.peer(shard.get(rank)?).call(&WorkerRequest::StateVersion).await {
-            Ok(WorkerResponse::StateVersion(version)) => (version != STATE_VERSION).then_some(rank),
-            // Release 0.1.0 does not know the request.
-            Err(WireError::Unanswered) => Some(rank),
-            _ => None,
+        let ask = async |rank: usize| {
+            let peer = self.peer(shard.get(rank)?);
+            match timeout(VERSION_TIMEOUT, peer.call(&WorkerRequest::StateVersion)).await.ok()? {
+                Ok(WorkerResponse::StateVersion(version)) => (version != STATE_VERSION).then_some(rank),
+                // Release 0.1.0 does not know the request.
+                Err(WireError::Unanswered) => Some(rank),
+                _ => None,
+            }
         };
         futures::future::join_all(workers.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
