@@ -39,16 +39,21 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [access-15](bug-access-15-colliding-keys.md): Keys that were chosen to collide stopped every table
 - [access-16](bug-access-16-pages-skip-equal-values.md): Pages of an unchanging table lost rows
 - [access-17](bug-access-17-slow-live-queries.md): A slow live query was never stopped
+- [access-18](bug-access-18-one-token-fills-the-producers.md): One stolen scanner kept other scanners out of the table of producers
 - [access-19](bug-access-19-write-gathered-before-its-size-is-checked.md): A write was gathered in memory before it was refused as too large
 - [cluster-01](bug-cluster-01-checkpoint-of-another-pool.md): A new pool of workers loaded an old pool's checkpoints
 - [cluster-02](bug-cluster-02-cut-off-spare-rebuilds.md): A spare that was cut off had every replica compute its views again
 - [cluster-03](bug-cluster-03-hung-listing.md): A spare's hung disk kept every replica from starting
 - [cluster-04](bug-cluster-04-stuck-senior.md): A healthy replica waited for one that was cut off from the stores
 - [cluster-05](bug-cluster-05-query-on-stuck-replica.md): Ad-hoc queries went to a replica that could not finish them
+- [cluster-06](bug-cluster-06-caught-up-without-a-view.md): A restarted worker had caught up while it was still computing a view
 - [cluster-07](bug-cluster-07-hung-syncs.md): A worker whose syncs hung was never replaced
 - [cluster-08](bug-cluster-08-purge-ends-subscriber.md): A purge ended a connected subscriber
+- [cluster-09](bug-cluster-09-ready-without-a-sequencer.md): A gateway that reached no sequencer was ready
 - [cluster-10](bug-cluster-10-full-worker-fails-queries.md): One worker's full disk failed queries
+- [cluster-11](bug-cluster-11-ready-with-a-full-disk.md): A gateway with a full disk was ready
 - [cluster-12](bug-cluster-12-lookup-before-a-purge.md): A lookup lacked a row at a time before its purge
+- [cluster-13](bug-cluster-13-resize-ends-the-serving-replicas.md): A resize ended both old replicas while the new one was still computing a view
 - [cluster-14](bug-cluster-14-long-rebuild-loses-history.md): A subscription to two views ended if one took long to be built again
 - [cluster-15](bug-cluster-15-idle-worker-never-leads.md): A worker that could not call its peers kept replicas from forming
 - [cluster-16](bug-cluster-16-full-worker-stops-live-query.md): One worker's full disk stopped a live query
@@ -81,6 +86,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [connectors-17](bug-connectors-17-gap-after-retention-restored.md): The view of all windows had a gap after a retention was shortened and restored
 - [connectors-18](bug-connectors-18-constraint-loses-unarchived-windows.md): A new constraint lost the windows that an archive had yet to store
 - [connectors-19](bug-connectors-19-topic-read-into-memory.md): A sink read its whole topic into memory
+- [connectors-20](bug-connectors-20-a-batch-that-expands-too-far.md): One compressed batch stopped a Kafka source for good
 - [connectors-21](bug-connectors-21-recreated-topic.md): A source skipped into a topic that had been made again
 - [connectors-22](bug-connectors-22-purged-row-returns-in-archive.md): A purged row came back in an archive
 - [connectors-23](bug-connectors-23-clients-store-other-values.md): The clients stored other values than they were given
@@ -98,8 +104,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [connectors-35](bug-connectors-35-cut-answer-is-not-resent.md): The Python producer did not resend after an answer was cut off
 - [found-01](bug-found-01-name-given-back.md): A view that got its name back lost its last minute
 - [found-02](bug-found-02-kills-drop-live-queries.md): A burst of kills dropped every live query
+- [found-03](bug-found-03-replay-reads-large-ticks-ahead.md): A replay read 16 ticks ahead, whatever their size
 - [found-04](bug-found-04-interrupted-rolling-restart.md): An interrupted rolling restart could not be finished
 - [found-05](bug-found-05-long-run-of-kills.md): Two minutes of kills dropped every live query
+- [found-06](bug-found-06-crafted-lists.md): A statement with a crafted list took several times what was counted
+- [found-07](bug-found-07-long-list-of-refusals.md): A resend did not get its first answer if many scattered rows had been refused
 - [found-08](bug-found-08-live-query-blamed-for-a-rebuild.md): A sound live query was stopped while its replica was rebuilt
 - [found-10](bug-found-10-start-with-clock-ahead.md): A start with the clock far ahead expired rows for good
 - [found-11](bug-found-11-reader-of-swept-blob.md): A reader of a swept blob retried for ever
@@ -117,6 +126,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-55](bug-found-55-read-overtaken-by-a-swap.md): A read named a time at which its name belonged to another view
 - [found-56](bug-found-56-resume-after-a-grant.md): Resuming `views=*` gave changes to a view that had just been granted
 - [found-57](bug-found-57-window-reads-a-partition-in-short-runs.md): A view with lag was suspended by an update of wide rows
+- [found-58](bug-found-58-resume-all-after-a-new-view.md): A client of `views=*` was sent a view's changes without its content
 - [found-70](bug-found-70-panics-while-binding.md): A panic in the parser or the binder would have ended the gateway
 - [found-71](bug-found-71-truncation-hides-a-rewrite.md): A `TRUNCATE` hid the unlogged changes of its own transaction
 - [found-72](bug-found-72-replacement-of-a-roles-view.md): A role read what an administrator put under a name that the role had taken first
@@ -129,7 +139,42 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-90](bug-found-90-queries-had-a-view-suspended.md): A role's live queries had an administrator's view suspended
 - [found-91](bug-found-91-revoked-subscription-waited-on.md): A revoked subscription stayed open while it waited for its view
 - [found-92](bug-found-92-suspension-of-a-reader-undone.md): An administrator's suspension was undone when another view resumed by itself
+- [found-93](bug-found-93-errors-of-many-views.md): The errors of many views took twice the budget
+- [found-94](bug-found-94-huge-pages-under-a-small-budget.md): Heavy input for hundreds of views overran a budget of 256 MiB
 - [found-95](bug-found-95-pages-across-a-new-column.md): Pages repeated or lost rows when their table gained a column
+- [found-96](bug-found-96-pages-end-among-equal-rows.md): Paging stopped after a million equal rows
+- [found-97](bug-found-97-cursor-across-a-new-order.md): A cursor was read in an order that it did not come from
+- [found-100](bug-found-100-hung-disk-at-start.md): A worker whose disk hung as its replica started kept its shard from starting
+- [found-120](bug-found-120-settings-dropped-on-connecting.md): Some settings that were given on connecting were dropped in silence
+- [found-140](bug-found-140-history-of-tiny-changes.md): Changes that are too small to spill filled the memory
+- [found-150](bug-found-150-reader-counts-a-forgotten-tick.md): A reader counted a witness that had since forgotten the tick
+- [found-151](bug-found-151-fast-clock-moves-commit-time.md): One machine whose clock ran fast moved commit time
+- [found-152](bug-found-152-jump-during-recovery.md): A jump of the clock during recovery expired every row
+- [found-153](bug-found-153-damaged-last-ticks.md): A bad sector at the end of the ticks was taken for a torn write
+- [found-154](bug-found-154-stale-read-after-a-swap.md): A stale read named a time at which its name belonged to another view
+- [found-155](bug-found-155-default-time-with-a-short-lateness.md): A row was refused as late for its own `DEFAULT now()`
+- [found-156](bug-found-156-sequencer-that-cannot-delete.md): A sequencer that could not delete kept the compaction lease
+- [found-157](bug-found-157-two-logs-begin-in-one-bucket.md): Two clusters that began at once deleted each other's files
+- [found-158](bug-found-158-sound-live-queries-dropped.md): Sound live queries were dropped after restarts
+- [found-159](bug-found-159-query-fails-for-one-workers-memory.md): One worker's lack of memory failed queries
+- [found-160](bug-found-160-unguarded-delete-before-finalizing.md): Deletes chose the same copy until an upgrade was finalized
+- [found-161](bug-found-161-duckdb-view-lacks-a-new-column.md): The DuckDB script's view lacked a column that had just been added
+- [found-165](bug-found-165-unlogged-partition.md): A source froze an unlogged or foreign partition
+- [found-166](bug-found-166-unenforced-key.md): A source trusted a key that no partition enforced
+- [found-167](bug-found-167-topic-that-lost-records.md): A source skipped into a topic that had lost records
+- [found-168](bug-found-168-deleted-key-in-other-bytes.md): A keyed sink sent a deleted key again in other bytes
+- [found-169](bug-found-169-former-sinks-table.md): A new sink deleted the rows that a user had put in a former sink's table
+- [found-170](bug-found-170-sink-resumes-in-replaced-values.md): A sink carried on in a table whose values had been replaced
+- [found-171](bug-found-171-crowded-rank.md): Keys that were chosen to collide still stopped every table
+- [found-172](bug-found-172-live-query-without-an-answer.md): A live query that never gave its first answer was never dropped
+- [found-173](bug-found-173-revoked-while-opening.md): A revoked grant did not end a subscription that was waiting for its first answer
+- [found-174](bug-found-174-staging-names.md): A role could stop a source by taking the name of its staging table
+- [found-175](bug-found-175-row-spoilt-before-its-snapshot.md): A row that fitted stayed missing if it had been spoilt again before its snapshot
+- [found-180](bug-found-180-now-compared-twice.md): A column that depends on now() made a view compute all the others, if it was compared with now()
+- [found-181](bug-found-181-pages-repeat-copies.md): Pages repeated the copies of a row after their table gained a column
+- [found-182](bug-found-182-window-keeps-every-version.md): A new window or ranking gathered every version of a busy row
+- [found-183](bug-found-183-revoked-subscription-awaits-backfill.md): A subscription that was waiting for a backfill outlived its grant
+- [found-184](bug-found-184-watch-another-view.md): `deltaflow watch` showed another view than the one that was named
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
@@ -192,23 +237,30 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [memory-05](bug-memory-05-views-fill-the-disk.md): Three large views filled the disk, and none was suspended
 - [memory-06](bug-memory-06-full-worker-disks.md): Input was accepted until workers with full disks died
 - [memory-07](bug-memory-07-errors-pile-up.md): A view's errors piled up without limit
+- [memory-08](bug-memory-08-one-large-write-under-many-views.md): Hundreds of views each held their own part of one large write
 - [memory-09](bug-memory-09-thousands-of-views.md): Enough small views kept the server from starting
 - [memory-10](bug-memory-10-join-of-many-columns.md): A join of many columns made pieces of gigabytes
 - [memory-11](bug-memory-11-deaths-in-a-new-view.md): Deaths in a new view's first content never suspended it
 - [memory-12](bug-memory-12-slow-new-view.md): A slow new view kept the log from being trimmed, and stopped all input
 - [memory-13](bug-memory-13-slow-view-refuses-other-tables.md): A slow view with another on top of it held back other tables
 - [memory-14](bug-memory-14-suspended-for-other-rows.md): Cheap views were suspended for a hot key that they did not name
+- [memory-16](bug-memory-16-history-of-small-changes.md): The minute of history was not counted if it came as small changes
 - [memory-17](bug-memory-17-deferred-upserts-exhaust-memory.md): Compaction applied two million upserts at once, whatever the budget
 - [memory-18](bug-memory-18-state-that-cannot-spill.md): State that cannot spill grew past the budget, spread over many views
 - [memory-19](bug-memory-19-percentiles-of-wide-values.md): A percentile read the wide values of all its groups at once
+- [memory-20](bug-memory-20-expiry-after-an-outage.md): Expiry after an outage ended the process several times
 - [memory-21](bug-memory-21-lookups.md): A lookup could take 512 MiB on each thread
 - [memory-22](bug-memory-22-decoding-is-outside-the-budget.md): Batches that were decoded at once took several times the budget
 - [memory-23](bug-memory-23-check-of-a-whole-batch.md): A `CHECK` was computed for a whole batch at once
 - [memory-24](bug-memory-24-syntax-of-a-long-statement.md): One long `INSERT` took 200 times its size
 - [memory-25](bug-memory-25-write-gathered-before-its-size-is-checked.md): An `INSERT ... SELECT` took too much memory before it was refused
 - [memory-26](bug-memory-26-statements-of-an-open-transaction.md): An open transaction kept its statements outside any budget
+- [memory-27](bug-memory-27-slow-readers.md): Thousands of slow subscribers were not counted
 - [memory-28](bug-memory-28-very-wide-rows.md): A view of very wide rows took the process far past its budget
 - [memory-29](bug-memory-29-samples-of-dropped-tables.md): A gateway kept a sample of every table that it had ever written to
+- [memory-30](bug-memory-30-copies-left-by-add-column.md): Each `ADD COLUMN` left a copy of the table that nothing read
+- [memory-31](bug-memory-31-idle-producers.md): The receipts of idle producers did not fit in a small budget
+- [memory-32](bug-memory-32-verify-has-its-own-budget.md): `VERIFY` had a budget of its own
 - [memory-34](bug-memory-34-endless-first-content.md): An endless new view or query was never stopped
 - [operations-01](bug-operations-01-etcd-on-every-interface.md): etcd listened on every interface if its host was a name
 - [operations-02](bug-operations-02-former-authority.md): Renewal signed certificates with a former authority's key
@@ -216,6 +268,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [operations-04](bug-operations-04-session-that-does-not-read.md): A session whose client did not read could not be ended
 - [operations-05](bug-operations-05-unusable-certificate.md): Running nodes loaded a certificate that nobody would accept
 - [operations-06](bug-operations-06-pages-stay-green.md): The console's pages stayed green while nothing answered
+- [operations-07](bug-operations-07-ready-while-no-input-is-taken.md): `/readyz` succeeded while every batch was refused
 - [operations-08](bug-operations-08-audit-flood.md): Any token could keep everyone's refusals out of the audit log
 - [operations-09](bug-operations-09-dbt-add-column.md): dbt could not add a column to an input table with no `partition_by`
 - [operations-10](bug-operations-10-token-file.md): A cluster lost the token that it was given in a file
@@ -269,6 +322,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [state-02](bug-state-02-refill-reads-too-much.md): A LIMIT 10 was suspended when its best rows were deleted
 - [state-03](bug-state-03-window-overshoots-deleted-rows.md): A view with lag was suspended when a range of rows was deleted
 - [state-04](bug-state-04-list-keeps-every-version.md): A new list gathered every version of a busy row
+- [upgrade-01](bug-upgrade-01-commands-on-several-machines-deadlock.md): Commands on several machines waited for each other
+- [upgrade-02](bug-upgrade-02-rerun-waits-for-workers-that-are-gone.md): A command waited for workers that other machines had removed
+- [upgrade-03](bug-upgrade-03-rerun-after-a-power-cut.md): After a power cut, commands waited in silence
+- [upgrade-04](bug-upgrade-04-slow-live-query-blocks-the-takeover.md): A slow live query kept a standby pool from taking over
+- [upgrade-05](bug-upgrade-05-rolling-update-of-one-shard-sticks.md): A rolling update stuck if a replica had several processes
+- [upgrade-06](bug-upgrade-06-rerun-ignores-the-new-size.md): A command that was run again ignored the new size
+- [upgrade-07](bug-upgrade-07-replica-a-minute-behind-never-catches-up.md): A replica that was a minute behind never caught up
 - [views-01](bug-views-01-expired-winner.md): A LIMIT over a join kept expired rows for ever
 - [views-02](bug-views-02-ties-in-a-dimension.md): A dimension with ties lost its rows
 - [views-03](bug-views-03-suspended-for-other-rows.md): Views were suspended for rows that they excluded
@@ -282,3 +342,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [views-11](bug-views-11-equal-winners-across-shards.md): A top-k over several shards lost copies of equal rows
 - [views-12](bug-views-12-final-view-lacks-sealed-windows.md): A final view lacked windows that a former lateness had sealed
 - [views-13](bug-views-13-one-row-takes-two-places.md): One row took two places in a ranking
+- [views-14](bug-views-14-definitions-starve-a-backfill.md): A large view never began while other definitions changed

@@ -81,9 +81,8 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
-        let now = SystemClock.now().unwrap_or_default();
-        local::copy_after_outage(&options.data, now).await.map_err(process::explain)?;
         let clock = Arc::new(SteadyClock::default());
+        local::copy_after_outage(&options.data, clock.now().unwrap_or_default()).await.map_err(process::explain)?;
         let server = Server::start(&options, clock.clone())?;
         if options.workers == 0 {
             tracing::warn!(http = %server.http, pg = %server.pg, "running with no workers: no view will answer");
@@ -152,6 +151,7 @@ impl Server {
         let pg = options.listen(options.pg, &alone.0)?.served_by(process::postgres_runtime());
 
         let budget_bytes = memory_bytes(options.memory);
+        process::fit_pages_to(budget_bytes);
         let sequencer = Sequencer::configured(deltaflow_log::TICK, budget_bytes, log.clone(), clock, 0);
         let host = Host::new(log.clone(), sequencer.link(), &options.data, budget_bytes);
         let replicas = Replicas::local(host, options.workers);
@@ -171,10 +171,10 @@ impl Server {
         })
     }
 
-    /// Waits until the engine can take input and answer queries. Fails if a part of the engine fails first.
+    /// Waits until the engine can answer queries, as it can on a full disk too. Fails if a part of the engine fails first.
     pub async fn ready(&self) -> anyhow::Result<()> {
         let ready = async {
-            while self.gateway.ready().await.is_err() {
+            while self.gateway.can_read().await.is_err() {
                 tokio::time::sleep(READY_POLL).await;
             }
         };

@@ -167,6 +167,8 @@ async fn a_view_that_a_mirrors_disk_refused_is_fetched_again_but_never_from_the_
     let mut connection = FeedConnection::open(&replica, &mirror);
     connection.pass_one().await;
     assert!(mirror.view(0).had_no_room());
+    assert_eq!(mirror.view(0).ending().unwrap().code, Code::Unavailable);
+    assert_eq!(mirror.feed.missing_views().len(), 1);
 
     std::fs::create_dir(mirror.folder.path()).unwrap();
     assert!(mirror.feed.refetch_refused() && connection.receiver.is_outdated());
@@ -174,9 +176,49 @@ async fn a_view_that_a_mirrors_disk_refused_is_fetched_again_but_never_from_the_
         connection.pass_one().await;
     }
     assert!(mirror.view(0).is_backfilling());
+    assert_eq!(mirror.feed.missing_views().len(), 1);
 
     replica.advance(START + 1, &[(0..10, -1)]);
     FeedConnection::open(&replica, &mirror).pass_until(&mirror, START + 1).await;
     mirror.assert_holds(START + 1, 10..ROWS).await;
     assert!(!mirror.feed.refetch_refused());
+    assert_eq!(mirror.feed.missing_views(), []);
+}
+
+#[tokio::test]
+async fn a_history_of_many_small_changes_goes_to_disk_and_is_right_at_every_time() {
+    let replica = SpillingFeed::empty();
+    replica.feed.list(CommitTime(START), Some([(ViewId(0), None), (ViewId(1), None)].into()));
+    let small = |rows: Chunk| ChangeSet { rows: rows.into(), errors: Vec::new() };
+    let view = replica.view(0);
+    view.begin(CommitTime(START), small(rows(0..100, 1)));
+    for step in 1..=300 {
+        let changes = [rows(100 * (step - 1)..100 * step, -1), rows(100 * step..100 * (step + 1), 1)];
+        view.advance(CommitTime(START + step as u64), &small(Chunk::concat(&changes)));
+    }
+    compact(vec![view.clone()], 0);
+    let packed_bytes: usize = view.history().unwrap().updates.iter().map(|update| update.bytes_without_runs()).sum();
+    assert!(packed_bytes + replica.feed.store().resident_bytes() < BUDGET_BYTES / 4, "{packed_bytes} bytes are packed");
+
+    let mirror = SpillingFeed::empty();
+    FeedConnection::open(&replica, &mirror).pass_until(&mirror, START + 300).await;
+    for (feed, step) in [(&replica, 0), (&replica, 150), (&mirror, 7), (&mirror, 300)] {
+        let content = feed.view(0).read_as_of(CommitTime(START + step as u64)).await.unwrap();
+        assert!(content.rows.to_chunk().sort(&[]) == rows(100 * step..100 * (step + 1), 1).sort(&[]));
+    }
+}
+
+#[tokio::test]
+async fn changes_that_are_too_small_to_spill_stop_the_views_with_the_most() {
+    let replica = SpillingFeed::empty();
+    replica.feed.list(CommitTime(START), Some([(ViewId(0), None), (ViewId(1), None)].into()));
+    let views = [replica.view(0), replica.view(1)];
+    for (view, steps) in views.iter().zip([1_000, 10]) {
+        view.begin(CommitTime(START), replica.changes(&[]));
+        (1..steps).for_each(|step| view.advance(CommitTime(START + step), &replica.changes(&[(0..1, 1)])));
+    }
+    stop_largest_histories(&views, 1 << 20);
+    assert!(views[0].failure().is_none());
+    stop_largest_histories(&views, 100 << 10);
+    assert!(views[0].failure().unwrap().message.contains("minute of changes") && views[1].failure().is_none());
 }

@@ -27,6 +27,7 @@ mod resources;
 mod slice_proposer;
 mod stall;
 mod suspension;
+mod takeover;
 mod trouble;
 
 use std::sync::Arc;
@@ -44,6 +45,7 @@ pub(crate) use self::opening::{Restored, restore};
 pub(crate) use self::process::{Process, STATS_EVERY};
 use self::publisher::Publisher;
 use self::queries::QueryRequest;
+pub(crate) use self::resources::shortage;
 pub(crate) use self::suspension::OtherReplicas;
 pub(crate) use self::trouble::Condition;
 use crate::Host;

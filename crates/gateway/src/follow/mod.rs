@@ -10,6 +10,9 @@ mod encoding;
 mod json_nulls;
 mod lag_tracker;
 mod long_line;
+mod memory;
+mod new_views;
+mod rights_watch;
 mod succession;
 
 use std::collections::VecDeque;
@@ -23,11 +26,15 @@ use deltaflow_cluster::{ChangeSet, Content, FeedSubscription, RowStore, Update, 
 use deltaflow_log::{Position, Watermark};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, CommitTime, Error, Result, ViewId};
+use futures::FutureExt;
 use tokio::sync::watch;
 
 pub(crate) use self::encoding::{LineEncoding, PIECE_BYTES, SharedAs};
 use self::lag_tracker::{LagTracker, too_slow};
 use self::long_line::LongLine;
+pub(crate) use self::memory::{ReaderAccount, ReaderMemory, Reservation};
+use self::new_views::NewViews;
+use self::rights_watch::{FollowedViews, RightsWatch};
 use self::succession::{check_name, feeds_of, successors};
 pub(crate) use self::succession::{have_same_columns, start_again};
 use crate::Gateway;
@@ -61,6 +68,7 @@ pub(crate) struct ViewFollower {
     is_all: bool,
     /// The version of the catalog in which the views' names were last checked.
     names_checked_in: u64,
+    new_views: NewViews,
     feeds: Vec<Arc<ViewFeed>>,
     /// The subscription to the feeds, or `None` if there are no views.
     subscription: Option<FeedSubscription>,
@@ -77,6 +85,9 @@ pub(crate) struct ViewFollower {
     /// The complete time that the subscriber will have reached once `due` has been sent.
     position: CommitTime,
     lag_tracker: LagTracker,
+    account: ReaderAccount,
+    /// The room for the piece that is being made, and for the rest of its last line.
+    room: Reservation,
 }
 
 /// A line that has yet to be encoded. A view is given by its index in the subscription.
@@ -104,11 +115,14 @@ impl ViewFollower {
         encoding: Arc<dyn LineEncoding>,
     ) -> Result<Self> {
         let after = after.map(|time| declared(time, head)).transpose()?;
+        let account = gateway.reader_account(caller);
+        account.admit(0)?;
         let access_changes = gateway.access_changes();
         let rights = gateway.rights(caller)?;
         rights.check_views(&views)?;
         if let Some(after) = after.filter(|_| is_all) {
-            head.check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
+            // The views were chosen by rights that may be later than `head`.
+            gateway.writer.latest().check_no_view_lost(rights.limits().and(caller.role_name()), after)?;
         }
         let origins: Vec<ViewId> = views.iter().map(|view| head.catalog.origin(view.id)).collect();
         let names_checked_in = head.catalog.version();
@@ -128,7 +142,9 @@ impl ViewFollower {
                 };
                 Ok((feeds, subscription))
             });
-            match subscription.await {
+            let watch =
+                RightsWatch::new(gateway, caller, access_changes.clone(), FollowedViews::views(&views, &origins));
+            match watch.guard(subscription.map(Ok)).await? {
                 Ok(opened) => break opened,
                 Err(ending) => (head, views) = successors(gateway, &views, &origins, ending).await?,
             }
@@ -151,10 +167,13 @@ impl ViewFollower {
             origins,
             is_all,
             names_checked_in,
+            new_views: NewViews::default(),
             feeds,
             subscription,
             live: None,
             lag_tracker: LagTracker::default(),
+            account,
+            room: Reservation::default(),
         })
     }
 
@@ -168,9 +187,13 @@ impl ViewFollower {
         encoding: Arc<dyn LineEncoding>,
     ) -> Result<Self> {
         let after = after.map(|time| declared(time, head)).transpose()?;
+        let account = gateway.reader_account(caller);
+        account.admit(0)?;
         let mut access_changes = gateway.access_changes();
         access_changes.mark_changed();
-        let (cursor, content) = Box::pin(LiveCursor::open(gateway, caller, head, request, after)).await?;
+        let followed = FollowedViews::Query(request.query.view.clone());
+        let watch = RightsWatch::new(gateway, caller, access_changes.clone(), followed);
+        let (cursor, content) = watch.guard(Box::pin(LiveCursor::open(gateway, caller, head, request, after))).await?;
         let views = vec![cursor.view().clone()];
         let watermark = watermark_after(gateway, head, &views, after).await?;
         gateway.counters.subscribers.fetch_add(1, Relaxed);
@@ -188,10 +211,13 @@ impl ViewFollower {
             origins: Vec::new(),
             is_all: false,
             names_checked_in: 0,
+            new_views: NewViews::default(),
             feeds: Vec::new(),
             subscription: None,
             live: Some(Box::new(cursor)),
             lag_tracker: LagTracker::default(),
+            account,
+            room: Reservation::default(),
         };
         content.into_iter().for_each(|content| follower.queue_live(content, true));
         Ok(follower)
@@ -224,13 +250,14 @@ impl ViewFollower {
     }
 
     async fn next_piece(&mut self) -> Result<Bytes> {
+        self.account.wait_for_turn().await;
         if self.due.is_empty() && self.unfinished.is_none() {
-            let loss_of_rights = self.loss_of_rights();
-            tokio::select! {
-                biased;
-                outcome = self.step() => outcome?,
-                error = loss_of_rights => return Err(error),
-            }
+            let followed = match &self.live {
+                Some(cursor) => FollowedViews::Query(cursor.view().clone()),
+                None => FollowedViews::views(&self.views, &self.origins),
+            };
+            let watch = RightsWatch::new(&self.gateway, &self.caller, self.access_changes.clone(), followed);
+            watch.guard(self.step()).await?;
         }
         // Check the caller's rights and the views' names again before each piece, if they may have changed.
         if matches!(self.caller, Principal::Holder(_)) || self.subscription.is_some() {
@@ -245,44 +272,21 @@ impl ViewFollower {
             }
         }
         self.check_names()?;
+        if self.is_all {
+            let catalog = self.gateway.writer.catalog_at(self.position);
+            self.new_views.check(&catalog, &self.origins, || self.gateway.rights(&self.caller))?;
+        }
         let piece = match self.unfinished.take() {
             // The rest of a line gets a piece to itself, so that an error in a later line cannot discard it.
             Some(rest) => self.write_some(rest).await?,
             None => self.write_due().await?,
         };
         self.gateway.counters.subscription_bytes.fetch_add(piece.len() as u64, Relaxed);
-        Ok(piece)
-    }
-
-    /// Resolves once the caller may no longer follow these views. A step can wait for hours, as after a purge.
-    ///
-    /// What has been dropped has lost its grants too. It is left out, since the step gives the better error for it.
-    fn loss_of_rights(&self) -> impl Future<Output = Error> + use<> {
-        let gateway = self.gateway.clone();
-        let caller = self.caller.clone();
-        let mut changes = self.access_changes.clone();
-        let query = self.live.as_ref().map(|cursor| cursor.view().clone());
-        let views = Vec::from_iter(self.views.iter().cloned().zip(self.origins.iter().copied()));
-        let check = move || {
-            let rights = gateway.rights(&caller)?;
-            let catalog = gateway.writer.latest().catalog;
-            match &query {
-                Some(view) if view.dependencies.iter().any(|name| catalog.get(name).is_none()) => Ok(()),
-                Some(view) => rights.check_live_query(view),
-                None => {
-                    let kept = views.iter().filter_map(|(view, origin)| catalog.successor(&view.name, *origin));
-                    rights.check_views(&Vec::from_iter(kept.cloned()))
-                }
-            }
-        };
-        async move {
-            loop {
-                changes.changed().await.expect("the gateway holds the sender");
-                if let Err(error) = check() {
-                    return error;
-                }
-            }
+        let piece = self.account.counted(piece);
+        if self.unfinished.is_none() {
+            self.room = Reservation::default();
         }
+        Ok(piece)
     }
 
     /// Fails if the subscriber would get another view if it resumed from a time that is yet to be sent.
@@ -310,6 +314,16 @@ impl ViewFollower {
             && self.unfinished.is_none()
             && let Some(line) = self.due.pop_front()
         {
+            // Only an empty piece waits for room, so that a subscriber holds nothing uncounted while it waits.
+            let needed_bytes = self.room_needed(&line);
+            match self.account.try_reserve(needed_bytes) {
+                Some(room) => self.room.add(room),
+                None if lines.is_empty() => self.room = self.account.reserve(needed_bytes).await?,
+                None => {
+                    self.due.push_front(line);
+                    break;
+                }
+            }
             let line = match line {
                 Line::Content(view) => self.content(view).await?,
                 Line::Update(view, update) if update.is_larger_than(LARGE_UPDATE_BYTES) => {
@@ -323,6 +337,19 @@ impl ViewFollower {
             lines.push(line);
         }
         Ok(lines.concat().into())
+    }
+
+    /// The memory that it takes to send a `line`, besides what is shared with the feed.
+    fn room_needed(&self, line: &Line) -> usize {
+        // A line's text is about twice the size of its values, and is copied once into its piece.
+        let in_pieces = |stream_bytes: usize| stream_bytes + 4 * stream_bytes.min(PIECE_BYTES / 2);
+        match line {
+            Line::Content(view) => in_pieces(self.feeds[*view].reading_bytes()),
+            Line::Update(_, update) if update.is_larger_than(LARGE_UPDATE_BYTES) => in_pieces(update.reading_bytes()),
+            Line::Update(_, update) => 4 * update.reading_bytes().max(update.min_value_bytes()),
+            Line::Live { changes, .. } => in_pieces(changes.rows.stream_bytes()),
+            Line::Complete(_) => 0,
+        }
     }
 
     /// Waits until this gateway has read the log up to the subscription's position. Changes come from workers but

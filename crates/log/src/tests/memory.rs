@@ -26,6 +26,9 @@ pub(super) struct Memory {
     /// Whether blobs cannot be read, or cannot be written, through this handle.
     refuses_reads: bool,
     refuses_writes: bool,
+    refuses_deletions: bool,
+    may_be_shared: bool,
+    is_before_finalization: bool,
 }
 
 #[derive(Default)]
@@ -41,6 +44,16 @@ struct Contents {
 impl Memory {
     pub(super) fn log(&self) -> Log {
         Log { blobs: Arc::new(self.clone()), ticks: Arc::new(self.clone()) }
+    }
+
+    /// A new log that keeps its blobs in these stores, as in a bucket.
+    pub(super) fn as_bucket(&self) -> Log {
+        Log { blobs: Arc::new(Self { may_be_shared: true, ..self.clone() }), ..Self::default().log() }
+    }
+
+    /// The log of a cluster whose upgrade to this release has not been finalized.
+    pub(super) fn before_finalization(&self) -> Log {
+        Self { is_before_finalization: true, ..self.clone() }.log()
     }
 
     /// The log as if nothing had ever been removed.
@@ -72,6 +85,11 @@ impl Memory {
     /// The stores as seen from a node that cannot read blobs, or cannot write them.
     pub(super) fn refusing(&self, refuses_reads: bool, refuses_writes: bool) -> Log {
         Self { refuses_reads, refuses_writes, ..self.clone() }.log()
+    }
+
+    /// The stores as seen from a node that has no right to delete blobs.
+    pub(super) fn refusing_deletions(&self) -> Log {
+        Self { refuses_deletions: true, ..self.clone() }.log()
     }
 
     /// The size of the largest blob that has ever been in a folder.
@@ -147,15 +165,26 @@ impl BlobStore for Memory {
     }
 
     async fn delete(&self, names: &[BlobName]) -> Result<()> {
+        if self.refuses_deletions {
+            return Err(Error::new(Code::Unavailable, "access denied"));
+        }
         self.with(|contents| {
             contents.deleted.extend(names.iter().filter_map(|name| contents.blobs.remove_entry(name)))
         });
         Ok(())
     }
+
+    fn may_be_shared(&self) -> bool {
+        self.may_be_shared
+    }
 }
 
 #[async_trait]
 impl TickStore for Memory {
+    fn cluster_version(&self) -> u32 {
+        deltaflow_wire::release::CLUSTER_VERSION - u32::from(self.is_before_finalization)
+    }
+
     async fn append(&self, index: TickIndex, tick: Bytes) -> Result<Appended> {
         if self.cannot_append.load(Ordering::Relaxed) {
             return Err(Error::new(Code::Unavailable, "cut off"));
