@@ -4,7 +4,7 @@
 These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was overloaded about five times.
 
 **On the mended code no acknowledged row was lost, no answer was wrong, no node crashed, and every recovery succeeded.** Two of the fixes had cost subscribers their place, and
-both have been mended. One run overran a small budget of memory, which is open. In another an interrupted rolling restart could not be finished, which has been mended too.
+both have been mended. Two runs overran a small budget of memory, which is open. In another an interrupted rolling restart could not be finished, which has been mended too.
 
 ## The verdicts
 
@@ -32,6 +32,20 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 57878f6f | extended | `--shape cluster --seed 202 --seconds 150 --faults all --rate 4000` | 38 | No violation. |
 | 57878f6f | extended | `--shape serve --seed 203 --seconds 120 --faults all --ddl-every 2 --rate 4000` | 9 | No violation. |
 | 57878f6f | first | `--shape cluster --seed 204 --seconds 120 --faults all --rate 4000` | 26 | **The run proves nothing**, since the checker failed when a process ended while it was looking at it. That has been mended. |
+| 691ebac5 | extended | `--shape shards --seed 301 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 25 | No violation. |
+| 691ebac5 | extended | `--shape cluster --seed 302 --seconds 150 --faults all --rate 4000` | 36 | No violation. |
+| 691ebac5 | extended | `--shape serve --seed 303 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 11 | No violation. |
+| 691ebac5 | first | `--seed 304 --memory 256MiB --rate 30000` | 33 | No violation. |
+| 691ebac5 | first | `--shape shards --seed 306 --seconds 150 --faults all --rate 4000` | 38 | No violation. |
+| 691ebac5 | extended | `--shape cluster --seed 307 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 22 | No violation. |
+| 691ebac5 | extended | `--shape shards --seed 310 --seconds 150 --faults all --rate 4000` | 29 | No violation. |
+| 691ebac5 | first | `--shape cluster --seed 311 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 22 | No violation. |
+| 691ebac5 | first | `--shape serve --seed 312 --seconds 150 --faults all --rate 4000` | 7 | No violation. |
+| 691ebac5 | extended | `--shape serve --seed 313 --seconds 150 --faults all --rate 4000` | 11 | No violation. |
+| 691ebac5 | first | `--shape shards --seed 314 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 18 | No violation. |
+| 691ebac5 | first | `--shape cluster --seed 315 --seconds 150 --faults all --rate 4000` | 36 | No violation. |
+| 691ebac5 | first | `--shape serve --seed 316 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 7 | **`memory` 1**: found-03 again, below. |
+| 691ebac5, with found-180 to 184 | extended | `--shape shards --seed 317 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 25 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -43,11 +57,37 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 210e1011, mended | `--seed 114 --shape shards --seconds 150 --faults forgetful-machine,wrong-machine-clock,replace-store,move-etcd,reshard,upgrade` | 10 | No violation. |
 | before 57878f6f | `--seed 43 --seconds 420 --rate 2000 --faults forgetful-machine,wrong-machine-clock,replace-store,lose-machine,kill-all-lose-disk,old-disk,refound-etcd` | not noted | **`History` 21**: [found-05](bug-found-05-long-run-of-kills.md). |
 | 57878f6f | The same. | 92 | No violation. |
+| 691ebac5 | `--isolate --drives --seed 305 --kafka` | 17 | No violation. |
+| 691ebac5 | `--isolate --drives --seed 308 --shape shards` | 32 | No violation. |
+
+## The other checkers
+
+These ran once each on 691ebac5, with new seeds. The oracle alone had the fixes of found-180 to 184 too. The first six rows are the review's random checkers, which are not in the project.
+
+| checker | what it compared | result |
+| --- | --- | --- |
+| Histories of transactions | 70 s on a cluster with faults and definitions, and 50 s on one process with definitions. Its faults work only on a cluster. | Consistent. |
+| Lookups and pages, against PostgreSQL | 240 and 2,880 rounds on one process, and 120 on two shards. | No difference. |
+| Random views, against PostgreSQL | 2,338 comparisons, with errors and odd types. Then 544 families of views over bad rows, against the same queries asked once. | No difference. |
+| Unusual shapes, against PostgreSQL | 2,432 comparisons of 231 views, on two shards and a root shard. | No difference. |
+| State beyond memory, against DuckDB | 149 comparisons over 1.4 million rows. | No difference. |
+| Wide ticks, against DuckDB | 63 comparisons through 5 outages. | No difference. |
+| PostgreSQL 15's regression queries | 34 files. 3,213 of 3,842 queries were equal, 25 differed and 604 were refused. | Each query has the same outcome as on 0.1.0. |
+| TPC-DS | The program of `./test --tpcds`, on two shards. | All 99 views stayed right. |
+| The referee, on one process | Marrow at 5,000 rows a second for 100 s, with a retention of 50 s. 3,003 comparisons. | `PASS`. |
+| The referee, on two shards | The same at 3,000 rows a second. 3,006 comparisons. | **`INVALID`**, since the referee itself sent late. It found no promise broken. |
+| The oracle | Seeds 100000..100700, of which one was too slow for PostgreSQL. A run of 100700..100800 was stopped unfinished after five minutes. | **Four seeds failed**, as described next. |
+
+**Seed 100468 of the oracle fails because PostgreSQL 15 is wrong.** For `SELECT c1, count(*) FROM t0 WHERE c1 = 0 GROUP BY DISTINCT ROLLUP (c1), ROLLUP (c1) ORDER BY 2 DESC, 1 DESC`, it
+puts 0 before null. With `c1 + 0 = 0` it puts null first, as DeltaFlow does in both cases.
+
+**Seeds 100474, 100575 and 100731 each have a very large query that is refused as too complex**, with or without those fixes. The oracle counts any refusal as a failure.
 
 ## What is left
 
 **found-03 is open.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views. It is probably the
 known overrun of small budgets, memory-33, but the cause was not proved. Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.
+Seed 316 showed it again, with 305 MiB. That was under the fault `slow`, which followed a long outage.
 
 **[found-04](bug-found-04-interrupted-rolling-restart.md) has since been fixed.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waited
 for all nodes and started none, as it did in a913bc48.
