@@ -175,6 +175,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-182](bug-found-182-window-keeps-every-version.md): A new window or ranking gathered every version of a busy row
 - [found-183](bug-found-183-revoked-subscription-awaits-backfill.md): A subscription that was waiting for a backfill outlived its grant
 - [found-184](bug-found-184-watch-another-view.md): `deltaflow watch` showed another view than the one that was named
+- [found-200](bug-found-200-pages-across-a-wider-view.md): Pages skipped or repeated rows after their view was replaced by a wider one
+- [found-201](bug-found-201-jdbc-missed-its-warning.md): JDBC never showed the warning about its time zone
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
@@ -244,6 +246,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [memory-12](bug-memory-12-slow-new-view.md): A slow new view kept the log from being trimmed, and stopped all input
 - [memory-13](bug-memory-13-slow-view-refuses-other-tables.md): A slow view with another on top of it held back other tables
 - [memory-14](bug-memory-14-suspended-for-other-rows.md): Cheap views were suspended for a hot key that they did not name
+- [memory-15](bug-memory-15-slow-view-delays-every-restart.md): A lagging view delays every restart
 - [memory-16](bug-memory-16-history-of-small-changes.md): The minute of history was not counted if it came as small changes
 - [memory-17](bug-memory-17-deferred-upserts-exhaust-memory.md): Compaction applied two million upserts at once, whatever the budget
 - [memory-18](bug-memory-18-state-that-cannot-spill.md): State that cannot spill grew past the budget, spread over many views
@@ -261,6 +264,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [memory-30](bug-memory-30-copies-left-by-add-column.md): Each `ADD COLUMN` left a copy of the table that nothing read
 - [memory-31](bug-memory-31-idle-producers.md): The receipts of idle producers did not fit in a small budget
 - [memory-32](bug-memory-32-verify-has-its-own-budget.md): `VERIFY` had a budget of its own
+- [memory-33](bug-memory-33-marrow-under-a-small-budget.md): Marrow's views overrun a budget of 512 MiB
 - [memory-34](bug-memory-34-endless-first-content.md): An endless new view or query was never stopped
 - [operations-01](bug-operations-01-etcd-on-every-interface.md): etcd listened on every interface if its host was a name
 - [operations-02](bug-operations-02-former-authority.md): Renewal signed certificates with a former authority's key
