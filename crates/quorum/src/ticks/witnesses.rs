@@ -158,31 +158,40 @@ impl Witnesses {
 
     /// Returns the ticks from `from` on that two witnesses have held at the same time.
     ///
-    /// Two answers that agree do not show that. The first witness may since have returned with an old disk, and caught up
-    /// from the second before that held the tick. So the first is asked again, and its answer or the third's settles it.
+    /// Two answers that agree do not show that. Either witness may have returned with an old disk after it answered, and
+    /// caught up before the other held the tick. The order in which answers arrive does not tell which was given first. So
+    /// both are asked again, and the read ends when both have confirmed the ticks, or when the third has.
     async fn read_once(&self, from: TickIndex) -> Result<Vec<Bytes>> {
         let request = WitnessRequest::Read(from);
         let ask = |witness| self.insist(witness, &request, |_| true).map(move |status| (witness, status));
         let mut statuses = FuturesUnordered::from_iter((0..Self::COUNT).map(ask));
         let mut answers: Vec<(usize, Vec<Bytes>)> = Vec::new();
+        // The ticks that two witnesses have agreed on, and which of those two have yet to confirm them.
         let mut agreed = Vec::new();
+        let mut unconfirmed = Vec::new();
         while let Some((witness, WitnessStatus { first, ticks, .. })) = statuses.next().await {
             if from < first {
                 return Err(Error::new(Code::HistoryGone, format!("tick {from} is gone: the log begins at {first}")));
             }
             if let confirmed @ 1.. = common_prefix(&agreed, &ticks) {
-                return Ok(ticks[..confirmed].to_vec());
+                if !unconfirmed.contains(&witness) || unconfirmed.len() == 1 {
+                    return Ok(ticks[..confirmed].to_vec());
+                }
+                agreed.truncate(confirmed);
+                unconfirmed.retain(|&other| other != witness);
+            } else if agreed.is_empty() {
+                let shared = answers.iter().map(|(other, theirs)| (common_prefix(theirs, &ticks), *other));
+                if let Some((length @ 1.., other)) = shared.max() {
+                    agreed = ticks[..length].to_vec();
+                    unconfirmed = vec![other, witness];
+                    statuses.extend([other, witness].map(ask));
+                }
+                answers.push((witness, ticks));
             }
-            answers.retain(|&(earlier, _)| earlier != witness);
-            if let Some((length @ 1.., earlier)) =
-                answers.iter().map(|(earlier, theirs)| (common_prefix(theirs, &ticks), *earlier)).max()
-            {
-                agreed = ticks[..length].to_vec();
-                statuses.push(ask(earlier));
-            }
-            answers.push((witness, ticks));
         }
-        tracing::error!("each witness holds a different tick {from}, so etcd has forgotten it twice");
+        if agreed.is_empty() {
+            tracing::error!("each witness holds a different tick {from}, so etcd has forgotten it twice");
+        }
         std::future::pending().await
     }
 

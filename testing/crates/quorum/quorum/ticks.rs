@@ -13,7 +13,10 @@ use deltaflow_quorum::{ClusterLayout, CurrentLayout, Stores, Ticks, TicksWithLay
 use deltaflow_wire::ClusterId;
 use futures::future::join_all;
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
+use tokio::sync::watch;
 
 use crate::support::{Running, eventually, reserve_addresses};
 
@@ -151,6 +154,31 @@ impl Rig {
             assert_eq!(self.ticks.read(index).await.unwrap()[0], format!("tick {index}"));
         }
     }
+}
+
+/// Returns the address of a relay to `server`, which delivers no answer that contains `text` until it is `released`.
+async fn relay_holding_back(text: &'static str, server: &str, released: watch::Receiver<bool>) -> String {
+    let [address] = reserve_addresses();
+    let listener = TcpListener::bind(&address).await.unwrap();
+    let server = server.to_owned();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let Ok(server) = TcpStream::connect(&server).await else { continue };
+            let (mut requests, mut to_client) = client.into_split();
+            let (mut answers, mut to_server) = server.into_split();
+            let mut released = released.clone();
+            tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_server).await });
+            tokio::spawn(async move {
+                let mut bytes = vec![0; 1 << 16];
+                while let Ok(count @ 1..) = answers.read(&mut bytes).await {
+                    let is_held = String::from_utf8_lossy(&bytes[..count]).contains(text);
+                    released.wait_for(|&is_released| is_released || !is_held).await.ok();
+                    to_client.write_all(&bytes[..count]).await.ok();
+                }
+            });
+        }
+    });
+    address
 }
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -312,6 +340,44 @@ async fn a_reader_does_not_count_a_witness_that_forgets_the_tick_before_another_
     rig.restart_with(&[&caught_up, &old_ledger, &old_ledger]);
     assert_eq!(rig.append(10, "rival").await, Appended::Won);
     assert_eq!(reading.await.unwrap()[0], "rival");
+}
+
+#[tokio::test]
+async fn a_reader_does_not_count_a_late_answer_of_a_witness_that_has_forgotten_the_tick() {
+    let mut rig = Rig::chained().await;
+    rig.append_all(0..10).await;
+    let old_ledger = rig.ledger(0).await;
+    rig.append_all(10..11).await;
+    let with_tick = rig.ledger(0).await;
+    rig.refound().await;
+    rig.restart_with(&[&old_ledger, &old_ledger, &old_ledger]);
+    let caught_up = rig.ledger(0).await;
+
+    // Only witness 0 has been reached by the offer of tick 10. It tells a reader so, but its answer is delayed.
+    let long_enough = || tokio::time::sleep(std::time::Duration::from_millis(250));
+    rig.restart_with(&[&with_tick]);
+    let (release, released) = watch::channel(false);
+    let delayed = rig.witness_addresses[0].clone();
+    let relay = relay_holding_back("tick 10", &delayed, released).await;
+    // The reader's layout is the later one, or it would adopt that of the witnesses and begin its read again.
+    let layout = ClusterLayout { version: 9, witnesses: rig.witness_addresses.clone(), ..ClusterLayout::default() };
+    let layout = CurrentLayout::new(layout, ClusterId::named("test"))
+        .resolving(move |address| if address == delayed { relay.clone() } else { address.into() });
+    let ticks = Ticks::new(rig.etcd.clone(), Witnesses::connect(&layout));
+    let reading = tokio::spawn(async move { ticks.read(10).await.unwrap() });
+    long_enough().await;
+
+    // It forgets the tick. Only then does the offer reach witness 1, whose answer comes first, and which is soon cut off.
+    rig.running = Default::default();
+    fs::write(rig.path("witness", 1).join("ledger"), &with_tick).unwrap();
+    rig.start_witness(1);
+    long_enough().await;
+    release.send_replace(true);
+    long_enough().await;
+
+    rig.restart_with(&[&caught_up, &old_ledger, &old_ledger]);
+    assert_eq!(rig.append(10, "rival").await, Appended::Won);
+    assert!(String::from_utf8_lossy(&reading.await.unwrap()[0]).contains("rival"));
 }
 
 #[tokio::test]
