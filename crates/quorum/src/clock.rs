@@ -46,6 +46,13 @@ struct ClockVote {
     decided: Option<Duration>,
     /// That time as the local clock has carried it forward, and when. It serves only to recognise a step.
     estimate: Option<(Duration, Instant)>,
+    /// The time of the last tick that this sequencer has tried to follow with its own.
+    last_tick: Option<Duration>,
+    /// For each witness, a time that had been reached before its next sample was asked for.
+    reached: [Option<Duration>; Witnesses::COUNT],
+    /// Whether each witness's last sample was far behind that time. A sample that has only grown old shows nothing, since
+    /// the local clock, by which it ages, may have stood still.
+    is_behind: [bool; Witnesses::COUNT],
     /// The witness whose clock is known to be slow, and by how much.
     slow: Option<(usize, Duration)>,
     /// When a step forward was seen that has yet to be confirmed.
@@ -84,8 +91,10 @@ impl ClockVote {
     fn record(&mut self, witness: usize, time: Duration, asked: Instant, now: Instant) {
         if now - asked < MAX_ROUND_TRIP && self.step_seen.is_none_or(|seen| asked >= seen) {
             self.samples[witness] = Some((time, now));
+            self.is_behind[witness] = self.reached[witness] > Some(time.saturating_add(MAX_LOCAL_ERROR));
             // A standby keeps its estimate up to date too.
             self.decide(None, now);
+            self.reached[witness] = self.decided.max(self.last_tick);
         }
     }
 
@@ -98,6 +107,7 @@ impl ClockVote {
         let carried = |(time, at): (Duration, Instant)| if now - at <= MAX_GAP { time + (now - at) } else { time };
         let estimate = self.estimate.map(carried).max(last_tick);
         self.estimate = estimate.map(|time| (time, now));
+        self.last_tick = self.last_tick.max(last_tick);
 
         let reading = |witness: usize| {
             let (time, at) = self.samples[witness].filter(|&(_, at)| now - at <= MAX_SAMPLE_AGE)?;
@@ -112,7 +122,8 @@ impl ClockVote {
             let lag = self.slow.filter(|&(slow, _)| slow == earliest).map_or(Duration::ZERO, |(_, lag)| lag);
             let corrected = early.saturating_add(lag);
             let past = self.decided.max(last_tick)?;
-            next.min(if past > corrected.saturating_add(MAX_LOCAL_ERROR) { past } else { corrected })
+            let if_slow = if past > corrected.saturating_add(MAX_LOCAL_ERROR) { past } else { corrected };
+            if self.is_behind[earliest] { next.min(if_slow) } else { early }
         } else {
             early
         };
@@ -252,6 +263,30 @@ mod tests {
             let time = rig.after(1, [None, Some(NOON + second), Some(NOON + DAY + second)]);
             assert!(time <= Some(NOON + second), "the time is {time:?}");
         }
+    }
+
+    #[test]
+    fn a_witness_is_not_taken_for_slow_because_the_local_clock_stood_still() {
+        let mut rig = Rig::at_noon();
+        // The machine of the sequencer and of witness 0 is frozen for 5 s, and its wall clock is then set a day ahead.
+        rig.after(0, [Some(NOON + DAY), None, Some(NOON + 5)]);
+        rig.vote.samples[2] = None;
+        for second in 6..20 {
+            let time = rig.after(1, [Some(NOON + DAY + second), Some(NOON + second - 1), None]);
+            assert!(time < Some(NOON + second), "the time is {time:?}");
+        }
+    }
+
+    #[test]
+    fn a_new_sequencer_goes_on_with_one_witness_dead_and_another_slow() {
+        let mut rig = Rig { vote: ClockVote::default(), now: Instant::now() };
+        rig.after(0, [None, Some(0), Some(NOON)]);
+        let mut last_tick = Duration::from_secs(NOON);
+        for second in 1..=10 {
+            last_tick = last_tick.max(rig.vote.decide(Some(last_tick), rig.now).unwrap_or_default());
+            rig.after(1, [None, Some(second), Some(NOON + second)]);
+        }
+        assert!(last_tick >= Duration::from_secs(NOON + 6), "the time is {last_tick:?}");
     }
 
     #[test]
