@@ -6,7 +6,7 @@ and ten rows went. [http-11](bug-http-11-delete-misses-an-equal-row.md) had left
 **Cause.** At cluster version 1 such a batch had neither a guard nor a lease, since a sequencer of 0.1.0 gives a receipt even to a batch whose guard has a conflict.
 
 **Fix.** A batch without a producer gets no receipt, and so is guarded as at version 2. One with a producer is sent only while 200 ms of a table lease are left.
-That is weaker than a guard: until the upgrade is finalized, two such deletes can still choose one copy if one of them is then delayed until its lease has expired.
+That was weaker than a guard, since the batch could be delayed until its lease had expired. [found-211](bug-found-211-delete-delayed-past-its-lease.md) closed that gap.
 
 **Test.** `a_batch_does_not_rely_on_an_outdated_reading_before_an_upgrade_is_finalized` in `crates/log/src/tests/table_leases.rs`.
 

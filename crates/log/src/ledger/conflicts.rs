@@ -54,9 +54,12 @@ impl ConflictTracker {
     pub(crate) fn is_outdated(&self, header: &Header, catalog: &Catalog) -> bool {
         let Some(guard) = header.guard() else { return false };
         let last_write = |table| self.written.get(table).copied().unwrap_or(self.forgotten_through);
+        // At cluster version 1, the guard of a batch that has an origin names no table, and stands for the batch's own.
+        let has_origin = header.batches().iter().any(|batch| batch.origin.is_some());
+        let tables = if guard.tables.is_empty() && has_origin { header.tables() } else { &guard.tables };
         // A segment with a change is admitted only to the version of the catalog that it was made for.
         header.change().is_none() && self.last_redefinition > header.judged_at
-            || guard.tables.iter().any(|table| catalog.table(*table).is_none() || last_write(table) > guard.since)
+            || tables.iter().any(|table| catalog.table(*table).is_none() || last_write(table) > guard.since)
     }
 
     /// Whether one of the segment's tables may have been redefined since its writer checked the rows against it.

@@ -105,3 +105,31 @@ async fn a_batch_does_not_rely_on_an_outdated_reading_before_an_upgrade_is_final
     }
     assert_eq!(server.ids().await.unwrap(), [0, 0, 1, 0, 0, 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_delayed_past_its_lease_is_guarded_before_an_upgrade_is_finalized() {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    let memory = Memory::default();
+    let server = Server::start(memory.before_finalization(), RuntimeClock::from(START));
+    server.create(scans()).await;
+    let expired = server.lease().await;
+    let lease = server.lease().await;
+    let reading = Reading { tables: vec![SCANS], time: server.writer.head().await.unwrap().time };
+
+    // No tick is made until the lease has expired. Another writer's row is then admitted just before the batch.
+    memory.cannot_append.store(true, Relaxed);
+    let writes = vec![(SCANS, Op::Upsert, rows([(1, START)]))];
+    let other = server.writer.transact_if(writes, Vec::new(), None, Some(expired));
+    let delayed = async {
+        sleep(2 * TICK).await;
+        server.writer.submit_if(numbered(1, rows([(2, START)])), reading, Some(lease)).await
+    };
+    let outage = async {
+        sleep(2 * LEASE_LENGTH).await;
+        memory.cannot_append.store(false, Relaxed);
+    };
+    let (_, delayed, ()) = tokio::join!(other, delayed, outage);
+    assert_eq!(delayed.unwrap_err().code, deltaflow_model::Code::Conflict);
+    assert_eq!(server.ids().await.unwrap(), [1]);
+}

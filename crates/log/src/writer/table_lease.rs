@@ -58,8 +58,9 @@ impl Writer {
     pub async fn submit_if(&self, batch: Batch, reading: Reading, mut lease: Option<TableLease>) -> Result<Receipt> {
         let ends = lease.as_ref().and_then(|lease| lease.claim);
         let mut guard = Guard { tables: reading.tables, since: reading.time, ends };
-        // A sequencer of cluster version 1 would give a receipt even to a batch whose guard has a conflict. So a batch that
-        // gets a receipt relies on a lease alone.
+        // A sequencer of release 0.1.0 would give a receipt even to a batch whose guard has a conflict. So the guard of a
+        // batch that gets a receipt names no table. A later sequencer checks the batch's table all the same, and an upgrade
+        // reaches the sequencers before the gateways. Should one of 0.1.0 still lead, the batch relies on a lease alone.
         if batch.origin.is_some() && self.0.log.ticks.cluster_version() < 2 {
             if lease.as_ref().is_none_or(|lease| lease.expires.since(self.latest().time) < MIN_LEASE_LEFT) {
                 return Err(Error::new(Code::Conflict, "the table may have been written to since it was read"));
