@@ -117,7 +117,9 @@ impl Log {
         // A log starts at the first snapshot that its manifest lists as earlier, so two manifests are needed.
         let base = self.publishable(saved.moved_to(position)).await?;
         let latest = self.publishable(base.repeated()).await?;
-        let first = TickEntry::FORMAT.encode(&TickEntry::first(latest.position.time.next(), latest.compaction()));
+        // The first tick tells this log from any other, even from one that is restored from this backup at the same time.
+        let first = TickEntry::first(latest.position.time.next(), latest.compaction());
+        let first = TickEntry::FORMAT.encode(&TickEntry { author: crate::tasks::unique_id(), ..first });
         while !self.has_begun().await? {
             retry_while_unavailable(|| self.ticks.append(0, first.clone())).await?;
         }

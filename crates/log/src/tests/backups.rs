@@ -113,3 +113,17 @@ async fn a_restore_that_is_overtaken_by_an_empty_log_says_so() {
     let _heedless = Server::start(stores.log(), clock.clone());
     assert_eq!(log.restore(&*slow.blobs, None, &*clock).await.unwrap_err().code, Code::InvalidArgument);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_one_of_two_logs_that_are_restored_into_one_bucket_at_the_same_time_goes_on() {
+    let server = Server::with(keyed()).await;
+    let backups = Memory::default();
+    server.save(&server.inventory().await, &backups).await.unwrap();
+    let bucket = Memory::default();
+    let [one, other] = [bucket.as_bucket(), bucket.as_bucket()];
+    for log in [&one, &other] {
+        log.restore(&backups, None, &crate::ScriptedClock::new(START)).await.unwrap();
+    }
+    one.claim_blobs().await.unwrap();
+    assert!(other.claim_blobs().await.unwrap_err().message.contains("another log"));
+}
