@@ -66,6 +66,7 @@ pub struct Server {
     gateway: Gateway,
     replicas: Replicas,
     sequencer: Sequencer,
+    log: Log,
 }
 
 /// Serves until the operator interrupts, or a part fails.
@@ -81,18 +82,21 @@ pub async fn run(mut options: ServeOptions) -> anyhow::Result<()> {
             let data = options.data.display();
             anyhow::ensure!(is_restored, "{data} holds a log already. Leave out --restore, or choose an empty folder");
         }
-        let clock = Arc::new(SteadyClock::default());
-        local::copy_after_outage(&options.data, clock.now().unwrap_or_default()).await.map_err(process::explain)?;
+        let clock = local::CopyingClock::after_outage(&options.data, Arc::new(SteadyClock::default())).await;
+        let clock = Arc::new(clock.map_err(process::explain)?);
         let server = Server::start(&options, clock.clone())?;
-        if options.workers == 0 {
-            tracing::warn!(http = %server.http, pg = %server.pg, "running with no workers: no view will answer");
-        } else {
-            server.ready().await?;
-            tracing::info!(http = %server.http, pg = %server.pg, workers = options.workers, "ready");
-        }
+        let serving = async {
+            if options.workers == 0 {
+                tracing::warn!(http = %server.http, pg = %server.pg, "running with no workers: no view will answer");
+            } else {
+                server.ready().await?;
+                tracing::info!(http = %server.http, pg = %server.pg, workers = options.workers, "ready");
+            }
+            Err(server.failed().await)
+        };
         tokio::select! {
-            failure = server.failed() => Err(failure),
-            () = local::expire_outage_copies(&options.data, &*clock) => Err(server.failed().await),
+            outcome = serving => outcome,
+            never = clock.keep_copies(&options.data, &server.log) => match never {},
         }
     };
     tokio::select! {
@@ -156,7 +160,7 @@ impl Server {
         let host = Host::new(log.clone(), sequencer.link(), &options.data, budget_bytes);
         let replicas = Replicas::local(host, options.workers);
         let gateway = Gateway::new(
-            Writer::start(log, sequencer.link()),
+            Writer::start(log.clone(), sequencer.link()),
             replicas.clone(),
             options.token.as_deref(),
             alone.place(&options.data),
@@ -168,6 +172,7 @@ impl Server {
             gateway,
             replicas,
             sequencer,
+            log,
         })
     }
 

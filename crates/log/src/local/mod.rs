@@ -22,7 +22,9 @@ use std::sync::Arc;
 use deltaflow_model::{Code, DiskSpace, Error, Result};
 
 pub use self::folder::Folder;
-pub use self::outage_copies::{copy_after_outage, expire_outage_copies};
+pub use self::outage_copies::CopyingClock;
+#[cfg(test)]
+pub(crate) use self::outage_copies::{copy_after_outage, expire_outage_copies};
 use self::tick_files::TickFiles;
 use crate::Log;
 

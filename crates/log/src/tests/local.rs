@@ -10,7 +10,7 @@ use tempfile::{TempDir, tempdir};
 use tokio::time::sleep;
 
 use super::*;
-use crate::local::{copy_after_outage, expire_outage_copies};
+use crate::local::{CopyingClock, copy_after_outage, expire_outage_copies};
 use crate::{Appended, PlainTables, Receipt, ScriptedClock};
 
 /// Stopped tasks let go of the folder when the runtime next gets to them.
@@ -179,6 +179,36 @@ async fn rows_that_a_start_with_the_clock_ahead_expires_are_kept_in_a_copy_for_a
     let next_week = ScriptedClock::new(tomorrow.saturating_add(Duration::from_hours(7 * 24 + 1)));
     expire_outage_copies(folder.path(), &next_week).await;
     assert!(!copy.exists());
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_a_leap_of_a_running_servers_clock_expires_are_kept_in_a_copy() {
+    let folder = tempdir().unwrap();
+    let machine = Arc::new(ScriptedClock::new(START));
+    let clock = Arc::new(CopyingClock::after_outage(folder.path(), machine.clone()).await.unwrap());
+    let server = Server::start(Log::open(folder.path()).unwrap(), clock.clone());
+    server.create(Table { retention: Some(Duration::from_hours(12)), ..scans() }).await;
+    server.writer.submit(batch(rows([(1, START), (2, START)]))).await.unwrap();
+
+    let tomorrow = START.saturating_add(Duration::from_hours(24));
+    machine.set(tomorrow);
+    sleep(Duration::from_secs(1)).await;
+    assert!(server.writer.latest().time < tomorrow, "no tick is made until the copy is there");
+    let mut positions = server.writer.positions();
+    tokio::select! {
+        never = clock.keep_copies(folder.path(), &server.log) => match never {},
+        _ = positions.wait_for(|position| position.time >= tomorrow) => {}
+    }
+
+    let copy = folder.path().join("before-outage").join(tomorrow.0.to_string());
+    let restored = Server::start(Log::open(&copy).unwrap(), RuntimeClock::from(START));
+    assert!(restored.writer.head().await.unwrap().time < tomorrow);
+    assert_eq!(restored.ids().await.unwrap(), [1, 2]);
+
+    machine.set(START);
+    assert_eq!(clock.tick_time(START, Duration::ZERO), Some(START));
+    machine.set(tomorrow);
+    assert_eq!(clock.tick_time(START, Duration::ZERO), None, "a second leap needs a copy of its own");
 }
 
 #[tokio::test]
