@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::ConnectorId;
 use deltaflow_log::{ConnectorRecord, ConnectorRecordId, Divert, Position, Write};
-use deltaflow_model::{Code, Error, Result, Table, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table, ViewId};
 
 use crate::context::ConnectorContext;
 
@@ -46,20 +46,29 @@ impl<'a> SourceCommitter<'a> {
         Self { context, id, revision: position.connector_records.revision(id), read_from: None }
     }
 
-    /// Applies `writes` and stores `offsets` at one stamp, and returns once both are durable. After an error the
-    /// instance must end, because the commit may have been applied or not.
-    pub(crate) async fn commit(&mut self, offsets: String, writes: Vec<Write>, divert: Divert) -> Result<()> {
-        self.revision += 1;
-        let record =
-            ConnectorRecord { id: self.id, revision: self.revision, note: offsets.into(), read_from: self.read_from };
+    /// Applies `writes` and stores `offsets` at one stamp, and returns once both are durable. `Conflict` means that the
+    /// rows' defaults are out of date, and that nothing was applied. After any other error the instance must end, because
+    /// the commit may have been applied or not.
+    pub(crate) async fn commit(
+        &mut self,
+        offsets: String,
+        writes: Vec<Write>,
+        divert: Divert,
+        defaults_as_of: Option<CommitTime>,
+    ) -> Result<()> {
+        let revision = self.revision + 1;
+        let record = ConnectorRecord { id: self.id, revision, note: offsets.into(), read_from: self.read_from };
+        let writer = &self.context.writer;
         loop {
-            match self.context.writer.commit_with_record(record.clone(), writes.clone(), divert.clone()).await {
-                Ok(Some(_)) => return Ok(()),
+            match writer.commit_with_defaults(record.clone(), writes.clone(), divert.clone(), defaults_as_of).await {
+                Ok(Some(_)) => break,
                 Ok(None) => return Err(Error::new(Code::Unavailable, "another instance has read further")),
                 Err(error) if error.code == Code::Overloaded => tokio::time::sleep(OVERLOAD_PAUSE).await,
                 Err(error) => return Err(error),
             }
         }
+        self.revision = revision;
+        Ok(())
     }
 
     /// Like [`Self::commit`], for tables that limit neither lateness nor earliness.
@@ -71,7 +80,7 @@ impl<'a> SourceCommitter<'a> {
             let message = format!("table \"{}\" limits lateness or earliness, or once did", table.name);
             return Err(Error::new(Code::InvalidDefinition, message));
         }
-        self.commit(offsets, writes, Arc::new(|_| unreachable!("these tables take rows of any time"))).await
+        self.commit(offsets, writes, Arc::new(|_| unreachable!("these tables take rows of any time")), None).await
     }
 }
 

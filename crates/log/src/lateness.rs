@@ -40,11 +40,6 @@ impl<'a> Cutoffs<'a> {
         self.refused(rows).map(|(row, time)| (row, if time < self.oldest { Code::TooLate } else { Code::TooEarly }))
     }
 
-    /// Whether one of the rows is refused for having this event `time`.
-    pub(crate) fn refuses_a_row_at(&self, rows: &Chunk, time: EventTime) -> bool {
-        time < self.oldest && self.refused(rows).any(|(_, refused)| refused == time)
-    }
-
     /// How many of the rows are accepted, but are already beyond the table's retention at their `stamp`.
     pub(crate) fn count_expired(&self, rows: &Chunk, stamp: CommitTime) -> usize {
         let Some((column, through)) = self.table.event_time.zip(self.table.expired_through(stamp)) else { return 0 };

@@ -62,6 +62,20 @@ impl Table {
         self.lateness_cutoff(time, time)
     }
 
+    /// Whether one of `rows` was in time at `then`, and is too late `now`. If its event time was computed from the commit
+    /// time `then`, it is late only for having been delayed, and should be computed again.
+    pub fn has_turned_late(&self, rows: &crate::Chunk, then: CommitTime, now: CommitTime) -> bool {
+        let Some((column, oldest)) = self.event_time.zip(self.oldest_accepted(now)) else { return false };
+        let passed = self.oldest_accepted(then).unwrap_or(EventTime(i64::MIN))..oldest;
+        let times = rows.column(column);
+        (0..).zip(times.words()).any(|(row, &time)| passed.contains(&EventTime(time)) && !times.is_null(row))
+    }
+
+    /// Whether a row that leaves out its event time is given one.
+    pub fn has_default_event_time(&self) -> bool {
+        self.event_time.is_some_and(|column| self.defaults.contains_key(&column))
+    }
+
     /// The newest event time that is accepted from a batch that is judged at `time`, if there is such a limit. It errs
     /// towards accepting, wherever in the admission window the stamp falls.
     pub fn newest_accepted(&self, time: CommitTime) -> Option<EventTime> {

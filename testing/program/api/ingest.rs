@@ -215,6 +215,17 @@ async fn a_default_time_is_the_time_of_the_log_even_just_after_it_has_leapt() {
 }
 
 #[tokio::test]
+async fn an_insert_is_not_refused_for_a_default_time_that_turns_late_on_its_way_to_the_log() {
+    let schema = "CREATE TABLE t (n int, at timestamptz DEFAULT now()) WITH (event_time = 'at', lateness = '1 hour')";
+    let engine = Engine::with(schema).await;
+    for day in 1..4 {
+        engine.clock.set(NOON.saturating_add(Duration::from_hours(24 * day)));
+        engine.sql("INSERT INTO t (n) VALUES (1); INSERT INTO t VALUES (2, now())").await.expect(200);
+    }
+    assert_eq!(engine.rows("SELECT count(*), count(DISTINCT at) FROM t").await, json!([[6, 3]]));
+}
+
+#[tokio::test]
 async fn a_delete_removes_one_equal_row_however_its_values_are_written() {
     let engine = Engine::with("CREATE TABLE t (id int, kg numeric, wait interval, note jsonb)").await;
     let stored = "id,kg,wait,note\n1,1.50,1 day,2.0\n1,1.500,1 day,2.0\n2,1.50,,\n2,1.5,,\n3,7,,\n,7.0,,\n,7.0,,";

@@ -119,7 +119,7 @@ impl Connection {
             return self.queue(Backend::EmptyQueryResponse(EmptyQueryResponse::new())).await;
         }
         for (position, call) in calls.iter().enumerate() {
-            let outcome = self.run_call(call, position + 1 == calls.len()).await?;
+            let outcome = self.run_call(call, position + 1 == calls.len(), false).await?;
             let own = || (super::statement::columns(&outcome).map(Into::into), Formats::default());
             let (fields, formats) = self.fetched(call).map_or_else(own, |(fields, formats)| (Some(fields), formats));
             if let Some(fields) = fields {

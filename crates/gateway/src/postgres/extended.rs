@@ -127,7 +127,7 @@ impl Connection {
                 // If a `Sync` follows, this statement ends its request, and a write can commit before it is answered.
                 let is_last = (call.parsed.writes() || call.parsed.fills_table()) && self.is_sync_next().await?;
                 call.described = columns.clone();
-                let outcome = self.run_call(&call, is_last).await?;
+                let outcome = self.run_call(&call, is_last, true).await?;
                 let fetched = self.fetched(&call).map(|(fields, _)| fields.to_vec());
                 check_unchanged(columns.as_deref(), super::statement::columns(&outcome).or(fetched).as_deref())?;
                 let cursor = self.begin_answer(outcome, formats).await?;

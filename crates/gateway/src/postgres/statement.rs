@@ -26,7 +26,12 @@ const NOTICE_EVERY: Duration = Duration::from_secs(4);
 impl Connection {
     /// Runs one statement, including the data of a `COPY FROM`. A request commits before its last statement is
     /// answered, so that a client is never told "UPDATE 1" and then that the commit failed.
-    pub(super) async fn run_call(&mut self, call: &StatementCall, is_last: bool) -> Result<StatementOutcome, Stop> {
+    pub(super) async fn run_call(
+        &mut self,
+        call: &StatementCall,
+        is_last: bool,
+        is_extended: bool,
+    ) -> Result<StatementOutcome, Stop> {
         let was_in_block = self.session.block() != Block::Outside;
         let outcome = self.execute_with_notices(call, is_last).await?;
         for SqlNotice { message, hint } in std::mem::take(&mut self.session.notices) {
@@ -45,10 +50,7 @@ impl Connection {
             }
             (outcome, _) => return Ok(outcome),
         };
-        let count = self.copy_in(copy).await?;
-        if is_last {
-            self.session.finish().await?;
-        }
+        let count = self.copy_in(copy, is_last, is_extended).await?;
         Ok(StatementOutcome::Done(format!("COPY {count}")))
     }
 

@@ -28,6 +28,8 @@ use crate::access::RateUnit;
 /// length matters only to slow statements, and if this node fails. The longest is shorter than the time for which a
 /// segment may wait to be admitted.
 const TABLE_LEASE_MS: [u64; 4] = [500, 1_000, 2_000, 3_000];
+/// How often statements run again with a later `now()`, because their rows turned late on their way to the log.
+pub(crate) const MAX_RETIMINGS: usize = 3;
 
 impl SqlSession {
     /// Commits the transaction, and leaves it empty whether or not that succeeds. If the statements had to run again,
@@ -51,10 +53,22 @@ impl SqlSession {
             let rows = self.transaction.changes.writes().iter().map(|(_, _, rows)| rows.len()).sum();
             self.interruptible(self.gateway.pace(&self.caller, RateUnit::Rows, rows).map(Ok)).await?;
         }
-        let last = self.backfill_shadow_views().await?;
+        let mut last = self.backfill_shadow_views().await?;
+        for _ in 0..MAX_RETIMINGS {
+            match self.commit_or_run_again().await {
+                Err(error) if error.code == Code::TooLate && self.transaction.move_now_if_rows_turned_late() => {
+                    last = self.run_again().await?;
+                }
+                outcome => return Ok(outcome?.or(last)),
+            }
+        }
+        Ok(self.commit_or_run_again().await?.or(last))
+    }
+
+    async fn commit_or_run_again(&mut self) -> Result<Option<StatementOutcome>> {
         // Try without a lease first, which succeeds unless another writer has changed a table in the read set.
         if self.transaction.commit(None).await? {
-            return Ok(last);
+            return Ok(None);
         }
         // Otherwise keep other writers out of those tables, for longer at each attempt, and run the statements again.
         for length in TABLE_LEASE_MS.map(Duration::from_millis) {

@@ -42,6 +42,7 @@ pub(crate) use deltaflow_sql::Settings;
 
 pub(crate) use self::call::{MAX_SCRIPT_BYTES, StatementCall};
 pub(crate) use self::changes::too_large;
+pub(crate) use self::commit::MAX_RETIMINGS;
 pub(crate) use self::state::{Block, SqlNotice, SqlSession, StatementOutcome, Subscribe, SubscribeTarget, check_name};
 
 impl SqlSession {
@@ -193,6 +194,16 @@ impl SqlSession {
     /// The value of `now()` in the transaction.
     pub(crate) fn now(&self) -> CommitTime {
         self.transaction.now.unwrap_or_else(|| self.time())
+    }
+
+    /// Whether a statement that is the last of its request would be the only one to change anything in its transaction.
+    pub(crate) fn has_nothing_to_commit(&self) -> bool {
+        self.block == Block::Outside && self.transaction.is_empty() && self.transaction.steps.is_empty()
+    }
+
+    /// Whether the transaction knows `table` by this very definition.
+    pub(crate) fn knows(&self, table: &Arc<Table>) -> bool {
+        self.transaction.catalog().table(table.id) == Some(table)
     }
 
     /// Adds the rows of a `COPY FROM` to the transaction.

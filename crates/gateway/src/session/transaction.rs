@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, NameEdit, Privilege};
 use deltaflow_ir::Statistics;
-use deltaflow_log::{Position, TableLease};
+use deltaflow_log::{Position, TableLease, Write};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Chunk, Code, CommitTime, Error, Result, Table, ViewId};
 use deltaflow_plan::{choose_backfills, choose_plans, tables_to_backfill_from, tables_to_measure};
@@ -367,6 +367,33 @@ impl Transaction {
         self.snapshot = earlier.snapshot;
         self.shadow_views = earlier.shadow_views;
         self.statistics = earlier.statistics;
+    }
+
+    /// Moves `now()` to the latest commit time, if a row has become late since the transaction began, and the client has
+    /// seen no result. Returns whether it did, and the steps must then run again. A row whose event time is `now()` would
+    /// otherwise be refused for a delay of the log, such as a change of sequencer.
+    pub(super) fn move_now_if_rows_turned_late(&mut self) -> bool {
+        let Some(then) = self.now else { return false };
+        let now = self.gateway.writer.latest().time;
+        let has_turned_late =
+            |(id, _, rows): &Write| self.catalog.table(*id).is_some_and(|table| table.has_turned_late(rows, then, now));
+        if !self.changes.writes().iter().any(has_turned_late) {
+            return false;
+        }
+        let later = |call: &StatementCall, invocation: &Invocation| Step::Read {
+            call: call.clone(),
+            invocation: Invocation { time: now, now, ..*invocation },
+            told: None,
+        };
+        let moved = self.steps.iter().map(|step| match step {
+            Step::Define(_) => Some(step.clone()),
+            Step::Insert { unseen, .. } => unseen.as_deref().map(|(call, invocation)| later(call, invocation)),
+            Step::Read { call, invocation, told } => told.is_none().then(|| later(call, invocation)),
+        });
+        let Some(moved) = moved.collect() else { return false };
+        self.steps = moved;
+        self.now = Some(now);
+        true
     }
 
     fn edit(&mut self, edits: Vec<Edit>) -> Result<()> {

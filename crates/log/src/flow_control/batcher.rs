@@ -24,7 +24,9 @@ use crate::Position;
 use crate::answer::BatchAnswer;
 use crate::entry::{MAX_TICK_BYTES, PassedOver, Stamp, TickEntry};
 use crate::lateness::ADMISSION_WINDOW;
-use crate::request::errors::{already_applied, in_doubt, no_room_for_receipt, overloaded, sequence_conflict};
+use crate::request::errors::{
+    already_applied, in_doubt, no_room_for_receipt, overloaded, redefined, sequence_conflict,
+};
 use crate::request::{Request, SegmentDraft};
 use crate::segment::Notice;
 
@@ -287,10 +289,12 @@ impl Batcher {
             tickets.is_empty() || weight + next.weight < max_weight && fits_tick
         }) {
             let catalog = &self.position.catalog;
-            if ticket.request.is_outdated(catalog) || ticket.request.has_stale_defaults(self.position.time, now) {
+            if ticket.request.is_outdated(catalog) {
                 self.answer(ticket, Ok(Outcome::Outdated));
             } else if let Err(error) = ticket.request.check(catalog) {
                 self.answer(ticket, Err(error));
+            } else if ticket.request.has_stale_defaults(&self.position, now) {
+                self.answer(ticket, Err(redefined()));
             } else {
                 weight += ticket.weight;
                 tick_bytes += ticket.request.max_tick_bytes();

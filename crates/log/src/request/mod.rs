@@ -45,6 +45,8 @@ pub(crate) enum Request {
         writes: Vec<Write>,
         record: Arc<ConnectorRecord>,
         divert: Divert,
+        /// As for [`Self::Rows`].
+        defaults_as_of: Option<(CommitTime, Instant)>,
     },
     Change(Arc<CatalogChange>),
     Claim(Claim),
@@ -97,14 +99,17 @@ impl Request {
         }
     }
 
-    /// Whether the commit `time` has leapt since the request's defaults were computed, as it does when an outage ends or
+    /// Whether the commit time has leapt since the request's defaults were computed, as it does when an outage ends or
     /// a gateway catches up. A row whose event time is `DEFAULT now()` would then seem late. With a short lateness it
-    /// takes no leap, so the defaults are also stale if such a row would be refused.
-    pub(crate) fn has_stale_defaults(&self, time: CommitTime, now: Instant) -> bool {
-        let Self::Rows { defaults_as_of: Some((then, read_at)), bound_to, writes, .. } = self else { return false };
-        let mut writes = bound_to.iter().filter_map(Item::as_table).zip(writes);
-        time.since(*then) > now - *read_at + ADMISSION_WINDOW
-            || writes.any(|(table, (.., rows))| Cutoffs::new(table, time).refuses_a_row_at(rows, then.as_event_time()))
+    /// takes no leap, so the defaults are also stale if a row that may have such a time has become late meanwhile.
+    pub(crate) fn has_stale_defaults(&self, Position { time, catalog, .. }: &Position, now: Instant) -> bool {
+        let (Self::Rows { defaults_as_of, .. } | Self::WithRecord { defaults_as_of, .. }) = self else { return false };
+        let Some((then, read_at)) = *defaults_as_of else { return false };
+        let has_turned_late = |(id, _, rows): &Write| {
+            let table = catalog.table(*id).filter(|table| table.has_default_event_time());
+            table.is_some_and(|table| table.has_turned_late(rows, then, *time))
+        };
+        time.since(then) > now - read_at + ADMISSION_WINDOW || self.writes().iter().any(has_turned_late)
     }
 
     /// Whether most of the request's rows are older than `late_after`. `None` if their tables have no event time.
@@ -209,7 +214,7 @@ impl SegmentDraft {
                     batches.push(BatchHeader { weight, origin: origin.clone(), record: None, detail });
                     accepted.extend(judged.into_iter().filter(|_| weight > 0).map(accept));
                 }
-                Request::WithRecord { writes, record, divert } => {
+                Request::WithRecord { writes, record, divert, .. } => {
                     let judged = writes
                         .iter()
                         .map(|write| self.judge(write))

@@ -250,7 +250,9 @@ async fn a_replica_that_needs_longer_ticks_gets_them_without_staying_far_behind(
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_is_decoded_again_if_its_default_time_has_become_late_in_a_short_outage() {
-    let server = Server::with(Table { lateness: Some(Duration::from_secs(1)), ..scans() }).await;
+    let now = deltaflow_scalar::Expr::Now.stored("now()".into()).unwrap();
+    let defaults = [(scans().event_time.unwrap(), now)].into();
+    let server = Server::with(Table { lateness: Some(Duration::from_secs(1)), defaults, ..scans() }).await;
     let before = server.writer.head().await.unwrap().time;
     let table = server.writer.latest().catalog.table(SCANS).cloned();
     let dated = |at| Batch {
@@ -260,6 +262,17 @@ async fn a_batch_is_decoded_again_if_its_default_time_has_become_late_in_a_short
     };
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert_eq!(server.writer.submit(dated(before)).await.unwrap_err().code, Code::Conflict);
-    let with_own_time = server.writer.submit(dated(before.next())).await.unwrap();
+    let rounded = before.saturating_sub(Duration::from_millis(500));
+    assert_eq!(server.writer.submit(dated(rounded)).await.unwrap_err().code, Code::Conflict);
+
+    // The same holds for the rows of a source.
+    let id = crate::ConnectorRecordId::offsets(deltaflow_catalog::ConnectorId(1));
+    let record = crate::ConnectorRecord { id, revision: 1, note: "1".into(), read_from: None };
+    let writes = vec![(SCANS, Op::Upsert, rows([(1, before)]))];
+    let divert = Arc::new(|_| (SCANS, Op::Upsert, rows([])));
+    let outcome = server.writer.commit_with_defaults(record, writes, divert, Some(before)).await;
+    assert_eq!(outcome.err().map(|error| error.code), Some(Code::Conflict));
+
+    let with_own_time = server.writer.submit(dated(before.saturating_sub(Duration::from_secs(2)))).await.unwrap();
     assert_eq!(with_own_time.refused[0].error.code, Code::TooLate);
 }

@@ -248,7 +248,20 @@ impl Writer {
         writes: Vec<Write>,
         divert: Divert,
     ) -> Result<Option<Position>> {
-        self.attempt(Request::WithRecord { writes, record: Arc::new(record), divert }).await
+        self.commit_with_defaults(record, writes, divert, None).await
+    }
+
+    /// Like [`commit_with_record`](Self::commit_with_record), for rows whose defaults were computed as of a commit time.
+    /// It fails with `Conflict`, and applies nothing, if they should be computed again.
+    pub async fn commit_with_defaults(
+        &self,
+        record: ConnectorRecord,
+        writes: Vec<Write>,
+        divert: Divert,
+        as_of: Option<CommitTime>,
+    ) -> Result<Option<Position>> {
+        let defaults_as_of = as_of.map(|time| (time, Instant::now()));
+        self.attempt(Request::WithRecord { writes, record: Arc::new(record), divert, defaults_as_of }).await
     }
 
     /// Like [`commit_with_record`](Self::commit_with_record), with no rows.

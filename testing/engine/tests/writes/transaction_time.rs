@@ -38,3 +38,21 @@ fn now_is_one_time_for_a_whole_transaction() {
     ask(&mut client, "COMMIT").unwrap();
     assert_eq!(ask(&mut client, "SELECT seen::text FROM items WHERE seen < now()").unwrap()[0], now);
 }
+
+#[test]
+fn a_copy_is_not_refused_for_a_default_time_that_turns_late_while_it_is_sent() {
+    use std::io::Write;
+
+    let clock = Arc::new(ScriptedClock::new(NOON));
+    let server = TestServer::start(2, clock.clone()).unwrap();
+    let mut client = server.connect().unwrap();
+    let mut other = server.connect().unwrap();
+    let schema = "CREATE TABLE t (n int, at timestamptz DEFAULT now()) WITH (event_time = 'at', lateness = '1 second')";
+    ask(&mut client, schema).unwrap();
+    let mut copy = client.copy_in("COPY t (n) FROM STDIN").unwrap();
+    clock.set(NOON.saturating_add(Duration::from_mins(1)));
+    while ask(&mut other, "SELECT now() >= '2030-01-01 12:01'").unwrap()[0] != "t" {}
+    copy.write_all(b"1\n").unwrap();
+    assert_eq!(copy.finish().unwrap(), 1);
+    assert_eq!(ask(&mut client, "SELECT n FROM t").unwrap(), ["1", "~1"]);
+}

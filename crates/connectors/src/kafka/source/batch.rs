@@ -19,13 +19,14 @@ use crate::refused::{RefusedRecord, bad};
 const RECORD_BYTES_PER_ROW_BYTE: usize = 4;
 
 /// Consecutive records of a topic, decoded and ready to commit.
+#[derive(Clone)]
 pub(super) struct SourceBatch {
     /// The raw records. They are kept until the commit, since the log may still refuse a row as late.
     records: Records,
     /// How many of the records came from the topic. The others stand for offsets that were lost.
     received: u32,
     /// What `now()` gave in the rows' defaults.
-    now: CommitTime,
+    pub now: CommitTime,
     /// The decoded rows, in the order in which they must be applied.
     pub runs: Vec<RowRun>,
     pub malformed: Malformed,
@@ -38,6 +39,7 @@ pub(super) struct SourceBatch {
 }
 
 /// Rows that are all upserts or all deletes.
+#[derive(Clone)]
 pub(super) struct RowRun {
     pub op: Op,
     pub rows: Chunk,
@@ -55,7 +57,7 @@ pub(super) struct SourceRecord<'a> {
 }
 
 /// Raw records, stored end to end in one buffer.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Records {
     bytes: Vec<u8>,
     /// Each record's partition and offset, and the ranges of `bytes` that hold its key and its value.

@@ -38,6 +38,9 @@ const MAX_BYTES_PER_COMMIT: usize = 64 << 20;
 /// The batches that wait for a commit may take this fraction of the process's memory. Committing and applying them
 /// takes several times as much again.
 const MEMORY_FRACTION: usize = 32;
+/// How often records are decoded while their default times keep turning late. After that they are refused, so that a
+/// lateness that is shorter than a commit cannot stop the source.
+const MAX_DECODINGS: usize = 10;
 
 /// The tables that a source writes: one for its rows and one for the records that it refuses.
 #[derive(Clone, PartialEq)]
@@ -119,22 +122,31 @@ pub(crate) async fn run(
                 recorder.commit_rows(serde_json::json!(identity).to_string(), Vec::new()).await?;
             }
             if committed.as_ref() != Some(&offsets) {
-                // The records may have a column that was added after they were decoded, and that the rows therefore
-                // lack.
-                let head = context.writer.head().await?;
-                if SourceTables::of(inflow, &head.catalog)? != tables {
-                    return Err(Error::new(Code::Unavailable, "its table has been altered"));
+                let mut batches = Arc::new(batches);
+                for decoding in 1..=MAX_DECODINGS {
+                    // The records may have a column that was added after they were decoded, and that the rows therefore
+                    // lack.
+                    let head = context.writer.head().await?;
+                    if SourceTables::of(inflow, &head.catalog)? != tables {
+                        return Err(Error::new(Code::Unavailable, "its table has been altered"));
+                    }
+                    if decoding > 1 || batches[0].has_stale_defaults(&tables.rows, head.time) {
+                        let inflow = inflow.clone();
+                        let table = tables.rows.clone();
+                        let decode_again = move || {
+                            let mut batches = Arc::unwrap_or_clone(batches);
+                            batches.iter_mut().for_each(|batch| batch.decode_again(&inflow, &table, head.time));
+                            Arc::new(batches)
+                        };
+                        batches = offload(decode_again).await?;
+                    }
+                    let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();
+                    match commit(context, &mut committer, &tables, batches.clone(), &offsets, may_decode_again).await {
+                        Ok(()) => break,
+                        Err(error) if error.code == Code::Conflict && may_decode_again => {}
+                        Err(error) => return Err(error),
+                    }
                 }
-                if batches[0].has_stale_defaults(&tables.rows, head.time) {
-                    let inflow = inflow.clone();
-                    let table = tables.rows.clone();
-                    let decode_again = move || {
-                        batches.iter_mut().for_each(|batch| batch.decode_again(&inflow, &table, head.time));
-                        batches
-                    };
-                    batches = offload(decode_again).await?;
-                }
-                commit(context, &mut committer, &tables, batches, &offsets).await?;
                 committed = Some(offsets);
             }
             reporter.behind(SourceLag::Records(records_behind));
@@ -146,14 +158,17 @@ pub(crate) async fn run(
     }
 }
 
-/// Commits the rows and the refused records of `batches` together with `offsets`.
+/// Commits the rows and the refused records of `batches` together with `offsets`. If the caller `may_decode_again`, it
+/// fails with `Conflict` when the rows' defaults have become too old.
 async fn commit(
     context: &ConnectorContext,
     committer: &mut SourceCommitter<'_>,
     tables: &SourceTables,
-    batches: Vec<SourceBatch>,
+    batches: Arc<Vec<SourceBatch>>,
     offsets: &Offsets,
+    may_decode_again: bool,
 ) -> Result<()> {
+    let defaults_as_of = may_decode_again.then_some(batches[0].now);
     let now = context.writer.latest().time;
     // The runs come first, so that a write's index is also its run's index.
     let runs = batches.iter().flat_map(|batch| &batch.runs);
@@ -174,7 +189,7 @@ async fn commit(
         let record = |write: usize, row: usize| runs[write].0.record(runs[write].1.records[row]);
         refused::write(&refused, untimely.iter().map(|(write, row, why)| record(*write, *row).refused(why)), now)
     });
-    committer.commit(offsets.to_string(), writes, divert).await?;
+    committer.commit(offsets.to_string(), writes, divert, defaults_as_of).await?;
     let diverted = diverted.load(Relaxed);
     context.rows.add(well_formed - diverted, malformed + diverted);
     Ok(())

@@ -5,6 +5,8 @@ mod binary;
 mod read;
 mod write;
 
+use std::sync::Arc;
+
 use deltaflow_codec::decode::{MAX_BYTES, QUICK_TEXT_BYTES};
 use deltaflow_model::{Code, Error, Type, ValueRef};
 use deltaflow_sql::{CopyIn, Spelling};
@@ -18,12 +20,13 @@ use super::rows::{Formats, PIECE_BYTES, message};
 use super::socket::{Stop, receive_checked};
 use crate::listing::RowListing;
 use crate::read::Answer;
-use crate::session::{MAX_SCRIPT_BYTES, too_large};
+use crate::session::{MAX_RETIMINGS, MAX_SCRIPT_BYTES, too_large};
 
 impl Connection {
     /// Receives the rows of a `COPY FROM`, adds them to the transaction, and returns their number. After an error, the
-    /// client's remaining data is ignored.
-    pub(super) async fn copy_in(&mut self, copy: CopyIn) -> Result<usize, Stop> {
+    /// client's remaining data is ignored. If the statement `is_last` in its request, that is finished. With the
+    /// extended protocol, only the message that follows the data tells so.
+    pub(super) async fn copy_in(&mut self, copy: CopyIn, is_last: bool, is_extended: bool) -> Result<usize, Stop> {
         let width = copy.columns.len();
         let is_binary = copy.spelling.is_binary;
         let response = CopyInResponse::new(is_binary.into(), width as i16, vec![is_binary.into(); width]);
@@ -50,14 +53,28 @@ impl Connection {
                 _ => Err(std::io::Error::other("the client broke off a COPY"))?,
             }
         }
+        let is_last = is_last || is_extended && self.is_sync_next().await?;
         let table = copy.table.clone();
         let sent_bytes = lines.len();
-        let now = self.session.now();
-        let decode = move |quota| read::rows(&lines, &copy, now, quota);
-        let rows = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
-        let count = rows.len();
-        self.session.insert(table, rows).await?;
-        Ok(count)
+        let sent = Arc::new((lines, copy));
+        let mut now = self.session.now();
+        // A `COPY` that is a transaction by itself is decoded again if its default times turn late before it commits.
+        let is_alone = is_last && self.session.has_nothing_to_commit();
+        let mut retimings_left = if is_alone && table.has_default_event_time() { MAX_RETIMINGS } else { 0 };
+        loop {
+            let sent = sent.clone();
+            let decode = move |quota| read::rows(&sent.0, &sent.1, now, quota);
+            let rows = self.gateway.decode(&self.session.caller, sent_bytes, QUICK_TEXT_BYTES, decode).await?;
+            self.session.insert(table.clone(), rows.clone()).await?;
+            let outcome = if is_last { self.session.finish().await } else { Ok(()) };
+            let then = std::mem::replace(&mut now, self.gateway.writer.latest().time);
+            let is_late = outcome.as_ref().is_err_and(|error| error.code == Code::TooLate);
+            if !(is_late && retimings_left > 0 && self.session.knows(&table) && table.has_turned_late(&rows, then, now))
+            {
+                return Ok(outcome.map(|()| rows.len())?);
+            }
+            retimings_left -= 1;
+        }
     }
 
     /// Sends the rows of `answer` as the data of a `COPY TO`.
