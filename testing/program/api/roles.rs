@@ -313,6 +313,35 @@ async fn revoking_ends_a_subscription_that_is_waiting_for_a_backfill() {
 }
 
 #[tokio::test]
+async fn revoking_ends_the_reads_that_are_waiting_for_its_view_and_no_others() {
+    let depot = Depot::open().await;
+    depot.owner.sql("INSERT INTO scans VALUES (1000, 9)").await.expect(200);
+    let view = "CREATE MATERIALIZED VIEW endless AS
+                    SELECT count(*) FROM scans, generate_series(1, parcel * 1000000000000) n WHERE n % 7 = hub;
+                GRANT SELECT ON endless TO dashboard;
+                CREATE ROLE other; GRANT SELECT ON endless, by_hub TO other";
+    depot.owner.sql(view).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let other = depot.client("other", "other").await;
+    let revoked = async {
+        let replies = tokio::join!(wall.get("/v1/views/endless"), wall.sql("TABLE endless"));
+        depot.owner.sql("PURGE FROM scans WHERE hub = 9").await.expect(200);
+        [replies.0, replies.1]
+    };
+    let revoke = async {
+        while depot.owner.rows("SHOW SESSIONS").await.to_string().matches("endless").count() < 3 {}
+        depot.owner.sql("REVOKE ALL ON by_hub FROM other").await.expect(200);
+        depot.owner.sql("REVOKE ALL ON endless FROM dashboard").await.expect(200);
+    };
+    let (revoked, kept, ()) = tokio::join!(revoked, other.get("/v1/views/endless"), revoke);
+    for reply in revoked {
+        // A statement that is bound only after the revocation finds no such view.
+        assert!(matches!(reply.status, 400 | 403), "{}", reply.text);
+    }
+    assert_eq!(kept.expect(200)["rows"], json!([[0]]));
+}
+
+#[tokio::test]
 async fn a_token_is_a_password_only_for_the_user_of_its_name() {
     let depot = Depot::open().await;
     let token = depot.issue("wall", "dashboard").await;

@@ -1,15 +1,17 @@
-//! Keeps a read that accepts a stale answer from outliving a revocation.
+//! Keeps a read from outliving a revocation.
 //!
-//! Such a read takes its rights from the catalog that the gateway happens to have, but its rows from the workers, which
+//! A read that waits, as for a backfill, is answered at a much later time than it was authorized at. One that accepts a
+//! stale answer takes its rights from the catalog that the gateway happens to have, but its rows from the workers, which
 //! may be further on. They are much further on if the gateway has lost only the log.
 //!
 //! Invariant: a token is told nothing of a time until the gateway has read the log up to that time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltaflow_catalog::{Catalog, Privilege};
+use deltaflow_catalog::{Catalog, Privilege, Role};
 use deltaflow_log::Position;
-use deltaflow_model::{Code, CommitTime, Result};
+use deltaflow_model::{Code, CommitTime, Error, Result};
 
 use super::{Principal, Rights};
 use crate::Gateway;
@@ -17,6 +19,44 @@ use crate::read::Freshness;
 use crate::recent_heads::too_stale;
 
 impl Gateway {
+    /// Runs a `read` of the `names` that was authorized in `catalog`, and fails as soon as the caller's role loses the
+    /// right to read one of them.
+    pub(crate) async fn while_granted<T>(
+        &self,
+        caller: &Principal,
+        catalog: &Catalog,
+        names: &BTreeSet<String>,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let Some(token) = caller.limited() else { return read.await };
+        let check = || {
+            let latest = self.writer.latest().catalog;
+            let [before, now] = [catalog, &latest].map(|catalog| catalog.access().roles().get(&token.role));
+            // A role that has been dropped has no tokens left, and that ends its reads.
+            let Some((before, now)) = before.zip(now).filter(|(before, now)| !Arc::ptr_eq(before, now)) else {
+                return Ok(());
+            };
+            match names.iter().find(|name| is_revoked(name, (before, catalog), (now, &latest))) {
+                Some(name) => Err(Error::new(Code::Forbidden, format!("SELECT on \"{name}\" has been revoked"))),
+                None => Ok(()),
+            }
+        };
+        let mut changes = self.access_changes();
+        let revoked = async {
+            loop {
+                if let Err(error) = check() {
+                    return error;
+                }
+                changes.changed().await.expect("the gateway holds the sender");
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = read => check().and(outcome),
+            error = revoked => Err(error),
+        }
+    }
+
     /// Passes on the `outcome` of a read that was authorized at `head`, once the caller is known to have kept its rights
     /// until the time that `time_of` gives.
     pub(crate) async fn unless_revoked<T>(
@@ -38,18 +78,21 @@ impl Gateway {
             && let Some(before) = head.catalog.access().roles().get(&token.role)
             && !Arc::ptr_eq(before, &now)
         {
-            // The read may have named anything that the role could read. What has been dropped has no later rows.
+            // The read may have named anything that the role could read.
             let latest = self.writer.latest().catalog;
-            let is_revoked = |name: &String| {
-                before.may(Privilege::Select, name)
-                    && present_name(&head.catalog, name, &latest).is_some_and(|name| !now.may(Privilege::Select, name))
-            };
-            if before.grants.keys().any(is_revoked) {
+            if before.grants.keys().any(|name| is_revoked(name, (before, &head.catalog), (&now, &latest))) {
                 return Err(too_stale());
             }
         }
         outcome
     }
+}
+
+/// Whether a role could read what had this `name` in the `earlier` catalog, and cannot in the `later` one. What has been
+/// dropped does not count, since it has no later rows.
+fn is_revoked(name: &str, (before, earlier): (&Role, &Catalog), (now, later): (&Role, &Catalog)) -> bool {
+    before.may(Privilege::Select, name)
+        && present_name(earlier, name, later).is_some_and(|name| !now.may(Privilege::Select, name))
 }
 
 /// The name in the `later` catalog of what has this `name` in the `earlier` one, unless it has been dropped.

@@ -1,5 +1,6 @@
 //! `GET /v1/views/NAME` and `GET /v1/tables/NAME/rows`: reads with filters, an order, a limit and paging.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -55,24 +56,26 @@ pub(super) async fn view(
         let (head, freshness, rights) = options.position(&gateway, &caller).await?;
         rights.check(Privilege::Select, &name)?;
         let view = head.catalog.require_materialized_view(&name)?;
-        let page = if options.request.is_everything() {
-            let read = gateway.read_view(&head, view, freshness, options.as_of);
-            gateway
-                .interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read)
-                .await
-                .map(|answer| RowsPage { answer, next: None })
+        let query = if options.request.is_everything() {
+            None
         } else {
             let catalog = head.catalog.clone();
             let source = view.clone();
             let secret = gateway.shared_secret();
-            let query = options
-                .query(&gateway, &caller, move |request, quota| {
-                    PageQuery::of_view(&catalog, &source, request, &secret, quota)
-                })
-                .await?;
-            let read = gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of);
-            gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await
+            let resolve =
+                move |request: &PageRequest, quota| PageQuery::of_view(&catalog, &source, request, &secret, quota);
+            Some(options.query(&gateway, &caller, resolve).await?)
         };
+        let read = async {
+            match query {
+                Some(query) => gateway.read_page_of_view(&caller, &head, view, query, freshness, options.as_of).await,
+                None => {
+                    let answer = gateway.read_view(&head, view, freshness, options.as_of).await?;
+                    Ok(RowsPage { answer, next: None })
+                }
+            }
+        };
+        let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read);
         match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             page => return options.respond(&gateway, &caller, page.map_err(HttpFailure::of_view)?).await,
@@ -104,7 +107,7 @@ pub(super) async fn table(
             })
             .await?;
         let read = gateway.read_page_of_table(&caller, &head, query, freshness);
-        let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read).await;
+        let page = gateway.interruptible(&caller, &session, gateway.statement_timeout(&caller, None), read);
         match unless_outdated(&gateway, &caller, &head, &name, freshness, page).await {
             Err(error) if gateway.was_overtaken(&head, &error).await => {}
             page => return options.respond(&gateway, &caller, page?).await,
@@ -112,18 +115,22 @@ pub(super) async fn table(
     }
 }
 
-/// Passes on a `page` of what had this `name` at `head`, unless the caller's rights or the name's meaning changed before the
+/// Awaits a `page` of what had this `name` at `head`, unless the caller's rights or the name's meaning changed before the
 /// page's time.
 async fn unless_outdated(
     gateway: &Gateway,
     caller: &Principal,
     head: &Position,
-    name: &String,
+    name: &str,
     freshness: Freshness,
-    page: Result<RowsPage>,
+    page: impl Future<Output = Result<RowsPage>>,
 ) -> Result<RowsPage> {
-    let page = gateway.unless_revoked(caller, head, freshness, page, |page| page.answer.time).await?;
-    gateway.check_names_held(head, [name], freshness, page.answer.time).await.map(|()| page)
+    let names = BTreeSet::from([name.to_owned()]);
+    let read = async {
+        let page = gateway.unless_revoked(caller, head, freshness, page.await, |page| page.answer.time).await?;
+        gateway.check_names_held(head, &names, freshness, page.answer.time).await.map(|()| page)
+    };
+    gateway.while_granted(caller, &head.catalog, &names, read).await
 }
 
 impl ReadOptions {

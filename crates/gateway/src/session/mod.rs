@@ -143,11 +143,17 @@ impl SqlSession {
                 Ok(StatementOutcome::Done(tag.into()))
             }
             Statement::Select { .. } | Statement::CopyOut { .. } | Statement::Write(_) | Statement::Define { .. } => {
-                let outcome = match self.is_in_snapshot(&bound.statement) {
-                    true => Box::pin(self.read_snapshot(call, bound, is_told)).await,
-                    false => self.touch_rows(call, bound, is_told).await,
+                let gateway = self.gateway.clone();
+                let caller = self.caller.clone();
+                let catalog = self.transaction.head().catalog.clone();
+                let mentions = bound.mentions.clone();
+                let run = async {
+                    match self.is_in_snapshot(&bound.statement) {
+                        true => Box::pin(self.read_snapshot(call, bound, is_told)).await,
+                        false => self.touch_rows(call, bound, is_told).await,
+                    }
                 };
-                match outcome {
+                match gateway.while_granted(&caller, &catalog, &mentions, Box::pin(run)).await {
                     Err(error) if self.gateway.was_overtaken(self.transaction.head(), &error).await => {
                         self.refresh().await?;
                         Box::pin(self.bind_and_perform(call, is_told)).await

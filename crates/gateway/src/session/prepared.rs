@@ -64,6 +64,7 @@ impl SqlSession {
             CachedPlan::Planned(plan) => Some(plan),
             CachedPlan::RunOnce => None,
         };
+        let mut access_changes = self.gateway.access_changes();
         self.transaction.refresh_for_read(self.settings.max_staleness()).await?;
         self.gateway.rights(&self.caller)?;
         let generic = match kept.filter(|plan| self.may_reuse(plan)) {
@@ -78,7 +79,13 @@ impl SqlSession {
 
         self.transaction.has_read = true;
         let parameters = Vec::from_iter(call.parameters.iter().map(|(value, _)| value.clone()));
-        let content = match self.interruptible(self.gateway.lookup(plan, &parameters, self.freshness())).await {
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.interruptible(self.gateway.lookup(plan, &parameters, self.freshness())) => outcome,
+            // The usual way of running a statement knows its names, and so whether the caller may still read them.
+            _ = access_changes.changed(), if self.caller.limited().is_some() => return Ok(None),
+        };
+        let content = match outcome {
             Ok(Some(content)) => Ok(content),
             Ok(None) => return Ok(None),
             // A view may have been replaced meanwhile, which the usual way of running a statement deals with.
