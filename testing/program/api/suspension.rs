@@ -140,6 +140,44 @@ async fn resuming_a_view_brings_back_those_that_read_it_unless_they_read_another
 }
 
 #[tokio::test]
+async fn replacing_a_view_does_not_resume_a_dependent_that_an_administrator_suspended() {
+    let engine = Engine::with(&format!(
+        "{TABLE} CREATE MATERIALIZED VIEW loads AS SELECT hub, count(*) FROM t GROUP BY hub;
+         CREATE MATERIALIZED VIEW most AS SELECT max(count) FROM loads;
+         CREATE MATERIALIZED VIEW twice AS SELECT max * 2 FROM most;
+         CREATE MATERIALIZED VIEW least AS SELECT min(count) FROM loads;
+         ALTER MATERIALIZED VIEW most SUSPEND"
+    ))
+    .await;
+    load(&engine, 7, 2).await;
+    let replacement =
+        "CREATE OR REPLACE MATERIALIZED VIEW loads AS SELECT hub, count(*) * 10 AS count FROM t GROUP BY hub";
+    for (statement, least) in [("ALTER MATERIALIZED VIEW loads REPLAN", 2), (replacement, 20)] {
+        engine.sql(statement).await.expect(200);
+        assert_eq!(engine.rows("TABLE least").await, json!([[least]]));
+        assert_eq!(gauged(&engine, "view_suspended").await, ["most", "twice"]);
+    }
+    engine.sql("ALTER MATERIALIZED VIEW most RESUME").await.expect(200);
+    assert_eq!(engine.rows("TABLE twice").await, json!([[40]]));
+}
+
+#[tokio::test]
+async fn a_replacement_that_a_purge_overtakes_is_backfilled_again() {
+    let engine = Engine::with(&format!("{TABLE} CREATE MATERIALIZED VIEW sums AS SELECT 0")).await;
+    engine.sql("CREATE TABLE u (n bigint); INSERT INTO u VALUES (3), (1000000000000000)").await.expect(200);
+    let replace =
+        "CREATE OR REPLACE MATERIALIZED VIEW sums AS SELECT count(*) FROM u, generate_series(1, n) i WHERE i % 7 = n";
+    let purge = async {
+        while !engine.rows("SHOW BACKFILLS").await.to_string().contains("replacement") {}
+        // A definition is committed at a later tick, by when the statement is waiting for its shadow view.
+        engine.sql("CREATE TABLE passing (n int)").await.expect(200);
+        engine.sql("PURGE FROM u WHERE n > 3").await.expect(200);
+    };
+    tokio::join!(engine.sql(replace), purge).0.expect(200);
+    assert_eq!(engine.rows("TABLE sums").await, json!([[1]]));
+}
+
+#[tokio::test]
 async fn a_view_is_gauged_as_broken_for_as_long_as_a_row_breaks_it() {
     let engine = Engine::with(&format!("{TABLE} CREATE MATERIALIZED VIEW shares AS SELECT 12 / hub FROM t")).await;
     load(&engine, 0, 1).await;

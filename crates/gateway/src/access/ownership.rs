@@ -70,6 +70,8 @@ impl Rights {
                 self.check_owner(&view.name, whole).and_then(|()| self.check_definition(view, visible))
             }
             Edit::Drop(name) => self.check_owner(name, whole),
+            // This only carries a suspension over to a view that the statement replaces.
+            Edit::Suspend { view, .. } if whole.view(*view).is_none() => Ok(()),
             _ => self.check_admin(),
         }
     }

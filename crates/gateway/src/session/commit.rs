@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltaflow_catalog::{CatalogChange, Edit, Item};
-use deltaflow_log::TableLease;
+use deltaflow_log::{Position, TableLease};
 use deltaflow_model::{Code, Error, Result};
 use deltaflow_sql::Invocation;
 use futures::FutureExt;
@@ -81,18 +81,34 @@ impl SqlSession {
             let edits = self.transaction.edits();
             let Some(views) = shadow_views_for(edits, &draft) else { break };
             let version = draft.version();
-            let ids = views.iter().map(|view| view.id).collect();
+            let ids = Vec::from_iter(views.iter().map(|view| view.id));
+            let running = Vec::from_iter(ids.iter().copied().filter(|&id| draft.suspension(id).is_none()));
+            // A shadow view has the id of its view, so the same edit suspends it.
+            let suspensions = Vec::from_iter(edits.iter().filter(|edit| matches!(edit, Edit::Suspend { .. })).cloned());
             let sliceable = draft.unplanned_views().map(|view| view.id).collect();
             let plans = self.transaction.choose_plans(draft, sliceable).await?;
-            let edits = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view)))).chain(plans).collect();
+            let creations = views.into_iter().map(|view| Edit::Create(Item::View(Arc::new(view))));
+            let edits = creations.chain(suspensions).chain(plans).collect();
             if self.gateway.writer.change_catalog(CatalogChange { version, edits }).await?.is_some() {
                 let shadow_views = ShadowViews { gateway: self.gateway.clone(), views: ids };
-                self.interruptible(shadow_views.catch_up(&self.activity)).await?;
+                match self.interruptible(shadow_views.catch_up(&running, &self.activity)).await {
+                    Err(error) if self.were_shadow_views_overtaken(&error).await => continue,
+                    outcome => outcome?,
+                }
                 self.transaction.shadow_views = Some(shadow_views);
                 break;
             }
         }
         Ok(last)
+    }
+
+    /// Whether the shadow views may have ended with `error` only because what they read has been built again, which
+    /// drops them.
+    async fn were_shadow_views_overtaken(&self, error: &Error) -> bool {
+        let head = self.transaction.head();
+        let has_purge = |later: Position| later.catalog.purges_since(&head.catalog).next().is_some();
+        error.code == Code::UndefinedTable
+            && (self.gateway.writer.head().await.is_ok_and(has_purge) || self.gateway.was_overtaken(head, error).await)
     }
 
     /// Takes a lease of `length` on the tables in the read set.

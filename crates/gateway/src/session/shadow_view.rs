@@ -36,29 +36,29 @@ impl ShadowViews {
         drop_edits(&self.views, catalog)
     }
 
-    /// Waits until the shadow views have caught up, and meanwhile reports how far they have got.
-    pub(super) async fn catch_up(&self, session: &SessionActivity) -> Result<()> {
+    /// Waits until the `running` ones among the shadow views have caught up, and meanwhile reports how far they have got.
+    pub(super) async fn catch_up(&self, running: &[ViewId], session: &SessionActivity) -> Result<()> {
         let reporting = async {
             loop {
                 tokio::time::sleep(REPORT_EVERY).await;
                 let processes = self.gateway.replicas.stats().await;
-                let reports = self.views.iter().map(|&view| BackfillReport::of(view, &processes));
+                let reports = running.iter().map(|&view| BackfillReport::of(view, &processes));
                 if let Some(slowest) = reports.max_by_key(|report| (report.seconds_left, report.rows)) {
                     session.report_progress(format!("backfilling the replacement: {slowest}"));
                 }
             }
         };
         tokio::select! {
-            outcome = self.reach_head() => outcome,
+            outcome = self.reach_head(running) => outcome,
             never = reporting => never,
         }
     }
 
-    async fn reach_head(&self) -> Result<()> {
+    async fn reach_head(&self, running: &[ViewId]) -> Result<()> {
         for _ in 0..MAX_CATCH_UP_ATTEMPTS {
             let head = self.gateway.writer.head().await?;
             let began = Instant::now();
-            for view in self.views.iter().filter_map(|&id| head.catalog.view(id)).filter(|view| view.materialized) {
+            for view in running.iter().filter_map(|&id| head.catalog.view(id)).filter(|view| view.materialized) {
                 let caught_up = async { self.gateway.replicas.view(view.id, head.time).await?.reach(head.time).await };
                 match self.gateway.replicas.while_live(caught_up).await {
                     // With no working replica nobody is reading the old view, and replacing it may be what lets a replica start.
@@ -104,6 +104,7 @@ pub(super) fn shadow_views_for(edits: &[Edit], draft: &Catalog) -> Option<Vec<Vi
                 names.insert(view.name.clone(), view.shadow_name());
             }
             Edit::Drop(_) | Edit::Access(_) => {}
+            Edit::Suspend { view, .. } if views.iter().any(|new| new.id == *view) => {}
             _ => return None,
         }
     }

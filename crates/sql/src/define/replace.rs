@@ -54,6 +54,7 @@ fn affected_views(catalog: &Catalog, is_stale: impl Fn(&View) -> bool) -> (BTree
 }
 
 /// The edits that make `change`, and then create the `dependents` anew. `refusal` is the error if one of them would fail.
+/// Those that an administrator has suspended stay suspended.
 fn with_dependents(
     catalog: &Catalog,
     change: Edit,
@@ -75,8 +76,13 @@ fn with_dependents(
                 .with_hint("Keep the columns that it reads, or drop it first.")
         })?;
         check_replacement(&draft, &view)?;
+        if let Some(reason @ Catalog::SUSPENDED_BY_ADMINISTRATOR) = catalog.suspension(dependent.id) {
+            suspensions.push(Edit::Suspend { view: view.id, reason: reason.into() });
+        }
         edits.push(Edit::Replace(Arc::new(view)));
     }
+    // These come last, since no view can be created on a suspended one.
+    edits.extend(suspensions);
     Ok(edits)
 }
 
