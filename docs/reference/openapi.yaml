@@ -643,7 +643,7 @@ components:
               has_hidden_order: { type: boolean, description: Whether a view is also ordered by something that it does not select. }
               kind: { enum: [table, view, materialized view] }
               columns: { type: array, items: { $ref: "#/components/schemas/Column" } }
-              sql: { type: string }
+              sql: { type: [string, "null"], description: It is null if it names what the role may not see. }
               reads: { type: array, items: { type: string }, description: The tables and views that the query names. }
               order:
                 type: array

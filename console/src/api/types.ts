@@ -11,7 +11,7 @@ export type Item = {
   name: string;
   kind: "table" | "view" | "materialized view";
   columns: Column[];
-  sql?: string;
+  sql?: string | null;
   reads?: string[];
   order?: SortKey[];
   has_hidden_order?: boolean;

@@ -11,7 +11,8 @@ use deltaflow_model::{Code, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, AdHocQuery, Connector, DeclaredIndex, Item, LiveQuery, NameResolution, Namespace, Purge, Role, View,
+    Access, AdHocQuery, Connector, DeclaredIndex, Item, LiveQuery, NameResolution, Namespace, Privilege, Purge, Role,
+    View,
 };
 
 /// A snapshot of all definitions. It is cheap to clone.
@@ -58,6 +59,9 @@ pub struct Catalog {
     /// The tables that are yet to be purged. This is set only by [`Self::surviving_in`].
     #[serde(skip)]
     pub(crate) awaiting_purge: Arc<BTreeSet<TableId>>,
+    /// The views that the role owns. This is set only by [`Self::seen_by`].
+    #[serde(skip)]
+    pub(crate) owned_views: Arc<BTreeSet<ViewId>>,
 }
 
 /// One start of all the shards of a pool of workers from the log's table files. The first build starts from the
@@ -168,9 +172,11 @@ impl Catalog {
         let ids = role.grants.keys().filter_map(|name| self.ids.get_key_value(name.as_str()));
         let ids: BTreeMap<_, _> = ids.map(|(name, &id)| (name.clone(), id)).collect();
         let suspension = |&id| Some((ViewId(id), self.suspension(ViewId(id))?.into()));
+        let owned = ids.iter().filter(|(name, _)| role.may(Privilege::Own, name));
         Self {
             version: self.version,
             next_id: self.next_id,
+            owned_views: Arc::new(owned.map(|(_, &id)| ViewId(id)).collect()),
             items: Arc::new(ids.values().map(|id| (*id, self.items[id].clone())).collect()),
             suspensions: Arc::new(ids.values().filter_map(suspension).collect()),
             ids: Arc::new(ids),
@@ -178,6 +184,13 @@ impl Catalog {
             table_origins: self.table_origins.clone(),
             ..Self::default()
         }
+    }
+
+    /// The text of `view`, unless it would tell the role that [sees](Self::seen_by) this catalog a name that is hidden
+    /// from it. A role knows the text of the views that it owns.
+    pub fn visible_text<'a>(&self, view: &'a View) -> Option<&'a str> {
+        let is_visible = |name: &String| self.get(name).is_some();
+        (self.owned_views.contains(&view.id) || view.dependencies.iter().all(is_visible)).then_some(&view.sql)
     }
 
     /// A copy without the tables, views and ad-hoc queries that the `later` catalog lacks, and with the views suspended

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use deltaflow_catalog::{Catalog, ConnectorKind, Item, Limits};
+use deltaflow_catalog::{Catalog, ConnectorKind, Item, Limits, View};
 use deltaflow_ir::Operator;
 use deltaflow_model::{Field, Result, SortKey, Type, Value};
 use itertools::Itertools;
@@ -16,6 +16,7 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
     let views = items.clone().filter_map(Item::as_view);
     let roles = catalog.access().roles().iter();
     let text = |text: &str| Value::from(text);
+    let definition = |view: &View| catalog.visible_text(view).map_or(Value::Null, text);
     let flag = |flag: bool| Value::from(i64::from(flag));
     Ok(match listing {
         Listing::Tables => {
@@ -23,11 +24,11 @@ pub(crate) fn list(catalog: &Catalog, listing: &Listing) -> Result<Query> {
         }
         Listing::Views => answer(
             [("name", Type::Text), ("materialized", Type::Bool), ("definition", Type::Text)],
-            views.map(|view| [text(&view.name), flag(view.materialized), text(&view.sql)]),
+            views.map(|view| [text(&view.name), flag(view.materialized), definition(view)]),
         ),
         Listing::MaterializedViews => answer(
             [("name", Type::Text), ("definition", Type::Text)],
-            views.filter(|view| view.materialized).map(|view| [text(&view.name), text(&view.sql)]),
+            views.filter(|view| view.materialized).map(|view| [text(&view.name), definition(view)]),
         ),
         Listing::Indexes => answer(
             [("name", Type::Text), ("on", Type::Text), ("method", Type::Text), ("columns", Type::Text)],

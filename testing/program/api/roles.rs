@@ -102,6 +102,34 @@ async fn a_dashboard_reads_only_its_views_and_learns_of_no_others() {
 }
 
 #[tokio::test]
+async fn a_granted_view_does_not_name_what_its_role_may_not_see() {
+    let depot = Depot::open().await;
+    let schema = "CREATE MATERIALIZED VIEW total AS TABLE payroll; CREATE MATERIALIZED VIEW hubs AS TABLE by_hub;
+                  GRANT SELECT ON total, hubs TO dashboard; ALTER ROLE dashboard VIEW LIMIT 1";
+    depot.owner.sql(schema).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let own = "CREATE OR REPLACE MATERIALIZED VIEW own AS SELECT hub AS mine FROM by_hub";
+    wall.sql(own).await.expect(200);
+    let mixed = "CREATE MATERIALIZED VIEW mixed AS SELECT mine FROM own, wages; GRANT SELECT ON mixed TO dashboard;
+                 ALTER MATERIALIZED VIEW payroll SUSPEND";
+    depot.owner.sql(mixed).await.expect(200);
+
+    let mut replies = vec![wall.get("/v1/catalog").await];
+    for listing in ["SHOW VIEWS", "SHOW MATERIALIZED VIEWS", "TABLE pg_matviews"] {
+        replies.push(wall.sql(listing).await);
+    }
+    assert!(replies.iter().all(|reply| reply.text.contains("TABLE by_hub")));
+    replies.extend([wall.get("/v1/views/total").await, wall.sql(own).await]);
+    for reply in replies {
+        assert!(!["scans", "wages", "payroll"].iter().any(|name| reply.text.contains(name)), "{}", reply.text);
+    }
+
+    depot.owner.sql("REVOKE ALL ON by_hub FROM dashboard").await.expect(200);
+    let listed = wall.sql("SHOW VIEWS").await.text;
+    assert!(listed.contains("AS mine FROM by_hub") && !listed.contains("TABLE by_hub"), "{listed}");
+}
+
+#[tokio::test]
 async fn a_transaction_does_not_open_the_tables_behind_a_view() {
     let depot = Depot::open().await;
     depot.owner.sql("GRANT INSERT ON scans TO dashboard").await.expect(200);

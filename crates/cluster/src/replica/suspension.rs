@@ -98,6 +98,8 @@ pub(super) fn error(catalog: &Catalog, view: ViewId, reason: &str) -> Error {
             .with_hint("Make it cheaper, or let it read a materialized view. It can be tried again in a minute.");
     }
     let name = &catalog.view(view).expect("a suspended view exists").name;
+    // The reader may have no right to know the name of the view beneath.
+    let reason = if Catalog::is_inherited(reason) { "it reads another view, which is suspended" } else { reason };
     let quoted = name.replace('"', "\"\"");
     Error::new(Code::ViewSuspended, format!("materialized view \"{name}\" is suspended: {reason}")).with_hint(format!(
         "Once the cause is gone, an administrator can run ALTER MATERIALIZED VIEW \"{quoted}\" RESUME. \

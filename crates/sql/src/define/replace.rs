@@ -67,7 +67,12 @@ fn with_dependents(
     let mut draft = catalog.clone();
     edits.iter().try_for_each(|edit| draft.edit(edit))?;
     edits.push(change);
+    let mut suspensions = Vec::new();
     for dependent in dependents {
+        // A role cannot replace such a view, and binding it would name what is hidden from the role.
+        if catalog.visible_text(dependent).is_none() {
+            return Err(Error::new(Code::DependentObjects, refusal).with_hint("Ask an administrator."));
+        }
         draft.edit(&edits[edits.len() - 1])?;
         let bind = |syntax: &_| bind_again(dependent, syntax, catalog, &draft);
         let view = with_view_syntax(&dependent.sql, dependent.materialized, bind).map_err(|error| {

@@ -113,7 +113,7 @@ impl Class<'_> {
             (self.fields.len() as i64).into(),
             i64::from(self.item.is_some_and(|item| !ListedIndex::all_on(catalog, item).is_empty())).into(),
             table.map_or(Value::Null, |table| options(table)),
-            view.map_or(Value::Null, |view| text(&format!(" {};", view.sql))),
+            view.and_then(|view| catalog.visible_text(view)).map_or(Value::Null, |sql| text(&format!(" {sql};"))),
             i64::from(is_visible).into(),
             (table.map_or(0, |table| table.checks.len()) as i64).into(),
             self.index.as_ref().map_or(if self.kind == "v" { 0 } else { HEAP }, ListedIndex::method_oid).into(),

@@ -50,7 +50,7 @@ fn definition(item: &Item, catalog: &Catalog) -> Value {
         "name": name,
         "kind": kind,
         "columns": columns,
-        "sql": view.sql,
+        "sql": catalog.visible_text(view),
         "has_hidden_order": order.len() < view.order.len(),
         "order": order,
         "reads": reads,
