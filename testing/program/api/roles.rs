@@ -102,6 +102,34 @@ async fn a_dashboard_reads_only_its_views_and_learns_of_no_others() {
 }
 
 #[tokio::test]
+async fn a_granted_view_does_not_name_what_its_role_may_not_see() {
+    let depot = Depot::open().await;
+    let schema = "CREATE MATERIALIZED VIEW total AS TABLE payroll; CREATE MATERIALIZED VIEW hubs AS TABLE by_hub;
+                  GRANT SELECT ON total, hubs TO dashboard; ALTER ROLE dashboard VIEW LIMIT 1";
+    depot.owner.sql(schema).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let own = "CREATE OR REPLACE MATERIALIZED VIEW own AS SELECT hub AS mine FROM by_hub";
+    wall.sql(own).await.expect(200);
+    let mixed = "CREATE MATERIALIZED VIEW mixed AS SELECT mine FROM own, wages; GRANT SELECT ON mixed TO dashboard;
+                 ALTER MATERIALIZED VIEW payroll SUSPEND";
+    depot.owner.sql(mixed).await.expect(200);
+
+    let mut replies = vec![wall.get("/v1/catalog").await];
+    for listing in ["SHOW VIEWS", "SHOW MATERIALIZED VIEWS", "TABLE pg_matviews"] {
+        replies.push(wall.sql(listing).await);
+    }
+    assert!(replies.iter().all(|reply| reply.text.contains("TABLE by_hub")));
+    replies.extend([wall.get("/v1/views/total").await, wall.sql(own).await]);
+    for reply in replies {
+        assert!(!["scans", "wages", "payroll"].iter().any(|name| reply.text.contains(name)), "{}", reply.text);
+    }
+
+    depot.owner.sql("REVOKE ALL ON by_hub FROM dashboard").await.expect(200);
+    let listed = wall.sql("SHOW VIEWS").await.text;
+    assert!(listed.contains("AS mine FROM by_hub") && !listed.contains("TABLE by_hub"), "{listed}");
+}
+
+#[tokio::test]
 async fn a_transaction_does_not_open_the_tables_behind_a_view() {
     let depot = Depot::open().await;
     depot.owner.sql("GRANT INSERT ON scans TO dashboard").await.expect(200);
@@ -310,6 +338,35 @@ async fn revoking_ends_a_subscription_that_is_waiting_for_a_backfill() {
         assert!((400..500).contains(&reply.status), "{}", reply.text);
     }
     depot.owner.sql("DROP MATERIALIZED VIEW endless CASCADE").await.expect(200);
+}
+
+#[tokio::test]
+async fn revoking_ends_the_reads_that_are_waiting_for_its_view_and_no_others() {
+    let depot = Depot::open().await;
+    depot.owner.sql("INSERT INTO scans VALUES (1000, 9)").await.expect(200);
+    let view = "CREATE MATERIALIZED VIEW endless AS
+                    SELECT count(*) FROM scans, generate_series(1, parcel * 1000000000000) n WHERE n % 7 = hub;
+                GRANT SELECT ON endless TO dashboard;
+                CREATE ROLE other; GRANT SELECT ON endless, by_hub TO other";
+    depot.owner.sql(view).await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    let other = depot.client("other", "other").await;
+    let revoked = async {
+        let replies = tokio::join!(wall.get("/v1/views/endless"), wall.sql("TABLE endless"));
+        depot.owner.sql("PURGE FROM scans WHERE hub = 9").await.expect(200);
+        [replies.0, replies.1]
+    };
+    let revoke = async {
+        while depot.owner.rows("SHOW SESSIONS").await.to_string().matches("endless").count() < 3 {}
+        depot.owner.sql("REVOKE ALL ON by_hub FROM other").await.expect(200);
+        depot.owner.sql("REVOKE ALL ON endless FROM dashboard").await.expect(200);
+    };
+    let (revoked, kept, ()) = tokio::join!(revoked, other.get("/v1/views/endless"), revoke);
+    for reply in revoked {
+        // A statement that is bound only after the revocation finds no such view.
+        assert!(matches!(reply.status, 400 | 403), "{}", reply.text);
+    }
+    assert_eq!(kept.expect(200)["rows"], json!([[0]]));
 }
 
 #[tokio::test]

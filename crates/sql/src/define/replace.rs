@@ -54,6 +54,7 @@ fn affected_views(catalog: &Catalog, is_stale: impl Fn(&View) -> bool) -> (BTree
 }
 
 /// The edits that make `change`, and then create the `dependents` anew. `refusal` is the error if one of them would fail.
+/// Those that an administrator has suspended stay suspended.
 fn with_dependents(
     catalog: &Catalog,
     change: Edit,
@@ -66,7 +67,12 @@ fn with_dependents(
     let mut draft = catalog.clone();
     edits.iter().try_for_each(|edit| draft.edit(edit))?;
     edits.push(change);
+    let mut suspensions = Vec::new();
     for dependent in dependents {
+        // A role cannot replace such a view, and binding it would name what is hidden from the role.
+        if catalog.visible_text(dependent).is_none() {
+            return Err(Error::new(Code::DependentObjects, refusal).with_hint("Ask an administrator."));
+        }
         draft.edit(&edits[edits.len() - 1])?;
         let bind = |syntax: &_| bind_again(dependent, syntax, catalog, &draft);
         let view = with_view_syntax(&dependent.sql, dependent.materialized, bind).map_err(|error| {
@@ -75,8 +81,13 @@ fn with_dependents(
                 .with_hint("Keep the columns that it reads, or drop it first.")
         })?;
         check_replacement(&draft, &view)?;
+        if let Some(reason @ Catalog::SUSPENDED_BY_ADMINISTRATOR) = catalog.suspension(dependent.id) {
+            suspensions.push(Edit::Suspend { view: view.id, reason: reason.into() });
+        }
         edits.push(Edit::Replace(Arc::new(view)));
     }
+    // These come last, since no view can be created on a suspended one.
+    edits.extend(suspensions);
     Ok(edits)
 }
 
