@@ -137,13 +137,15 @@ impl Feed {
     }
 
     /// The views that have failed in this feed, or that the disk refused and has yet to take, each with the reason.
+    ///
+    /// A view about which the replicas disagree is left out, since no other mirror of them could serve it either.
     pub(crate) fn missing_views(&self) -> Vec<(ViewId, String)> {
         let ViewListing { views, refetched, .. } = self.listing();
         let reason = |view: &ViewFeed| match view.failure() {
             Some(failure) => Some(failure.message),
             None => (refetched.contains(&view.id()) && view.is_backfilling()).then(|| RowStore::NO_ROOM.into()),
         };
-        let without_content = views.values().filter(|view| view.complete().is_none());
+        let without_content = views.values().filter(|view| view.complete().is_none() && !view.is_disputed());
         without_content.filter_map(|view| Some((view.id(), reason(view)?))).collect()
     }
 }

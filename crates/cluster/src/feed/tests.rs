@@ -248,6 +248,24 @@ async fn replicas_that_disagree_stop_that_view_whichever_is_ahead() {
 }
 
 #[tokio::test]
+async fn a_mirror_misses_a_view_that_failed_there_but_not_one_about_which_the_replicas_disagree() {
+    let (right, right_views) = counters(2);
+    let (wrong, wrong_views) = counters(2);
+    let (mirror, mut follower, view) = mirror_of(&right);
+    let mut wrong_follower = Follower::new(&wrong, mirror.positions());
+    wrong_views[0].advance(CommitTime(START + 50), &rows(&[(7, 1)]));
+    count(&right_views[0], 1);
+    relay(&right, &mut follower, &mirror);
+    relay(&wrong, &mut wrong_follower, &mirror);
+    assert!(view.failure().unwrap().message.contains("disagree"));
+    assert_eq!(mirror.missing_views(), []);
+
+    let other = right_views[1].id();
+    let failure = mirror.listing().views[&other].fail("its rows are damaged");
+    assert_eq!(mirror.missing_views(), [(other, failure.message)]);
+}
+
+#[tokio::test]
 async fn a_mirror_that_fell_out_of_the_history_starts_afresh_and_leaves_no_gap_to_resume_over() {
     let (feed, views) = counters(1);
     let (mirror, mut follower, view) = mirror_of(&feed);

@@ -160,6 +160,11 @@ impl ViewFeed {
         self.failure().is_some_and(|failure| failure == stopped(RowStore::NO_ROOM))
     }
 
+    /// Whether the view has failed in this feed because its replicas disagree about its content.
+    pub(super) fn is_disputed(&self) -> bool {
+        self.failure().is_some_and(|failure| failure.detail.as_deref() == Some(ONE_IS_WRONG))
+    }
+
     /// Whether the view holds any errors at its latest complete time, so that reads of it fail.
     pub fn is_broken(&self) -> bool {
         let errors = |history: &History| {
@@ -447,6 +452,7 @@ fn history_gone(wanted: CommitTime, since: CommitTime) -> Error {
 }
 
 const HOW_TO_RESTART: &str = "To have it computed again, run ALTER MATERIALIZED VIEW ... SUSPEND, and then RESUME.";
+const ONE_IS_WRONG: &str = "One of the two has computed a wrong answer, and there is no telling which.";
 
 fn stopped(reason: &str) -> Error {
     let message = format!("the view was stopped: {reason}");
@@ -458,6 +464,6 @@ fn stopped(reason: &str) -> Error {
 
 fn disagreement(time: CommitTime) -> Error {
     Error::new(Code::Damaged, format!("the view was stopped, because its replicas disagree about it at time {time}"))
-        .with_detail("One of the two has computed a wrong answer, and there is no telling which.")
+        .with_detail(ONE_IS_WRONG)
         .with_hint(format!("{HOW_TO_RESTART} Please report this: it means a bug, or faulty hardware."))
 }
