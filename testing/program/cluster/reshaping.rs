@@ -2,10 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::time::Duration;
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
 
 use deltaflow_launcher::{Address, ClusterConfig, health};
 use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::time::sleep;
 
 use crate::engine::until;
@@ -139,6 +141,17 @@ async fn interrupt_at_standby(cluster: &Cluster, verb: &str, arguments: &[&str])
     sequencers.iter().for_each(|name| cluster.signal(name, Signal::CONT));
 }
 
+/// Gives commands another `config` than the nodes have, as if those were on other machines. Nodes do not notice a file that has
+/// the same time of modification as the last.
+async fn configure_commands_only(cluster: &Cluster, config: &ClusterConfig) {
+    cluster.run("up", &[]).await;
+    let file = cluster.config_file();
+    let mut draft = File::create(file.with_extension("draft")).unwrap();
+    draft.write_all(toml::to_string(config).unwrap().as_bytes()).unwrap();
+    draft.set_modified(file.metadata().unwrap().modified().unwrap()).unwrap();
+    fs::rename(file.with_extension("draft"), &file).unwrap();
+}
+
 #[tokio::test]
 async fn a_command_finishes_a_change_that_other_machines_have_made_without_it() {
     let cluster = Cluster::up("--nodes 12", &[]).await;
@@ -148,16 +161,8 @@ async fn a_command_finishes_a_change_that_other_machines_have_made_without_it() 
     cluster.run("reshard", &["--shards", "2"]).await;
     let finished = cluster.config();
 
-    // The command is given the files that a machine without workers may be left with. The nodes stand for those of the other
-    // machines, and do not notice a file that has the same time of modification as the last.
-    let file = cluster.config_file();
-    let falls_behind = async |earlier: &ClusterConfig| {
-        cluster.run("up", &[]).await;
-        let mut draft = File::create(file.with_extension("draft")).unwrap();
-        draft.write_all(toml::to_string(earlier).unwrap().as_bytes()).unwrap();
-        draft.set_modified(file.metadata().unwrap().modified().unwrap()).unwrap();
-        fs::rename(file.with_extension("draft"), &file).unwrap();
-    };
+    // The command is given the files that a machine without workers may be left with.
+    let falls_behind = async |earlier: &ClusterConfig| configure_commands_only(&cluster, earlier).await;
     for earlier in [&interrupted, &unbegun] {
         falls_behind(earlier).await;
         cluster.run("upgrade", &[]).await;
@@ -181,4 +186,23 @@ async fn a_command_that_is_run_again_with_another_size_begins_a_new_pool() {
     assert_eq!((resized.threads, resized.workers.len()), (Some(1), 5));
     cluster.run("upgrade", &["--threads", "1", "--nodes", "15", "--worker-machines", &resized.workers[0].host]).await;
     assert_eq!(cluster.config(), resized);
+}
+
+#[tokio::test]
+async fn a_pool_does_not_take_over_while_another_machine_runs_its_workers_at_an_earlier_size() {
+    let cluster = Cluster::up("--nodes 12", &[]).await;
+    interrupt_at_standby(&cluster, "reshard", &["--shards", "1", "--memory", "321MiB"]).await;
+    let mut resized = cluster.config();
+    resized.standby.as_mut().unwrap().memory = "432MiB".parse().ok();
+    configure_commands_only(&cluster, &resized).await;
+
+    let mut command = deltaflow();
+    command.args(["cluster", "reshard"]).arg(cluster.config_file().parent().unwrap());
+    let mut command = command.args(["--shards", "1", "--memory", "432MiB"]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut reports = BufReader::new(command.stderr.take().unwrap()).lines();
+    while !reports.next_line().await.unwrap().expect("the command should wait").contains("another size") {}
+    assert_eq!(cluster.config(), resized);
+
+    File::open(cluster.config_file()).unwrap().set_modified(SystemTime::now()).unwrap();
+    assert!(command.wait().await.unwrap().success());
 }

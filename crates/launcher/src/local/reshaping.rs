@@ -7,14 +7,16 @@
 //! A worker or a store is stopped only once the log states a layout that does without it.
 
 use std::fs;
+use std::future::ready;
 use std::io::ErrorKind;
 
 use anyhow::{Context, Result, ensure};
 use deltaflow_quorum::ClusterLayout;
-use tokio::time::sleep;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
 
-use super::{LocalCluster, POLL_EVERY, REPORT_EVERY, write_config};
-use crate::{Address, ClusterConfig, JoiningStore, LeavingStore, NodeName, NodeRole, Reshard, health};
+use super::{ASKED_AT_ONCE, LocalCluster, POLL_EVERY, REPORT_EVERY, write_config};
+use crate::{Address, ClusterConfig, JoiningStore, LeavingStore, NodeName, NodeRole, Reshard, WorkerPool, health};
 
 impl LocalCluster {
     /// Changes the number of shards. New workers compute every view beside the old ones, and then take over from them.
@@ -28,7 +30,7 @@ impl LocalCluster {
             if !self.config.standby.as_ref().is_some_and(|standby| reshard.is_met_by(standby, &self.config)) {
                 self.add_standby(reshard, &announce).await?;
             }
-            self.promote_standby(&announce).await?;
+            self.promote_standby(reshard, &announce).await?;
         }
         self.remove_standby(&announce).await
     }
@@ -91,14 +93,37 @@ impl LocalCluster {
         self.change_config(reshard.begin(&self.config, |worker| self.own_host(worker))?)
     }
 
-    /// Has the standby pool serve, once it has caught up. The other pool stands by from then on.
-    pub(super) async fn promote_standby(&mut self, announce: impl Fn(&str)) -> Result<()> {
+    /// Has the standby pool serve, once it has caught up and is as `reshard` asks on every machine. The other pool stands by
+    /// from then on.
+    pub(super) async fn promote_standby(&mut self, reshard: &Reshard, announce: impl Fn(&str)) -> Result<()> {
         let standby = self.config.standby.as_ref().context("the cluster has no standby pool")?;
         let names = Vec::from_iter(standby.names());
         announce(&format!("{} new workers are computing the views in {} shards", names.len(), standby.shards()));
-        self.await_nodes(&names).await?;
+        let mut report_at = Instant::now();
+        loop {
+            self.await_nodes(&names).await?;
+            let Some(name) = self.worker_of_another_size(standby, reshard).await else { break };
+            if Instant::now() >= report_at {
+                eprintln!("waiting for {name}: it was given another size; run the same command on its machine");
+                report_at = Instant::now() + REPORT_EVERY;
+            }
+            sleep(POLL_EVERY).await;
+        }
         announce("the new workers have caught up, and are taking over");
         self.change_config(self.config.with_pools_swapped())
+    }
+
+    /// A worker of `pool` that an earlier command with other flags has left running on another machine. It has the name and
+    /// the address of the worker that is to replace it.
+    async fn worker_of_another_size(&self, pool: &WorkerPool, reshard: &Reshard) -> Option<NodeName> {
+        let differs = async |name| {
+            let config = health::ask_for_config(&self.config, name).await?;
+            // What no flag gives may differ, since its default depends on the machine.
+            let is_as_asked = config.pool_of(name).is_some_and(|its| its == *pool || reshard.is_met_by(&its, &config));
+            (!is_as_asked).then_some(name)
+        };
+        let answers = stream::iter(pool.names()).map(differs).buffer_unordered(ASKED_AT_ONCE);
+        answers.filter_map(ready).next().await
     }
 
     /// Stops the standby pool, once the log and every gateway rely on the other.

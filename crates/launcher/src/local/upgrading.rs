@@ -53,7 +53,7 @@ impl LocalCluster {
                 if !has_standby {
                     self.add_standby(&same_shards, &announce).await?;
                 }
-                self.promote_standby(&announce).await?;
+                self.promote_standby(&same_shards, &announce).await?;
             }
             self.remove_standby(&announce).await?;
         }
