@@ -10,7 +10,7 @@ a standby worker needs a checkpoint.
 **Fix.** Only views that an administrator has created count, both for their lag and for their failures. The reason names the slowest view. A live query without content is
 stopped by the same rule as any other, judged by the time that its backfill has reached.
 
-A reader who starts another slow query whenever one is stopped still holds up a standby pool, by another cause, which is found-110.
+A reader who starts another slow query whenever one is stopped still held up a standby pool, by another cause, which is [found-110](bug-found-110-slow-live-queries-in-turn.md).
 
 **Test.** `a_standby_pool_waits_for_a_view_that_lags_and_names_it_but_never_for_a_live_query` in `crates/cluster/src/tests/failover.rs`, and
 `a_live_query_is_blamed_for_a_backfill_that_falls_behind_unless_the_replica_began_with_it` in `crates/cluster/src/replica/live_lags.rs`.

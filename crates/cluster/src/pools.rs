@@ -49,6 +49,11 @@ impl PoolMirrors {
         self.mirrors.borrow()[0].clone()
     }
 
+    /// The mirrors of all pools.
+    pub(crate) fn all(&self) -> Vec<Arc<Mirror>> {
+        self.mirrors.borrow().clone()
+    }
+
     /// The view that the catalog listed under `id` as of `listed_at`, from whichever pool can tell first.
     pub(crate) async fn view(&self, id: ViewId, listed_at: CommitTime) -> Result<Arc<ViewFeed>> {
         let mut changes = self.mirrors.clone();

@@ -166,6 +166,17 @@ impl Replicas {
         }
     }
 
+    /// Whether any worker that answers, in the serving pool or a standby pool, has missed several checkpoints.
+    pub async fn is_checkpoint_overdue(&self) -> bool {
+        let stats = match &*self.location {
+            ReplicaLocation::Local(..) => self.stats().await,
+            ReplicaLocation::Remote(pools) => {
+                futures::future::join_all(pools.all().iter().map(|mirror| mirror.stats())).await.concat()
+            }
+        };
+        stats.iter().any(ProcessStats::is_checkpoint_overdue)
+    }
+
     /// Measures `tables`, if possible as of the tick `at_least` or later. It takes half a second at most, and leaves
     /// out the tables about which no worker has answered by then.
     pub async fn statistics(&self, tables: Vec<TableId>, at_least: CommitTime) -> Statistics {

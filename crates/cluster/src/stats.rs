@@ -14,6 +14,8 @@ use crate::replica::Condition;
 /// A replica is caught up while it has completed all that the log held this long ago. That is more than the lag at
 /// which input is held back, so that overload alone doesn't make a replica unready.
 pub(crate) const CAUGHT_UP_WITHIN: Duration = Duration::from_secs(3);
+/// A checkpoint is overdue once a process has gone this long without one, which is four of the usual intervals.
+const CHECKPOINT_OVERDUE_AFTER: Duration = Duration::from_secs(20);
 
 /// The statistics of one worker process, for `/metrics`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +43,12 @@ impl ProcessStats {
     /// The statistics of a worker that is in no replica.
     pub(crate) fn of_spare(node: &str) -> Self {
         Self { is_spare: true, is_in_order: true, ..HealthReadings::default().stats(node, Vec::new()) }
+    }
+
+    /// Whether the process has long saved no checkpoint. One that has none at all is judged by the age of its engine.
+    pub(crate) fn is_checkpoint_overdue(&self) -> bool {
+        let uptime = self.workers.iter().map(|worker| worker.uptime).max();
+        self.checkpoint_age.or(uptime).is_some_and(|age| age > CHECKPOINT_OVERDUE_AFTER)
     }
 }
 

@@ -530,6 +530,45 @@ async fn a_live_query_that_has_no_answer_yet_is_dropped_once_nobody_waits_for_it
 }
 
 #[tokio::test]
+async fn a_role_cannot_replace_a_stopped_live_query_until_an_overdue_checkpoint_is_saved() {
+    // A file in the place of their folder keeps checkpoints from being saved.
+    let data = TempDir::new().unwrap();
+    let obstacle = data.path().join("checkpoints");
+    std::fs::write(&obstacle, "").unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, server) = launch_with(program, data.path(), &["--token=sesame"]).await;
+    let owner = server.bearing("sesame");
+    owner.sql("CREATE TABLE t (n int); CREATE ROLE wall; GRANT SELECT ON t TO wall").await.expect(200);
+    let wall = server.bearing(owner.rows("CREATE TOKEN wall FOR ROLE wall").await[0][1].as_str().unwrap());
+    let subscribe = async |client, query: &str| live::query(client, query, &json!([])).send().await.unwrap();
+    let stopped = subscribe(&wall, "SELECT 0").await;
+    assert_eq!(stopped.status(), 200);
+    let id = owner.rows("SHOW LIVE QUERIES").await[0][0].take();
+
+    // The worker's age is at least this, and its statistics follow within moments.
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    let running = subscribe(&wall, "SELECT 1").await;
+    assert_eq!(running.status(), 200, "none of the role's queries has been stopped");
+    owner.sql(&format!("CANCEL QUERY {}", id.as_str().unwrap())).await.expect(200);
+    let mut attempts = (2..30).map(|n| format!("SELECT {n}"));
+    let (refused, refusal) = loop {
+        let query = attempts.next().expect("a new query is refused");
+        match subscribe(&wall, &query).await {
+            response if response.status() == 200 => tokio::time::sleep(Duration::from_secs(1)).await,
+            response => break (query, response),
+        }
+    };
+    assert_eq!(refusal.status(), 429);
+    assert!(refusal.text().await.unwrap().contains("a checkpoint is overdue"));
+    assert_eq!(subscribe(&wall, "SELECT 1").await.status(), 200, "this query is running already");
+    assert_eq!(subscribe(&owner, &refused).await.status(), 200, "other roles are not refused");
+
+    std::fs::remove_file(obstacle).unwrap();
+    let admitted = async { while subscribe(&wall, &refused).await.status() != 200 {} };
+    tokio::time::timeout(Duration::from_secs(100), admitted).await.expect("the role is admitted again");
+}
+
+#[tokio::test]
 async fn revoking_ends_a_subscription_that_is_waiting_for_its_first_answer() {
     let depot = Depot::open().await;
     let request = await_endless_query(&depot).await;

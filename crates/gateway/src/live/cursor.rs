@@ -244,7 +244,12 @@ impl LiveSource {
         let first = query.clone();
         loop {
             match Self::new(gateway, &head, &query, values) {
-                None => gateway.create_live(query, &head, &gateway.rights(caller)?).await?,
+                None => {
+                    if !is_under_way {
+                        gateway.check_room_for_checkpoint(&query.role, &head.catalog).await?;
+                    }
+                    gateway.create_live(query, &head, &gateway.rights(caller)?).await?
+                }
                 Some(source) => {
                     let maintained = source.maintained(gateway, values, head.time);
                     let outcome =

@@ -57,6 +57,8 @@ pub(crate) struct LiveQueries {
     bound: Mutex<BoundQueries>,
     /// Held while a live query is created, so that subscribers who arrive together plan it once.
     creating: tokio::sync::Mutex<()>,
+    /// When the workers last said whether a checkpoint is overdue, and whether one was.
+    checkpoint_overdue: tokio::sync::Mutex<Option<(Instant, bool)>>,
 }
 
 /// The queries that roles have bound against one version of the catalog.
@@ -132,6 +134,35 @@ impl Gateway {
             bound.by_role_and_text.entry(key).or_insert_with(|| query.clone());
         }
         Ok(query)
+    }
+
+    /// Refuses a new live query to a `role` that has a stopped one, while a checkpoint is overdue.
+    ///
+    /// A checkpoint waits for every live query, and is abandoned if one is stopped first. So a role that replaced its slow
+    /// queries as they were stopped would prevent them all. A stopped query stays in the catalog for a minute, which
+    /// outlasts the role's other slow ones.
+    async fn check_room_for_checkpoint(&self, role: &str, catalog: &Catalog) -> Result<()> {
+        let is_stopped = |id| catalog.suspension(id).is_some();
+        if !catalog.live_queries().iter().any(|(&id, query)| query.role == role && is_stopped(id)) {
+            return Ok(());
+        }
+        // The answer is reused, or a client that tries again at once would have every worker asked each time.
+        let mut known = self.live_queries.checkpoint_overdue.lock().await;
+        let is_overdue = match *known {
+            Some((at, is_overdue)) if at.elapsed() < UPKEEP_EVERY => is_overdue,
+            _ => {
+                let is_overdue = self.replicas.is_checkpoint_overdue().await;
+                *known = Some((Instant::now(), is_overdue));
+                is_overdue
+            }
+        };
+        if is_overdue {
+            let message =
+                "the role may start no live query now: one of its own was stopped, and a checkpoint is overdue";
+            return Err(Error::new(Code::Overloaded, message)
+                .with_hint("Try again in a minute, and make the query that was stopped cheaper."));
+        }
+        Ok(())
     }
 
     /// Adds `query`, which was bound at `head`, to the catalog. It does nothing if the catalog has changed since.
