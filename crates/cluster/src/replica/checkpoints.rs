@@ -17,6 +17,7 @@ use tokio::sync::{Semaphore, oneshot};
 use super::caught_up::views_reach;
 use super::driver::DriverRequest;
 use super::process::Saver;
+use super::queries::UNCLAIMED_QUERY_TIMEOUT;
 use super::{Replica, stopped};
 use crate::checkpoint::CheckpointHead;
 use crate::feed::{History, ViewFeed};
@@ -25,6 +26,10 @@ use crate::threads::blocking;
 /// While its checkpoints fail, a replica in a cluster of several shards retains the log for its last good checkpoint
 /// this long, since starting without a checkpoint may make every other replica start again too.
 const MAX_LOG_RETENTION: Duration = Duration::from_secs(600);
+/// Roles' ad-hoc queries are paused once checkpoints have been abandoned for this many intervals, which is a minute.
+const PAUSE_QUERIES_AFTER_INTERVALS: u32 = 12;
+/// The pause lasts for this many intervals after the last query has ended, so that every replica begins a checkpoint.
+const PAUSE_QUERIES_FOR_INTERVALS: u32 = 3;
 
 /// Takes checkpoints until the replica stops, and lets the log be trimmed up to the older of the last two.
 pub(super) async fn keep_saving(
@@ -38,6 +43,7 @@ pub(super) async fn keep_saving(
     // The first checkpoint comes early. A process without one does not count as caught up, and a new replica may be
     // waiting for it.
     let mut rest = saver.every / 5;
+    let mut abandoned_since = None;
     loop {
         tokio::time::sleep(rest).await;
         // During a checkpoint the workers retain their runs until the slowest view reaches it, so let the views catch
@@ -49,6 +55,11 @@ pub(super) async fn keep_saving(
         };
         // If the save was slow, wait about as long again, so that the disk is not kept busy all the time.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
+        let is_abandoned = !saved && replica.health.lock().checkpoint_failure.is_none();
+        abandoned_since = (is_abandoned && has_role_queries(&position)).then(|| abandoned_since.unwrap_or(began));
+        if abandoned_since.take_if(|since| since.elapsed() > PAUSE_QUERIES_AFTER_INTERVALS * saver.every).is_some() {
+            pause_queries(replica, writer, PAUSE_QUERIES_FOR_INTERVALS * saver.every).await;
+        }
         if saved || gives_up_last_checkpoint(replica.exchange.place(), position.running - last_saved.running) {
             // The previous checkpoint is kept as a fallback, so the log must retain the ticks that follow it.
             let older = std::mem::replace(&mut last_saved, position);
@@ -56,6 +67,24 @@ pub(super) async fn keep_saving(
             replica.exchange.note_saved(older.time);
         }
     }
+}
+
+/// Whether the log holds ad-hoc queries of roles other than administrators, as it does only with several shards.
+fn has_role_queries(position: &Position) -> bool {
+    position.catalog.ad_hoc_queries().values().any(|query| query.max_bytes.is_some())
+}
+
+/// Has roles' new ad-hoc queries wait until those in the log have ended, which is when this returns, and for `longer`.
+///
+/// A checkpoint holds the queries in the log, and is abandoned if one ends before it has reached the checkpoint's time.
+/// So slow queries that overlap would prevent every checkpoint.
+async fn pause_queries(replica: &Replica, writer: &Writer, longer: Duration) {
+    tracing::warn!("ad-hoc queries keep checkpoints from being saved, so roles' new queries wait for the next");
+    let pause_for = |length| replica.health.lock().queries_paused_until = Some(Instant::now() + length);
+    pause_for(UNCLAIMED_QUERY_TIMEOUT + longer);
+    let mut positions = writer.positions();
+    tokio::time::timeout(UNCLAIMED_QUERY_TIMEOUT, positions.wait_for(|it| !has_role_queries(it))).await.ok();
+    pause_for(longer);
 }
 
 /// Whether a replica whose checkpoints have been failing for `failing_for` stops retaining the log for the last good

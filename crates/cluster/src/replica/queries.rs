@@ -24,7 +24,7 @@ use crate::feed::Content;
 pub(super) const FIRST_ID: u64 = 1 << 63;
 /// How long a query that this replica did not propose stays in the log. It may be the other replica's, or its caller
 /// may be gone.
-const UNCLAIMED_QUERY_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const UNCLAIMED_QUERY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// An ad-hoc query, and the channels to its caller.
 pub(super) struct QueryRequest {

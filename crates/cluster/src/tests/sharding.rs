@@ -99,6 +99,51 @@ async fn a_leaf_that_has_stopped_still_has_the_messages_that_its_root_shard_neve
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn checkpoints_go_on_although_a_role_gives_up_one_slow_query_after_another() {
+    let mut world = TestWorld::new().await;
+    let (layers, _) = settled(&mut world).await;
+    let stamp = world.churn().await;
+    let in_log = || world.writer.latest().catalog.ad_hoc_queries().len();
+    let ask = |copies: usize| {
+        let query = format!(
+            "SELECT count(*) FROM parcels, generate_series(1, {copies}) n WHERE md5(repeat((id + n)::text, 20)) = ''"
+        );
+        Box::pin(layers.owner().query(world.bind(&query), stamp, Some(u64::MAX)))
+    };
+
+    // Each query is given up once the next is in the log, or has waited for a second.
+    let asking = async {
+        let mut _running = None;
+        for copies in 500_000.. {
+            let mut next = ask(copies);
+            let overlap = async {
+                tokio::time::timeout(Duration::from_secs(1), until(async || in_log() > 1)).await.ok();
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            };
+            tokio::select! {
+                answer = &mut next => panic!("the query is not slow: {:?}", answer.err()),
+                () = overlap => _running = Some(next),
+            }
+        }
+    };
+    let saved = async {
+        until(async || in_log() > 0).await;
+        let time = world.head().await.time;
+        for replica in 0..SHARDING.shards() {
+            let folder = world.host(&replica.to_string()).folder;
+            until(async || folder.parts().await.iter().any(|part| part.checkpoint.time >= time)).await;
+        }
+    };
+    tokio::select! {
+        () = asking => unreachable!(),
+        () = saved => {}
+    }
+    with_timeout(layers.owner().query(world.bind("SELECT count(*) FROM parcels"), stamp, Some(u64::MAX)))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_one_off_query_goes_through_the_log_and_leaves_nothing_behind() {
     let mut world = TestWorld::new().await;
     let (layers, _) = settled(&mut world).await;

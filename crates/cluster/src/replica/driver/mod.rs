@@ -76,7 +76,8 @@ pub(super) struct Driver {
     running: Duration,
     woke: Instant,
     queries: Queries,
-    /// The ad-hoc queries that wait for a sliced backfill, each with the value of `running` at which it is tried again.
+    /// The ad-hoc queries that wait for a sliced backfill or a checkpoint, each with the value of `running` at which it is
+    /// tried again.
     postponed: VecDeque<(Duration, QueryRequest)>,
     slice_proposer: SliceProposer,
     /// The time of the last checkpoint that was begun or restored.
@@ -278,11 +279,13 @@ impl Driver {
     }
 
     /// Plans an ad-hoc query. With one shard it is installed at once, and with several it is proposed to the log.
-    /// A query that needs what a sliced backfill has yet to compute is postponed.
+    /// A query that needs what a sliced backfill has yet to compute is postponed, and so is a role's while they are paused.
     async fn begin_query(&mut self, request: QueryRequest) {
+        let paused_until = request.max_bytes.and_then(|_| self.health.lock().queries_paused_until);
+        let is_paused = paused_until.is_some_and(|until| Instant::now() < until);
         if request.answer.is_closed() {
             return;
-        } else if request.relation.views().any(|view| self.planner.is_backfilling(view)) {
+        } else if is_paused || request.relation.views().any(|view| self.planner.is_backfilling(view)) {
             return self.postponed.push_back((self.running + POSTPONE_FOR, request));
         }
         let relation = request.relation.clone();
