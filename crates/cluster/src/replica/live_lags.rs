@@ -12,6 +12,9 @@ use deltaflow_model::{CommitTime, ViewId};
 /// How long a live query that is far behind may go without gaining. It outlasts one large change, and a query that has
 /// not gained by then is about half a minute late.
 const MUST_GAIN_WITHIN: Duration = Duration::from_secs(20);
+/// How long after a restart from a checkpoint a live query may take to pass the time at which the replica caught up. It
+/// has only the ticks since that checkpoint to repeat, which the views have done already.
+const MUST_RESUME_WITHIN: Duration = Duration::from_secs(120);
 
 /// For each live query that is far behind its tables, its least lag since it fell so far, and when it had that.
 #[derive(Default)]
@@ -32,7 +35,8 @@ impl LiveQueryLags {
 /// The lag that a live query which is `complete` at a time is to blame for, given the time of the `slowest` view.
 ///
 /// It has none until it has passed the time at which the replica caught up. Before that it may be computed again after a
-/// loss of state, during which its complete time stays where it was, however fast it gains.
+/// loss of state, during which its complete time stays where it was, however fast it gains. A replica that
+/// `has_kept_state` computes nothing again, so there this excuse lasts only for [`MUST_RESUME_WITHIN`].
 ///
 /// A query that has no content yet is judged by the time that its backfill has `reached`, since checkpoints wait for that too.
 pub(super) fn own_lag(
@@ -40,9 +44,11 @@ pub(super) fn own_lag(
     reached: Option<CommitTime>,
     caught_up_at: CommitTime,
     slowest: CommitTime,
+    has_kept_state: bool,
 ) -> Option<Duration> {
     let complete = complete.or(reached)?;
-    (complete >= caught_up_at).then(|| slowest.since(complete))
+    let should_have_resumed = has_kept_state && slowest > caught_up_at.saturating_add(MUST_RESUME_WITHIN);
+    (complete >= caught_up_at || should_have_resumed).then(|| slowest.since(complete))
 }
 
 #[cfg(test)]
@@ -52,16 +58,30 @@ mod tests {
     #[test]
     fn a_live_query_is_not_blamed_for_a_rebuild_or_for_a_lag_that_views_share() {
         let at = |seconds: u64| CommitTime(seconds * 1000);
-        assert_eq!(own_lag(Some(at(19)), None, at(22), at(60)), None, "it is being computed again");
-        assert_eq!(own_lag(Some(at(25)), None, at(22), at(24)), Some(Duration::ZERO), "a view is further behind");
-        assert_eq!(own_lag(Some(at(25)), None, at(22), at(60)), Some(Duration::from_secs(35)));
+        assert_eq!(own_lag(Some(at(19)), None, at(22), at(60), false), None, "it is being computed again");
+        assert_eq!(
+            own_lag(Some(at(25)), None, at(22), at(24), false),
+            Some(Duration::ZERO),
+            "a view is further behind"
+        );
+        assert_eq!(own_lag(Some(at(25)), None, at(22), at(60), false), Some(Duration::from_secs(35)));
     }
 
     #[test]
     fn a_live_query_is_blamed_for_a_backfill_that_falls_behind_unless_the_replica_began_with_it() {
-        let lag = |reached| own_lag(None, Some(CommitTime(reached)), CommitTime(22_000), CommitTime(60_000));
+        let lag = |reached| own_lag(None, Some(CommitTime(reached)), CommitTime(22_000), CommitTime(60_000), false);
         assert_eq!(lag(25_000), Some(Duration::from_secs(35)));
         assert_eq!(lag(19_000), None);
+    }
+
+    #[test]
+    fn a_restart_from_a_checkpoint_does_not_excuse_a_live_query_for_ever() {
+        let at = |seconds: u64| CommitTime(seconds * 1000);
+        for (complete, reached) in [(None, Some(at(19))), (Some(at(19)), None)] {
+            assert_eq!(own_lag(complete, reached, at(22), at(60), true), None, "it may be replaying");
+            assert_eq!(own_lag(complete, reached, at(22), at(219), true), Some(Duration::from_secs(200)));
+            assert_eq!(own_lag(complete, reached, at(22), at(9000), false), None, "a rebuild may take hours");
+        }
     }
 
     #[test]

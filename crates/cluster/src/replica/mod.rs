@@ -171,6 +171,7 @@ impl ReplicaRunner {
         let Self { replica, requests, parts_saved } = self;
         let Restored { part, ledger, progress } = restored;
         let is_from_tables = part.head.is_none();
+        let has_kept_state = !is_from_tables && part.workers.iter().all(|worker| worker.rescaling.is_none());
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
         // If the replica is being led again, its feed has already let through queries that need this time.
         let reached_before = replica.feed.listing().time;
@@ -187,7 +188,15 @@ impl ReplicaRunner {
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
         let saving = checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
-        let driver = Driver::new(process, publisher, opened, host.clone(), writer.clone(), replica.health.clone());
+        let driver = Driver::new(
+            process,
+            publisher,
+            opened,
+            has_kept_state,
+            host.clone(),
+            writer.clone(),
+            replica.health.clone(),
+        );
         tokio::select! {
             error = driver.run(reader, requests, reached_before, &progress, done) => error,
             error = saving => error,

@@ -70,6 +70,8 @@ pub(super) struct Driver {
     is_member_short: bool,
     /// The time at which the replica began.
     opened_at: CommitTime,
+    /// Whether the replica began from a checkpoint of its own shape, and so has no state to compute again.
+    has_kept_state: bool,
     /// For each view that has no content yet, the time of the tick that was the last when a periodic check first saw it.
     begun_at: HashMap<ViewId, CommitTime>,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
@@ -107,6 +109,7 @@ impl Driver {
         process: Process,
         publisher: Publisher,
         Opened { position, planner, build, lookahead }: Opened,
+        has_kept_state: bool,
         host: Host,
         writer: Writer,
         health: SharedHealth,
@@ -124,6 +127,7 @@ impl Driver {
             last_resort: LastResort::default(),
             is_member_short: false,
             opened_at: position.time,
+            has_kept_state,
             begun_at: views.iter().map(|&(view, _)| (view, position.time)).collect(),
             position,
             planner,

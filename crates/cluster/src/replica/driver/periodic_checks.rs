@@ -156,7 +156,9 @@ impl Driver {
         let backfills = self.slice_proposer.status.borrow();
         let sliced = |id: &ViewId| backfills.views.get(id).filter(|_| self.planner.is_backfilling(*id));
         let reached = |id| sliced(id).map(|backfill| backfill.frontier).or(self.begun_at.get(id).copied());
-        let own_lag = |id| live_lags::own_lag(self.positions.get(id)?.0, reached(id), self.caught_up_at?, slowest);
+        let own_lag = |id| {
+            live_lags::own_lag(self.positions.get(id)?.0, reached(id), self.caught_up_at?, slowest, self.has_kept_state)
+        };
         let lags = live.filter_map(|id| Some((*id, own_lag(id)?)));
         let left_behind = self.live_lags.left_behind(lags, self.running);
         left_behind.into_iter().map(|id| (id, "it keeps falling behind".into())).collect()
