@@ -14,4 +14,4 @@ We did not let a checkpoint leave out the nodes of a stopped query. A replica of
 **Test.** `a_role_cannot_replace_a_stopped_live_query_until_an_overdue_checkpoint_is_saved` in `testing/program/api/intruders.rs`.
 
 **Cost.** The role's sound new queries are refused too, for up to a minute after each stop, even if the checkpoint is late for another reason such as a rebuild.
-The rule is for each role, so that none can have another's refused. Several roles that take turns can therefore still prevent checkpoints.
+One role cannot have another's refused. But several roles might take turns, so while two have stopped queries, every role is refused.

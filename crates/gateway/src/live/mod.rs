@@ -140,10 +140,11 @@ impl Gateway {
     ///
     /// A checkpoint waits for every live query, and is abandoned if one is stopped first. So a role that replaced its slow
     /// queries as they were stopped would prevent them all. A stopped query stays in the catalog for a minute, which
-    /// outlasts the role's other slow ones.
+    /// outlasts the role's other slow ones. Several roles might take turns, so if two have stopped queries, all are refused.
     async fn check_room_for_checkpoint(&self, role: &str, catalog: &Catalog) -> Result<()> {
-        let is_stopped = |id| catalog.suspension(id).is_some();
-        if !catalog.live_queries().iter().any(|(&id, query)| query.role == role && is_stopped(id)) {
+        let stopped = catalog.live_queries().iter().filter(|&(&id, _)| catalog.suspension(id).is_some());
+        let suspects = BTreeSet::from_iter(stopped.map(|(_, query)| query.role.as_str()));
+        if suspects.len() < 2 && !suspects.contains(role) {
             return Ok(());
         }
         // The answer is reused, or a client that tries again at once would have every worker asked each time.
@@ -157,10 +158,10 @@ impl Gateway {
             }
         };
         if is_overdue {
-            let message =
-                "the role may start no live query now: one of its own was stopped, and a checkpoint is overdue";
-            return Err(Error::new(Code::Overloaded, message)
-                .with_hint("Try again in a minute, and make the query that was stopped cheaper."));
+            let message = "the role may start no live query now, since others were stopped and a checkpoint is overdue";
+            return Err(Error::new(Code::Overloaded, message).with_hint(
+                "Try again in a minute. An administrator can find the stopped ones with SHOW LIVE QUERIES.",
+            ));
         }
         Ok(())
     }
