@@ -70,13 +70,16 @@ pub(super) struct Driver {
     is_member_short: bool,
     /// The time at which the replica began.
     opened_at: CommitTime,
+    /// Whether the replica began from a checkpoint of its own shape, and so has no state to compute again.
+    has_kept_state: bool,
     /// For each view that has no content yet, the time of the tick that was the last when a periodic check first saw it.
     begun_at: HashMap<ViewId, CommitTime>,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
     running: Duration,
     woke: Instant,
     queries: Queries,
-    /// The ad-hoc queries that wait for a sliced backfill, each with the value of `running` at which it is tried again.
+    /// The ad-hoc queries that wait for a sliced backfill or a checkpoint, each with the value of `running` at which it is
+    /// tried again.
     postponed: VecDeque<(Duration, QueryRequest)>,
     slice_proposer: SliceProposer,
     /// The time of the last checkpoint that was begun or restored.
@@ -106,6 +109,7 @@ impl Driver {
         process: Process,
         publisher: Publisher,
         Opened { position, planner, build, lookahead }: Opened,
+        has_kept_state: bool,
         host: Host,
         writer: Writer,
         health: SharedHealth,
@@ -123,6 +127,7 @@ impl Driver {
             last_resort: LastResort::default(),
             is_member_short: false,
             opened_at: position.time,
+            has_kept_state,
             begun_at: views.iter().map(|&(view, _)| (view, position.time)).collect(),
             position,
             planner,
@@ -278,11 +283,13 @@ impl Driver {
     }
 
     /// Plans an ad-hoc query. With one shard it is installed at once, and with several it is proposed to the log.
-    /// A query that needs what a sliced backfill has yet to compute is postponed.
+    /// A query that needs what a sliced backfill has yet to compute is postponed, and so is a role's while they are paused.
     async fn begin_query(&mut self, request: QueryRequest) {
+        let paused_until = request.max_bytes.and_then(|_| self.health.lock().queries_paused_until);
+        let is_paused = paused_until.is_some_and(|until| Instant::now() < until);
         if request.answer.is_closed() {
             return;
-        } else if request.relation.views().any(|view| self.planner.is_backfilling(view)) {
+        } else if is_paused || request.relation.views().any(|view| self.planner.is_backfilling(view)) {
             return self.postponed.push_back((self.running + POSTPONE_FOR, request));
         }
         let relation = request.relation.clone();
