@@ -114,6 +114,23 @@ async fn a_label_that_is_renamed_upstream_is_renamed_in_the_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_object_that_is_renamed_upstream_is_renamed_in_the_rows_that_name_it() {
+    let objects = "CREATE SCHEMA s; CREATE TABLE s.old (id int PRIMARY KEY); CREATE DOMAIN named AS regtype";
+    let rename = "ALTER TABLE s.old RENAME TO new";
+    let undone = "ALTER TABLE s.new RENAME TO brief; UPDATE t SET id = 2; ALTER TABLE s.brief RENAME TO new";
+    for (ty, value) in [("regclass", "s.old"), ("named[]", "{s.old}")] {
+        let schema =
+            format!("{objects}; CREATE TABLE t (id int PRIMARY KEY, n {ty}); INSERT INTO t VALUES (1, '{value}')");
+        let (database, engine) = replicating(&schema, "TABLE t").await;
+        let first = slot(&engine.sql).await;
+        let harmless = "TRUNCATE s.old; CREATE TEMP TABLE scratch (note text); UPDATE t SET id = 3";
+        catches_up_after(&database, &engine.sql, &[harmless]).await;
+        assert_eq!(slot(&engine.sql).await, first);
+        catches_up_after(&database, &engine.sql, &[rename, undone, "ALTER SCHEMA s RENAME TO other"]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_follows_the_one_that_has_taken_its_name() {
     let schema = format!("{PLAIN}; CREATE TABLE t_new (LIKE t INCLUDING ALL); INSERT INTO t_new VALUES (2, 20)");
     let (database, engine) = replicating(&schema, "TABLE t, t_new").await;

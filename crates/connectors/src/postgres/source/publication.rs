@@ -15,6 +15,10 @@ use crate::postgres::literal;
 /// Every change to a row of PostgreSQL's catalog gives that row a new `xmin`, so `catalog_rows` differs even after a
 /// change that has been undone. It lists the rows of the publication and its members, of the table's schema, parents,
 /// partitions and key, and of the labels and attributes of the types that users have defined for its columns.
+///
+/// A value of `regclass` or a similar type is stored as an id and printed as a name. So for each such type that the
+/// table uses, it also has a hash of all the objects of that kind, the schemas and the search path. A table's version is
+/// taken from its row type, which a rename changes and `TRUNCATE` does not.
 const TABLES_QUERY: &str = "
     SELECT jsonb_build_object(
         'oid', class.oid::bigint, 'schema', listed.schemaname, 'name', listed.tablename,
@@ -53,7 +57,33 @@ const TABLES_QUERY: &str = "
                 FROM pg_index WHERE indrelid = class.oid AND (indisprimary OR indisreplident) ORDER BY 1),
             ARRAY(SELECT concat_ws(' ', oid, xmin) FROM pg_enum WHERE enumtypid = ANY (types) ORDER BY 1),
             ARRAY(SELECT concat_ws(' ', attrelid, attnum, xmin) FROM pg_attribute
-                WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types))) ORDER BY 1)),
+                WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types))) ORDER BY 1),
+            (SELECT sum(CASE ltrim(typname, '_')
+                    WHEN 'regclass' THEN (
+                        SELECT sum(hashtext(concat_ws(' ', named.oid, relname, relnamespace, row_type.xmin)))
+                        FROM pg_class AS named LEFT JOIN pg_type AS row_type ON row_type.oid = reltype
+                        WHERE relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace)
+                    WHEN 'regtype' THEN type_names
+                    WHEN 'regproc' THEN function_names
+                    WHEN 'regprocedure' THEN function_names + type_names
+                    WHEN 'regoper' THEN operator_names
+                    WHEN 'regoperator' THEN operator_names + type_names
+                    WHEN 'regconfig' THEN (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_ts_config)
+                    WHEN 'regdictionary' THEN (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_ts_dict)
+                    WHEN 'regcollation' THEN (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_collation)
+                    WHEN 'regnamespace' THEN 0
+                    ELSE (SELECT sum(hashtext(concat_ws(' ', oid, rolname))) FROM pg_roles) END
+                + hashtext(current_schemas(false)::text)
+                + (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_namespace WHERE nspname !~ '^pg_.*temp_'))
+             FROM pg_type, (SELECT
+                    (SELECT sum(hashtext(concat_ws(' ', named.oid, named.xmin)))
+                     FROM pg_type AS named JOIN pg_namespace ON pg_namespace.oid = typnamespace
+                     WHERE nspname !~ '^pg_.*temp_') AS type_names,
+                    (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_proc) AS function_names,
+                    (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_operator) AS operator_names) AS hashes
+             WHERE oid < 16384 AND typname ~ '^_?(reg|aclitem)' AND oid = ANY (types || ARRAY(
+                SELECT atttypid FROM pg_attribute
+                WHERE attrelid = class.oid AND attnum > 0 AND coalesce(to_jsonb(listed) -> 'attnames' ? attname, true))))),
         'columns', (
             WITH published AS (
                 SELECT * FROM pg_attribute
