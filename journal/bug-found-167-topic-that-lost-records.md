@@ -8,7 +8,7 @@ keeps. That the partition had been seen to be short was not remembered.
 
 **Fix.** The source records in the log that a partition's high watermark was before its offset, and then stays stopped.
 The record names the brokers, so that a wrong `SET (brokers = ...)` can be undone. A loss that is made up for before the
-source looks is still not noticed, which is why the manual says that Kafka must keep what it has confirmed.
+source looks is [found-240](bug-found-240-restored-partition-that-grew.md).
 
 **Test.** `a_source_that_has_seen_its_topic_lose_records_stays_stopped` in `testing/program/cluster/kafka/sources.rs`.
 

@@ -1,5 +1,5 @@
 //! Commits the rows of a source or an archive together with its offsets, and finds the committed offsets in the log. Their format is the
-//! connector's own, but it is always JSON.
+//! connector's own, but it is always one line of JSON. A second line may follow, which users are not shown.
 //!
 //! Invariant: each commit is the next revision of one connector record, so an instance that another has overtaken
 //! commits nothing.
@@ -77,6 +77,11 @@ impl<'a> SourceCommitter<'a> {
 
 /// The offsets that `source` had committed at `position`, or `None` if it has committed none yet.
 pub(crate) fn committed_offsets(position: &Position, source: ConnectorId) -> Option<&str> {
+    committed_note(position, source)?.lines().next()
+}
+
+/// Like [`committed_offsets`], but with the line that may follow them.
+pub(crate) fn committed_note(position: &Position, source: ConnectorId) -> Option<&str> {
     let (record, _) = position.connector_records.get(ConnectorRecordId::offsets(source))?;
     Some(str::from_utf8(&record.note).expect("a source writes its offsets as text"))
 }

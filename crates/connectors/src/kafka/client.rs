@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, ConnectorEndpoint};
@@ -56,6 +58,8 @@ pub(super) struct Context {
     ends: Mutex<BTreeMap<usize, i64>>,
     /// The last id that the client has found its topic to have.
     topic_id: Mutex<Option<String>>,
+    /// Whether a connection to a broker has ended since this was last taken.
+    has_disconnected: AtomicBool,
     pub(super) written: Mutex<WrittenOffsets>,
 }
 
@@ -196,6 +200,12 @@ impl Consumer {
         self.client.context().topic_id.lock().clone()
     }
 
+    /// Whether a connection to a broker has ended since the last call. Like the [id](Self::topic_id), that is known before
+    /// any record of a later connection is polled. The consumer must have been given `debug = broker`.
+    pub(super) fn take_disconnection(&self) -> bool {
+        self.client.context().has_disconnected.swap(false, Relaxed)
+    }
+
     pub(super) fn failure(&self, why: impl Display) -> Error {
         self.client.context().failure(format_args!("read topic \"{}\"", self.topic), why)
     }
@@ -228,6 +238,9 @@ impl ClientContext for Context {
         let id = line.split_once(" changed id from ").and_then(|(_, ids)| ids.split_once(" to "));
         if let Some((_, id)) = id.filter(|(_, id)| *id != NO_TOPIC_ID) {
             *self.topic_id.lock() = Some(id.into());
+        }
+        if line.contains("Broker changed state UP -> ") {
+            self.has_disconnected.store(true, Relaxed);
         }
         tracing::trace!("{}", self.scrubbed(line.into()));
     }

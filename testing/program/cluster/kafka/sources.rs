@@ -158,6 +158,38 @@ async fn a_source_that_has_seen_its_topic_lose_records_stays_stopped() {
 }
 
 #[tokio::test]
+async fn a_source_stops_at_a_partition_that_has_lost_records_and_has_grown_past_its_offset() {
+    let mut broker = Broker::with(&["scans"]).await;
+    let mut engine = broker.engine();
+    let produce = |broker: &Broker, ids: std::ops::Range<u32>| {
+        let producer = broker.producer(&[]);
+        ids.for_each(|id| producer.send("scans", 0, "", json!({"id": id}).to_string()));
+        producer.flush();
+    };
+    let count = "SELECT count(*) FROM scans";
+    produce(&broker, 0..2);
+    let source = format!("CREATE SOURCE s INTO scans FROM KAFKA ({})", broker.topic("scans"));
+    engine.sql.run(&format!("CREATE TABLE scans (id int); {source}")).await;
+    engine.sql.comes_to(count, json!([[2]])).await;
+
+    println!("retention may remove the last record that was read");
+    broker.trim("scans", [0], 2).await;
+    engine.crash_and_restart().await;
+    produce(&broker, 2..3);
+    engine.sql.comes_to(count, json!([[3]])).await;
+
+    engine.sql.run("ALTER SOURCE s PAUSE").await;
+    engine.crash_and_restart().await;
+    broker.kill(0).await;
+    broker.lose_records("scans", 0);
+    broker.start().await;
+    produce(&broker, 10..20);
+    engine.sql.run("ALTER SOURCE s RESUME").await;
+    engine.sql.fails_with("s", "the topic has lost records that were read").await;
+    assert_eq!(engine.sql.rows(count).await, json!([[3]]));
+}
+
+#[tokio::test]
 async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory() {
     let broker = Broker::with(&["events"]).await;
     let engine = broker.engine_with(&["--memory", "512MiB"]);

@@ -50,7 +50,7 @@ struct SourceTables {
 #[derive(Default, Serialize, Deserialize)]
 struct TopicIdentity {
     id: Option<String>,
-    /// The brokers at which a partition was found to end before the source's offset. The partition will grow again, so
+    /// The brokers at which a partition was found to have lost records that were read. The evidence does not last, so
     /// this is remembered. It holds only for those brokers, since they may have been named by mistake.
     lost_records_at: Option<String>,
 }
@@ -85,12 +85,8 @@ pub(crate) async fn run(
         move || TopicReader::open(&source, inflow, table, from, topic_id, avro, budget_bytes)
     };
     let reader = match DedicatedThread::start("kafka", open).await {
-        Err(error) if error.code == Code::HistoryGone => {
-            identity.lost_records_at = Some(source.endpoint.addresses.clone());
-            recorder.commit_rows(serde_json::json!(identity).to_string(), Vec::new()).await?;
-            return Err(error);
-        }
-        reader => reader?,
+        Ok(reader) => reader,
+        Err(error) => return stop(error, source, identity, recorder).await,
     };
 
     let (hand_over, mut read) = mpsc::channel(MAX_BATCHES_PER_COMMIT);
@@ -140,10 +136,26 @@ pub(crate) async fn run(
             reporter.behind(SourceLag::Records(records_behind));
         }
     };
-    tokio::select! {
-        failure = reading => failure,
-        failure = committing => failure,
+    let outcome: Result<Infallible> = tokio::select! {
+        outcome = reading => outcome,
+        failure = committing => return failure,
+    };
+    let Err(error) = outcome;
+    stop(error, source, identity, recorder).await
+}
+
+/// Ends an instance with the reader's `error`, and records it first if it says that the topic has lost records.
+async fn stop(
+    error: Error,
+    source: &Connector,
+    mut identity: TopicIdentity,
+    mut recorder: SourceCommitter<'_>,
+) -> Result<Infallible> {
+    if error.code == Code::HistoryGone {
+        identity.lost_records_at = Some(source.endpoint.addresses.clone());
+        recorder.commit_rows(serde_json::json!(identity).to_string(), Vec::new()).await?;
     }
+    Err(error)
 }
 
 /// Commits the rows and the refused records of `batches` together with `offsets`.
@@ -174,7 +186,8 @@ async fn commit(
         let record = |write: usize, row: usize| runs[write].0.record(runs[write].1.records[row]);
         refused::write(&refused, untimely.iter().map(|(write, row, why)| record(*write, *row).refused(why)), now)
     });
-    committer.commit(offsets.to_string(), writes, divert).await?;
+    let has_digests = context.writer.log().ticks.cluster_version() >= 2;
+    committer.commit(offsets.encode(has_digests), writes, divert).await?;
     let diverted = diverted.load(Relaxed);
     context.rows.add(well_formed - diverted, malformed + diverted);
     Ok(())

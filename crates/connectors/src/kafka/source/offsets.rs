@@ -1,27 +1,56 @@
 //! A Kafka source's position in its topic.
 
-use std::fmt;
+use std::collections::BTreeMap;
 
 use deltaflow_catalog::ConnectorId;
 use deltaflow_log::Position;
+use rdkafka::Message;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::offsets::committed_offsets;
+use crate::offsets::committed_note;
 
-/// The offset of the next record to read, by partition.
+/// How far a source has read.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Offsets(pub Vec<i64>);
+pub(super) struct Offsets {
+    /// The offset of the next record to read, by partition.
+    pub next: Vec<i64>,
+    /// The last record before `next`, for each partition in which that is known.
+    pub last: BTreeMap<usize, RecordDigest>,
+}
+
+/// A record's offset, and a hash of its timestamp, key and value, none of which compaction changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RecordDigest(pub i64, u64);
 
 impl Offsets {
     /// Returns the committed offsets, or `None` if the source has never reached its topic.
     pub(super) fn at(position: &Position, source: ConnectorId) -> Option<Self> {
-        let text = committed_offsets(position, source)?;
-        Some(Self(serde_json::from_str(text).expect("only the source writes its offsets")))
+        const IS_VALID: &str = "only the source writes its offsets";
+        let note = committed_note(position, source)?;
+        let (next, last) = note.split_once('\n').unwrap_or((note, "{}"));
+        Some(Self {
+            next: serde_json::from_str(next).expect(IS_VALID),
+            last: serde_json::from_str(last).expect(IS_VALID),
+        })
+    }
+
+    /// The text that the log stores. Release 0.1.0 can read only its first line, so the digests need cluster version 2.
+    pub(super) fn encode(&self, has_digests: bool) -> String {
+        let next = format!("[{}]", itertools::join(&self.next, ", "));
+        if has_digests { format!("{next}\n{}", serde_json::json!(self.last)) } else { next }
+    }
+
+    /// Where to begin reading `partition`, so that its last record comes again and can be compared.
+    pub(super) fn start_of(&self, partition: usize) -> i64 {
+        self.last.get(&partition).map_or(self.next[partition], |last| last.0)
     }
 }
 
-/// Formats the offsets as a JSON array, which is how the log stores them.
-impl fmt::Display for Offsets {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "[{}]", itertools::join(&self.0, ", "))
+impl RecordDigest {
+    pub(super) fn of(record: &impl Message) -> Self {
+        let timestamp = record.timestamp().to_millis().unwrap_or_default() as u64;
+        let add = |hash, part: Option<&[u8]>| xxh3_64_with_seed(part.unwrap_or_default(), hash);
+        Self(record.offset(), [record.key(), record.payload()].into_iter().fold(timestamp, add))
     }
 }

@@ -3,7 +3,8 @@
 //! Invariant: no offset is skipped silently. The client is told never to choose an offset itself, and records that the
 //! broker deleted before they were read, or that cannot be decompressed, are reported as refused.
 //! Offsets mean something only in the topic that they
-//! were read from, so no batch is given once the topic has another id.
+//! were read from, so no batch is given once the topic has another id. A broker that has been restored from a copy keeps
+//! the id, so on each new connection the last record of each partition is read again, and must be the same.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use deltaflow_model::{Code, CommitTime, Error, Result, Table};
 use rdkafka::Message;
 
 use super::batch::{Records, SourceBatch, SourceRecord};
-use super::offsets::Offsets;
+use super::offsets::{Offsets, RecordDigest};
 use super::unreadable;
 use crate::kafka::client::{Consumer, Polled};
 use crate::kafka::registry::AvroTranscoder;
@@ -32,7 +33,7 @@ const REFRESH_EVERY: Duration = Duration::from_millis(500);
 const EXPANSION_FRACTION: usize = 4;
 const MIN_EXPANSION_BYTES: usize = 100_000_000;
 const SETTINGS: [(&str, &str); 3] =
-    [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000"), ("debug", "topic")];
+    [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000"), ("debug", "topic,broker")];
 
 /// Reads and decodes a source's topic. Its methods block.
 pub(super) struct TopicReader {
@@ -44,12 +45,11 @@ pub(super) struct TopicReader {
     avro: Option<AvroTranscoder>,
     inflow: Inflow,
     table: Arc<Table>,
-    /// The offset of the next record to read, by partition.
-    next: Vec<i64>,
+    offsets: Offsets,
     /// The last known end offset of each partition.
     ends: Vec<i64>,
     refreshed_at: Instant,
-    /// The id of the topic that `next` belongs to, once it is known.
+    /// The id of the topic that `offsets` belong to, once it is known.
     topic_id: Option<String>,
     /// Ranges of offsets that the broker deleted before they were read, or that cannot be read. The next batch reports
     /// them as refused.
@@ -73,7 +73,9 @@ impl TopicReader {
         let consumer =
             Consumer::new(source, &[&SETTINGS[..], &[("receive.message.max.bytes", &max_expansion)]].concat())?;
         let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
-        let mut next = from.map_or_else(|| if inflow.starts_at_end { &ends } else { &firsts }.clone(), |from| from.0);
+        let start = if inflow.starts_at_end { &ends } else { &firsts };
+        let Offsets { mut next, mut last } =
+            from.unwrap_or_else(|| Offsets { next: start.clone(), ..Offsets::default() });
         next.resize(next.len().max(ends.len()), 0);
         let mut lost = Vec::new();
         for (partition, next) in next.iter_mut().enumerate() {
@@ -94,7 +96,9 @@ impl TopicReader {
                 *next = firsts[partition];
             }
         }
-        consumer.follow(next.iter().copied().enumerate())?;
+        last.retain(|&partition, last| last.0 >= firsts[partition]);
+        let offsets = Offsets { next, last };
+        consumer.follow((0..offsets.next.len()).map(|partition| (partition, offsets.start_of(partition))))?;
         Ok(Self {
             source: source.clone(),
             consumer,
@@ -102,7 +106,7 @@ impl TopicReader {
             avro,
             inflow,
             table,
-            next,
+            offsets,
             ends,
             refreshed_at: Instant::now(),
             topic_id,
@@ -110,7 +114,8 @@ impl TopicReader {
         })
     }
 
-    /// Reads a batch. In its rows' defaults, `now()` gives what `now` returns once the records have arrived.
+    /// Reads a batch. In its rows' defaults, `now()` gives what `now` returns once the records have arrived. Fails with
+    /// `HistoryGone` if a partition has other records in place of those that were read.
     pub(super) fn next_batch(&mut self, now: impl FnOnce() -> CommitTime) -> Result<SourceBatch> {
         let records = self.gather();
         self.check_topic_id()?;
@@ -118,9 +123,8 @@ impl TopicReader {
         if self.refreshed_at.elapsed() >= REFRESH_EVERY {
             self.refresh_partitions()?;
         }
-        let behind = self.ends.iter().zip(&self.next).map(|(end, next)| (end - next).max(0) as u64).sum();
-        let mut batch =
-            SourceBatch::decode(records, &self.inflow, &self.table, Offsets(self.next.clone()), behind, now());
+        let behind = self.ends.iter().zip(&self.offsets.next).map(|(end, next)| (end - next).max(0) as u64).sum();
+        let mut batch = SourceBatch::decode(records, &self.inflow, &self.table, self.offsets.clone(), behind, now());
         self.lost.drain(..).for_each(|(record, why)| batch.refuse(record, why));
         batch.topic_id = self.consumer.topic_id();
         Ok(batch)
@@ -145,26 +149,48 @@ impl TopicReader {
             && records.bytes() < MAX_BATCH_BYTES
             && let Some(wait) = until.checked_duration_since(Instant::now())
         {
-            let message = match self.consumer.poll_batches(wait)? {
+            let polled = self.consumer.poll_batches(wait)?;
+            if self.consumer.take_disconnection() {
+                // What has just been polled comes again.
+                for partition in 0..self.offsets.next.len() {
+                    self.consumer.seek(partition, self.offsets.start_of(partition))?;
+                }
+                continue;
+            }
+            let message = match polled {
                 Ok(Polled::Record(message)) => message,
                 Ok(_) => continue,
                 Err(batch) => {
-                    failure = Some(batch.error);
+                    failure = Some(batch);
                     break;
                 }
             };
+            let partition = message.partition() as usize;
+            let offset = message.offset();
+            let digest = RecordDigest::of(&message);
+            if let Some(&last) = self.offsets.last.get(&partition)
+                && (last.0..self.offsets.next[partition]).contains(&offset)
+            {
+                if digest == last {
+                    continue;
+                }
+                let error = self.consumer.failure(format_args!(
+                    "partition {partition} has another record at offset {offset} than it had; drop the source and \
+                     create it again"
+                ));
+                return Err(Error::new(Code::HistoryGone, error.message));
+            }
             if records.len() == 0 {
                 // The first record settles which topic is being read, so that a batch never has records of two.
                 self.topic_id = self.topic_id.take().or_else(|| self.consumer.topic_id());
                 until = Instant::now() + GATHER_FOR;
             }
-            let partition = message.partition() as usize;
-            let offset = message.offset();
             // The client rewinds by itself if a new leader has fewer records than the old leader had.
-            if offset < self.next[partition] {
+            if offset < self.offsets.next[partition] {
                 return Err(self.consumer.failure(format_args!("partition {partition} went back to offset {offset}")));
             }
-            self.next[partition] = offset + 1;
+            self.offsets.next[partition] = offset + 1;
+            self.offsets.last.insert(partition, digest);
             let record = SourceRecord { partition, offset, key: message.key(), value: message.payload() };
             match &mut self.avro {
                 Some(avro) => records.push_avro(record, avro, &self.inflow, &self.table)?,
@@ -173,16 +199,33 @@ impl TopicReader {
         }
         if let Some(failure) = failure
             && !self.refuse_unreadable_batches()?
+            && !self.forget_unreadable_records(failure.first_offset)?
         {
-            return Err(failure);
+            return Err(failure.error);
         }
         Ok(records)
+    }
+
+    /// Gives up comparing the last records that are in an unreadable batch which begins at `first_offset`, and returns
+    /// whether there was any. A node with more memory may have read them.
+    fn forget_unreadable_records(&mut self, first_offset: i64) -> Result<bool> {
+        let known_before = self.offsets.last.len();
+        for (partition, last) in self.offsets.last.clone() {
+            let offset = last.0;
+            if offset >= first_offset
+                && unreadable::end_of_batch(&self.source, &self.max_expansion, partition, offset, offset + 1)?.is_some()
+            {
+                self.offsets.last.remove(&partition);
+                self.consumer.seek(partition, self.offsets.next[partition])?;
+            }
+        }
+        Ok(self.offsets.last.len() < known_before)
     }
 
     /// Refuses the next batch of each partition if it cannot be decompressed, and returns whether there was any.
     fn refuse_unreadable_batches(&mut self) -> Result<bool> {
         let lost_before = self.lost.len();
-        for (partition, (next, (_, end))) in self.next.iter_mut().zip(self.consumer.extents()?).enumerate() {
+        for (partition, (next, (_, end))) in self.offsets.next.iter_mut().zip(self.consumer.extents()?).enumerate() {
             if *next < end
                 && let Some(after) = unreadable::end_of_batch(&self.source, &self.max_expansion, partition, *next, end)?
             {
@@ -193,6 +236,7 @@ impl TopicReader {
                 let record = SourceRecord { partition, offset: *next, key: None, value: None };
                 self.lost.push((record, Error::new(Code::TooLarge, why)));
                 self.consumer.seek(partition, after)?;
+                self.offsets.last.remove(&partition);
                 *next = after;
             }
         }
@@ -203,12 +247,12 @@ impl TopicReader {
     fn refresh_partitions(&mut self) -> Result<()> {
         self.refreshed_at = Instant::now();
         for (partition, position) in self.consumer.positions()? {
-            self.next[partition] = self.next[partition].max(position);
+            self.offsets.next[partition] = self.offsets.next[partition].max(position);
         }
         for (partition, end) in self.consumer.ends() {
-            if partition == self.next.len() {
+            if partition == self.offsets.next.len() {
                 self.consumer.follow([(partition, 0)])?;
-                self.next.push(0);
+                self.offsets.next.push(0);
                 self.ends.push(0);
             }
             self.ends.get_mut(partition).into_iter().for_each(|known| *known = end.max(*known));
