@@ -12,8 +12,8 @@ anything, unless the topic has one partition, because no order holds across part
 
 **Test.** `a_key_that_is_written_in_other_bytes_is_not_deleted` in `testing/program/cluster/kafka/formats.rs`.
 
-Equal intervals or `jsonb` values that are written differently are still different keys. Their order is right only within
-one partition.
+Equal intervals or `jsonb` values that are written differently became one key with
+[found-241](bug-found-241-equal-keys-in-other-forms.md).
 
 **Cost.** Such a change needs a new topic. So does a topic of several partitions in which 0.1.0 wrote such numeric keys
 with trailing zeros.

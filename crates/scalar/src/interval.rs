@@ -63,7 +63,7 @@ impl Interval {
 
     /// The interval of `span` microseconds, as whole days and a remainder. Months are used only if the days would
     /// overflow.
-    pub(crate) fn of_span(span: i128) -> Self {
+    pub fn of_span(span: i128) -> Self {
         if let Ok(near) = i64::try_from(span) {
             return Self { months: 0, days: (near / DAY) as i32, micros: near % DAY };
         }

@@ -193,6 +193,30 @@ async fn a_key_that_is_written_in_other_bytes_is_not_deleted() {
 }
 
 #[tokio::test]
+async fn equal_values_that_are_written_differently_are_one_key() {
+    let broker = Broker::with(&["forms"]).await;
+    let engine = broker.engine();
+    let topic = broker.topic("forms");
+    let script = format!(
+        r#"CREATE TABLE t (span interval, doc jsonb, code bpchar, list numeric[], n int);
+           INSERT INTO t VALUES ('1 day', '{{"1.0": [-1.50, 10]}}', 'a', '{{1.0, NULL}}', 0);
+           CREATE MATERIALIZED VIEW v AS SELECT * FROM t;
+           CREATE SINK k FROM v INTO KAFKA ({topic}, format = 'upsert', key = 'span, doc, code, list');
+           CREATE TABLE records (n int); CREATE SOURCE back INTO records FROM KAFKA ({topic})"#
+    );
+    engine.sql.run(&script).await;
+    let changes = ["span = '24 hours'", r#"doc = '{"1.0": [-1.5, 10.0]}'"#, "code = 'a '", "list = '{1.00, NULL}'"];
+    engine.sql.comes_to("SELECT n FROM records", json!([[0]])).await;
+    for (n, change) in (1..).zip(changes) {
+        engine.sql.run(&format!("UPDATE t SET {change}, n = {n}")).await;
+        engine.sql.comes_to("SELECT max(n) FROM records", json!([[n]])).await;
+    }
+    // The table has no key, so a tombstone would be refused.
+    engine.sql.shows("back", |line| line["lag_records"] == 0).await;
+    assert_eq!(engine.sql.rows("SELECT key FROM back_refused").await, json!([]));
+}
+
+#[tokio::test]
 async fn a_key_that_has_been_deleted_does_not_return_in_other_bytes() {
     let broker = Broker::with(&["changed", "kept"]).await;
     let engine = broker.engine();

@@ -12,11 +12,12 @@ use deltaflow_cluster::RowSet;
 use deltaflow_codec::avro::{AvroRowWriter, AvroSchema};
 use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Chunk, Diff, Field, Result, Type, Value, ValueRef};
-use deltaflow_scalar::text;
+use deltaflow_scalar::{array, text};
 use serde_json::json;
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::canonical::{canonical, has_several_forms, without_trailing_zeros};
 use super::difference::KeyedChange;
 use crate::kafka::registry::{RegistryClient, frame};
 use crate::kafka::sink::records::key_columns;
@@ -28,8 +29,8 @@ const MAX_DESCRIBED_KEY_BYTES: usize = 200;
 pub(super) struct KeyedEncoder {
     view: Arc<View>,
     key: Vec<usize>,
-    /// The columns of the key whose numbers are written without trailing zeros.
-    trimmed: Vec<usize>,
+    /// The columns of the key that are written in their [canonical] form.
+    canonical: Vec<usize>,
     format: SinkFormat,
     avro: Option<AvroFrames>,
 }
@@ -74,13 +75,13 @@ impl KeyedEncoder {
                 key_schema: AvroSchema::parse(&[key_schema.to_string()])?,
             });
         }
-        Ok(Self { view, key, trimmed: Vec::new(), format: outflow.format, avro })
+        Ok(Self { view, key, canonical: Vec::new(), format: outflow.format, avro })
     }
 
-    /// Has equal numerics of no declared scale, such as 1.0 and 1.00, make one key.
-    pub(super) fn with_trimmed_keys(self) -> Self {
-        let has_any_scale = |&column: &usize| self.view.fields[column].ty == Type::Numeric(None);
-        Self { trimmed: self.key.iter().copied().filter(has_any_scale).collect(), ..self }
+    /// Has equal values that are written differently, such as 1.0 and 1.00, make one key.
+    pub(super) fn with_canonical_keys(self) -> Self {
+        let varies = |&column: &usize| has_several_forms(self.view.fields[column].ty);
+        Self { canonical: self.key.iter().copied().filter(varies).collect(), ..self }
     }
 
     /// Encodes the rows of `set` whose diffs have this `sign`, each as its key, itself and its diff.
@@ -160,7 +161,10 @@ impl KeyedEncoder {
                 Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric(_) => {
                     without_trailing_zeros(&text).to_owned()
                 }
-                ty => text::parse(&text, ty, &mut Vec::new()).map_or(text.clone(), |value| text::to_string(value, ty)),
+                ty => match self.value_of(json.get(), ty).and_then(|value| canonical(value.as_ref(), ty).ok()) {
+                    None | Some(Value::Null) => text,
+                    Some(value) => text::to_string(value.as_ref(), ty),
+                },
             };
             xxh3_128(format!("{name}\0{plain}").as_bytes())
         };
@@ -173,14 +177,7 @@ impl KeyedEncoder {
         let Some(members) = self.members_of_key(key) else { return true };
         let value = |(column, field): (usize, &Field)| {
             let json = if self.key.contains(&column) { members.get(&field.name)?.get() } else { "null" };
-            let text = serde_json::from_str(json).unwrap_or_else(|_| json.to_owned());
-            let text = match field.ty {
-                _ if json == "null" => return Some(Value::Null),
-                Type::Json | Type::Jsonb => json,
-                Type::Int2 | Type::Int4 | Type::Int8 => without_trailing_zeros(&text),
-                _ => &text,
-            };
-            text::parse(text, field.ty, &mut Vec::new()).map(ValueRef::to_value).ok()
+            self.value_of(json, field.ty)
         };
         let fields = &self.view.fields;
         // A key that has no value in the view's types never returns.
@@ -188,6 +185,26 @@ impl KeyedEncoder {
         let row = Chunk::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), [(values, 1)]);
         self.encode_key(&row, 0)
             .is_ok_and(|now| now != key && self.hash_of_key_value(&now) == self.hash_of_key_value(key))
+    }
+
+    /// Reads the `json` of one column of a key as a value of the type `ty`.
+    fn value_of(&self, json: &str, ty: Type) -> Option<Value> {
+        if let Some(element) = ty.element()
+            && let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(json)
+        {
+            let items: Vec<Value> =
+                items.iter().map(|item| self.value_of(item.get(), element)).collect::<Option<_>>()?;
+            return Some(array::of(items.iter().map(Value::as_ref)));
+        }
+        let text = serde_json::from_str(json).unwrap_or_else(|_| json.to_owned());
+        let text = match ty {
+            _ if json == "null" => return Some(Value::Null),
+            // In Avro, a string holds the JSON.
+            Type::Json | Type::Jsonb if self.avro.is_none() => json,
+            Type::Int2 | Type::Int4 | Type::Int8 => without_trailing_zeros(&text),
+            _ => &text,
+        };
+        text::parse(text, ty, &mut Vec::new()).map(ValueRef::to_value).ok()
     }
 
     /// The JSON of each column of a key, or `None` for a key of another schema.
@@ -201,14 +218,12 @@ impl KeyedEncoder {
 
     fn encode_key(&self, rows: &Chunk, row: usize) -> Result<Vec<u8>> {
         let frame = self.avro.as_ref().map(|avro| &*avro.key);
-        if self.trimmed.is_empty() {
+        if self.canonical.is_empty() {
             return self.record(rows, row, self.key.iter().copied(), frame);
         }
         let mut values = Vec::from_iter(rows.row(row).map(ValueRef::to_value));
-        for &column in self.trimmed.iter().filter(|&&column| rows.column(column).get(row) != ValueRef::Null) {
-            let ty = Type::Numeric(None);
-            let digits = text::to_string(rows.column(column).get(row), ty);
-            values[column] = text::parse(without_trailing_zeros(&digits), ty, &mut Vec::new())?.to_value();
+        for &column in &self.canonical {
+            values[column] = canonical(rows.column(column).get(row), self.view.fields[column].ty)?;
         }
         let layouts = Vec::from_iter(rows.columns().iter().map(|column| column.layout()));
         self.record(&Chunk::from_rows(&layouts, [(values, 1)]), 0, self.key.iter().copied(), frame)
@@ -230,10 +245,4 @@ impl KeyedEncoder {
         }
         Ok(out)
     }
-}
-
-/// Turns `1.50` into `1.5`, and `1.00` into `1`.
-fn without_trailing_zeros(number: &str) -> &str {
-    let has_decimals = number.contains('.') && !number.contains('e');
-    if has_decimals { number.trim_end_matches('0').trim_end_matches('.') } else { number }
 }

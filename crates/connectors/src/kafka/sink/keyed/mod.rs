@@ -7,6 +7,7 @@
 //! checksums of the partitions' last records add up to the view's checksum then. An instance resumes only from a time
 //! at which they do. Otherwise it reads the whole topic and sends the difference.
 
+mod canonical;
 mod difference;
 mod format;
 mod topic;
@@ -57,7 +58,7 @@ pub(super) async fn run(
     let encoder = KeyedEncoder::new(view.clone(), outflow, &connector.resource, registry).await?;
     // A cluster that may yet go back to release 0.1.0 writes keys as that does.
     let is_upgraded = context.writer.log().ticks.cluster_version() >= 2;
-    let encoder = Arc::new(if is_upgraded { encoder.with_trimmed_keys() } else { encoder });
+    let encoder = Arc::new(if is_upgraded { encoder.with_canonical_keys() } else { encoder });
     let max_bytes = context.replicas.row_store().budget_bytes() / MEMORY_FRACTION;
     let sink = connector.clone();
     let open = move || Ok((KeyedTopic::acquire(&sink, encoder.clone())?, KeyedView::new(encoder, max_bytes)));
