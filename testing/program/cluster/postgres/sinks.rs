@@ -183,6 +183,8 @@ async fn a_sink_does_not_carry_on_in_a_table_whose_values_have_been_replaced() {
     for change in [
         "ALTER TABLE live.loads ALTER share TYPE int USING share + 1",
         "TRUNCATE live.loads; INSERT INTO live.loads SELECT n, n, n FROM generate_series(1, 3) AS n",
+        "ALTER TABLE live.loads RENAME share TO former; ALTER TABLE live.loads ADD share int",
+        "ALTER TABLE live.loads DROP former",
     ] {
         database.run(change).await;
         all_are_delivered(&database, sql).await;
@@ -214,4 +216,17 @@ async fn a_new_sink_takes_over_a_former_sinks_table_only_as_that_left_it() {
     sql.run(&create_sink(&database)).await;
     sql.fails_with("boards", "it has rows that no sink wrote").await;
     assert_eq!(database.rows("TABLE live.loads").await, json!([["9", "9", "9"]]));
+
+    println!("a row is no sink's even if its transaction began before the former sink's last");
+    drop_sink().await;
+    database.run("DELETE FROM live.loads").await;
+    let application = database.connect_as("erp").await;
+    application.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
+    sql.run(&create_sink(&database)).await;
+    all_are_delivered(&database, sql).await;
+    drop_sink().await;
+    application.batch_execute("TRUNCATE live.loads; INSERT INTO live.loads VALUES (8, 8, 8); COMMIT").await.unwrap();
+    sql.run(&create_sink(&database)).await;
+    sql.fails_with("boards", "it has rows that no sink wrote").await;
+    assert_eq!(database.rows("TABLE live.loads").await, json!([["8", "8", "8"]]));
 }

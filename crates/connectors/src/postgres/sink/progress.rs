@@ -22,6 +22,9 @@ pub(super) struct ProgressTable {
     instance: i64,
     /// The names of the sink's tables, as SQL literals.
     tables: Vec<String>,
+    /// The assignment that notes which transactions were under way when a row of progress was written. It is empty if
+    /// the table has no column for that, and belongs to another user.
+    note_snapshot: &'static str,
 }
 
 /// What all of a sink's tables held when an instance began.
@@ -40,9 +43,8 @@ impl ProgressTable {
         is_new: bool,
     ) -> Result<(Self, Vec<SinkTable>, Option<DeliveredContent>)> {
         let relation = format!("{}.{NAME}", identifier(schema));
-        let tables = views.iter().map(|view| literal(split_name(&view.name).1)).collect();
-        let progress = Self { relation, instance: fastrand::i64(..), tables };
-        let Self { relation, instance, .. } = &progress;
+        let tables = Vec::from_iter(views.iter().map(|view| literal(split_name(&view.name).1)));
+        let instance = fastrand::i64(..);
 
         // An instance that is paused in a transaction would hold its locks for ever, so its connection is ended. The
         // planner is kept from scanning, since it takes a table that has not been analyzed yet to be small.
@@ -52,24 +54,31 @@ impl ProgressTable {
               AND datname = current_database() AND pid <> pg_backend_pid();
             SET enable_seqscan = off; SET lock_timeout = '30 s'; BEGIN ISOLATION LEVEL READ COMMITTED";
         connection.query(preparation).await?;
-        if connection.query_value(&format!("SELECT to_regclass({})", literal(relation))).await?.is_none() {
+        if connection.query_value(&format!("SELECT to_regclass({})", literal(&relation))).await?.is_none() {
             connection.query(&format!("CREATE TABLE {relation} ({COLUMNS})")).await?;
         }
 
+        let has_snapshots = provide_snapshot_column(connection, &relation).await?;
+        let note_snapshot = if has_snapshots { ", snapshot = pg_current_snapshot()" } else { "" };
+
         let mut sink_tables = Vec::new();
         let mut delivered = Vec::new();
-        for (view, name) in views.iter().zip(&progress.tables) {
-            let last_transaction = format!("SELECT xmin FROM {relation} WHERE table_name = {name} FOR UPDATE");
-            let last_transaction = connection.query_value(&last_transaction).await?;
+        for (view, name) in views.iter().zip(&tables) {
+            let last_transaction = format!(
+                "SELECT xmin, to_jsonb(progress) ->> 'snapshot' FROM {relation} AS progress \
+                 WHERE table_name = {name} FOR UPDATE"
+            );
+            let last_transaction =
+                connection.query(&last_transaction).await?.rows.into_iter().flatten().collect_tuple();
             let claim = format!(
                 "INSERT INTO {relation} VALUES ({name}, {instance}) \
-                 ON CONFLICT (table_name) DO UPDATE SET instance = {instance} RETURNING complete, checksum"
+                 ON CONFLICT (table_name) DO UPDATE SET instance = {instance}{note_snapshot} RETURNING complete, checksum"
             );
             let recorded = Vec::from_iter(connection.query(&claim).await?.rows.into_iter().flatten().flatten());
             // The checksum stays while the time is null, which it is until a table with a new column has been loaded.
             let authorship = match last_transaction {
                 _ if recorded.is_empty() => Authorship::Nobody,
-                Some(last) if is_new => Authorship::FormerSink(last),
+                Some((Some(last), snapshot)) if is_new => Authorship::FormerSink { last, snapshot },
                 _ => Authorship::ThisSink,
             };
             let recorded: Option<(i64, i64)> = recorded.iter().filter_map(|text| text.parse().ok()).collect_tuple();
@@ -87,7 +96,7 @@ impl ProgressTable {
             let checksums = delivered.iter().map(|(_, checksum)| *checksum as u64).collect();
             Some(DeliveredContent { complete: CommitTime(complete as u64), checksums })
         });
-        Ok((progress, sink_tables, delivered))
+        Ok((Self { relation, instance, tables, note_snapshot }, sink_tables, delivered))
     }
 
     /// Begins the transaction that takes the tables to the time `complete`, at which they have these `checksums`. Fails
@@ -98,12 +107,13 @@ impl ProgressTable {
         complete: CommitTime,
         checksums: &[u64],
     ) -> Result<()> {
-        let Self { relation, instance, tables } = self;
+        let Self { relation, instance, tables, note_snapshot } = self;
         let values =
             tables.iter().zip(checksums).map(|(name, &checksum)| format!("({name}, {})", checksum as i64)).join(", ");
         let update = format!(
             "BEGIN ISOLATION LEVEL READ COMMITTED; \
-             UPDATE {relation} SET complete = {complete}, checksum = new.sum FROM (VALUES {values}) AS new (name, sum) \
+             UPDATE {relation} SET complete = {complete}, checksum = new.sum{note_snapshot} \
+             FROM (VALUES {values}) AS new (name, sum) \
              WHERE table_name = new.name AND instance = {instance}"
         );
         if connection.query(&update).await?.changed != tables.len() as u64 {
@@ -111,4 +121,20 @@ impl ProgressTable {
         }
         Ok(())
     }
+}
+
+/// Adds the column `snapshot` to the progress table if it is missing and the table is this user's, and returns whether it
+/// is there.
+async fn provide_snapshot_column(connection: &mut PostgresConnection, relation: &str) -> Result<bool> {
+    let oid = format!("{}::regclass", literal(relation));
+    let column = format!("SELECT 1 FROM pg_attribute WHERE attrelid = {oid} AND attname = 'snapshot'");
+    if connection.query_value(&column).await?.is_some() {
+        return Ok(true);
+    }
+    let owned = format!("SELECT 1 FROM pg_class WHERE oid = {oid} AND pg_has_role(relowner, 'USAGE')");
+    let is_owned = connection.query_value(&owned).await?.is_some();
+    if is_owned {
+        connection.query(&format!("ALTER TABLE {relation} ADD IF NOT EXISTS snapshot pg_snapshot")).await?;
+    }
+    Ok(is_owned)
 }

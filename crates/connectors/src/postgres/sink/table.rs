@@ -37,6 +37,8 @@ pub(super) struct SinkTable {
     file: String,
     /// The id of the sink's index, which goes if one of the view's columns is dropped or given another type.
     index_id: String,
+    /// The numbers that the view's columns have in the table, which change if another column takes the name of one.
+    column_numbers: String,
 }
 
 /// What the progress table says about who wrote the rows of a table.
@@ -45,8 +47,9 @@ pub(super) enum Authorship {
     Nobody,
     /// This sink may have written them.
     ThisSink,
-    /// A former sink wrote none after the transaction with this id. The table may have been put to another use since.
-    FormerSink(String),
+    /// A former sink wrote none after the transaction with the id `last`, nor in one that had not ended by its
+    /// `snapshot`, if that is known. The table may have been put to another use since.
+    FormerSink { last: String, snapshot: Option<String> },
 }
 
 impl SinkTable {
@@ -76,8 +79,13 @@ impl SinkTable {
             _ if indexes.is_empty() => false,
             Authorship::Nobody => false,
             Authorship::ThisSink => true,
-            Authorship::FormerSink(last) => {
-                let later = format!("SELECT 1 FROM ONLY {relation} WHERE age(xmin) < age('{last}'::xid) LIMIT 1");
+            Authorship::FormerSink { last, snapshot } => {
+                let snapshot = format!("{}::pg_snapshot", snapshot.as_deref().map_or("NULL".into(), literal));
+                let later = format!(
+                    "SELECT 1 FROM ONLY {relation} WHERE age(xmin) < age('{last}'::xid) OR xmin <> '{last}'::xid AND (\
+                         age(xmin) <= age(pg_snapshot_xmax({snapshot})::xid) \
+                         OR xmin = ANY (ARRAY(SELECT pg_snapshot_xip({snapshot})::xid))) LIMIT 1"
+                );
                 connection.query_value(&later).await?.is_none()
             }
         };
@@ -117,9 +125,14 @@ impl SinkTable {
 
         let file =
             connection.query_value(&format!("SELECT pg_relation_filenode({oid})")).await?.ok_or_else(malformed)?;
-        let mut table = Self { view: view.clone(), relation, types, file, index_id: String::new() };
+        let mut table =
+            Self { view: view.clone(), relation, types, file, index_id: String::new(), column_numbers: String::new() };
+        table.column_numbers = connection.query_value(&table.column_numbers_query()).await?.unwrap_or_default();
         let definition = format!("{} ({})", table.relation, table.hash(table.columns()));
-        let mut index = format!("{INDEX_PREFIX}{:016x}", xxh3_64(definition.as_bytes()));
+        // An index follows a column that is renamed, so the same definition may need another index, under another name.
+        let is_in_order = table.column_numbers == (1..=view.fields.len()).join(" ");
+        let numbers = if is_in_order { "" } else { &table.column_numbers };
+        let mut index = format!("{INDEX_PREFIX}{:016x}", xxh3_64(format!("{definition}{numbers}").as_bytes()));
         if !indexes.iter().any(|existing| existing.starts_with(&index)) {
             // An earlier table of this name may have been renamed, and still have an index of this name.
             let existing = format!("SELECT to_regclass({})", literal(&format!("{}.{index}", identifier(schema))));
@@ -143,10 +156,13 @@ impl SinkTable {
     /// Locks the tables for the open transaction, and fails unless they are still those that this instance began with.
     pub(super) async fn lock_all(connection: &mut PostgresConnection, tables: &[Self]) -> Result<()> {
         let names = tables.iter().map(|table| format!("ONLY {}", table.relation)).join(", ");
-        let is_same = |Self { relation, file, index_id, .. }: &Self| {
+        let is_same = |table: &Self| {
+            let Self { relation, file, index_id, column_numbers, .. } = table;
             format!(
-                "pg_relation_filenode({}) = {file} AND pg_relation_filenode({index_id}) IS NOT NULL",
-                literal(relation)
+                "pg_relation_filenode({}) = {file} AND pg_relation_filenode({index_id}) IS NOT NULL \
+                 AND ({}) = '{column_numbers}'",
+                literal(relation),
+                table.column_numbers_query()
             )
         };
         let check = format!("LOCK {names} IN ROW EXCLUSIVE MODE; SELECT {}", tables.iter().map(is_same).join(" AND "));
@@ -258,6 +274,16 @@ impl SinkTable {
             }
         }
         Ok(())
+    }
+
+    fn column_numbers_query(&self) -> String {
+        let names = self.view.fields.iter().map(|field| literal(&field.name)).join(", ");
+        format!(
+            "SELECT coalesce(string_agg(attnum::text, ' ' ORDER BY place), '') \
+             FROM unnest(ARRAY[{names}]::name[]) WITH ORDINALITY AS wanted (name, place) \
+             JOIN pg_attribute ON attrelid = {}::regclass AND attname = name",
+            literal(&self.relation)
+        )
     }
 
     /// The names of the view's columns in SQL.
