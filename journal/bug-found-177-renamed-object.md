@@ -8,6 +8,7 @@ the source was `running`. The other `reg` types and `aclitem` were alike.
 **Fix.** If a published column uses such a type, even within a domain, an array or a composite, the check of the catalog
 covers all objects of that kind, the schemas and the search path. A change leads to a snapshot.
 
+One case is open, as found-244.
 The catalog cannot show an object that came and went between two checks, or a role, an index or a sequence that was
 renamed and renamed back between them. A row that names it and is written just then keeps that name. Temporary objects
 are not covered.
