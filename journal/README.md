@@ -145,6 +145,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-96](bug-found-96-pages-end-among-equal-rows.md): Paging stopped after a million equal rows
 - [found-97](bug-found-97-cursor-across-a-new-order.md): A cursor was read in an order that it did not come from
 - [found-100](bug-found-100-hung-disk-at-start.md): A worker whose disk hung as its replica started kept its shard from starting
+- [found-110](bug-found-110-slow-live-queries-in-turn.md): Slow live queries in turn prevented every checkpoint
 - [found-120](bug-found-120-settings-dropped-on-connecting.md): Some settings that were given on connecting were dropped in silence
 - [found-140](bug-found-140-history-of-tiny-changes.md): Changes that are too small to spill filled the memory
 - [found-150](bug-found-150-reader-counts-a-forgotten-tick.md): A reader counted a witness that had since forgotten the tick
@@ -170,6 +171,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-173](bug-found-173-revoked-while-opening.md): A revoked grant did not end a subscription that was waiting for its first answer
 - [found-174](bug-found-174-staging-names.md): A role could stop a source by taking the name of its staging table
 - [found-175](bug-found-175-row-spoilt-before-its-snapshot.md): A row that fitted stayed missing if it had been spoilt again before its snapshot
+- [found-176](bug-found-176-null-for-an-unchanged-value.md): Debezium sends null for an unchanged large value, which is still open
+- [found-177](bug-found-177-renamed-object.md): A source kept the old name of an object in a `regclass` column
 - [found-180](bug-found-180-now-compared-twice.md): A column that depends on now() made a view compute all the others, if it was compared with now()
 - [found-181](bug-found-181-pages-repeat-copies.md): Pages repeated the copies of a row after their table gained a column
 - [found-182](bug-found-182-window-keeps-every-version.md): A new window or ranking gathered every version of a busy row
@@ -177,6 +180,24 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-184](bug-found-184-watch-another-view.md): `deltaflow watch` showed another view than the one that was named
 - [found-200](bug-found-200-pages-across-a-wider-view.md): Pages skipped or repeated rows after their view was replaced by a wider one
 - [found-201](bug-found-201-jdbc-missed-its-warning.md): JDBC never showed the warning about its time zone
+- [found-210](bug-found-210-late-answer-of-a-forgetful-witness.md): A reader counted the late answer of a witness that had forgotten the tick
+- [found-211](bug-found-211-delete-delayed-past-its-lease.md): A delete that was delayed past its lease was not guarded before an upgrade was finalized
+- [found-212](bug-found-212-default-times-that-turn-late.md): Kafka sources, `INSERT` and `COPY` had rows refused as late for their own default times
+- [found-213](bug-found-213-no-copy-after-a-resume.md): A running server expired rows after a leap of its clocks, and kept no copy
+- [found-214](bug-found-214-right-witness-taken-for-slow.md): A right witness was taken for slow, and commit time ran ahead
+- [found-215](bug-found-215-two-restores-with-one-first-tick.md): Two restores of one backup could both claim one bucket
+- [found-230](bug-found-230-disputed-view-blocks-an-upgrade.md): A view about which two releases disagreed kept an upgrade from ending
+- [found-231](bug-found-231-late-machine-keeps-the-old-size.md): A machine on which a command was run again late kept workers of the old size
+- [found-240](bug-found-240-restored-partition-that-grew.md): A source skipped records of a restored partition that had grown again
+- [found-241](bug-found-241-equal-keys-in-other-forms.md): A keyed sink deleted a row whose key had changed to an equal value
+- [found-242](bug-found-242-renamed-column-of-a-sink.md): A sink carried on after another column had taken the name of one of its own
+- [found-243](bug-found-243-rows-of-an-older-transaction.md): A new sink deleted rows that an older transaction had put in a former sink's table
+- [found-250](bug-found-250-slow-ad-hoc-queries-in-turn.md): Slow ad-hoc queries in turn prevented every checkpoint
+- [found-251](bug-found-251-slow-live-query-across-a-restart.md): A restart excused a slow live query for ever
+- [found-255](bug-found-255-a-waiting-read-outlived-its-grant.md): A read that waited for a view outlived its grant
+- [found-256](bug-found-256-a-replacement-resumed-a-suspended-dependent.md): Replacing a view resumed a dependent that an administrator had suspended
+- [found-257](bug-found-257-a-purge-failed-a-replacement.md): A purge failed a replacement that was being backfilled
+- [found-258](bug-found-258-a-granted-view-named-hidden-objects.md): A granted view told a role the names of what it may not see
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
