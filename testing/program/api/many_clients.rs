@@ -50,3 +50,34 @@ async fn readers_that_stop_reading_are_counted_and_those_beyond_the_budget_are_r
     stalled.clear();
     while is_refused("/v1/subscribe?views=v", &mut Vec::new()).await {}
 }
+
+#[tokio::test]
+async fn unread_answers_of_sql_are_counted_but_one_that_has_committed_is_never_refused() {
+    let data = TempDir::new().unwrap();
+    let command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_child, client) = launch_with(command, data.path(), &["--memory=256MiB"]).await;
+    client.sql("CREATE TABLE t (s text); CREATE MATERIALIZED VIEW v AS SELECT * FROM t").await.expect(200);
+    // Each reader holds some of these wide rows, so that a few readers fill the room.
+    let rows = String::from_iter(('a'..='p').map(|letter| letter.to_string().repeat(1_000_000) + "\n"));
+    client.csv("t", &format!("s\n{rows}")).await.expect(200);
+    client.sql("SELECT count(*) FROM v").await.expect(200);
+    let query = "SELECT * FROM v";
+    let request = format!("POST /v1/sql HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{query}", query.len());
+
+    let mut stalled = Vec::new();
+    let mut status = [0; 12];
+    while !status.ends_with(b"429") {
+        assert!(stalled.len() < 60, "no reader was refused");
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let mut stream = socket.connect(client.address).await.unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_exact(&mut status).await.unwrap();
+        stalled.push(stream);
+    }
+    assert!(stalled.len() > 2, "only {} readers were let in", stalled.len());
+    client
+        .sql("INSERT INTO t SELECT repeat(md5(n::text), 30) FROM generate_series(1, 2000) n RETURNING s")
+        .await
+        .expect(200);
+}

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltaflow_cluster::RowSet;
 use deltaflow_model::{Code, Error, Result};
 
 use crate::budget::AccountCharge;
@@ -23,6 +24,8 @@ const MIN_LIMIT_BYTES: usize = 64 << 20;
 const SPARE_FRACTION: usize = 4;
 /// Rows of up to this size are sent without a reservation. A connection's own buffers take as much.
 const UNRESERVED_BYTES: usize = 16 << 10;
+/// An answer is sent in pieces of about this size, and one that fits in a piece needs no reservation.
+const ANSWER_PIECE_BYTES: usize = 128 << 10;
 /// How long a subscriber waits for room. A burst of readers that keep up is over sooner.
 const MAX_WAIT: Duration = Duration::from_secs(20);
 const RETRY_EVERY: Duration = Duration::from_millis(50);
@@ -69,6 +72,22 @@ impl ReaderAccount {
     /// Reserves `bytes` for a new reader, or refuses it.
     pub(crate) fn admit(&self, bytes: usize) -> Result<ReaderRoom> {
         self.reserve_leaving(bytes, self.memory.limit_bytes / SPARE_FRACTION).ok_or_else(exhausted)
+    }
+
+    /// Reserves what a slow reader of an answer's `rows` would hold: their stream, and the pieces in its connection's
+    /// buffer. The answer of a request that `has_committed` is counted but never refused, since the client must learn of the
+    /// commit.
+    pub(crate) fn admit_answer(&self, rows: &RowSet, has_committed: bool) -> Result<ReaderRoom> {
+        if rows.value_bytes() <= ANSWER_PIECE_BYTES {
+            return Ok(ReaderRoom::default());
+        }
+        let bytes = rows.stream_bytes() + 2 * ANSWER_PIECE_BYTES;
+        if !has_committed {
+            return self.admit(bytes);
+        }
+        let totals = [Some(&self.memory.held_bytes), self.token_bytes.as_ref()].into_iter().flatten();
+        let bytes = bytes.min(self.memory.limit_bytes / SPARE_FRACTION);
+        Ok(ReaderRoom { charges: totals.flat_map(|total| AccountCharge::within(total, bytes, usize::MAX)).collect() })
     }
 
     /// Reserves `bytes`, if they are free now.

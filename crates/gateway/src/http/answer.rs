@@ -3,14 +3,13 @@
 use axum::body::Body;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use deltaflow_cluster::RowSet;
 use deltaflow_codec::json::{self, Bigints, RowWriter};
 use deltaflow_model::{Field, Result};
 use futures::{StreamExt, stream};
 use serde_json::json;
 
 use crate::budget::Allowance;
-use crate::follow::{ReaderAccount, ReaderRoom};
+use crate::follow::ReaderRoom;
 use crate::listing::RowListing;
 use crate::read::{Answer, outward};
 
@@ -23,14 +22,6 @@ struct AnswerPieces {
     listing: RowListing,
     has_rows: bool,
     _room: (Option<Allowance>, ReaderRoom),
-}
-
-/// Reserves what a slow reader of these `rows` would hold: their stream, and the pieces in its connection's buffer.
-pub(super) fn reserve(account: &ReaderAccount, rows: &RowSet) -> Result<ReaderRoom> {
-    if rows.value_bytes() <= PIECE_BYTES {
-        return Ok(ReaderRoom::default());
-    }
-    account.admit(rows.stream_bytes() + 2 * PIECE_BYTES)
 }
 
 /// Makes the response for an answer, with perhaps one `extra` member. The `room` is held until the answer's

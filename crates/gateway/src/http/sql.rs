@@ -47,7 +47,8 @@ pub(super) async fn run(
     let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);
     let answer = run_script(script, &mut session).await.map_err(HttpFailure::of_statement)?;
     let notices = (!session.notices.is_empty()).then(|| ("notices", serde_json::json!(session.notices)));
-    Ok(answer::respond(answer, notices, options.bigint, Default::default()).await?)
+    let room = session.room_to_send(&answer)?;
+    Ok(answer::respond(answer, notices, options.bigint, (None, room)).await?)
 }
 
 async fn run_script(script: String, session: &mut SqlSession) -> Result<Answer> {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltaflow_model::{Field, Type};
+use deltaflow_model::{Field, Result, Type};
 
 use super::rows::Formats;
 use crate::budget::AccountCharge;
-use crate::follow::{self, ViewFollower};
+use crate::follow::{self, ReaderRoom, ViewFollower};
 use crate::listing::RowListing;
 use crate::read::Answer;
-use crate::session::StatementCall;
+use crate::session::{SqlSession, StatementCall};
 
 /// A prepared statement, with the types of its parameters and of its result.
 pub(super) struct Prepared {
@@ -55,13 +55,15 @@ pub(super) enum RowCursor {
         formats: Formats,
         /// The command tag, such as `SELECT`, which is sent with the number of rows at the end.
         tag: &'static str,
+        _room: ReaderRoom,
     },
     Changes(Box<Following>),
 }
 
 impl RowCursor {
-    pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str) -> Self {
-        Self::Rows { listing: Box::new(RowListing::new(&answer.rows)), answer, formats, tag }
+    pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str, session: &SqlSession) -> Result<Self> {
+        let _room = session.room_to_send(&answer)?;
+        Ok(Self::Rows { listing: Box::new(RowListing::new(&answer.rows)), answer, formats, tag, _room })
     }
 
     pub(super) fn heap_bytes(&self) -> usize {

@@ -80,8 +80,12 @@ impl Connection {
         formats: Formats,
     ) -> Result<Option<RowCursor>, Stop> {
         match outcome {
-            StatementOutcome::Rows(answer) => return Ok(Some(RowCursor::new(answer, formats, "SELECT"))),
-            StatementOutcome::Returned(answer, tag) => return Ok(Some(RowCursor::new(answer, formats, tag))),
+            StatementOutcome::Rows(answer) => {
+                return Ok(Some(RowCursor::new(answer, formats, "SELECT", &self.session)?));
+            }
+            StatementOutcome::Returned(answer, tag) => {
+                return Ok(Some(RowCursor::new(answer, formats, tag, &self.session)?));
+            }
             StatementOutcome::CopyOut(answer, spelling) => self.copy_out(answer, &spelling).await?,
             StatementOutcome::CopyIn(_) => unreachable!("its rows have been read"),
             StatementOutcome::Done(tag) => self.complete(tag).await?,
@@ -103,7 +107,7 @@ impl Connection {
     /// Sends the rest of the answer, or at most `max_rows` rows of it.
     pub(super) async fn send_rows(&mut self, cursor: &mut RowCursor, max_rows: Option<usize>) -> Result<(), Stop> {
         let (Answer { fields, .. }, listing, formats, tag) = match cursor {
-            RowCursor::Rows { answer, listing, formats, tag } => (answer, listing, formats, tag),
+            RowCursor::Rows { answer, listing, formats, tag, .. } => (answer, listing, formats, tag),
             RowCursor::Changes(following) => return self.send_changes(following, max_rows).await,
         };
         let count = self.list_rows(listing, fields, formats, max_rows).await?;

@@ -17,11 +17,17 @@ use super::overlay;
 use super::state::{Block, SqlSession, StatementOutcome};
 use super::transaction::Step;
 use crate::access::privileges;
+use crate::follow::ReaderRoom;
 use crate::offload::{QUICK_ROWS, offload_if};
 use crate::postgres::check_unchanged;
 use crate::read::Answer;
 
 impl SqlSession {
+    /// Reserves the memory that the client holds for as long as it takes to read `answer`.
+    pub(crate) fn room_to_send(&self, answer: &Answer) -> Result<ReaderRoom> {
+        self.gateway.reader_account(&self.caller).admit_answer(&answer.rows, self.has_committed)
+    }
+
     /// Executes a `SELECT`, a write, or a definition that fills its table. `is_told` says whether the client sees the
     /// outcome before the commit.
     pub(super) async fn touch_rows(

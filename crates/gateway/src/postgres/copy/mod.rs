@@ -62,6 +62,7 @@ impl Connection {
 
     /// Sends the rows of `answer` as the data of a `COPY TO`.
     pub(super) async fn copy_out(&mut self, answer: Answer, spelling: &Spelling) -> Result<(), Stop> {
+        let _room = self.session.room_to_send(&answer)?;
         let fields = &answer.fields;
         self.queue(copy_out_response(fields.len(), spelling.is_binary)).await?;
         let mut piece = Vec::new();
