@@ -11,3 +11,5 @@ A layer has at most about a twelfth of all receipts, and layers are written one 
 **Test.** `two_ledgers_keep_a_producers_receipts_in_under_three_kilobytes_together` in `crates/log/src/ledger/receipt_list.rs`.
 
 **Cost.** Recording a batch packs one or two blocks of 16 receipts again.
+
+**Still open.** The case above now fits, but both rooms for producers do not when they are full. That is found-221 in [the known issues](../README.md#known-issues).
