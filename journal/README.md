@@ -178,6 +178,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-182](bug-found-182-window-keeps-every-version.md): A new window or ranking gathered every version of a busy row
 - [found-183](bug-found-183-revoked-subscription-awaits-backfill.md): A subscription that was waiting for a backfill outlived its grant
 - [found-184](bug-found-184-watch-another-view.md): `deltaflow watch` showed another view than the one that was named
+- [found-185](bug-found-185-many-live-queries-begin-at-once.md): Live queries that began together overran the budget
 - [found-200](bug-found-200-pages-across-a-wider-view.md): Pages skipped or repeated rows after their view was replaced by a wider one
 - [found-201](bug-found-201-jdbc-missed-its-warning.md): JDBC never showed the warning about its time zone
 - [found-210](bug-found-210-late-answer-of-a-forgetful-witness.md): A reader counted the late answer of a witness that had forgotten the tick
@@ -186,6 +187,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-213](bug-found-213-no-copy-after-a-resume.md): A running server expired rows after a leap of its clocks, and kept no copy
 - [found-214](bug-found-214-right-witness-taken-for-slow.md): A right witness was taken for slow, and commit time ran ahead
 - [found-215](bug-found-215-two-restores-with-one-first-tick.md): Two restores of one backup could both claim one bucket
+- [found-220](bug-found-220-unread-answers-of-sql.md): Unread answers of SQL were not counted
 - [found-230](bug-found-230-disputed-view-blocks-an-upgrade.md): A view about which two releases disagreed kept an upgrade from ending
 - [found-231](bug-found-231-late-machine-keeps-the-old-size.md): A machine on which a command was run again late kept workers of the old size
 - [found-240](bug-found-240-restored-partition-that-grew.md): A source skipped records of a restored partition that had grown again
