@@ -4,15 +4,23 @@ Each bug's entry says what its own fix costs. This page has the sum for the main
 
 ## The main job
 
-Release 0.1.0 and commit 210e1011 took turns at `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, three times each, on an idle machine with 32 cores.
-That commit has the fixes of lost rows, wrong views, security and connectors, but not those of the last resort or of ill workers. All six runs gave the right answers.
+Release 0.1.0 and a later commit took turns at `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, three times each, on an idle machine with 32 cores. That was done twice.
+Commit 210e1011 has the fixes of lost rows, wrong views, security and connectors. Commit 426491e1 also has those of memory, of ill workers and of upgrades, but not the last ones
+that attacks on them led to. All twelve runs gave the right answers.
 
 | | p50, ms | p99, ms | worst, ms | cores | peak memory, GB |
 | --- | --- | --- | --- | --- | --- |
 | 0.1.0 | 80, 82, 84 | 120, 119, 120 | 160, 147, 162 | 5.3, 5.6, 5.6 | 2.3, 2.3, 2.4 |
-| with the fixes | 86, 84, 85 | 123, 123, 122 | 132, 138, 196 | 6.1, 6.0, 6.0 | 2.3, 2.3, 2.4 |
+| 210e1011 | 86, 84, 85 | 123, 123, 122 | 132, 138, 196 | 6.1, 6.0, 6.0 | 2.3, 2.3, 2.4 |
+| 0.1.0, the second time | 77, 77, 79 | 114, 111, 116 | 157, 126, 129 | 4.9, 4.9, 5.0 | 2.3, 2.3, 2.3 |
+| 426491e1 | 79, 78, 79 | 116, 114, 113 | 127, 139, 182 | 5.4, 5.1, 5.3 | 2.4, 2.4, 2.4 |
 
-So the job takes about 8% more CPU, and its p99 is 3 ms longer. We did not find out which fixes account for that, and did no tuning.
+So the job takes 6 to 8% more CPU, and its p99 is at most 3 ms longer. We did not find out which fixes account for that, and did no tuning.
+
+## While nodes fail
+
+The referee ran three times on commit e45dea68, with twelve nodes on one idle machine, for 45 s at 400,000 scans a second, with `--faults kill,pause,cut`. Each run passed.
+The p99 was 289, 606 and 624 ms, and the slowest row took 434, 687 and 679 ms. On 0.1.0 the slowest row of that test took 629 ms, but the two were not run in turn.
 
 ## Elsewhere
 
@@ -21,3 +29,7 @@ So the job takes about 8% more CPU, and its p99 is 3 ms longer. We did not find 
 - A batch of deletes for a table without a key [may read the whole table](bug-http-11-delete-misses-an-equal-row.md).
 - A PostgreSQL source [reads the catalog before each commit](bug-connectors-04-publication-changed-back.md), and takes a new snapshot after some harmless statements.
 - A process that used to run on over its budget now [refuses rows and suspends views](bug-memory-18-state-that-cannot-spill.md).
+- `serve` syncs its log twice for each tick.
+- A subscription to `*` [ends with `history_gone` whenever a view is created](bug-found-58-resume-all-after-a-new-view.md).
+- A live query is [stopped if one step of its backfill takes about half a minute](bug-upgrade-04-slow-live-query-blocks-the-takeover.md), as it may when scores of them start on one worker thread.
+- Large reads [get 429 while slow readers fill their share of memory](bug-memory-27-slow-readers.md).
