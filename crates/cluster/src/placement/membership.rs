@@ -63,7 +63,9 @@ impl ShardMembership {
     /// The members of the replica that worker `me` should form and lead, if any, with `me` first.
     pub(super) fn replica_to_form(&self, me: usize) -> Option<Vec<usize>> {
         let members = Vec::from_iter(self.free_beside(me, &[]).take(self.slots.processes_per_replica));
-        if self.is_wanted_beside(me) && self.slots.fit(&members) && members[0] == me {
+        // A leader that can be called but cannot call never learns that it alone is stuck, so its end is not awaited.
+        let lasting = self.replicas_beside(me).filter(|it| it.fits && !self.is_stuck_alone(it.leader));
+        if lasting.count() < self.slots.replicas_a_side() && self.slots.fit(&members) && members[0] == me {
             return Some(members);
         }
         self.smaller_replica_beside(me).or_else(|| self.temporary_replica()).filter(|members| members[0] == me)

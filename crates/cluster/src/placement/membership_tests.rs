@@ -61,6 +61,24 @@ fn no_replica_is_formed_short_of_members_or_beside_two_others() {
     assert_eq!(story(".aB", "mmm", 1), ".aB .AB");
 }
 
+/// A leader that can be called but cannot call never hears of the other replica, so it does not end its own.
+#[test]
+fn a_spare_replaces_a_stuck_replica_that_does_not_end_but_only_beside_one_that_is_well() {
+    let next_leader = |drawing, machines, stuck: &[usize]| {
+        let mut membership = membership(drawing, machines, 1);
+        for (worker, status) in membership.statuses.iter_mut().enumerate() {
+            if let WorkerStatus::Leading { is_stuck, .. } = status {
+                *is_stuck = stuck.contains(&worker);
+            }
+        }
+        membership.next_leader()
+    };
+    assert_eq!(next_leader("A.b", "mmm", &[2]), Some(1));
+    assert_eq!(next_leader("AB..", "mnmn", &[1]), Some(3));
+    assert_eq!(next_leader("Acb.", "mmmm", &[2]), None, "one spare is enough");
+    assert_eq!(next_leader("A.B", "mmm", &[0, 2]), None, "the fault is the cluster's");
+}
+
 #[test]
 fn workers_who_have_yet_to_get_their_invitation_are_left_alone() {
     let mut membership = membership("aa..", "mmmm", 2);

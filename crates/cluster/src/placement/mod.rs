@@ -6,7 +6,7 @@
 //! replica, and the other members become idle again.
 //!
 //! A worker that answers but does nothing is not waited for. An idle one that lets its turn pass is passed over, and a
-//! replica that is stuck ends once the other has caught up, so that a spare can take its place.
+//! replica that is stuck ends once the other has caught up. A spare takes its place without waiting for that.
 //!
 //! Placement needs neither consensus nor a disk. All replicas compute the same results from the same log, so a wrong
 //! number of replicas costs only time or cores. The one requirement is that two replicas' processes never mix: a worker
