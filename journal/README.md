@@ -200,6 +200,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-256](bug-found-256-a-replacement-resumed-a-suspended-dependent.md): Replacing a view resumed a dependent that an administrator had suspended
 - [found-257](bug-found-257-a-purge-failed-a-replacement.md): A purge failed a replacement that was being backfilled
 - [found-258](bug-found-258-a-granted-view-named-hidden-objects.md): A granted view told a role the names of what it may not see
+- [found-271](bug-found-271-a-leader-that-cannot-call-kept-a-spare-idle.md): A worker that could be called but could not call kept a healthy one idle
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -10,3 +10,7 @@ The healthy workers could still ask for its status, so they counted two replicas
 **Test.** `a_spare_replaces_a_stuck_replica_that_does_not_end_but_only_beside_one_that_is_well` in `crates/cluster/src/placement/membership_tests.rs`.
 
 **Cost.** A spare begins 5 s sooner than it did, so it does needless work if the stuck replica recovers in that time.
+
+**The run itself failed for another reason.** Seed 24 on two shards, on commit e45dea68, ended with "waited 120 s for reading every view from every gateway". The machine's load was 300 to 800 on 32 cores.
+The record shows no stall: the log made about seven ticks a second, and no answer was a server's error. That step makes 80 reads in turn, and its client hangs up after 0.7 s at first. Queries took 0.5 to 2.4 s,
+where they take about 50 ms on an idle machine, so two thirds of the time went to attempts that the client cancelled. A more patient client would have tolerated a slower engine, so the test has been left as it was.
