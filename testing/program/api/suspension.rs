@@ -162,6 +162,22 @@ async fn replacing_a_view_does_not_resume_a_dependent_that_an_administrator_susp
 }
 
 #[tokio::test]
+async fn a_replacement_does_not_wait_for_a_suspended_dependent_that_its_transaction_replaces_again_or_drops() {
+    let engine = Engine::with(&format!(
+        "{TABLE} CREATE MATERIALIZED VIEW loads AS SELECT hub, count(*) FROM t GROUP BY hub;
+         CREATE MATERIALIZED VIEW most AS SELECT max(count) FROM loads;
+         ALTER MATERIALIZED VIEW most SUSPEND"
+    ))
+    .await;
+    let replan = "ALTER MATERIALIZED VIEW loads REPLAN";
+    engine.sql(&format!("{replan}; {replan}")).await.expect(200);
+    assert_eq!(gauged(&engine, "view_suspended").await, ["most"]);
+    engine.sql(&format!("{replan}; DROP MATERIALIZED VIEW most")).await.expect(200);
+    load(&engine, 7, 2).await;
+    assert_eq!(engine.rows("TABLE loads").await, json!([[7, 2]]));
+}
+
+#[tokio::test]
 async fn a_replacement_that_a_purge_overtakes_is_backfilled_again() {
     let engine = Engine::with(&format!("{TABLE} CREATE MATERIALIZED VIEW sums AS SELECT 0")).await;
     engine.sql("CREATE TABLE u (n bigint); INSERT INTO u VALUES (3), (1000000000000000)").await.expect(200);

@@ -96,7 +96,9 @@ impl SqlSession {
             let Some(views) = shadow_views_for(edits, &draft) else { break };
             let version = draft.version();
             let ids = Vec::from_iter(views.iter().map(|view| view.id));
-            let running = Vec::from_iter(ids.iter().copied().filter(|&id| draft.suspension(id).is_none()));
+            // The draft lacks a view that the transaction has replaced again or dropped, which nobody will read.
+            let will_run = |&id: &_| draft.view(id).is_some() && draft.suspension(id).is_none();
+            let running = Vec::from_iter(ids.iter().copied().filter(will_run));
             // A shadow view has the id of its view, so the same edit suspends it.
             let suspensions = Vec::from_iter(edits.iter().filter(|edit| matches!(edit, Edit::Suspend { .. })).cloned());
             let sliceable = draft.unplanned_views().map(|view| view.id).collect();
