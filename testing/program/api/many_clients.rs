@@ -80,4 +80,6 @@ async fn unread_answers_of_sql_are_counted_but_one_that_has_committed_is_never_r
         .sql("INSERT INTO t SELECT repeat(md5(n::text), 30) FROM generate_series(1, 2000) n RETURNING s")
         .await
         .expect(200);
+    // A query commits the statements before it, which a client that was refused would send again.
+    client.sql("INSERT INTO t VALUES ('once'); SELECT * FROM v").await.expect(200);
 }

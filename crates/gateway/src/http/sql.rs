@@ -47,6 +47,8 @@ pub(super) async fn run(
     let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);
     let answer = run_script(script, &mut session).await.map_err(HttpFailure::of_statement)?;
     let notices = (!session.notices.is_empty()).then(|| ("notices", serde_json::json!(session.notices)));
+    // The script has one answer, so a refusal would also hide the commits of its earlier statements.
+    session.has_committed |= session.has_ever_committed;
     let room = session.room_to_send(&answer)?;
     Ok(answer::respond(answer, notices, options.bigint, (None, room)).await?)
 }

@@ -255,6 +255,7 @@ impl SqlSession {
         let has_changes = !self.transaction.is_empty();
         let last = self.commit().await?;
         if has_changes {
+            self.has_ever_committed = true;
             self.seen = self.seen.max(self.time());
         }
         self.settle(self.settings_on_commit.clone());

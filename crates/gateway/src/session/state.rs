@@ -35,6 +35,8 @@ pub(crate) struct SqlSession {
     /// Whether the last statement has committed changes, so that it must not be answered with an error. The protocol
     /// clears this once it has answered.
     pub has_committed: bool,
+    /// Whether any statement of the session has committed changes.
+    pub has_ever_committed: bool,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
     /// The session's entry in the gateway's list, through which its statements are shown and cancelled.
@@ -124,6 +126,7 @@ impl SqlSession {
             savepoints: Vec::new(),
             seen: CommitTime::default(),
             has_committed: false,
+            has_ever_committed: false,
             notices: Vec::new(),
             activity,
         }
