@@ -276,3 +276,16 @@ async fn a_batch_is_decoded_again_if_its_default_time_has_become_late_in_a_short
     let with_own_time = server.writer.submit(dated(before.saturating_sub(Duration::from_secs(2)))).await.unwrap();
     assert_eq!(with_own_time.refused[0].error.code, Code::TooLate);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_row_that_turns_late_is_refused_at_once_if_its_table_has_no_default_time() {
+    let server = Server::with(Table { lateness: Some(Duration::from_secs(1)), ..scans() }).await;
+    let before = server.writer.head().await.unwrap().time;
+    let dated = Batch {
+        decoded_by: server.writer.latest().catalog.table(SCANS).cloned(),
+        defaults_as_of: Some((before, Instant::now())),
+        ..batch(rows([(1, before.next())]))
+    };
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(server.writer.submit(dated).await.unwrap().refused[0].error.code, Code::TooLate);
+}
