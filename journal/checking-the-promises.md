@@ -1,10 +1,12 @@
 # Checking the promises
 
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
-These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was overloaded about five times.
+These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was often overloaded about five times.
 
-**On the mended code no acknowledged row was lost, no answer was wrong, no node crashed, and every recovery succeeded.** Two of the fixes had cost subscribers their place, and
-both have been mended. Two runs overran a small budget of memory, which is open. In another an interrupted rolling restart could not be finished, which has been mended too.
+**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug that is open.** In one, the views of a cluster with two shards stopped
+and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
+
+What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
 ## The verdicts
 
@@ -46,6 +48,14 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 691ebac5 | first | `--shape cluster --seed 315 --seconds 150 --faults all --rate 4000` | 36 | No violation. |
 | 691ebac5 | first | `--shape serve --seed 316 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 7 | **`memory` 1**: found-03 again, below. |
 | 691ebac5, with found-180 to 184 | extended | `--shape shards --seed 317 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 25 | No violation. |
+| f6160400 | first | `--shape serve --seed 316 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 7 | No violation. This repeats the case of found-03 after its fix, and the peak was 135 MiB. |
+| f6160400 | extended | `--shape shards --seed 501 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 26 | No violation. |
+| f6160400 | first | `--shape cluster --seed 502 --seconds 150 --faults all --rate 4000` | 26 | No violation. |
+| f6160400 | extended | `--shape serve --seed 503 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 7 | No violation. |
+| f6160400 | extended | `--shape cluster --seed 504 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 39 | No violation. |
+| f6160400 | first | `--shape shards --seed 505 --seconds 150 --faults all --rate 4000` | 36 | No violation. |
+| 2fc83328 | extended | `--shape shards --seed 506 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | not noted | **The views stopped and did not recover**: found-280, below. The history was not judged. |
+| 2fc83328 | first | `--shape cluster --seed 507 --seconds 150 --faults all --rate 4000` | 33 | **`status` 1**: found-281, below. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -85,9 +95,18 @@ puts 0 before null. With `c1 + 0 = 0` it puts null first, as DeltaFlow does in b
 
 ## What is left
 
-**[found-03](bug-found-03-replay-reads-large-ticks-ahead.md) has since been addressed.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views. It is probably the
-known overrun of small budgets, memory-33, but the cause was not proved. Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.
-Seed 316 showed it again, with 305 MiB. That was under the fault `slow`, which followed a long outage.
+**found-280 is open: the views of two shards stopped while they were being computed again.** A `PURGE` made every replica start again from the log's tables, just as the fault `old-machine` took the log down for 45 s.
+Eleven seconds later, a worker of each shard found that no checkpoint would do and asked for another start. An upgrade and more faults followed. Five minutes after the last fault, the log was making ticks,
+but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
+The cause was not found, and it is not known whether earlier commits have the bug.
+
+**found-281 is open: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
+The gateway probably never saw the suspension, and took the old view's absence from the next list for a drop. That was read in the code and not proved. The checker found no wrong change in the stream.
+
+**[found-03](bug-found-03-replay-reads-large-ticks-ahead.md) has since been fixed.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views.
+Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.
+Seed 316 showed it again, with 305 MiB. That was under the fault `slow`, which followed a long outage. After the fix, the same seed ran once and peaked at 135 MiB.
+A seed does not fix the timing, so one run does not prove the cause. Other overruns, such as memory-33, are still among [the known issues](../README.md#known-issues).
 
 **[found-04](bug-found-04-interrupted-rolling-restart.md) has since been fixed.** `cluster restart` was interrupted between ending a sequencer and starting it. Every later `cluster restart` then failed with "sequencer-1 has exited", since it first waited
 for all nodes and started none, as it did in a913bc48.
@@ -97,4 +116,4 @@ for all nodes and started none, as it did in a913bc48.
 
 **The lie that the self-test missed** was a wrong answer to an ad-hoc query, of which its short sample happened to hold none. The checker now recomputes every ad-hoc query, and catches that lie in the same history.
 
-Thirty promises are still not covered, and the list marks them.
+No run on f6160400 or 2fc83328 judged the answers after an upgrade, which is promise 111. Thirty promises are still not covered, and the list marks them.
