@@ -100,8 +100,8 @@ Eleven seconds later, a worker of each shard found that no checkpoint would do a
 but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
 The cause was not found, and it is not known whether earlier commits have the bug.
 
-**found-281 is open: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
-The gateway probably never saw the suspension, and took the old view's absence from the next list for a drop. That was read in the code and not proved. The checker found no wrong change in the stream.
+**[found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md) has a fix: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
+Resuming a view overwrote the reason for which its old feed had ended. A test shows that, but the run has not been repeated, so it is not proved to be what happened there. The checker found no wrong change in the stream.
 
 **[found-03](bug-found-03-replay-reads-large-ticks-ahead.md) has since been fixed.** `serve --memory 256MiB` took 306 MiB, where 281 are allowed. That was 3 s after a restart, just after a backlog of 80,000 rows and two new views.
 Shorter runs of the same load peaked at 246 MiB, and on a913bc48 at 257 and 264 MiB.

@@ -145,6 +145,21 @@ async fn dropping_or_suspending_a_view_ends_its_subscriptions_here_and_in_mirror
 }
 
 #[tokio::test]
+async fn a_subscription_that_waits_for_another_view_learns_of_a_suspension_even_after_the_view_is_resumed() {
+    let (feed, views) = counters(2);
+    let mut subscription = FeedSubscription::open(views.clone(), CommitTime(START)).await.unwrap();
+    let mut next = std::pin::pin!(subscription.next());
+    assert!(futures::poll!(&mut next).is_pending());
+
+    let suspension = Error::new(Code::ViewSuspended, "too slow");
+    feed.list(CommitTime(START + 1), Some([(ViewId(0), None), (ViewId(1), Some(suspension.clone()))].into()));
+    // A view is resumed under a new id.
+    feed.list(CommitTime(START + 2), Some([(ViewId(0), None), (ViewId(2), None)].into()));
+    step(&views[0], START + 50);
+    assert_eq!(next.await.err(), Some(suspension));
+}
+
+#[tokio::test]
 async fn a_subscription_is_handed_over_to_a_replacement_that_two_pools_report() {
     let directory = ViewDirectory::new(&RowStore::unbounded());
     let pools = [directory.feed(), directory.feed()];

@@ -299,6 +299,8 @@ impl ViewFeed {
         let past = match &mut *state {
             ViewFeedState::Backfilling => None,
             ViewFeedState::Live { history, .. } => Some(history.clone()),
+            // Resuming a view retires its old id, whose subscribers may not have seen the suspension yet.
+            ViewFeedState::Ended(ending, _) if ending.code == Code::ViewSuspended => return,
             // Each pool's feed retires the view.
             ViewFeedState::Ended(_, past) => past.take(),
         };
