@@ -201,6 +201,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-257](bug-found-257-a-purge-failed-a-replacement.md): A purge failed a replacement that was being backfilled
 - [found-258](bug-found-258-a-granted-view-named-hidden-objects.md): A granted view told a role the names of what it may not see
 - [found-271](bug-found-271-a-leader-that-cannot-call-kept-a-spare-idle.md): A worker that could be called but could not call kept a healthy one idle
+- [found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md): A view that was suspended and resumed was reported as dropped
 - [found-285](bug-found-285-script-refused-after-its-commit.md): A script was refused as overloaded after it had committed
 - [found-286](bug-found-286-replacement-waited-for-a-suspended-shadow-view.md): A transaction that replaced a view twice failed if a dependent was suspended
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes

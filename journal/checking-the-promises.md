@@ -98,7 +98,9 @@ puts 0 before null. With `c1 + 0 = 0` it puts null first, as DeltaFlow does in b
 **found-280 is open: the views of two shards stopped while they were being computed again.** A `PURGE` made every replica start again from the log's tables, just as the fault `old-machine` took the log down for 45 s.
 Eleven seconds later, a worker of each shard found that no checkpoint would do and asked for another start. An upgrade and more faults followed. Five minutes after the last fault, the log was making ticks,
 but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
-The cause was not found, and it is not known whether earlier commits have the bug.
+The cause was not found, and it is not known whether earlier commits have the bug. The workers' threads were parked, and had completed ticks from 03:44:39.9 to 03:44:40.8, which lie among a `CREATE TABLE AS`,
+a new constraint and a `CREATE OR REPLACE MATERIALIZED VIEW`. The purge was at 03:44:42.7. When a copy of the cluster's folder was started, it replayed the same ticks and caught up within 30 s.
+So the log was whole, and the stall lay in the workers' memory. The fix of found-271 is not a likely cause, since the shards had no spare.
 
 **[found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md) has a fix: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
 Resuming a view overwrote the reason for which its old feed had ended. A test shows that, but the run has not been repeated, so it is not proved to be what happened there. The checker found no wrong change in the stream.
