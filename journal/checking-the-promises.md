@@ -3,7 +3,7 @@
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
 These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was often overloaded about five times.
 
-**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug that is open.** In one, the views of a cluster with two shards stopped
+**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug, of which the first is open.** In one, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
