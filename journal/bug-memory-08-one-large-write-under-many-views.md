@@ -30,6 +30,4 @@ Sinks, exchanges, tables and indexes take whole chunks.
 
 **Cost.** While memory is crowded, operators work in pieces of as few as 256 rows, and a chunk that is cut is copied once. A single row is still never divided.
 
-One very large write can crowd memory by itself, and smaller parts slow down an operator that reads a whole group at each step. When 900,000 tied rows are deleted under `rank() <= 1`,
-the top-k operators now take 98 steps where they took 41, and each step reads the ties again. The view catches up in 8 seconds where it took 4, so a read that waits its 5 seconds gets 503.
-That is the known issue found-290. Sparing the chunks that fit in a fair share might restore the larger parts. It would also loosen this bound, since the first operators to run see few others to share with.
+One very large write can crowd memory by itself, and smaller parts slowed down a top-k that read all its ties at each step. That was [found-290](bug-found-290-ties-are-read-for-each-part.md).

@@ -12,4 +12,4 @@ and then the losers in pieces (`crates/dataflow/src/operators/top/ties.rs`). It 
 **Test.** `ties_that_lose_do_not_make_a_rank_too_large` in `testing/engine/tests/wide_ticks.rs`. The oracle reaches the sweep under its
 smallest budget.
 
-**Cost.** None. A step still reads all the winners of a group that changes.
+**Cost.** None. Each time still reads all the winners of a group that changes, [but only once](bug-found-290-ties-are-read-for-each-part.md).

@@ -39,7 +39,7 @@ use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltaflow_ir::{Graph, Node, NodeId};
+use deltaflow_ir::{Graph, Node, NodeId, Ranking};
 use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES};
 use itertools::{Either, Itertools};
 
@@ -170,7 +170,13 @@ pub(crate) fn build<'a>(
         Node::Distinct { .. } => Box::new(distinct::DistinctOperator(sum::SumOperator(own[0].clone()))),
         Node::Sum { .. } => net(Box::new(sum::SumOperator(own[0].clone()))),
         Node::List { .. } => Box::new(list::ListOperator::new(own, workspace)),
-        Node::Top { input, top } => net(Box::new(top::TopOperator::new(top, &input.route, own, workspace.clone()))),
+        Node::Top { input, top } => {
+            let operator = top::TopOperator::new(top, &input.route, own, workspace.clone());
+            match top.ranking {
+                Ranking::RowNumber => net(Box::new(operator)),
+                Ranking::Rank | Ranking::DenseRank => Box::new(top::TiedTopOperator::new(operator)),
+            }
+        }
         Node::Number { order, ranking, .. } => {
             net(Box::new(number::NumberOperator::new(&own[0], order, *ranking, workspace.clone())))
         }

@@ -7,6 +7,8 @@
 //!
 //! Where ties share a place, a group may have any number of winners. A large one is revised in pieces (`ties`).
 
+#[cfg(test)]
+mod tests;
 mod ties;
 
 use std::cmp::Ordering;
@@ -18,6 +20,7 @@ use deltaflow_ir::{Losers, Ranking, Route};
 use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs};
 
 use self::ties::TieSweep;
+pub(super) use self::ties::TiedTopOperator;
 use super::ranking::PlaceCounter;
 use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, working_bytes};
 use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
@@ -54,25 +57,7 @@ pub(super) fn formats(layouts: &[Layout], top: &ir::Top) -> Vec<RunFormat> {
 
 impl PhysicalOperator for TopOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let format = self.winners.format();
-        let changes = format.groups(format.sort(&first_input(&changes)));
-        // Record the changes for later refills. They are deferred, since most steps never read them.
-        if let Some(retained) = &self.retained {
-            let candidates = retained.format().candidates_among(&changes);
-            retained.defer(time, candidates.map_or_else(|| changes.rows.clone(), |rows| changes.rows.gather(&rows)));
-        }
-        self.winners.complete_before(time);
-        let top = self.clone();
-        let purpose = "the first rows of one group, which LIMIT or a bound on a rank keeps,";
-        self.workspace.in_batches(format, changes, purpose, move |changes, allowance| {
-            if top.ranking == Ranking::RowNumber || changes.len() > 1 {
-                return top.revise(time, changes, allowance).map(one);
-            }
-            Ok(match top.revise(time, changes, &mut top.workspace.small_allowance(purpose)) {
-                Ok(output) => one(output),
-                Err(BatchTooLarge) => Box::new(TieSweep::new(&top, time, changes)),
-            })
-        })
+        self.revise_in_batches(time, self.record(time, &changes))
     }
 
     fn preparation(&self) -> Preparation {
@@ -132,6 +117,34 @@ impl TopOperator {
             prunes,
             workspace,
         }
+    }
+
+    /// Records `changes` for later refills, and returns them sorted.
+    fn record(&self, time: CommitTime, changes: &[Vec<Chunk>]) -> Groups {
+        let format = self.winners.format();
+        let changes = format.groups(format.sort(&first_input(changes)));
+        // They are deferred, since most steps never read them.
+        if let Some(retained) = &self.retained {
+            let candidates = retained.format().candidates_among(&changes);
+            retained.defer(time, candidates.map_or_else(|| changes.rows.clone(), |rows| changes.rows.gather(&rows)));
+        }
+        self.winners.complete_before(time);
+        changes
+    }
+
+    /// Applies `changes`, which must be all that have been recorded for their groups and not applied.
+    fn revise_in_batches(&self, time: CommitTime, changes: Groups) -> Pieces {
+        let top = self.clone();
+        let purpose = "the first rows of one group, which LIMIT or a bound on a rank keeps,";
+        self.workspace.in_batches(self.winners.format(), changes, purpose, move |changes, allowance| {
+            if top.ranking == Ranking::RowNumber || changes.len() > 1 {
+                return top.revise(time, changes, allowance).map(one);
+            }
+            Ok(match top.revise(time, changes, &mut top.workspace.small_allowance(purpose)) {
+                Ok(output) => one(output),
+                Err(BatchTooLarge) => Box::new(TieSweep::new(&top, time, changes)),
+            })
+        })
     }
 
     /// Applies `changes` to the winners of their groups, and returns the changes to the output.
@@ -350,40 +363,5 @@ impl<'a> WinnerSelection<'a> {
             let most_weight = PIECE_WEIGHT.max(known.weight());
             read_weight = (4 * read_weight).min(retained.weight_per_run(most_weight));
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::*;
-
-    /// Prunes for a top 2 a batch in which group 0 gains the values from 100 and loses those from 200, and group 1
-    /// gains three. Returns the values that are left. Only 110 and 210 expire later than the rest.
-    fn pruned(losers: Losers) -> Vec<i64> {
-        let values = Vec::from_iter((100..120).rev().chain(200..220).chain(1..4));
-        let column = |of: fn(i64) -> i64| Vec::from_iter(values.iter().copied().map(of));
-        let groups = column(|value| i64::from(value < 100));
-        let times = column(|value| if value % 100 == 10 { 9_000 } else { 5_000 });
-        let diffs = column(|value| if value < 200 { 1 } else { -1 });
-        let rows = Chunk::new(vec![groups.into(), values.clone().into(), times.into()], diffs);
-        let top = ir::Top {
-            group: vec![0],
-            order: vec![SortKey::ascending(1)],
-            limit: 2,
-            ranking: Ranking::RowNumber,
-            losers,
-            expiry: None,
-        };
-        prune(formats(&rows.layouts(), &top).last().unwrap(), 2, rows).column(1).words().to_vec()
-    }
-
-    #[test]
-    fn a_large_group_keeps_only_its_retractions_and_the_additions_that_can_win() {
-        let with_retractions = |additions: &[i64]| Vec::from_iter(additions.iter().copied().chain(200..220));
-        assert_eq!(pruned(Losers::Forgotten), with_retractions(&[1, 2, 3, 100, 101]));
-        let expiry = ir::Expiry { column: 2, retention: Duration::from_secs(1) };
-        assert_eq!(pruned(Losers::Outlasting(expiry)), with_retractions(&[1, 2, 3, 100, 101, 110]));
     }
 }

@@ -1,24 +1,53 @@
-//! Revises one group of a `rank` or a `dense_rank` in pieces, however many of its rows tie.
+//! Keeps the first rows under a `rank` or a `dense_rank` in pieces, however many of them tie.
 //!
-//! A worker's share of a group, a part of a time or a slice of a backfill may lack the few rows that beat a million
-//! ties, so those ties are winners for a while although the view never shows them. The sweep reads the old winners in
-//! order, merged with the changes, and then the losers for as long as places are left.
+//! A worker's share of a group or a slice of a backfill may lack the few rows that beat a million ties, so those ties are
+//! winners although the view never shows them. A sweep reads the old winners in order, merged with the changes, and then
+//! the losers for as long as places are left. A time that comes in parts is sorted first, so that no group is swept twice.
 //!
-//! Invariant: the pieces of output follow each other in order, and the sweep holds only the changes and one piece.
+//! Invariant: the pieces of output follow each other in order, and a sweep holds only one piece of each thing that it reads.
 
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey};
 
 use super::TopOperator;
 use crate::arrangement::{Groups, MergeCursor, RowMark};
+use crate::operators::join::by_key;
 use crate::operators::ranking::PlaceCounter;
+use crate::operators::sort_buffer::SortBuffer;
+use crate::operators::{Intake, PhysicalOperator, Pieces, Preparation};
+
+/// A top-k under which ties share a place. It revises each group once for each time.
+pub(in crate::operators) struct TiedTopOperator {
+    top: TopOperator,
+    /// The changes at the current time, if it comes in parts.
+    changes: SortBuffer,
+}
+
+/// Revises the groups of a time whose changes come in ascending pieces.
+struct SortedRevision {
+    top: TopOperator,
+    time: CommitTime,
+    unread: Pieces,
+    /// The rest of a piece whose first group belonged to the piece before.
+    leftover: Option<Chunk>,
+    /// The output for the groups that ended within the last piece.
+    whole_groups: Pieces,
+    /// The last group of that piece, whose changes may go on in the next.
+    last_group: Option<TieSweep>,
+}
 
 /// Yields the changes to one group's winners, and applies them as it goes.
 pub(super) struct TieSweep {
     top: TopOperator,
     time: CommitTime,
     key: RowMark,
-    /// The sorted changes that the sweep has yet to reach.
+    /// One row of the group.
+    sample: Chunk,
+    /// The sorted changes that the sweep has been given and has yet to reach.
     changes: Chunk,
+    /// Whether the group may have later changes than those.
+    is_open: bool,
+    /// The sorted old winners that the sweep has read and has yet to reach.
+    old: Chunk,
     /// The rest of the old winners, until they have all been read.
     old_winners: Option<MergeCursor>,
     /// The rest of the losers, once it is known that they are needed.
@@ -38,6 +67,73 @@ struct RunningPlaces {
     is_closed: bool,
 }
 
+impl TiedTopOperator {
+    pub(in crate::operators) fn new(top: TopOperator) -> Self {
+        Self { changes: SortBuffer::new(top.winners.format(), &top.workspace), top }
+    }
+}
+
+impl PhysicalOperator for TiedTopOperator {
+    fn stage(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        self.changes.push(self.top.record(time, &changes).rows);
+        self.changes.merging()
+    }
+
+    fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
+        if self.changes.is_empty() {
+            return self.top.step(time, changes);
+        }
+        self.changes.push(self.top.record(time, &changes).rows);
+        Box::new(SortedRevision {
+            top: self.top.clone(),
+            time,
+            unread: self.changes.drain(),
+            leftover: None,
+            whole_groups: Box::new(std::iter::empty()),
+            last_group: None,
+        })
+    }
+
+    /// If each part of a time were applied alone, it would read all the ties of its groups again.
+    fn intake(&self) -> Intake {
+        Intake::WholeTimes
+    }
+
+    fn preparation(&self) -> Preparation {
+        self.top.preparation()
+    }
+}
+
+impl Iterator for SortedRevision {
+    type Item = Chunk;
+
+    fn next(&mut self) -> Option<Chunk> {
+        if let Some(piece) = self.whole_groups.next() {
+            return Some(piece);
+        }
+        if let Some(sweep) = &mut self.last_group {
+            if !sweep.needs_changes() {
+                return sweep.next().or_else(|| self.last_group.take().map(|_| Chunk::empty(&[])));
+            }
+            match self.unread.next() {
+                Some(piece) => self.leftover = sweep.extend(&piece),
+                None => sweep.is_open = false,
+            }
+            return Some(Chunk::empty(&[]));
+        }
+        let format = self.top.winners.format();
+        let groups = by_key(format, &self.leftover.take().or_else(|| self.unread.next())?);
+        if let Some(last) = groups.len().checked_sub(1) {
+            let open = groups.rows_of(last);
+            let [whole, open] =
+                [0..open.start, open].map(|rows| format.groups(format.as_sorted(groups.rows.slice(rows))));
+            self.whole_groups = self.top.revise_in_batches(self.time, whole);
+            self.last_group = Some(TieSweep { is_open: true, ..TieSweep::new(&self.top, self.time, &open) });
+        }
+        Some(Chunk::empty(&[]))
+    }
+}
+
 impl TieSweep {
     /// Begins on the one group of `changes`.
     pub(super) fn new(top: &TopOperator, time: CommitTime, changes: &Groups) -> Self {
@@ -47,7 +143,10 @@ impl TieSweep {
         Self {
             top: top.clone(),
             time,
+            sample: changes.rows.slice(0..1),
             changes: changes.rows.clone(),
+            is_open: false,
+            old: changes.rows.slice(0..0),
             old_winners: Some(winners.read_range(&key.range())),
             losers: None,
             read_weight: winners.weight_per_run(top.workspace.piece_weight()),
@@ -57,15 +156,34 @@ impl TieSweep {
         }
     }
 
-    /// Revises a `piece` of the old winners, together with the changes up to its last row.
-    fn revise_winners(&mut self, piece: &Chunk) -> Chunk {
+    /// Whether the sweep must be [extended](Self::extend) or closed before it can go on.
+    fn needs_changes(&self) -> bool {
+        self.is_open && self.changes.is_empty()
+    }
+
+    /// Takes this group's changes from the next `piece`. Returns the changes to later groups, if there are any.
+    fn extend(&mut self, piece: &Chunk) -> Option<Chunk> {
+        let format = self.top.winners.format();
+        let piece = format.sort(piece).rows;
+        let keys = RowOrder::new(&piece, &self.sample, format.key_terms());
+        let own = (0..piece.len()).take_while(|&row| keys.equal(row, 0)).count();
+        self.changes = piece.slice(0..own);
+        self.is_open = own == piece.len();
+        (!self.is_open).then(|| piece.slice(own..piece.len()))
+    }
+
+    /// Revises the old winners that have been read together with the changes, for as far as both are known.
+    fn revise_winners(&mut self) -> Chunk {
         let format = self.top.winners.format().clone();
-        let old = format.sort(piece).rows;
-        if old.is_empty() {
-            return old;
-        }
-        self.old_places.admit(&self.top, &old);
-        let changes = self.take_changes_through(&old, &format.order);
+        let old = if self.is_open {
+            take_through(&mut self.old, &self.changes, &format.order)
+        } else {
+            take_all(&mut self.old)
+        };
+        let changes = match self.old.is_empty() {
+            true => take_through(&mut self.changes, &old, &format.order),
+            false => take_all(&mut self.changes),
+        };
         if changes.is_empty() {
             let kept = self.new_places.admit(&self.top, &old);
             return self.apply(&old.slice(kept..old.len()).negate());
@@ -74,34 +192,32 @@ impl TieSweep {
         self.apply(&Chunk::concat(&[old.negate(), new]))
     }
 
-    /// Takes in the changes that follow the last old winner, and finds out whether losers must be read.
-    fn pass_last_winner(&mut self) -> Chunk {
-        let top = self.top.clone();
-        let format = top.winners.format();
-        let was_full = self.old_places.counter.next_untied() > top.limit;
-        let Some((retained, last)) = top.retained.as_ref().zip(self.old_places.last.take()).filter(|_| was_full) else {
-            let new = self.winners_among(&self.changes.clone());
-            return self.apply(&new);
-        };
+    /// The last old winner, if stored losers may follow it. All the old winners must have been read.
+    fn horizon(&self) -> Option<&Chunk> {
+        let was_full = self.old_places.counter.next_untied() > self.top.limit;
+        self.old_places.last.as_ref().filter(|_| was_full && self.top.retained.is_some())
+    }
+
+    /// Takes in the changes that follow the last old winner.
+    fn revise_later_changes(&mut self) -> Chunk {
+        let mut changes = take_all(&mut self.changes);
         // The changes beyond the last winner's ties lie among the stored losers, and are read with those.
-        let ties = self.take_changes_through(&last, &format.order[..top.deciding_terms]);
-        let new = self.winners_among(&ties);
-        if self.new_places.counter.next_untied() <= top.limit {
-            let horizon = self.key.of_same_key(format, &last, 0, top.deciding_terms);
-            let retained = retained.latest().unexpired_at(self.time);
-            self.losers = Some(retained.read_range(&(horizon.range().end..self.key.range().end)));
-            self.read_weight = retained.weight_per_run(top.workspace.piece_weight());
+        if let Some(last) = self.horizon() {
+            changes = take_through(&mut changes, last, &self.top.winners.format().order[..self.top.deciding_terms]);
         }
+        let new = self.winners_among(&changes);
         self.apply(&new)
     }
 
-    /// Removes and returns the changes that sort no later than the last of `rows` under these `terms`.
-    fn take_changes_through(&mut self, rows: &Chunk, terms: &[SortKey]) -> Chunk {
-        let order = RowOrder::new(&self.changes, rows, terms);
-        let count = (0..self.changes.len()).take_while(|&row| order.compare(row, rows.len() - 1).is_le()).count();
-        let taken = self.changes.slice(0..count);
-        self.changes = self.changes.slice(count..self.changes.len());
-        taken
+    /// Begins to read the losers, if places are left for them.
+    fn open_losers(&mut self) -> Option<()> {
+        let top = &self.top;
+        let last = self.horizon().filter(|_| self.new_places.counter.next_untied() <= top.limit)?;
+        let horizon = self.key.of_same_key(top.winners.format(), last, 0, top.deciding_terms);
+        let retained = top.retained.as_ref()?.latest().unexpired_at(self.time);
+        self.losers = Some(retained.read_range(&(horizon.range().end..self.key.range().end)));
+        self.read_weight = retained.weight_per_run(top.workspace.piece_weight());
+        Some(())
     }
 
     /// Those of the group's next `rows` that win. The retraction of a loser that is not stored is left out.
@@ -122,12 +238,23 @@ impl Iterator for TieSweep {
     type Item = Chunk;
 
     fn next(&mut self) -> Option<Chunk> {
-        if let Some(old_winners) = &mut self.old_winners {
-            if let Some(piece) = old_winners.next_piece(self.read_weight) {
-                return Some(self.revise_winners(&piece));
+        assert!(!self.needs_changes(), "the sweep would pass changes that it has yet to be given");
+        if let Some(old_winners) = self.old_winners.as_mut().filter(|_| self.old.is_empty()) {
+            match old_winners.next_piece(self.read_weight) {
+                Some(piece) => self.old = self.top.winners.format().sort(&piece).rows,
+                None => self.old_winners = None,
             }
-            self.old_winners = None;
-            return Some(self.pass_last_winner());
+            self.old_places.admit(&self.top, &self.old);
+            return Some(Chunk::empty(&[]));
+        }
+        if !self.old.is_empty() {
+            return Some(self.revise_winners());
+        }
+        if !self.changes.is_empty() {
+            return Some(self.revise_later_changes());
+        }
+        if self.losers.is_none() {
+            self.open_losers()?;
         }
         let piece = self.losers.as_mut().filter(|_| !self.new_places.is_closed)?.next_piece(self.read_weight)?;
         let new = self.winners_among(&piece);
@@ -153,4 +280,17 @@ impl RunningPlaces {
         }
         winners
     }
+}
+
+/// Removes and returns those of the sorted `rows` that sort no later than the last of `bound` under these `terms`.
+fn take_through(rows: &mut Chunk, bound: &Chunk, terms: &[SortKey]) -> Chunk {
+    let order = RowOrder::new(rows, bound, terms);
+    let count = (0..rows.len()).take_while(|&row| order.compare(row, bound.len() - 1).is_le()).count();
+    let taken = rows.slice(0..count);
+    *rows = rows.slice(count..rows.len());
+    taken
+}
+
+fn take_all(rows: &mut Chunk) -> Chunk {
+    std::mem::replace(rows, rows.slice(0..0))
 }
