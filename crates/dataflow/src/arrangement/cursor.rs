@@ -182,6 +182,11 @@ impl MergeCursor {
         }
     }
 
+    /// How many updates are left to read, including those that cancel.
+    pub(crate) fn updates_left(&self) -> usize {
+        self.cursors.iter().map(|cursor| cursor.end - cursor.start).sum()
+    }
+
     /// Whether every row has been taken.
     pub(super) fn is_done(&self) -> bool {
         self.cursors.iter().all(|cursor| cursor.start == cursor.end)

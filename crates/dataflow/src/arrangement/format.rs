@@ -32,7 +32,7 @@ pub(crate) struct RunFormat {
     /// The k of a top-k, if this arrangement keeps only the [rows that can still enter it](super::candidates).
     pub(crate) candidates_for: Option<u64>,
     /// Whether, after each insertion, no key has more than one row.
-    pub(super) is_unique: bool,
+    pub(crate) is_unique: bool,
     /// How many runs are merged at once, where few rows cancel. Each run makes every lookup slower.
     pub(super) fan_in: usize,
     /// How the arrangement is being used. It is kept here, since both the writer and every snapshot have the format.
@@ -48,6 +48,7 @@ pub(crate) struct Sorted {
 }
 
 /// Sorted rows, divided into one group per key.
+#[derive(Clone)]
 pub(crate) struct Groups {
     pub(crate) rows: Chunk,
     /// The positions of the key columns in `rows`.

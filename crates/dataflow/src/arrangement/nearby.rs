@@ -54,13 +54,16 @@ impl Snapshot {
 
     /// If the rows just beyond `edge` have been deleted, returns a mark near the far end of those. `side` is 0 to look
     /// before the edge and 1 to look after it. The mark is `key` itself if no live row is left on that side.
-    pub(crate) fn past_deleted_rows(
+    ///
+    /// `may_read` is told how many updates each read may go through, and can end the search.
+    pub(crate) fn past_deleted_rows<E>(
         &self,
         key: &RowMark,
         edge: &RowMark,
         terms: usize,
         side: usize,
-    ) -> Option<RowMark> {
+        mut may_read: impl FnMut(usize) -> Result<(), E>,
+    ) -> Result<Option<RowMark>, E> {
         /// Fewer deleted rows than this are not worth passing, since reading as many live ones does no harm.
         const LEAST_STEP: usize = 32;
         let mut passed = None;
@@ -72,6 +75,7 @@ impl Snapshot {
             let next = self.bounds_around(key, [edge; 2], terms, [step; 2])[side].take();
             let [near, far] = [edge, next.as_ref().unwrap_or(key)].map(RowMark::range);
             let range = if side == 0 { far.start..near.start } else { near.end..far.end };
+            may_read(step)?;
             if self.read_range(&range).any(|rows| !rows.is_empty()) {
                 step /= 4;
                 growth = 1;
@@ -79,9 +83,9 @@ impl Snapshot {
                 passed = next;
                 step *= growth;
             } else {
-                return Some(key.clone());
+                return Ok(Some(key.clone()));
             }
         }
-        passed
+        Ok(passed)
     }
 }

@@ -7,29 +7,38 @@ use deltaflow_ir::Ranking;
 use deltaflow_model::{Chunk, CommitTime, RowOrder, SortKey, diffs};
 
 use super::ranking::PlaceCounter;
-use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
-use super::{PhysicalOperator, Pieces, first_input, one};
-use crate::arrangement::{Arrangement, Groups, RunFormat};
+use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, insert_in_pieces};
+use super::{PhysicalOperator, Pieces, first_input};
+use crate::arrangement::{Arrangement, Groups, RunFormat, Snapshot, Sorted};
 
-#[derive(Clone)]
 pub(super) struct NumberOperator {
-    /// The format of the input, which is that of the output without the number.
-    unnumbered: Arc<RunFormat>,
-    order: Arc<[SortKey]>,
-    ranking: Ranking,
+    numbering: Numbering,
     output: Arrangement,
     workspace: Workspace,
 }
 
+/// How rows are numbered. It holds no state, so any thread can apply it.
+#[derive(Clone)]
+struct Numbering {
+    /// The format of the input, which is that of the output without the number.
+    unnumbered: Arc<RunFormat>,
+    order: Arc<[SortKey]>,
+    ranking: Ranking,
+}
+
 impl PhysicalOperator for NumberOperator {
     fn step(&mut self, time: CommitTime, changes: Vec<Vec<Chunk>>) -> Pieces {
-        let format = &self.unnumbered;
-        let changes = format.groups(format.sort(&first_input(&changes)));
-        let operator = self.clone();
-        let purpose = "the rows of one ranked group, with repeated rows listed separately,";
-        self.workspace.in_batches(format, changes, purpose, move |changes, allowance| {
-            operator.renumber(time, changes, allowance).map(one)
-        })
+        let format = &self.numbering.unnumbered;
+        let numbering = self.numbering.clone();
+        let output = self.output.clone();
+        self.workspace.in_batches(
+            format,
+            format.groups(format.sort(&first_input(&changes))),
+            "the rows of one ranked group, with repeated rows listed separately,",
+            vec![output.clone()],
+            move |state, changes, allowance| numbering.renumber(&state(0), changes, allowance),
+            move |revision| insert_in_pieces(&output, time, revision),
+        )
     }
 }
 
@@ -37,24 +46,26 @@ impl NumberOperator {
     pub(super) fn new(output: &Arrangement, order: &[SortKey], ranking: Ranking, workspace: Workspace) -> Self {
         let RunFormat { layouts, key, .. } = &**output.format();
         let unnumbered = Arc::new(RunFormat::new(&layouts[..layouts.len() - 1], key, order));
-        Self { unnumbered, order: order.into(), ranking, output: output.clone(), workspace }
+        Self { numbering: Numbering { unnumbered, order: order.into(), ranking }, output: output.clone(), workspace }
     }
+}
 
-    /// Applies `changes` to their groups, and returns the changes to the output.
+impl Numbering {
+    /// The changes to the `output` that `changes` to their groups cause.
     fn renumber(
         &self,
-        time: CommitTime,
+        output: &Snapshot,
         changes: &Groups,
         allowance: &mut PieceAllowance<'_>,
-    ) -> Result<Chunk, BatchTooLarge> {
+    ) -> Result<Sorted, BatchTooLarge> {
         let format = &self.unnumbered;
-        let old = allowance.lookup(&self.output.latest(), changes)?.rows;
+        let old = allowance.lookup(output, changes)?.rows;
         let rows = format.sort(&Chunk::concat(&[old.project(0..format.layouts.len()), changes.rows.clone()]));
         if self.ranking == Ranking::RowNumber {
             allowance.take_repeats(&rows.rows)?;
         }
         let new = self.number(&format.groups(rows));
-        Ok(self.output.apply(time, &Chunk::concat(&[old.negate(), new])))
+        Ok(output.format().sort(&Chunk::concat(&[old.negate(), new])))
     }
 
     /// Appends its number to each row of `groups`, which are whole groups.

@@ -1,8 +1,8 @@
 //! Evaluates expressions over rows in pieces that each take little time and little memory.
 //!
 //! A row can cost a nanosecond or a second, and can grow to any size. So pieces are timed, and sized by how long the
-//! last one took. A piece that still proves too costly is abandoned and retried with fewer rows. One row that is too
-//! costly fails its view.
+//! last one took. A piece that still proves too costly is abandoned and retried with fewer rows. One row that needs a
+//! reservation is offloaded, and one that is too costly fails its view.
 //!
 //! Invariant: whether a row fails its view depends on the row and the budget, and not on any timing.
 
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use deltaflow_model::{Chunk, containment};
 use deltaflow_scalar::{meter, work};
 
-use super::workspace::Workspace;
+use super::workspace::{Offloaded, Workspace};
 
 /// How long one piece should take.
 const TARGET_PIECE_DURATION: Duration = Duration::from_millis(2);
@@ -42,22 +42,34 @@ impl PieceSizer {
 
     /// Applies `compute` to `input` lazily, one piece at a time. It must have no side effects, since it may be
     /// abandoned and called again for the same rows.
-    pub(super) fn map<T>(
+    pub(super) fn map<T: Send + 'static>(
         self,
         mut input: impl Iterator<Item = Chunk>,
-        compute: impl Fn(Chunk) -> T,
+        compute: impl Fn(Chunk) -> T + Clone + Send + 'static,
     ) -> impl Iterator<Item = T> {
         let mut unfinished = None;
+        // A row that another thread is computing. Meanwhile the pieces are computed from no rows, in the same layouts.
+        let mut offloaded: Option<(Offloaded<T>, Chunk)> = None;
         std::iter::from_fn(move || {
+            if let Some((row, no_rows)) = &offloaded {
+                let Some(output) = row.poll() else { return Some(compute(no_rows.clone())) };
+                offloaded = None;
+                return Some(output);
+            }
             let (rows, start): (Chunk, usize) = unfinished.take().or_else(|| Some((input.next()?, 0)))?;
             let began = Instant::now();
             let (end, output) = loop {
                 let end = rows.len().min(start + self.piece_rows.get());
-                let compute = || compute(rows.slice(start..end));
+                let attempt = || compute(rows.slice(start..end));
                 if end - start <= 1 {
-                    break (end, self.one_row(compute));
+                    let output = one_row(PIECE_BYTES, attempt).unwrap_or_else(|| {
+                        let no_rows = rows.slice(0..0);
+                        offloaded = Some((self.offload(rows.slice(start..end), compute.clone()), no_rows.clone()));
+                        compute(no_rows)
+                    });
+                    break (end, output);
                 }
-                match work::of_functions_within(PIECE_UNITS, || meter::within(PIECE_BYTES, compute)).flatten() {
+                match work::of_functions_within(PIECE_UNITS, || meter::within(PIECE_BYTES, attempt)).flatten() {
                     Some(output) => break (end, output),
                     None => self.piece_rows.set((end - start).div_ceil(MAX_GROWTH)),
                 }
@@ -72,21 +84,23 @@ impl PieceSizer {
         })
     }
 
-    /// Computes a piece that cannot be divided further.
-    fn one_row<T>(&self, compute: impl Fn() -> T) -> T {
-        let attempt = |room_bytes| {
-            work::of_functions_within(ROW_UNITS, || meter::within(room_bytes, &compute)).unwrap_or_else(|| {
-                containment::fail(
-                    "one row takes too long in a pattern match, a search or arithmetic on very long numbers. \
-                     Shorten the values first, with left() or round(), or simplify the pattern",
-                )
-            })
-        };
-        attempt(PIECE_BYTES).unwrap_or_else(|| {
+    /// Has another thread compute one `row`, with all the memory that can be reserved.
+    fn offload<T: Send + 'static>(&self, row: Chunk, compute: impl Fn(Chunk) -> T + Send + 'static) -> Offloaded<T> {
+        self.workspace.offload(move |workspace| {
             let purpose = "the values that are computed for one row";
-            let room_bytes = self.workspace.limit_bytes();
-            let _reservation = self.workspace.reserve(room_bytes, purpose);
-            attempt(room_bytes).unwrap_or_else(|| self.workspace.fail(purpose))
+            let room_bytes = workspace.limit_bytes();
+            let _reservation = workspace.reserve(room_bytes, purpose);
+            one_row(room_bytes, || compute(row)).unwrap_or_else(|| workspace.fail(purpose))
         })
     }
+}
+
+/// Computes a piece that cannot be divided further, unless that takes more than `room_bytes`.
+fn one_row<T>(room_bytes: usize, compute: impl FnOnce() -> T) -> Option<T> {
+    work::of_functions_within(ROW_UNITS, || meter::within(room_bytes, compute)).unwrap_or_else(|| {
+        containment::fail(
+            "one row takes too long in a pattern match, a search or arithmetic on very long numbers. \
+             Shorten the values first, with left() or round(), or simplify the pattern",
+        )
+    })
 }

@@ -21,9 +21,10 @@ use deltaflow_scalar::{Expr, Map, PreparedMap};
 use super::join::{ColumnsRead, JoinInput, by_key, pair_up};
 use super::piece_sizer::PieceSizer;
 use super::sort_buffer::SortBuffer;
-use super::workspace::{BatchTooLarge, PieceAllowance, Workspace};
+use super::workspace::Workspace;
 use super::{Intake, PhysicalOperator, Pieces, first_input, in_bounded_pieces, rowwise};
-use crate::arrangement::{Arrangement, Groups, Picks, RunFormat, Snapshot};
+use crate::PIECE_WEIGHT;
+use crate::arrangement::{Arrangement, Found, Picks, RunFormat, Snapshot};
 
 /// A recursion that goes deeper than this is taken to be endless, and its rows become errors.
 const MAX_STEPS: i64 = 10_000;
@@ -43,9 +44,9 @@ pub(super) struct RecursionOperator {
     /// See [`ir::Recursion::payload`].
     payload: usize,
     /// Maps a row and its depth to a row of `reached`.
-    keying: Rc<PreparedMap>,
+    keying: Arc<PreparedMap>,
     /// Maps a row, an edge and the row's depth to the next row, followed by that same depth.
-    step: Rc<PreparedMap>,
+    step: Arc<PreparedMap>,
     output: Arrangement,
     /// Rows followed by a depth and one of the [`TALLIES`]. The diff is the count.
     ledger: Arrangement,
@@ -66,6 +67,16 @@ struct Unsettled {
     by_depth: BTreeMap<i64, SortBuffer>,
     /// The weight that all the depths together keep in memory.
     resident_weight: usize,
+}
+
+/// What settling some rows at one depth changes.
+struct Decision {
+    /// The changes to the copies of rows that are emitted.
+    copies: Chunk,
+    /// The changes to the errors that are emitted for rows.
+    errors: Chunk,
+    /// The entries of the ledger at greater depths that must be examined again.
+    deeper: Chunk,
 }
 
 /// The formats of the output, the ledger, the reached rows and the edges, in that order.
@@ -171,7 +182,7 @@ impl RecursionOperator {
     fn follow(&self, time: CommitTime, pairs: Pieces) -> Pieces {
         let width = self.width;
         let edge = self.reached.format().layouts.len();
-        let step = Rc::clone(&self.step);
+        let step = Arc::clone(&self.step);
         let mapped = self.sizers[1].clone().map(pairs, move |pairs| {
             let mapped = step.apply(&pairs.project((0..width).chain(edge..pairs.width()).chain([width])));
             (mapped.rows, rowwise::failures(&pairs.project([]), mapped.failures))
@@ -193,12 +204,21 @@ impl RecursionOperator {
         let rows = by_key(self.ledger.format(), &entries.with_diffs(vec![1; entries.len()]));
 
         let recursion = self.clone();
-        let purpose = "the derivations of one row of a recursive query";
-        let outputs = self.workspace.in_batches(self.ledger.format(), rows, purpose, move |rows, allowance| {
-            recursion.decide(time, depth, rows, allowance).map(super::one)
-        });
+        let Self { payload, all, .. } = *self;
+        let outputs = self.workspace.in_batches(
+            self.ledger.format(),
+            rows,
+            "the derivations of one row of a recursive query",
+            vec![self.ledger.clone()],
+            move |state, rows, allowance| {
+                Ok(decide(&allowance.lookup(&state(0), rows)?, rows.len(), depth, payload, all))
+            },
+            move |decision| recursion.record(time, depth, decision),
+        );
         let recursion = self.clone();
         Box::new(outputs.flat_map(move |output| {
+            // An empty piece may lack the columns.
+            let output = if output.is_empty() { Chunk::empty(&recursion.output.format().layouts) } else { output };
             let copies = output.project(0..recursion.width).filter(|row| output.column(recursion.width).is_null(row));
             let onwards = recursion.reach(time, tally(&copies, depth, TALLIES[1]));
             std::iter::once(recursion.output.apply(time, &output)).chain(onwards)
@@ -207,7 +227,7 @@ impl RecursionOperator {
 
     /// Records changes to the reached `rows`, each of which is followed by its depth, and follows their edges.
     fn reach(&self, time: CommitTime, rows: Chunk) -> Pieces {
-        let keying = Rc::clone(&self.keying);
+        let keying = Arc::clone(&self.keying);
         let keyed = self.sizers[0].clone().map(std::iter::once(rows), move |rows| keying.apply(&rows).rows);
         let reached = self.reached.clone();
         let edges = self.edges.clone();
@@ -218,56 +238,23 @@ impl RecursionOperator {
         self.follow(time, Box::new(pairs))
     }
 
-    /// Decides which of `rows` are reached at `depth`, from all that the ledger has for them. Returns the changes to the
-    /// output.
-    fn decide(
-        &self,
-        time: CommitTime,
-        depth: i64,
-        rows: &Groups,
-        allowance: &mut PieceAllowance<'_>,
-    ) -> Result<Chunk, BatchTooLarge> {
-        let Self { width, all, ref ledger, .. } = *self;
-        let found = allowance.lookup(&ledger.latest(), rows)?;
-        let [depths, tallies] = [width, width + 1].map(|column| found.rows.column(column).words());
-
-        let mut copies = Picks::with_capacity(rows.len());
-        let mut errors = Picks::with_capacity(0);
-        let mut deeper = Vec::new();
-        // Compare the copies that each row should have at this depth with those that were emitted.
-        let same_row = RowOrder::by_columns(&found.rows, &found.rows, width - self.payload..width);
-        for entries in found.by_group(rows.len()) {
-            // A group has the rows that differ only in their payload. The first at the least depth is reached.
-            let mut is_reached = entries.clone().any(|entry| depths[entry] < depth);
-            let mut has_changed = false;
-            let mut here = entries.clone().filter(|&entry| depths[entry] == depth).peekable();
-            while let Some(&row) = here.peek() {
-                let mut counts = [0; TALLIES.len()];
-                while let Some(entry) = here.next_if(|&entry| same_row.equal(row, entry)) {
-                    counts[tallies[entry] as usize] = found.rows.diffs()[entry];
-                }
-                let [ways, old_copies, old_errors] = counts;
-                let due = if all { ways } else { Diff::from(ways > 0 && !is_reached) };
-                let is_endless = due > MAX_WAYS || due > 0 && depth > MAX_STEPS;
-                let change = [if is_endless { 0 } else { due } - old_copies, Diff::from(is_endless) - old_errors];
-                copies.push(row, change[0]);
-                errors.push(row, change[1]);
-                is_reached |= ways > 0;
-                has_changed |= change != [0; 2];
-            }
-            // A change here may make a deeper derivation of the same row the least, or stop it from being the least.
-            deeper.extend(entries.filter(|&entry| has_changed && depths[entry] > depth).map(|entry| entry as u32));
-        }
-        // Record what is emitted.
-        let [copies, errors] = [copies, errors].map(|picks| picks.gather(&found.rows.project(0..width)));
-        ledger.apply(time, &Chunk::concat(&[tally(&copies, depth, TALLIES[1]), tally(&errors, depth, TALLIES[2])]));
-        drop(self.put_off_by_depth(&Chunk::new(found.rows.gather_columns(&deeper), vec![1; deeper.len()]), 0, false));
+    /// Records a decision about `depth`, and yields the changes to the output.
+    fn record(&self, time: CommitTime, depth: i64, Decision { copies, errors, deeper }: Decision) -> Pieces {
+        self.ledger
+            .apply(time, &Chunk::concat(&[tally(&copies, depth, TALLIES[1]), tally(&errors, depth, TALLIES[2])]));
+        let recursion = self.clone();
+        let queueing = deeper.pieces(PIECE_WEIGHT).map(move |rows| {
+            drop(recursion.put_off_by_depth(&rows, 0, false));
+            Chunk::empty(&[])
+        });
 
         let endless =
             || Error::new(Code::TooComplex, "a recursive query has gone too deep or too wide, and may be endless");
         let errors = rowwise::failures(&errors.project([]), errors.positions().map(|row| (row, endless())).collect());
         let no_error = nulls(&[Layout::Word, Layout::Bytes], copies.len());
-        Ok(Chunk::concat(&[copies.with_columns([copies.columns(), &no_error].concat()), self.failed(&errors)]))
+        let output =
+            Chunk::concat(&[copies.with_columns([copies.columns(), &no_error].concat()), self.failed(&errors)]);
+        Box::new(queueing.chain([output]))
     }
 
     /// Queues `rows`, each of which is followed by a depth, to be settled at that depth plus `further`. Returns the
@@ -297,6 +284,42 @@ impl RecursionOperator {
             *resident_weight = 0;
         }
     }
+}
+
+/// Decides which rows are reached at `depth`, from all the entries that were `found` in the ledger for so many `groups`.
+fn decide(found: &Found, groups: usize, depth: i64, payload: usize, all: bool) -> Decision {
+    let width = found.rows.width() - 2;
+    let [depths, tallies] = [width, width + 1].map(|column| found.rows.column(column).words());
+
+    let mut copies = Picks::with_capacity(groups);
+    let mut errors = Picks::with_capacity(0);
+    let mut deeper = Vec::new();
+    // Compare the copies that each row should have at this depth with those that were emitted.
+    let same_row = RowOrder::by_columns(&found.rows, &found.rows, width - payload..width);
+    for entries in found.by_group(groups) {
+        // A group has the rows that differ only in their payload. The first at the least depth is reached.
+        let mut is_reached = entries.clone().any(|entry| depths[entry] < depth);
+        let mut has_changed = false;
+        let mut here = entries.clone().filter(|&entry| depths[entry] == depth).peekable();
+        while let Some(&row) = here.peek() {
+            let mut counts = [0; TALLIES.len()];
+            while let Some(entry) = here.next_if(|&entry| same_row.equal(row, entry)) {
+                counts[tallies[entry] as usize] = found.rows.diffs()[entry];
+            }
+            let [ways, old_copies, old_errors] = counts;
+            let due = if all { ways } else { Diff::from(ways > 0 && !is_reached) };
+            let is_endless = due > MAX_WAYS || due > 0 && depth > MAX_STEPS;
+            let change = [if is_endless { 0 } else { due } - old_copies, Diff::from(is_endless) - old_errors];
+            copies.push(row, change[0]);
+            errors.push(row, change[1]);
+            is_reached |= ways > 0;
+            has_changed |= change != [0; 2];
+        }
+        // A change here may make a deeper derivation of the same row the least, or stop it from being the least.
+        deeper.extend(entries.filter(|&entry| has_changed && depths[entry] > depth).map(|entry| entry as u32));
+    }
+    let [copies, errors] = [copies, errors].map(|picks| picks.gather(&found.rows.project(0..width)));
+    Decision { copies, errors, deeper: Chunk::new(found.rows.gather_columns(&deeper), vec![1; deeper.len()]) }
 }
 
 /// Turns `rows` into entries of the ledger.

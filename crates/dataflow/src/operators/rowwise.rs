@@ -1,6 +1,6 @@
 //! The stateless operators, which look at one row at a time.
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use deltaflow_ir::Node;
 use deltaflow_model::{Chunk, Code, CommitTime, Diff, Error, Strings, diffs};
@@ -13,7 +13,7 @@ use super::{Intake, PhysicalOperator, Pieces};
 /// A stateless node.
 #[derive(Clone)]
 pub(super) struct RowwiseOperator {
-    work: Rc<RowwiseWork>,
+    work: Arc<RowwiseWork>,
     sizer: PieceSizer,
 }
 
@@ -33,12 +33,13 @@ impl RowwiseOperator {
             Node::Repeat { .. } => RowwiseWork::Repeat,
             _ => RowwiseWork::PassOn,
         };
-        Self { work: Rc::new(work), sizer: PieceSizer::new(workspace) }
+        Self { work: Arc::new(work), sizer: PieceSizer::new(workspace) }
     }
 
     /// Applies the node to `input` lazily.
     pub(super) fn pieces(self, input: impl Iterator<Item = Chunk> + 'static) -> Pieces {
-        Box::new(self.sizer.map(input, move |rows| apply(&self.work, rows)))
+        let Self { work, sizer } = self;
+        Box::new(sizer.map(input, move |rows| apply(&work, rows)))
     }
 }
 

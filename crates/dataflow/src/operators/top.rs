@@ -22,18 +22,16 @@ use deltaflow_model::{Chunk, CommitTime, Diff, Layout, RowOrder, SortKey, diffs}
 use self::ties::TieSweep;
 pub(super) use self::ties::TiedTopOperator;
 use super::ranking::PlaceCounter;
-use super::workspace::{BatchTooLarge, PieceAllowance, Workspace, working_bytes};
-use super::{PhysicalOperator, Pieces, Preparation, first_input, one};
+use super::workspace::{
+    BatchTooLarge, PieceAllowance, SnapshotSource, Workspace, in_halves, insert_in_pieces, working_bytes,
+};
+use super::{PhysicalOperator, Pieces, Preparation, first_input};
 use crate::PIECE_WEIGHT;
-use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot};
+use crate::arrangement::{Arrangement, Groups, Picks, RowMark, RunFormat, Snapshot, Sorted};
 
 #[derive(Clone)]
 pub(super) struct TopOperator {
-    /// The last place that wins.
-    limit: Diff,
-    ranking: Ranking,
-    /// How many leading terms of the arrangements' order decide a row's place. The other terms only order ties.
-    deciding_terms: usize,
+    rule: TopRule,
     /// The output.
     winners: Arrangement,
     /// The winners, and the losers that may win later. It is `None` if no loser ever can.
@@ -41,6 +39,17 @@ pub(super) struct TopOperator {
     /// Whether each batch is [pruned](prune) before it is routed.
     prunes: bool,
     workspace: Workspace,
+}
+
+/// What decides the winners. It holds no state, so any thread can apply it.
+#[derive(Clone, Copy)]
+struct TopRule {
+    /// The last place that wins.
+    limit: Diff,
+    ranking: Ranking,
+    /// How many leading terms of the arrangements' order decide a row's place. The other terms only order ties.
+    deciding_terms: usize,
+    keeps_losers: bool,
 }
 
 /// The formats of the winners and, if any losers are kept, of the retained rows.
@@ -63,7 +72,7 @@ impl PhysicalOperator for TopOperator {
     fn preparation(&self) -> Preparation {
         if self.prunes {
             let format = Arc::clone(self.retained.as_ref().unwrap_or(&self.winners).format());
-            let limit = self.limit as usize;
+            let limit = self.rule.limit as usize;
             return Box::new(move |rows| prune(&format, limit, rows));
         }
         // A row is often replaced by one that differs only in columns that have been projected away. Consolidating
@@ -108,15 +117,13 @@ impl TopOperator {
         };
         // What is sent to another shard must be the same from every replica, so it is not pruned.
         let prunes = top.can_prune_batches() && matches!(route, Route::Hash(_) | Route::Assigned { .. });
-        Self {
+        let rule = TopRule {
             limit: top.limit.min(Diff::MAX as u64 - 1) as Diff,
             ranking: top.ranking,
             deciding_terms: arrangements[0].format().order.iter().take_while(decides).count(),
-            winners: arrangements[0].clone(),
-            retained: arrangements.get(1).cloned(),
-            prunes,
-            workspace,
-        }
+            keeps_losers: arrangements.len() > 1,
+        };
+        Self { rule, winners: arrangements[0].clone(), retained: arrangements.get(1).cloned(), prunes, workspace }
     }
 
     /// Records `changes` for later refills, and returns them sorted.
@@ -134,39 +141,50 @@ impl TopOperator {
 
     /// Applies `changes`, which must be all that have been recorded for their groups and not applied.
     fn revise_in_batches(&self, time: CommitTime, changes: Groups) -> Pieces {
-        let top = self.clone();
+        let Self { rule, winners, retained, workspace, .. } = self.clone();
+        let format = self.winners.format();
+        let state = Vec::from_iter([winners.clone()].into_iter().chain(retained));
         let purpose = "the first rows of one group, which LIMIT or a bound on a rank keeps,";
-        self.workspace.in_batches(self.winners.format(), changes, purpose, move |changes, allowance| {
-            if top.ranking == Ranking::RowNumber || changes.len() > 1 {
-                return top.revise(time, changes, allowance).map(one);
+        let apply = move |revision| insert_in_pieces(&winners, time, revision);
+        if rule.ranking == Ranking::RowNumber {
+            let revise = move |state: SnapshotSource<'_>, changes: &Groups, allowance: &mut PieceAllowance<'_>| {
+                rule.revise(time, state, changes, allowance)
+            };
+            return workspace.in_batches(format, changes, purpose, state, revise, apply);
+        }
+        let top = self.clone();
+        in_halves(format, changes, move |changes| {
+            match rule.revise(time, &|at| state[at].latest(), changes, &mut workspace.small_allowance(purpose)) {
+                Err(BatchTooLarge) if changes.len() == 1 => Ok(Box::new(TieSweep::new(&top, time, changes))),
+                revision => revision.map(&apply),
             }
-            Ok(match top.revise(time, changes, &mut top.workspace.small_allowance(purpose)) {
-                Ok(output) => one(output),
-                Err(BatchTooLarge) => Box::new(TieSweep::new(&top, time, changes)),
-            })
         })
     }
+}
 
-    /// Applies `changes` to the winners of their groups, and returns the changes to the output.
+impl TopRule {
+    /// The changes to the winners that `changes` cause, given the `state` of the winners and of the retained rows.
     fn revise(
         &self,
         time: CommitTime,
+        state: SnapshotSource<'_>,
         changes: &Groups,
         allowance: &mut PieceAllowance<'_>,
-    ) -> Result<Chunk, BatchTooLarge> {
-        let format = self.winners.format();
+    ) -> Result<Sorted, BatchTooLarge> {
         // Settle each changed group from its old winners and its changes alone.
-        let old = allowance.lookup(&self.winners.latest(), changes)?;
+        let stored = state(0);
+        let format = stored.format();
+        let old = allowance.lookup(&stored, changes)?;
 
         let rows = Chunk::concat(&[old.rows.clone(), changes.rows.clone()]);
-        let selection = WinnerSelection::new(self, &rows);
+        let selection = WinnerSelection::new(self, format, &rows);
         let mut settled = Picks::with_capacity(rows.len());
         let mut underfull = Vec::new();
         for (group, winners) in (0..).zip(old.by_group(changes.len())) {
             let changed = changes.rows_of(group as usize);
             let changed = old.rows.len() + changed.start..old.rows.len() + changed.end;
             // Losers may follow the last winner of a full group, and they are not among `rows`.
-            let horizon = (self.retained.is_some() && selection.is_full(winners.clone())).then(|| winners.end - 1);
+            let horizon = (self.keeps_losers && selection.is_full(winners.clone())).then(|| winners.end - 1);
             let settled_before = settled.len();
             let places = selection.settle(winners.clone(), changed.clone(), horizon, &mut settled);
             if horizon.is_some() && places.next_untied() <= self.limit {
@@ -178,23 +196,18 @@ impl TopOperator {
             }
         }
         let settled = settled.gather(&rows);
+        if underfull.is_empty() {
+            return Ok(format.as_sorted(settled));
+        }
         // Refill the groups that were left underfull.
-        let output = match self.retained.as_ref().filter(|_| !underfull.is_empty()) {
-            None => format.as_sorted(settled),
-            Some(retained) => {
-                let retained = retained.latest().unexpired_at(time);
-                let filled = selection.fill_all(underfull, &retained, changes, allowance)?;
-                format.sort(&Chunk::concat(&[filled, vec![settled]].concat()))
-            }
-        };
-        self.winners.insert(time, &output);
-        Ok(output.rows)
+        let filled = selection.fill_all(underfull, &state(1).unexpired_at(time), changes, allowance)?;
+        Ok(format.sort(&Chunk::concat(&[filled, vec![settled]].concat())))
     }
 }
 
 /// Selects the winners among the rows of one chunk, one group at a time.
 struct WinnerSelection<'a> {
-    top: &'a TopOperator,
+    rule: &'a TopRule,
     rows: &'a Chunk,
     /// The total order of the rows within a group.
     order: RowOrder<'a>,
@@ -212,19 +225,18 @@ struct UnderfullGroup {
 }
 
 impl<'a> WinnerSelection<'a> {
-    fn new(top: &'a TopOperator, rows: &'a Chunk) -> Self {
-        let format = top.winners.format();
+    fn new(rule: &'a TopRule, format: &'a RunFormat, rows: &'a Chunk) -> Self {
         let within_group = |terms: usize| RowOrder::new(rows, rows, &format.order[format.key_terms().len()..terms]);
-        Self { top, rows, order: within_group(format.order.len()), deciding: within_group(top.deciding_terms) }
+        Self { rule, rows, order: within_group(format.order.len()), deciding: within_group(rule.deciding_terms) }
     }
 
     /// Whether `winners` take up all the places of their group.
     fn is_full(&self, winners: Range<usize>) -> bool {
-        let mut places = PlaceCounter::new(self.top.ranking);
+        let mut places = PlaceCounter::new(self.rule.ranking);
         for row in winners {
             places.next(self.rows.diffs()[row], || self.deciding.equal(row - 1, row));
         }
-        places.next_untied() > self.top.limit
+        places.next_untied() > self.rule.limit
     }
 
     /// Merges one group's old `winners` with its `changes`, both sorted, and adds the changes to the winners to
@@ -251,7 +263,7 @@ impl<'a> WinnerSelection<'a> {
     ) -> PlaceCounter {
         debug_assert!(horizon.is_none_or(|horizon| horizon + 1 == winners.end), "the horizon is the last winner");
         let diffs = self.rows.diffs();
-        let mut places = PlaceCounter::new(self.top.ranking);
+        let mut places = PlaceCounter::new(self.rule.ranking);
         let mut previous = 0;
         let mut closed = false;
         // Once the places have run out (`closed`), no change can win, but the remaining old winners must be retracted.
@@ -276,8 +288,9 @@ impl<'a> WinnerSelection<'a> {
             if copies > 0 && !closed {
                 // `row_number` gives each copy its own place, so only some copies may fit. Under the other rankings all
                 // copies share a place.
-                let room = self.top.limit + 1 - places.next(copies, || self.deciding.equal(previous, row));
-                kept = if room <= 0 || self.top.ranking == Ranking::RowNumber { room.clamp(0, copies) } else { copies };
+                let room = self.rule.limit + 1 - places.next(copies, || self.deciding.equal(previous, row));
+                kept =
+                    if room <= 0 || self.rule.ranking == Ranking::RowNumber { room.clamp(0, copies) } else { copies };
                 (previous, closed) = (row, kept < copies);
             }
             debug_assert!((0..=copies.max(0)).contains(&kept), "only copies that exist can win");
@@ -306,7 +319,7 @@ impl<'a> WinnerSelection<'a> {
             let small: Vec<_> =
                 underfull.extract_if(.., |_| sizes.next().is_some_and(|rows| rows <= SMALL_ROWS)).collect();
             let found = allowance.lookup(retained, &keys(&small))?;
-            let selection = WinnerSelection::new(self.top, &found.rows);
+            let selection = WinnerSelection::new(self.rule, retained.format(), &found.rows);
             let mut winners = Picks::with_capacity(small.len());
             for rows in found.by_group(small.len()) {
                 selection.settle(0..0, rows, None, &mut winners);
@@ -337,13 +350,14 @@ impl<'a> WinnerSelection<'a> {
         let ahead = winners.chain(changed).filter(|&row| self.deciding.compare(row, horizon).is_lt());
         let mut known = self.rows.gather(&ahead.map(|row| row as u32).collect::<Vec<_>>());
 
-        let first = RowMark::of_row(format, changes.ranks[group], self.rows, horizon, self.top.deciding_terms);
+        let first = RowMark::of_row(format, changes.ranks[group], self.rows, horizon, self.rule.deciding_terms);
         let mut rest = retained.between(&first, &retained.mark_of(changes, group));
         // Read ever larger pieces until the places are full or the group ends. Only the winners so far are kept and
         // charged, so reading ahead never fails a view.
         let mut read_weight = 4;
         let mut charged_bytes = 0;
         loop {
+            allowance.read(read_weight)?;
             let more = rest.next_piece(read_weight);
             let exhausted = more.is_none();
             let rows = format.sort(&Chunk::concat(&[known].into_iter().chain(more).collect::<Vec<_>>())).rows;
@@ -351,13 +365,13 @@ impl<'a> WinnerSelection<'a> {
             let rows = rows.filter(|row| rows.diffs()[row] > 0);
 
             let mut winners = Picks::with_capacity(rows.len());
-            let places = WinnerSelection::new(self.top, &rows).settle(0..0, 0..rows.len(), None, &mut winners);
+            let places = WinnerSelection::new(self.rule, format, &rows).settle(0..0, 0..rows.len(), None, &mut winners);
             known = winners.gather(&rows);
             let bytes = working_bytes(known.len() * known.fixed_row_bytes(), known.long_string_bytes());
             allowance.take(bytes.saturating_sub(std::mem::replace(&mut charged_bytes, bytes)))?;
             // Where ties share a place, only a row that lost proves that no more ties follow.
-            let no_more_ties = self.top.ranking == Ranking::RowNumber || known.len() < rows.len();
-            if exhausted || places.next_untied() > self.top.limit && no_more_ties {
+            let no_more_ties = self.rule.ranking == Ranking::RowNumber || known.len() < rows.len();
+            if exhausted || places.next_untied() > self.rule.limit && no_more_ties {
                 return Ok(known);
             }
             let most_weight = PIECE_WEIGHT.max(known.weight());

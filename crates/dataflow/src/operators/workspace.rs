@@ -4,10 +4,10 @@
 //! large. Some work cannot be divided, such as the list that one group aggregates to. That reserves its memory first,
 //! from a part of the budget that the process's workers share. If it needs more than all of that part, its view fails.
 //!
-//! Such work can also take far longer than a turn should, so it may be [offloaded](Workspace::offload) to another thread.
+//! Such work can also take far longer than a turn should, so it is [offloaded](Workspace::offload) to another thread.
 //!
-//! Invariant: a thread holds at most one reservation, and only while it computes one piece. So a worker that waits for
-//! room gets it soon, and whether a view fails does not depend on what other views are doing. See
+//! Invariant: a thread holds at most one reservation, and only while it computes one piece. So whether a view fails does
+//! not depend on what other views are doing. Only offloaded work waits for room, and a worker never does. See
 //! `journal/bounded-steps.md`.
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -16,11 +16,11 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
-use deltaflow_model::{Chunk, NARROW_ROW_BYTES, containment};
+use deltaflow_model::{Chunk, CommitTime, NARROW_ROW_BYTES, containment};
 use parking_lot::{Condvar, Mutex};
 
-use super::{Pieces, in_bounded_pieces};
-use crate::arrangement::{Found, Groups, MemoryBudget, RunFormat, Snapshot};
+use super::{Pieces, in_bounded_pieces, one};
+use crate::arrangement::{Arrangement, Found, Groups, MemoryBudget, MergeCursor, RunFormat, Snapshot, Sorted};
 use crate::wiring::Meter;
 use crate::{MORE_MEMORY_HINT, PIECE_WEIGHT};
 
@@ -29,14 +29,19 @@ use crate::{MORE_MEMORY_HINT, PIECE_WEIGHT};
 const RESERVABLE_FRACTION: usize = 6;
 /// This much can be reserved however small the budget is. The program itself takes about as much.
 const MIN_RESERVABLE_BYTES: usize = 64 << 20;
-/// No more can be reserved however large the budget is, since no other view runs on the worker while it works through
-/// that much.
+/// No more can be reserved however large the budget is, since the worker's other large groups wait while one is worked
+/// through.
 const MAX_RESERVABLE_BYTES: usize = 512 << 20;
 /// An operator holds about this many copies of a group's fixed-width columns at once: as they were read, sorted and
 /// recomputed, and as the changes that it consolidates and packs.
 const FIXED_COPIES: usize = 6;
 /// Most of those copies share their long strings.
 pub(super) const STRING_COPIES: usize = 3;
+/// The most memory that one group may need if the worker is to compute it itself. Working through as much takes some 10 ms.
+const MAX_TURN_BYTES: usize = 8 * NARROW_ROW_BYTES * PIECE_WEIGHT;
+/// The most stored updates that a worker reads for one piece, which takes about as long. Updates that cancel or are only
+/// counted take no memory, so they have a limit of their own.
+const MAX_TURN_UPDATES: usize = 8 * PIECE_WEIGHT;
 /// How long a worker waits for offloaded work before it turns to other operators. It is half of a turn.
 const OFFLOAD_WAIT: Duration = Duration::from_millis(1);
 
@@ -66,16 +71,30 @@ pub(super) struct Reservation<'a> {
     bytes: usize,
 }
 
-/// Counts the memory that computing one piece takes.
+/// Counts the memory and the reading that computing one piece takes.
 pub(super) struct PieceAllowance<'a> {
     workspace: &'a Workspace,
     /// What the memory is for, as the subject of a sentence.
     purpose: &'static str,
-    /// Whether the work could be done in smaller batches instead.
-    is_divisible: bool,
+    kind: PieceKind,
     pub(super) taken_bytes: usize,
+    read_updates: usize,
     reservation: Option<Reservation<'a>>,
 }
+
+/// What becomes of a piece that is larger than a batch should be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PieceKind {
+    /// It is refused, since the work can be done in smaller pieces.
+    Divisible,
+    /// It cannot be divided, and reserves its memory. It is refused if it would keep the worker long, or waiting.
+    InTurn,
+    /// It has a thread of its own, so it may take any time and waits for its memory.
+    Offloaded,
+}
+
+/// Gives a snapshot of an operator's arrangement, by its position among them.
+pub(super) type SnapshotSource<'a> = &'a dyn Fn(usize) -> Snapshot;
 
 /// Work that another thread is doing. If this is dropped before the work has begun, it never does.
 pub(super) struct Offloaded<T> {
@@ -83,7 +102,7 @@ pub(super) struct Offloaded<T> {
     _interest: Arc<()>,
 }
 
-/// The error that asks for a batch of groups to be divided.
+/// The error that asks for a batch of groups to be divided, or for one group to be offloaded.
 #[derive(Debug)]
 pub(super) struct BatchTooLarge;
 
@@ -130,7 +149,7 @@ impl Workspace {
         self.memory.limit_bytes
     }
 
-    /// Waits until `bytes` are free and takes them, or fails the view if they never can be.
+    /// Waits until `bytes` are free and takes them, or fails the view if they never can be. Only offloaded work may wait.
     pub(super) fn reserve(&self, bytes: usize, purpose: &str) -> Reservation<'_> {
         if bytes > self.limit_bytes() {
             self.fail(purpose);
@@ -139,6 +158,13 @@ impl Workspace {
         self.memory.released.wait_while(&mut reserved, |reserved| *reserved + bytes > self.limit_bytes());
         *reserved += bytes;
         Reservation { memory: &self.memory, bytes }
+    }
+
+    /// Takes `bytes` if they are free now.
+    fn try_reserve(&self, bytes: usize) -> Option<Reservation<'_>> {
+        let mut reserved = self.memory.reserved_bytes.lock();
+        *reserved = Some(*reserved + bytes).filter(|&total| total <= self.limit_bytes())?;
+        Some(Reservation { memory: &self.memory, bytes })
     }
 
     /// Fails the view, because what `purpose` names needs more than can be reserved.
@@ -150,14 +176,15 @@ impl Workspace {
         ))
     }
 
-    /// An allowance for work that cannot be divided.
+    /// An allowance for work that cannot be divided, and has been offloaded.
     pub(super) fn allowance(&self, purpose: &'static str) -> PieceAllowance<'_> {
-        PieceAllowance { workspace: self, purpose, is_divisible: false, taken_bytes: 0, reservation: None }
+        let kind = PieceKind::Offloaded;
+        PieceAllowance { workspace: self, purpose, kind, taken_bytes: 0, read_updates: 0, reservation: None }
     }
 
     /// An allowance that reserves nothing, and refuses what would need a reservation.
     pub(super) fn small_allowance(&self, purpose: &'static str) -> PieceAllowance<'_> {
-        PieceAllowance { is_divisible: true, ..self.allowance(purpose) }
+        PieceAllowance { kind: PieceKind::Divisible, ..self.allowance(purpose) }
     }
 
     /// Starts `work` on a thread of its own, with a workspace of its own, so that the worker can run other operators.
@@ -180,35 +207,56 @@ impl Workspace {
         Offloaded { outcome, _interest: interest }
     }
 
-    /// Applies `work` lazily to batches of the groups of `changes`, in order, halving each batch that is too large.
+    /// Works lazily on batches of the groups of `changes`, in order, and offloads each group that is too large for a turn.
     ///
-    /// `work` must change no state until it has taken all that it needs from its allowance, since it may be called
-    /// again for the same groups. The pieces that it returns are all drawn before it is given the next batch.
-    pub(super) fn in_batches(
+    /// `compute` reads the arrangements in `state`, and may be called again for the same groups. `apply` makes the changes
+    /// that it has found, and the pieces that it returns are all drawn before the next batch is computed.
+    pub(super) fn in_batches<T: Send + 'static>(
         &self,
         format: &Arc<RunFormat>,
         changes: Groups,
         purpose: &'static str,
-        mut work: impl FnMut(&Groups, &mut PieceAllowance<'_>) -> Result<Pieces, BatchTooLarge> + 'static,
+        state: Vec<Arrangement>,
+        compute: impl Fn(SnapshotSource<'_>, &Groups, &mut PieceAllowance<'_>) -> Result<T, BatchTooLarge>
+        + Clone
+        + Send
+        + 'static,
+        apply: impl Fn(T) -> Pieces + 'static,
     ) -> Pieces {
         let workspace = self.clone();
-        let format = Arc::clone(format);
-        let mut waiting = vec![changes];
-        let outputs = std::iter::from_fn(move || {
-            loop {
-                let batch = waiting.pop()?;
-                let mut allowance = PieceAllowance { is_divisible: batch.len() > 1, ..workspace.allowance(purpose) };
-                if let Ok(output) = work(&batch, &mut allowance) {
-                    return Some(output);
-                }
-                waiting.extend(halves(&format, &batch));
+        let apply = Rc::new(apply);
+        in_halves(format, changes, move |batch| {
+            let kind = if batch.len() > 1 { PieceKind::Divisible } else { PieceKind::InTurn };
+            let mut allowance = PieceAllowance { kind, ..workspace.allowance(purpose) };
+            let outcome = compute(&|at| state[at].latest(), batch, &mut allowance);
+            if outcome.is_ok() || batch.len() > 1 {
+                return outcome.map(&*apply);
             }
-        });
-        in_bounded_pieces(outputs.flatten())
+            let snapshots = Vec::from_iter(state.iter().map(Arrangement::latest));
+            let group = batch.clone();
+            let compute = compute.clone();
+            let offloaded = workspace.offload(move |workspace| {
+                let outcome = compute(&|at| snapshots[at].clone(), &group, &mut workspace.allowance(purpose));
+                outcome.expect("offloaded work is never refused")
+            });
+            let apply = Rc::clone(&apply);
+            Ok(offloaded.then(move |outcome| apply(outcome)))
+        })
     }
 }
 
-impl<T> Offloaded<T> {
+impl<T: 'static> Offloaded<T> {
+    /// Yields empty pieces until the result has come, and then the pieces that `finish` makes of it.
+    fn then(self, finish: impl Fn(T) -> Pieces + 'static) -> Pieces {
+        let mut pending = Some(self);
+        let polls = std::iter::from_fn(move || {
+            let outcome = pending.as_ref()?.poll();
+            pending.take_if(|_| outcome.is_some());
+            Some(outcome.map_or_else(|| one(Chunk::empty(&[])), &finish))
+        });
+        Box::new(polls.flatten())
+    }
+
     /// Waits a moment for the result. If the work has failed, the caller fails in the same way.
     pub(super) fn poll(&self) -> Option<T> {
         let outcome = self.outcome.recv_timeout(OFFLOAD_WAIT).ok()?;
@@ -230,14 +278,23 @@ impl PieceAllowance<'_> {
         self.taken_bytes = self.taken_bytes.saturating_add(bytes);
         let reserved_bytes = self.reservation.as_ref().map_or(self.workspace.batch_bytes(), |held| held.bytes);
         if self.taken_bytes > reserved_bytes {
-            if self.is_divisible {
-                return Err(BatchTooLarge);
-            }
-            // The old reservation goes first, since two workers that each held one and waited for more would deadlock.
+            // The old reservation goes first, since two threads that each held one and waited for more would deadlock.
             self.reservation = None;
-            self.reservation = Some(self.workspace.reserve(self.taken_bytes, self.purpose));
+            let reservation = match self.kind {
+                PieceKind::Offloaded => Some(self.workspace.reserve(self.taken_bytes, self.purpose)),
+                PieceKind::InTurn if self.taken_bytes <= MAX_TURN_BYTES => self.workspace.try_reserve(self.taken_bytes),
+                PieceKind::InTurn | PieceKind::Divisible => None,
+            };
+            self.reservation = Some(reservation.ok_or(BatchTooLarge)?);
         }
         Ok(())
+    }
+
+    /// Accounts for the time that reading about this many stored `updates` is about to take.
+    pub(super) fn read(&mut self, updates: usize) -> Result<(), BatchTooLarge> {
+        self.read_updates = self.read_updates.saturating_add(updates);
+        let is_allowed = self.read_updates <= MAX_TURN_UPDATES || self.kind == PieceKind::Offloaded;
+        is_allowed.then_some(()).ok_or(BatchTooLarge)
     }
 
     /// Accounts for working on `rows`.
@@ -259,11 +316,8 @@ impl PieceAllowance<'_> {
     }
 
     /// Gathers `pieces` in the order of their `format`, accounting for each before the next is read.
-    pub(super) fn gather(
-        &mut self,
-        format: &RunFormat,
-        pieces: impl Iterator<Item = Chunk>,
-    ) -> Result<Chunk, BatchTooLarge> {
+    pub(super) fn gather(&mut self, format: &RunFormat, pieces: MergeCursor) -> Result<Chunk, BatchTooLarge> {
+        self.read(pieces.updates_left())?;
         let mut gathered = vec![Chunk::empty(&format.layouts)];
         for piece in pieces {
             self.take_rows(&piece)?;
@@ -286,6 +340,38 @@ impl PieceAllowance<'_> {
     }
 }
 
+/// Applies `work` lazily to batches of the groups of `changes`, in order, halving each batch that it refuses. It must not
+/// refuse a single group.
+pub(super) fn in_halves(
+    format: &Arc<RunFormat>,
+    changes: Groups,
+    work: impl Fn(&Groups) -> Result<Pieces, BatchTooLarge> + 'static,
+) -> Pieces {
+    let format = Arc::clone(format);
+    let mut waiting = vec![changes];
+    let outputs = std::iter::from_fn(move || {
+        let batch = waiting.pop()?;
+        Some(work(&batch).unwrap_or_else(|BatchTooLarge| {
+            assert!(batch.len() > 1, "one group cannot be divided");
+            waiting.extend(halves(&format, &batch));
+            one(Chunk::empty(&[]))
+        }))
+    });
+    in_bounded_pieces(outputs.flatten())
+}
+
+/// Inserts a `revision` into `output`, and yields its rows. A large one is inserted in pieces, as they are drawn.
+pub(super) fn insert_in_pieces(output: &Arrangement, time: CommitTime, revision: Sorted) -> Pieces {
+    // Where keys are unique, a row and its replacement must be inserted together, and one group has no more than those.
+    if revision.rows.weight() <= 4 * PIECE_WEIGHT || output.format().is_unique {
+        output.insert(time, &revision);
+        return one(revision.rows);
+    }
+    let output = output.clone();
+    let pieces = revision.rows.pieces(PIECE_WEIGHT);
+    Box::new(pieces.inspect(move |piece| output.insert(time, &output.format().as_sorted(piece.clone()))))
+}
+
 /// The second half and the first half of a `batch` of several groups, in the order in which to push them on a stack.
 pub(super) fn halves(format: &RunFormat, batch: &Groups) -> [Groups; 2] {
     let middle = batch.rows_of(batch.len() / 2).start;
@@ -296,3 +382,7 @@ pub(super) fn halves(format: &RunFormat, batch: &Groups) -> [Groups; 2] {
 pub(super) fn working_bytes(fixed_bytes: usize, long_string_bytes: usize) -> usize {
     fixed_bytes.saturating_mul(FIXED_COPIES).saturating_add(long_string_bytes.saturating_mul(STRING_COPIES))
 }
+
+#[cfg(test)]
+#[path = "workspace_tests.rs"]
+mod tests;

@@ -5,7 +5,7 @@
 //! need, as soon as it has any work. All the backlogged operators together get one slice in each sweep, which is
 //! divided by the [cost](super::cost) of their views ([`FairQueue`]). See `journal/scheduling-by-cost.md`.
 //!
-//! A step that cannot be divided, such as one large group's, may be far longer than a slice, and a tick would wait for
+//! A step that cannot be divided, such as storing one very wide row, may be far longer than a slice, and a tick would wait for
 //! one at each of its exchanges. So all workers keep such steps to the first part of each period of commit time, and a
 //! tick gets through in the rest. See `journal/bounded-steps.md`. The same operators also wait while the disk is behind.
 

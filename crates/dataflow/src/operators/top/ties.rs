@@ -139,7 +139,7 @@ impl TieSweep {
     pub(super) fn new(top: &TopOperator, time: CommitTime, changes: &Groups) -> Self {
         let winners = top.winners.latest();
         let key = winners.mark_of(changes, 0);
-        let no_places = || RunningPlaces { counter: PlaceCounter::new(top.ranking), last: None, is_closed: false };
+        let no_places = || RunningPlaces { counter: PlaceCounter::new(top.rule.ranking), last: None, is_closed: false };
         Self {
             top: top.clone(),
             time,
@@ -194,7 +194,7 @@ impl TieSweep {
 
     /// The last old winner, if stored losers may follow it. All the old winners must have been read.
     fn horizon(&self) -> Option<&Chunk> {
-        let was_full = self.old_places.counter.next_untied() > self.top.limit;
+        let was_full = self.old_places.counter.next_untied() > self.top.rule.limit;
         self.old_places.last.as_ref().filter(|_| was_full && self.top.retained.is_some())
     }
 
@@ -203,7 +203,8 @@ impl TieSweep {
         let mut changes = take_all(&mut self.changes);
         // The changes beyond the last winner's ties lie among the stored losers, and are read with those.
         if let Some(last) = self.horizon() {
-            changes = take_through(&mut changes, last, &self.top.winners.format().order[..self.top.deciding_terms]);
+            changes =
+                take_through(&mut changes, last, &self.top.winners.format().order[..self.top.rule.deciding_terms]);
         }
         let new = self.winners_among(&changes);
         self.apply(&new)
@@ -212,8 +213,8 @@ impl TieSweep {
     /// Begins to read the losers, if places are left for them.
     fn open_losers(&mut self) -> Option<()> {
         let top = &self.top;
-        let last = self.horizon().filter(|_| self.new_places.counter.next_untied() <= top.limit)?;
-        let horizon = self.key.of_same_key(top.winners.format(), last, 0, top.deciding_terms);
+        let last = self.horizon().filter(|_| self.new_places.counter.next_untied() <= top.rule.limit)?;
+        let horizon = self.key.of_same_key(top.winners.format(), last, 0, top.rule.deciding_terms);
         let retained = top.retained.as_ref()?.latest().unexpired_at(self.time);
         self.losers = Some(retained.read_range(&(horizon.range().end..self.key.range().end)));
         self.read_weight = retained.weight_per_run(top.workspace.piece_weight());
@@ -268,11 +269,11 @@ impl RunningPlaces {
         if self.is_closed || rows.is_empty() {
             return 0;
         }
-        let terms = &top.winners.format().order[..top.deciding_terms];
+        let terms = &top.winners.format().order[..top.rule.deciding_terms];
         let first_ties = self.last.as_ref().is_some_and(|last| RowOrder::new(last, rows, terms).equal(0, 0));
         let order = RowOrder::new(rows, rows, terms);
         let ties = |row: usize| if row == 0 { first_ties } else { order.equal(row - 1, row) };
-        let wins = |&row: &usize| self.counter.next(rows.diffs()[row], || ties(row)) <= top.limit;
+        let wins = |&row: &usize| self.counter.next(rows.diffs()[row], || ties(row)) <= top.rule.limit;
         let winners = (0..rows.len()).take_while(wins).count();
         self.is_closed = winners < rows.len();
         if winners > 0 {

@@ -360,7 +360,8 @@ impl Windows {
                 // A reach that grew until it had passed many deleted rows would bring as many live ones beyond them.
                 Err(side)
                     if let Some(bound) = &bounds[side]
-                        && let Some(origin) = state.past_deleted_rows(&key, bound, width, side) =>
+                        && let Some(origin) =
+                            state.past_deleted_rows(&key, bound, width, side, |updates| allowance.read(updates))? =>
                 {
                     origins[side] = origin
                 }
