@@ -1,7 +1,8 @@
 //! Finds the live queries that keep falling behind.
 //!
 //! Input never waits for a live query, and its leases expire by its own time. So one that is slower than its input would
-//! run for ever, and would keep checkpoints from being taken.
+//! run for ever, and would keep checkpoints from being taken. But queries that are behind together share the
+//! workers, and none is blamed for the time that the others have had.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -12,23 +13,57 @@ use deltaflow_model::{CommitTime, ViewId};
 /// How long a live query that is far behind may go without gaining. It outlasts one large change, and a query that has
 /// not gained by then is about half a minute late.
 const MUST_GAIN_WITHIN: Duration = Duration::from_secs(20);
+/// How much of that time must have been the query's own. A backfill of under 100,000 rows, which shows no progress until
+/// it ends, seldom takes a fifth of this.
+const MIN_OWN_TIME: Duration = Duration::from_secs(5);
+/// Once the last checkpoint is this old, waiting for others is no excuse, or a crowd of slow queries could prevent every
+/// checkpoint. It is time for 300 backfills of a second each.
+const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(300);
 /// How long after a restart from a checkpoint a live query may take to pass the time at which the replica caught up. It
 /// has only the ticks since that checkpoint to repeat, which the views have done already.
 const MUST_RESUME_WITHIN: Duration = Duration::from_secs(120);
 
-/// For each live query that is far behind its tables, its least lag since it fell so far, and when it had that.
+/// The live queries that are far behind their tables.
 #[derive(Default)]
-pub(super) struct LiveQueryLags(HashMap<ViewId, (Duration, Duration)>);
+pub(super) struct LiveQueryLags {
+    queries: HashMap<ViewId, LeastLag>,
+    reviewed_at: Duration,
+    /// The time that a query would have had to itself if it had always been behind, and shared equally with the others.
+    shares: Duration,
+}
+
+/// The least lag of a query since it fell far behind.
+#[derive(Clone, Copy)]
+struct LeastLag {
+    lag: Duration,
+    /// When the query had that lag.
+    at: Duration,
+    /// What [`LiveQueryLags::shares`] was then.
+    shares: Duration,
+}
 
 impl LiveQueryLags {
-    /// Notes the `lags` that live queries have `now`, and returns those that have long failed to gain.
-    pub(super) fn left_behind(&mut self, lags: impl Iterator<Item = (ViewId, Duration)>, now: Duration) -> Vec<ViewId> {
+    /// Notes the `lags` that live queries have `now`, and returns those that have long failed to gain. `other_backfills`
+    /// counts the views and ad-hoc queries that have no content yet, and so take their share of the workers too.
+    pub(super) fn left_behind(
+        &mut self,
+        lags: impl Iterator<Item = (ViewId, Duration)>,
+        other_backfills: usize,
+        checkpoint_age: Duration,
+        now: Duration,
+    ) -> Vec<ViewId> {
+        let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
+        self.shares += elapsed / (self.queries.len() + other_backfills).max(1) as u32;
         let follow = |(id, lag): (ViewId, Duration)| {
-            let unbeaten = self.0.get(&id).filter(|&&(least_lag, _)| lag >= least_lag);
-            (id, unbeaten.copied().unwrap_or((lag, now)))
+            let unbeaten = self.queries.get(&id).filter(|least| lag >= least.lag);
+            (id, unbeaten.copied().unwrap_or(LeastLag { lag, at: now, shares: self.shares }))
         };
-        self.0 = lags.filter(|&(_, lag)| lag > STRAGGLING_AFTER).map(follow).collect();
-        self.0.iter().filter(|&(_, &(_, since))| now - since > MUST_GAIN_WITHIN).map(|(&id, _)| id).collect()
+        self.queries = lags.filter(|&(_, lag)| lag > STRAGGLING_AFTER).map(follow).collect();
+        let has_failed = |least: &LeastLag| {
+            let has_had_its_turn = self.shares - least.shares >= MIN_OWN_TIME;
+            now - least.at > MUST_GAIN_WITHIN && (has_had_its_turn || checkpoint_age > MAX_CHECKPOINT_AGE)
+        };
+        self.queries.iter().filter(|(_, least)| has_failed(least)).map(|(&id, _)| id).collect()
     }
 }
 
@@ -89,11 +124,28 @@ mod tests {
         let is_stopped = |lag_at: fn(u64) -> u64| {
             let mut lags = LiveQueryLags::default();
             let lag = |second| [(ViewId(1), Duration::from_secs(lag_at(second)))].into_iter();
-            (0..100).any(|second| !lags.left_behind(lag(second), Duration::from_secs(second)).is_empty())
+            (0..100)
+                .any(|second| !lags.left_behind(lag(second), 0, Duration::ZERO, Duration::from_secs(second)).is_empty())
         };
         assert!(is_stopped(|second| second / 2));
         assert!(!is_stopped(|_| 5), "it keeps up");
         assert!(!is_stopped(|second| 200 - second / 3), "it catches up");
         assert!(!is_stopped(|second| second % 25), "it is late with a large change now and then");
+    }
+
+    #[test]
+    fn a_live_query_is_not_blamed_for_waiting_for_others_unless_checkpoints_are_long_overdue() {
+        // The second at which so many queries are stopped, if none of them ever ends its backfill.
+        let stopped_at = |queries: u64, other_backfills| {
+            let mut lags = LiveQueryLags::default();
+            let seconds = (0..).map(Duration::from_secs);
+            let mut is_stopped = |now| {
+                let stuck = (0..queries).map(|id| (ViewId(id), now));
+                !lags.left_behind(stuck, other_backfills, now, now).is_empty()
+            };
+            seconds.take_while(|&now| !is_stopped(now)).count()
+        };
+        assert_eq!([1, 4, 10, 25, 75, 1000].map(|queries| stopped_at(queries, 0)), [32, 32, 61, 136, 301, 301]);
+        assert_eq!(stopped_at(1, 9), 61);
     }
 }

@@ -160,7 +160,10 @@ impl Driver {
             live_lags::own_lag(self.positions.get(id)?.0, reached(id), self.caught_up_at?, slowest, self.has_kept_state)
         };
         let lags = live.filter_map(|id| Some((*id, own_lag(id)?)));
-        let left_behind = self.live_lags.left_behind(lags, self.running);
+        let backfilling = self.positions.iter().filter(|(_, (complete, _))| complete.is_none());
+        let others = backfilling.filter(|(id, _)| !self.position.catalog.live_queries().contains_key(id)).count();
+        let checkpoint_age = self.health.lock().checkpoint_taken.map_or(self.running, |taken| taken.elapsed());
+        let left_behind = self.live_lags.left_behind(lags, others, checkpoint_age, self.running);
         left_behind.into_iter().map(|id| (id, "it keeps falling behind".into())).collect()
     }
 
