@@ -2,6 +2,7 @@
 //!
 //! Small changes pass straight through. A change that is too wide for memory has to be merged from its runs, which may
 //! take many seconds, so that is done in slices between the collector's other work. Only that view's later times wait.
+//! A merge holds memory between its slices, so once many are under way, those finish before others begin.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -110,6 +111,12 @@ impl PartialChanges {
     }
 }
 
+impl ViewOutput {
+    fn awaits_memory(&self) -> bool {
+        self.waiting.front().and_then(|(_, changes)| changes.rows.as_ref()).is_some_and(RowSorter::awaits_memory)
+    }
+}
+
 impl ViewOutputs {
     pub(super) fn new(store: RowStore) -> Self {
         Self { store, views: HashMap::default(), merging: VecDeque::new(), failed: Vec::new() }
@@ -157,7 +164,9 @@ impl ViewOutputs {
     }
 
     fn merge_slice(&mut self, completed: &mut Completed) {
-        let Some(view) = self.merging.pop_front() else { return };
+        // If every view awaits memory, none of them holds it, so the first goes ahead.
+        let next = self.merging.iter().position(|view| !self.views[view].awaits_memory());
+        let Some(view) = self.merging.remove(next.unwrap_or(0)) else { return };
         let output = self.views.get_mut(&view).expect("a view that is removed has no turn");
         let began = Instant::now();
         let outcome = contain(|| {
@@ -166,6 +175,9 @@ impl ViewOutputs {
                     let (time, changes) = output.waiting.pop_front().expect("it was just seen");
                     let changes = changes.finish(&output.no_rows);
                     completed.entry(time).or_default().push((view, changes));
+                }
+                if output.awaits_memory() {
+                    break;
                 }
             }
             self.merging.extend((!output.waiting.is_empty()).then_some(view));
@@ -194,4 +206,37 @@ fn decode_errors(errors: &[Chunk]) -> Vec<(i64, Error)> {
     let codes = errors.column(0).words().iter().map(|&code| Code::ALL[code as usize]);
     let messages = errors.column(1).strings().iter().map(String::from_utf8_lossy);
     errors.diffs().iter().copied().zip(codes.zip(messages).map(|(code, message)| Error::new(code, message))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_model::Strings;
+
+    use super::*;
+    use crate::MemoryBudget;
+
+    #[test]
+    fn only_a_few_views_of_wide_rows_are_in_the_middle_of_a_merge_at_once() {
+        const VIEWS: u64 = 24;
+        let folder = tempfile::tempdir().unwrap();
+        let store = RowStore::new(&MemoryBudget::new(64 << 20, folder.path().into()));
+        let mut outputs = ViewOutputs::new(store.clone());
+        let mut completed = Completed::new();
+        for view in (0..VIEWS).map(ViewId) {
+            let mut changes = PartialChanges::default();
+            for letter in "abcdef".chars() {
+                let text: Strings = [letter.to_string().repeat(2 << 20)].iter().collect();
+                let row = Chunk::new(vec![text.into()], vec![1]);
+                changes.sorter(&store, &row).push(row.clone());
+            }
+            outputs.add(view, &[Layout::Bytes]);
+            outputs.complete(view, CommitTime(1), |_| changes, &mut completed);
+        }
+        while outputs.is_merging() {
+            outputs.merge_slice(&mut completed);
+            assert!(store.resident_bytes() < 32 << 20, "merges hold {} bytes", store.resident_bytes());
+        }
+        let views = &completed[&CommitTime(1)];
+        assert!(views.len() == VIEWS as usize && views.iter().all(|(_, changes)| changes.rows.len() == 6));
+    }
 }

@@ -92,6 +92,11 @@ impl RowSorter {
         self.runs.is_empty() && self.merging.is_none() && unsorted_bytes() <= self.store().small_bytes()
     }
 
+    /// Whether the next step towards one run would begin a merge for which other merges have left no memory.
+    pub(crate) fn awaits_memory(&self) -> bool {
+        self.unsorted.is_empty() && self.merging.is_none() && self.runs.len() > 1 && self.store().is_full_of_merges()
+    }
+
     /// Does a short step of the work that leaves at most `max_runs` runs, and returns whether there is more to do.
     pub fn step(&mut self, max_runs: usize) -> bool {
         assert!(max_runs > 0, "a large set has a run");

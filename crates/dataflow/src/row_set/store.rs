@@ -17,6 +17,10 @@ use crate::{MAX_ERROR_BYTES, MemoryBudget};
 const BUDGET_FRACTION: usize = 32;
 /// While the disk refuses blocks, they may take this fraction instead. A full disk then stops only large views.
 const OVERDRAFT_FRACTION: usize = 4;
+/// Merges that can wait do so once sorters hold this fraction, which is twice their share.
+const MERGING_FRACTION: usize = 16;
+/// They need not wait below this, however small the budget is. It is room for a hundred merges of narrow rows.
+const MIN_MERGING_BYTES: usize = 16 << 20;
 /// The errors that await reporting may take this fraction, and no less than one view needs to replace all of its own.
 const ERROR_FRACTION: usize = 8;
 
@@ -108,6 +112,12 @@ impl RowStore {
     pub(super) fn spare_blocks(&self) -> usize {
         let limit = self.budget_bytes() / BUDGET_FRACTION / 2;
         limit.saturating_sub(self.0.row_sets.sorter_bytes.load(Relaxed)) / self.block_bytes()
+    }
+
+    /// Whether sorters hold so much that no further merge should begin. Each holds a few blocks however little is spare, and
+    /// a block has at least one row.
+    pub(super) fn is_full_of_merges(&self) -> bool {
+        self.0.row_sets.sorter_bytes.load(Relaxed) > (self.budget_bytes() / MERGING_FRACTION).max(MIN_MERGING_BYTES)
     }
 
     /// Fails unless the disk has `bytes` free. A set checks this with its own size as it grows, so that it can be
