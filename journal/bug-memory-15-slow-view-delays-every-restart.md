@@ -1,16 +1,26 @@
 # A lagging view delays every restart
 
-**This bug is still open.**
-
 **How it showed.** Beside a view that had lagged for 100 s, an unrelated view answered 33 to 48 s after a crash, and otherwise after 2 s.
 
 **Cause.** A checkpoint holds every view at one time, so none is taken while one lags, and a restart replays the log since the last for all of them.
 
-**Options.** They were weighed on paper, and none was built.
+**Options.** The first four were weighed on paper.
 
-| option | why not |
+| option | why or why not |
 | --- | --- |
 | Suspend a view that has held back checkpoints for some seconds | The contract says that being late suspends no view. |
 | Leave it out of the checkpoint, and compute it from the tables after a restart | It would lose its history, of which the contract promises a minute across restarts too. Other shards would also miss its messages. |
 | Save its history, and add the difference from its new content as one change | The times in between would read wrongly, and the two replicas would disagree. |
 | Restore it from an older checkpoint, beside the others from a newer one | This keeps every promise. It needs the shared tables and operators to run twice until the view has caught up, and the two copies to be joined again then. |
+| **Restart from the older checkpoint without the other views, and install those when the replay reaches a newer, partial one** | Chosen. Nothing runs twice, and attaching a view to running nodes is what every `CREATE` does. |
+
+**Fix.** While a checkpoint is overdue and a view lags, a replica saves the state and history of the views that keep up (`crates/cluster/src/replica/partial_checkpoints.rs`). The folder keeps
+the last whole checkpoint beside it. Saved state goes only to nodes that are not running, and only at the tick, log and build that it was saved at. A partial checkpoint that
+cannot be used is skipped. The unrelated view now answers 4 s after a crash.
+
+**Test.** `a_restart_beside_a_view_that_lags_does_not_compute_the_others_again` in `crates/cluster/src/tests/local.rs`.
+
+**Cost.** While a view lags, only one whole checkpoint is kept, so if that is damaged the replica starts from the log's tables. The first save after such a restart writes the restored views' state again.
+The tables, and the nodes that the lagging view shares with others, are still replayed from the whole checkpoint, because that view needs their changes.
+
+**What remains.** [Larger replicas](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md) take no partial checkpoints.

@@ -10,7 +10,7 @@ use deltaflow_ir::Place;
 use deltaflow_model::{CommitTime, ViewId, containment};
 
 use crate::operators::WorkingMemory;
-use crate::{CrashRecord, EngineReport, MemoryBudget, TableSketches, TableSnapshots, WorkerStats};
+use crate::{CrashRecord, EngineReport, MemoryBudget, TableSketches, TableSnapshots, WorkerState, WorkerStats};
 
 /// The state that all of the engine's threads share.
 pub(crate) struct EngineContext {
@@ -28,6 +28,8 @@ pub(crate) struct EngineContext {
     pub(crate) stats: Mutex<BTreeMap<usize, WorkerStats>>,
     /// See [`Engine::sent_before`](crate::Engine::sent_before).
     pub(crate) sent_before: Mutex<BTreeMap<ViewId, CommitTime>>,
+    /// Each worker's part of a [`Command::Restore`](crate::Command::Restore), until the worker takes it.
+    pub(crate) restored: Mutex<BTreeMap<usize, WorkerState>>,
     pub(crate) sketches: TableSketches,
     pub(crate) snapshots: TableSnapshots,
     pub(crate) report: Box<dyn Fn(EngineReport) + Send + Sync>,

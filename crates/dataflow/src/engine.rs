@@ -113,6 +113,7 @@ impl Engine {
             working_memory: WorkingMemory::new(&shape.memory),
             crash_record: shape.crash_record.clone(),
             stats: Mutex::default(),
+            restored: Mutex::default(),
             sketches: TableSketches::default(),
             snapshots: TableSnapshots::new(first_worker..first_worker + shape.threads, workers),
             report: Box::new(report),
@@ -204,6 +205,15 @@ impl Engine {
                 vec![WorkerCommand::Drop { tables, views }; self.workers]
             }
             Command::Checkpoint { views } => vec![WorkerCommand::Checkpoint { views }; self.workers],
+            Command::PartialCheckpoint { views } => vec![WorkerCommand::PartialCheckpoint { views }; self.workers],
+            Command::Restore(states) => {
+                assert!(
+                    states.len() == self.workers && self.workers == self.shared.threads,
+                    "all the workers are here"
+                );
+                *lock(&self.shared.restored) = states.into_iter().enumerate().collect();
+                vec![WorkerCommand::Restore; self.workers]
+            }
         };
         self.commands.as_ref().expect("this is the replica's first process").send(commands);
     }

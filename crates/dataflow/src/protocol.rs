@@ -63,6 +63,15 @@ pub enum Command {
         /// The views whose state is saved.
         views: Vec<ViewId>,
     },
+    /// Like [`Command::Checkpoint`], but leaves out the nodes that are held or are being backfilled, and so waits for
+    /// nothing but the tables and `views`. It is never reported if it is abandoned, as it is by the next such command.
+    PartialCheckpoint {
+        /// The views whose state is saved.
+        views: Vec<ViewId>,
+    },
+    /// Gives the next install the state of each worker from a partial checkpoint, which must have been taken at the last
+    /// tick. The nodes that are running keep the state that they have. The replica must have only one process.
+    Restore(Vec<WorkerState>),
 }
 
 /// Nodes that run although no view reads them yet: because they are being backfilled in slices, or because other shards
@@ -187,6 +196,15 @@ pub enum EngineReport {
     },
     /// One worker's part of a checkpoint. Unlike the reports above, it comes in that worker's own process.
     Checkpoint {
+        /// The tick as of which the state is saved.
+        time: CommitTime,
+        /// The worker's index in its replica.
+        worker: usize,
+        /// The runs to save.
+        state: WorkerState,
+    },
+    /// One worker's part of a partial checkpoint.
+    PartialCheckpoint {
         /// The tick as of which the state is saved.
         time: CommitTime,
         /// The worker's index in its replica.

@@ -72,6 +72,15 @@ impl CheckpointFolder {
 
     /// Lists the parts whose manifests are in the folder, without checking that they can be read.
     pub(crate) async fn parts(self: &Arc<Self>) -> Vec<PartId> {
+        self.named_parts().await.into_iter().filter(|part| !part.is_partial()).collect()
+    }
+
+    /// The latest partial checkpoint in the folder, without checking that it can be read.
+    pub(crate) async fn latest_partial(self: &Arc<Self>) -> Option<PartId> {
+        self.named_parts().await.into_iter().filter(|part| part.is_partial()).max_by_key(|part| part.checkpoint.time)
+    }
+
+    async fn named_parts(self: &Arc<Self>) -> Vec<PartId> {
         let folder = self.clone();
         blocking(move || folder.names().filter_map(|name| PartId::from_name(&name)).collect()).await
     }

@@ -156,14 +156,29 @@ impl FileId {
 }
 
 impl PartId {
+    /// The id of a partial checkpoint, which a replica of one process takes. It is that of a part beyond the last, so no
+    /// replica takes it for a whole checkpoint.
+    pub(crate) fn partial(checkpoint: CheckpointId) -> Self {
+        Self { checkpoint, process: checkpoint.by.processes }
+    }
+
+    pub(crate) fn is_partial(self) -> bool {
+        self == Self::partial(self.checkpoint)
+    }
+
     /// The file name of the part's manifest. It holds enough to choose among checkpoints without reading any.
     pub(super) fn name(self) -> String {
         let CheckpointId { time, by: Incarnation { nonce, processes, threads } } = self.checkpoint;
-        format!("{time}-{nonce}-{processes}-{threads}-{}.manifest", self.process)
+        let extension = if self.is_partial() { "partial" } else { "manifest" };
+        format!("{time}-{nonce}-{processes}-{threads}-{}.{extension}", self.process)
     }
 
     pub(super) fn from_name(name: &str) -> Option<Self> {
-        let numbers = name.strip_suffix(".manifest")?.split('-').map(|number| number.parse().ok());
+        let numbers = name
+            .strip_suffix(".manifest")
+            .or(name.strip_suffix(".partial"))?
+            .split('-')
+            .map(|number| number.parse().ok());
         let [time, nonce, processes, threads, process] = numbers.collect::<Option<Vec<u64>>>()?.try_into().ok()?;
         let by = Incarnation { nonce, processes: processes as usize, threads: threads as usize };
         Some(Self { checkpoint: CheckpointId { time: CommitTime(time), by }, process: process as usize })

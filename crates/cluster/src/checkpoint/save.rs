@@ -44,9 +44,11 @@ pub(crate) struct CheckpointLedger {
     /// The leases on all the part's pages. Two ranges may begin with the same page, and only one is in `stretches`.
     leases: Vec<Arc<Lease>>,
     file_names: Vec<String>,
-    /// The files of the part before the last, which is kept in case the last turns out to be damaged.
+    /// Whether the last part is a partial checkpoint.
+    is_partial: bool,
+    /// The files of the last whole part before that, which is kept in case the last is partial or turns out to be damaged.
     older_file_names: Vec<String>,
-    _older_leases: Vec<Arc<Lease>>,
+    older_leases: Vec<Arc<Lease>>,
 }
 
 /// Consecutive pages of a run that were written as one piece.
@@ -80,8 +82,8 @@ enum FileClass {
 }
 
 impl CheckpointLedger {
-    /// Blocks until the part is on disk. Whether or not that succeeds, the folder keeps the last two parts that were
-    /// saved.
+    /// Blocks until the part is on disk. Whether or not that succeeds, the folder keeps the last part that was
+    /// saved, and the last one before it that is not partial.
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
@@ -94,8 +96,10 @@ impl CheckpointLedger {
             page_blocks: Vec::new(),
         };
         let saved = saving.write(id, part).map(|new| {
-            let _older_leases = std::mem::take(&mut self.leases);
-            *self = Self { older_file_names: std::mem::take(&mut self.file_names), _older_leases, ..new };
+            let old = std::mem::take(self);
+            let (older_file_names, older_leases) =
+                if old.is_partial { (old.older_file_names, old.older_leases) } else { (old.file_names, old.leases) };
+            *self = Self { is_partial: id.is_partial(), older_file_names, older_leases, ..new };
         });
         folder.sweep(&self.file_names.iter().chain(&self.older_file_names).collect());
         saved

@@ -137,7 +137,7 @@ async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore)
 /// suspended are left out.
 ///
 /// A history may extend past `time`, since a feed ignores the ticks that a replay gives it again.
-async fn histories(views: Vec<Arc<ViewFeed>>, time: CommitTime) -> Option<Vec<(ViewId, History)>> {
+pub(super) async fn histories(views: Vec<Arc<ViewFeed>>, time: CommitTime) -> Option<Vec<(ViewId, History)>> {
     let count = views.len();
     let mut histories = Vec::new();
     let reached = async |view: Arc<ViewFeed>| {

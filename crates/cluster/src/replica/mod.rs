@@ -20,6 +20,7 @@ mod held_errors;
 mod live_lags;
 mod lookahead;
 mod opening;
+mod partial_checkpoints;
 mod process;
 mod publisher;
 mod queries;
@@ -179,13 +180,16 @@ impl ReplicaRunner {
         let (mut process, saver) =
             Process::start(host, incarnation, shape, part.workers, ledger, &replica.health, publish);
         failed_starts::note_start(host, &writer, others).await;
-        let opened = match opening::open(part.head, host, &writer, &progress, &mut process, &publisher).await {
-            Ok(opened) => opened,
-            Err(error) => return error,
-        };
+        let opened =
+            match opening::open(part.head, host, incarnation, &writer, &progress, &mut process, &publisher).await {
+                Ok(opened) => opened,
+                Err(error) => return error,
+            };
 
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
+        let saving_partly =
+            partial_checkpoints::keep_saving(host, replica, incarnation, opened.build, saver.for_partial_checkpoints());
         let saving = checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
         let driver = Driver::new(
@@ -200,6 +204,7 @@ impl ReplicaRunner {
         tokio::select! {
             error = driver.run(reader, requests, reached_before, &progress, done) => error,
             error = saving => error,
+            error = saving_partly => error,
             error = suspension::keep_reviewing(host, &replica.health, &writer, others) => error,
             error = caught_up::keep_checking(replica, &writer, done_watch, is_from_tables) => error,
             error = superseded => error,

@@ -12,6 +12,7 @@ use deltaflow_plan::Planner;
 
 use super::checkpoints::keep_log_for;
 use super::lookahead::Lookahead;
+use super::partial_checkpoints::{self, DeferredViews};
 use super::publisher::Publisher;
 use super::{Process, build};
 use crate::Host;
@@ -41,6 +42,7 @@ pub(super) struct Opened {
     pub(super) planner: Arc<Planner>,
     pub(super) build: Build,
     pub(super) lookahead: Lookahead,
+    pub(super) deferred: Option<DeferredViews>,
 }
 
 /// Loads what one `process` of a `replica` needs of a checkpoint. An error says why the checkpoint must be skipped.
@@ -105,13 +107,14 @@ async fn hold_log(host: &Host, build: Build, position: Position) -> io::Result<P
 pub(super) async fn open(
     head: Option<CheckpointHead>,
     host: &Host,
+    incarnation: Incarnation,
     writer: &Writer,
     progress: &Progress,
     process: &mut Process,
     publisher: &Publisher,
 ) -> Result<Opened> {
     let opening = if head.is_some() { Opening::Changes } else { Opening::Content };
-    let (opened, held, views) = match head {
+    let (mut opened, held, mut views) = match head {
         Some(CheckpointHead { build, position, views, messages, .. }) => {
             let (opened, held) = plan(position, build, host, writer).await?;
             let position = &opened.position;
@@ -131,6 +134,12 @@ pub(super) async fn open(
             (opened, held, Vec::new())
         }
     };
+    let mut migration = opened.planner.everything();
+    opened.deferred = partial_checkpoints::load(host, incarnation, opened.build, opened.position.time).await;
+    if let Some(DeferredViews { histories, .. }) = &opened.deferred {
+        migration.views.retain(|(id, _)| !histories.contains_key(id));
+        views.retain(|(id, _)| !histories.contains_key(id));
+    }
     // Give the feed the restored histories before the engine reports any changes to them.
     publisher.list(opened.position.time, &opened.position.catalog);
     let listed = publisher.feed.listing().views;
@@ -141,7 +150,7 @@ pub(super) async fn open(
     }
     process.send(Command::Tick { time: opened.position.time, batches: Vec::new() });
     process.send(Command::Hold { held, opening });
-    publisher.migrate(opened.planner.everything(), opening).into_iter().for_each(|command| process.send(command));
+    publisher.migrate(migration, opening).into_iter().for_each(|command| process.send(command));
     publisher.feed.pulse();
     Ok(opened)
 }
@@ -156,7 +165,7 @@ async fn plan(position: Position, build: Build, host: &Host, writer: &Writer) ->
     let plan = move || {
         let mut planner = Planner::default();
         let (_, held) = lookahead.follow(&mut planner, &position);
-        (Opened { position, planner: Arc::new(planner), build, lookahead }, held)
+        (Opened { position, planner: Arc::new(planner), build, lookahead, deferred: None }, held)
     };
     Ok(blocking(plan).await)
 }

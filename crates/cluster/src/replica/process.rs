@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{Command, Engine, EngineReport, Inbox, Shape, WorkerState};
+use deltaflow_log::Position;
 use deltaflow_model::{Code, CommitTime, Error, ViewId};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use crate::Host;
@@ -32,13 +34,25 @@ pub(crate) struct Saver {
     states: mpsc::Receiver<(CommitTime, Option<(usize, WorkerState)>)>,
     /// Ends the process, as a failure of its engine does.
     fail: mpsc::WeakSender<String>,
-    ledger: CheckpointLedger,
+    partial_states: PartialStates,
+    ledger: Arc<Mutex<CheckpointLedger>>,
     folder: Arc<CheckpointFolder>,
     incarnation: Incarnation,
     process: usize,
     health: SharedHealth,
     pub(super) every: Duration,
 }
+
+/// Collects and saves partial checkpoints, while the [`Saver`] waits for a whole one.
+pub(super) struct PartialSaver {
+    states: PartialStates,
+    ledger: Arc<Mutex<CheckpointLedger>>,
+    folder: Arc<CheckpointFolder>,
+    incarnation: Incarnation,
+}
+
+/// Where the workers hand in their states for a partial checkpoint. States that nobody waits for are dropped.
+type PartialStates = Arc<Mutex<Option<mpsc::UnboundedSender<(CommitTime, usize, WorkerState)>>>>;
 
 impl Process {
     /// Starts the engine. `publish` receives the reports on views and tables, which only the first process gets.
@@ -61,16 +75,31 @@ impl Process {
         // of the time, which is slack for a slower replica.
         let shape = Shape { slice_work: every / 5, ..shape };
         let fail_saver = fail.downgrade();
+        let partial_states = PartialStates::default();
+        let hand_in_partial = partial_states.clone();
         let engine = Engine::start(shape, restored, move |report| match report {
             EngineReport::Failed(reason) => drop(fail.try_send(reason)),
             EngineReport::Checkpoint { time, worker, state } => drop(hand_in.try_send((time, Some((worker, state))))),
             EngineReport::CheckpointAbandoned { time } => drop(hand_in.try_send((time, None))),
+            EngineReport::PartialCheckpoint { time, worker, state } => {
+                hand_in_partial.lock().as_ref().inspect(|states| drop(states.send((time, worker, state))));
+            }
             report => publish(report),
         });
         health.lock().sketches = Some(engine.table_sketches());
         health.lock().snapshots = Some(engine.table_snapshots());
-        let saver =
-            Saver { states, fail: fail_saver, ledger, folder, incarnation, process, health: health.clone(), every };
+        let ledger = Arc::new(Mutex::new(ledger));
+        let saver = Saver {
+            states,
+            fail: fail_saver,
+            partial_states,
+            ledger,
+            folder,
+            incarnation,
+            process,
+            health: health.clone(),
+            every,
+        };
         (Self { engine: Some(engine), failure, health: health.clone() }, saver)
     }
 
@@ -130,6 +159,16 @@ impl Drop for Process {
 }
 
 impl Saver {
+    pub(super) fn for_partial_checkpoints(&self) -> PartialSaver {
+        let Self { partial_states, ledger, folder, incarnation, .. } = self;
+        PartialSaver {
+            states: partial_states.clone(),
+            ledger: ledger.clone(),
+            folder: folder.clone(),
+            incarnation: *incarnation,
+        }
+    }
+
     pub(super) fn other_processes(&self) -> u32 {
         self.incarnation.processes as u32 - 1
     }
@@ -156,12 +195,10 @@ impl Saver {
         head: Option<CheckpointHead>,
     ) -> bool {
         let id = PartId { checkpoint: CheckpointId { time, by: self.incarnation }, process: self.process };
-        let mut ledger = std::mem::take(&mut self.ledger);
+        let ledger = self.ledger.clone();
         let folder = self.folder.clone();
         let taken = Instant::now();
-        let outcome;
-        (outcome, self.ledger) =
-            blocking(move || (ledger.save(&folder, id, CheckpointPart { workers, head }), ledger)).await;
+        let outcome = blocking(move || ledger.lock().save(&folder, id, CheckpointPart { workers, head })).await;
         self.health.lock().checkpoint_failure = outcome.as_ref().err().map(ToString::to_string);
         match &outcome {
             Ok(()) => {
@@ -175,5 +212,34 @@ impl Saver {
             Err(error) => tracing::warn!("skipping {}: {error}", id.checkpoint),
         }
         outcome.is_ok()
+    }
+}
+
+impl PartialSaver {
+    /// Has `begin` start a partial checkpoint, and returns its position and the workers' states. It is safe to cancel.
+    pub(super) async fn collect(
+        &self,
+        begin: impl Future<Output = Option<Position>>,
+    ) -> Option<(Position, Vec<WorkerState>)> {
+        let (hand_in, mut answers) = mpsc::unbounded_channel();
+        *self.states.lock() = Some(hand_in);
+        let position = begin.await?;
+        let mut states = BTreeMap::new();
+        while states.len() < self.incarnation.threads {
+            let (time, worker, state) = answers.recv().await?;
+            states.extend((time == position.time).then_some((worker, state)));
+        }
+        Some((position, states.into_values().collect()))
+    }
+
+    /// Saves a partial checkpoint. If that fails, a restart only takes longer.
+    pub(super) async fn save(&self, workers: Vec<WorkerState>, head: CheckpointHead) {
+        let id = PartId::partial(CheckpointId { time: head.position.time, by: self.incarnation });
+        let ledger = self.ledger.clone();
+        let folder = self.folder.clone();
+        let part = CheckpointPart { workers, head: Some(head) };
+        if let Err(error) = blocking(move || ledger.lock().save(&folder, id, part)).await {
+            tracing::warn!("skipping {}, of the views that keep up: {error}", id.checkpoint);
+        }
     }
 }

@@ -75,6 +75,50 @@ async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_restart_beside_a_view_that_lags_does_not_compute_the_others_again() {
+    const STUCK: &str = "CREATE MATERIALIZED VIEW stuck AS
+        SELECT count(*) FROM generate_series(1, 500) a, generate_series(1, 2000) b WHERE md5(repeat((a * b)::text, 30000)) < '8'";
+    const LATER: &str = "CREATE MATERIALIZED VIEW later AS SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub";
+    let mut world = TestWorld::new().await;
+    let host = world.host("replica");
+    let restart_after = async |replicas: Replicas, stamp| {
+        until(async || host.folder.latest_partial().await.is_some_and(|part| part.checkpoint.time > stamp)).await;
+        drop(replicas);
+        // A save outlives its replica.
+        until(async || Arc::strong_count(&host.folder) == 1).await;
+        Replicas::local(host.clone(), 2)
+    };
+    let nodes = async |replicas: &Replicas| {
+        Vec::from_iter(replicas.stats().await.remove(0).workers.into_iter().take(1).flat_map(|worker| worker.nodes))
+    };
+    let replicas = Replicas::local(host.clone(), 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
+    let stamp = auditor.audit(&mut world).await;
+    world.checkpointed("replica", stamp).await;
+    until(async || nodes(&replicas).await.len() > 1).await;
+    let of_loads = Vec::from_iter(nodes(&replicas).await.into_iter().map(|node| node.node));
+
+    world.define(STUCK).await;
+    let replicas = restart_after(replicas, auditor.audit(&mut world).await).await;
+    auditor.resume(&world, &replicas).await;
+    let own = async || Vec::from_iter(nodes(&replicas).await.into_iter().filter(|it| of_loads.contains(&it.node)));
+    until(async || own().await.len() == of_loads.len()).await;
+    assert!(own().await.iter().filter(|node| node.updates > 0).count() <= 1, "only the table is replayed");
+
+    // The restored replica takes partial checkpoints too, even of a view that the whole checkpoint lacks.
+    let created = world.define(LATER).await;
+    let stamp = auditor.audit(&mut world).await;
+    with_timeout(world.view(&replicas, "later").await.unwrap().reach(stamp)).await.unwrap();
+    let replicas = restart_after(replicas, world.head().await.time).await;
+    auditor.resume(&world, &replicas).await;
+    let later = world.view(&replicas, "later").await.unwrap();
+    for time in [created, stamp, auditor.audit(&mut world).await] {
+        let content = with_timeout(later.read_as_of(time)).await.unwrap();
+        assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(time));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_restored_from_its_own_disk_counts_before_another_is_saved() {
     let mut world = TestWorld::new().await;
     let original = start(&world, "original", 2);

@@ -42,7 +42,7 @@ use self::table_versions::Relay;
 use crate::arrangement::Arrangement;
 use crate::buffer::BufferPool;
 use crate::collector::{CollectorEvent, Purpose, SinkId, SinkLane};
-use crate::context::EngineContext;
+use crate::context::{EngineContext, lock};
 use crate::crash_record::StepRecorder;
 use crate::operators::{ScanProgress, WorkingMemory};
 use crate::shard_exchange::Arrival;
@@ -71,6 +71,11 @@ pub(crate) enum WorkerCommand {
     Checkpoint {
         views: Vec<ViewId>,
     },
+    PartialCheckpoint {
+        views: Vec<ViewId>,
+    },
+    /// Has the worker take its state from [`EngineContext::restored`].
+    Restore,
     /// Rows from other shards, which the collector has routed to this worker.
     Arrived(Vec<Arrival>),
     /// The collector's echo of this worker's [`CollectorEvent::Marker`], if it has one.
@@ -143,7 +148,7 @@ struct Worker {
     scheduler: Scheduler,
     costs: ViewCosts,
     snapshots: PendingSnapshots,
-    /// State from a checkpoint, until the first install claims it.
+    /// State from a checkpoint, until the next install claims it.
     restored: BTreeMap<TraceId, Vec<Arc<Run>>>,
     /// State from a checkpoint that was taken with another number of workers, until the first install claims it.
     rescaling: Option<RescalingState>,
@@ -176,7 +181,7 @@ pub(crate) fn run(allocator: Allocator, links: Option<FirstWorkerLinks>, state: 
 
     while !context.stopping.load(Ordering::Relaxed) {
         while let Some(command) = mailbox.next() {
-            worker.execute(command);
+            worker.execute(command, context);
         }
         let next_sweep_in = worker.work(&context.report);
         if Instant::now() >= next_maintenance {
@@ -251,7 +256,7 @@ impl Worker {
         self.scheduler.next_sweep_in(self.now)
     }
 
-    fn execute(&mut self, command: WorkerCommand) {
+    fn execute(&mut self, command: WorkerCommand, context: &EngineContext) {
         match command {
             WorkerCommand::Tick { time, rows } => self.tick(time, rows),
             WorkerCommand::Install(installation) => self.install(*installation),
@@ -263,6 +268,16 @@ impl Worker {
                 let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
                 let stateful = nodes.into_iter().filter_map(|id| Some((id, self.nodes.get(&id)?)));
                 self.snapshots.checkpoint(self.now, stateful, backfills, pinned);
+            }
+            WorkerCommand::PartialCheckpoint { views } => {
+                let selected = views.iter().filter_map(|view| self.views.get(view)).flat_map(|(plan, _)| plan.nodes());
+                let stored = self.tables.values().map(|(node, _)| *node).chain(self.indexes.nodes());
+                let nodes = self.graph.reachable(stored.chain(selected)).into_iter();
+                self.snapshots.partial_checkpoint(self.now, nodes.map(|id| (id, &self.nodes[&id])));
+            }
+            WorkerCommand::Restore => {
+                let state = lock(&context.restored).remove(&self.index).expect("each worker has a state");
+                self.restored = state.traces.into_iter().collect();
             }
             WorkerCommand::Arrived(arrivals) => arrivals.into_iter().for_each(|arrival| self.arrive(arrival)),
             WorkerCommand::Echo(marker) => {

@@ -22,6 +22,7 @@ use crate::{EngineReport, SavedBackfills, TraceId, WorkerState};
 #[derive(Default)]
 pub(super) struct PendingSnapshots {
     checkpoints: Vec<PendingCheckpoint>,
+    partial_checkpoint: Option<SnapshotSet>,
     /// The sliced scans that have more to read, each with the sources that it has yet to pin.
     scans: Vec<(Rc<SlicedScan>, Option<SnapshotSet>)>,
     backfills: Vec<(SnapshotSet, ContentReader, Backfill)>,
@@ -66,6 +67,15 @@ impl PendingSnapshots {
             backfills,
             pinned,
         });
+    }
+
+    /// Arranges for all the state of `nodes` to be reported as of `time`, in place of any earlier partial checkpoint.
+    pub(super) fn partial_checkpoint<'a>(
+        &mut self,
+        time: CommitTime,
+        nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
+    ) {
+        self.partial_checkpoint = Some(SnapshotSet::new(time, nodes, usize::MAX));
     }
 
     /// Has `scan` read the `sources` as of `time`.
@@ -121,6 +131,16 @@ impl PendingSnapshots {
             }
             false
         });
+
+        let ended = self.partial_checkpoint.take_if(|it| !matches!(it.advance(), SnapshotProgress::Waiting));
+        if let Some(SnapshotSet { time, taken, .. }) = ended.filter(|it| it.missing.is_empty()) {
+            let traces = taken.into_iter().map(|(trace, rows)| (trace, rows.runs)).collect();
+            report(EngineReport::PartialCheckpoint {
+                time,
+                worker,
+                state: WorkerState { traces, ..Default::default() },
+            });
+        }
 
         self.backfills.retain(|(.., backfill)| backfill.is_wanted());
         let ready = self.backfills.extract_if(.., |(sources, ..)| matches!(sources.advance(), SnapshotProgress::Done));

@@ -376,6 +376,7 @@ impl Rig {
                 drop(replica.taking.as_mut().expect(ASKED).states.insert(worker, state))
             }
             EngineReport::CheckpointAbandoned { .. } => replica.taking.as_mut().expect(ASKED).abandoned += 1,
+            EngineReport::PartialCheckpoint { .. } => unreachable!("no partial checkpoint is asked for"),
             EngineReport::ViewsFailed(views) => panic!("views failed: {views:?}"),
             EngineReport::Failed(reason) => panic!("the engine failed: {reason}"),
         }

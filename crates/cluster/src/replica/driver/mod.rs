@@ -23,6 +23,7 @@ use super::footprint::Footprint;
 use super::live_lags::LiveQueryLags;
 use super::lookahead::Lookahead;
 use super::opening::Opened;
+use super::partial_checkpoints::DeferredViews;
 use super::process::{Process, STATS_EVERY};
 use super::publisher::Publisher;
 use super::queries::{Queries, QueryRequest};
@@ -31,6 +32,7 @@ use super::slice_proposer::SliceProposer;
 use super::stall::BackfillProgress;
 use super::superseded;
 use crate::Host;
+use crate::feed::ViewDelta;
 use crate::stats::SharedHealth;
 use crate::threads::blocking;
 
@@ -48,6 +50,8 @@ pub(super) enum DriverRequest {
     Query(QueryRequest),
     /// Starts a checkpoint, and answers with the position in the log at which it is taken.
     Checkpoint(oneshot::Sender<Position>),
+    /// The same for a partial checkpoint of these views.
+    PartialCheckpoint(Vec<ViewId>, oneshot::Sender<Position>),
 }
 
 /// The event loop of a replica's first process.
@@ -59,6 +63,8 @@ pub(super) struct Driver {
     planner: Arc<Planner>,
     build: Build,
     lookahead: Lookahead,
+    /// The views that have plans, but are not installed until the replay reaches a partial checkpoint.
+    deferred: Option<DeferredViews>,
     /// The dataflow nodes of each view and query that the engine runs.
     footprints: HashMap<ViewId, Footprint>,
     backpressure: ViewBackpressure,
@@ -108,13 +114,14 @@ impl Driver {
     pub(super) fn new(
         process: Process,
         publisher: Publisher,
-        Opened { position, planner, build, lookahead }: Opened,
+        Opened { position, planner, build, lookahead, deferred }: Opened,
         has_kept_state: bool,
         host: Host,
         writer: Writer,
         health: SharedHealth,
     ) -> Self {
-        let Migration { graph, views, .. } = planner.everything();
+        let Migration { graph, mut views, .. } = planner.everything();
+        views.retain(|&(view, _)| !is_deferred(deferred.as_ref(), view));
         let mut driver = Self {
             process,
             postponed: VecDeque::new(),
@@ -133,6 +140,7 @@ impl Driver {
             planner,
             build,
             lookahead,
+            deferred,
             footprints: Footprint::of(&views, &graph, host.place).into_iter().collect(),
             running: Duration::ZERO,
             woke: Instant::now(),
@@ -181,7 +189,8 @@ impl Driver {
             }
             // A checkpoint closes its time to the nodes that await slices, and a query might need one of those.
             let is_closed = self.checkpointed_at == self.position.time && self.planner.has_backfills();
-            let takes_requests = self.position.time >= requests_from && !self.lookahead.is_leaving_out() && !is_closed;
+            let is_leaving_out = self.lookahead.is_leaving_out() || self.deferred.is_some();
+            let takes_requests = self.position.time >= requests_from && !is_leaving_out && !is_closed;
             if let Some((_, query)) = self.postponed.pop_front_if(|(due, _)| takes_requests && *due <= self.running) {
                 self.begin_query(query).await;
             }
@@ -189,7 +198,10 @@ impl Driver {
                 error = self.process.failed() => return error,
                 tick = reader.next(), if decision.has_room => match tick {
                     Ok(tick) if tick.position.catalog.build(self.host.pool()) > self.build => return superseded(),
-                    Ok(tick) => self.apply(tick).await,
+                    Ok(tick) => {
+                        self.apply(tick).await;
+                        self.install_deferred_views();
+                    }
                     Err(error) => return error,
                 },
                 Some(request) = requests.recv(), if takes_requests => match request {
@@ -197,6 +209,11 @@ impl Driver {
                     // The request was left over from before the replica was superseded.
                     DriverRequest::Checkpoint(answer) if answer.is_closed() => {}
                     DriverRequest::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
+                    DriverRequest::PartialCheckpoint(_, answer) if answer.is_closed() => {}
+                    DriverRequest::PartialCheckpoint(views, answer) => {
+                        self.process.send(Command::PartialCheckpoint { views });
+                        answer.send(self.position.clone()).ok();
+                    }
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
@@ -271,7 +288,26 @@ impl Driver {
         self.note_backfilling_views();
     }
 
-    fn migrate(&mut self, migration: Migration) {
+    /// Installs the deferred views from their partial checkpoint, if the last tick is the one at which that was taken.
+    fn install_deferred_views(&mut self) {
+        let Some(deferred) = self.deferred.take_if(|deferred| deferred.time <= self.position.time) else { return };
+        let DeferredViews { time, mut histories, workers } = deferred;
+        assert_eq!(time, self.position.time, "the log has the tick of a partial checkpoint");
+        let Migration { graph, mut views, .. } = self.planner.everything();
+        let listed = self.publisher.feed.listing().views;
+        views.retain(|(id, _)| {
+            let Some(history) = histories.remove(id) else { return false };
+            listed.get(id).inspect(|view| view.apply(ViewDelta::Whole(history)));
+            true
+        });
+        self.footprints.extend(Footprint::of(&views, &graph, self.host.place));
+        self.process.send(Command::Restore(workers));
+        let commands = self.publisher.migrate(Migration { graph, views, ..Migration::default() }, Opening::Changes);
+        commands.into_iter().for_each(|command| self.process.send(command));
+    }
+
+    fn migrate(&mut self, mut migration: Migration) {
+        migration.views.retain(|&(view, _)| !is_deferred(self.deferred.as_ref(), view));
         for view in &migration.dropped_views {
             self.footprints.remove(view);
             let reason = "the query was stopped: it went over its budget or was cancelled, or what it reads was dropped or purged";
@@ -347,7 +383,7 @@ impl Driver {
     /// Records the footprints of the views that have begun to backfill in slices.
     fn note_backfilling_views(&mut self) {
         let Migration { graph, mut views, .. } = self.planner.backfilling();
-        views.retain(|(view, _)| !self.footprints.contains_key(view));
+        views.retain(|&(view, _)| !self.footprints.contains_key(&view) && !is_deferred(self.deferred.as_ref(), view));
         if !views.is_empty() {
             self.footprints.extend(Footprint::of(&views, &graph, self.host.place));
         }
@@ -360,4 +396,8 @@ impl Driver {
             self.migrate(Migration { dropped_views: vec![id], ..Migration::default() });
         }
     }
+}
+
+fn is_deferred(deferred: Option<&DeferredViews>, view: ViewId) -> bool {
+    deferred.is_some_and(|deferred| deferred.histories.contains_key(&view))
 }
