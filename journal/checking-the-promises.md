@@ -3,7 +3,7 @@
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
 These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was often overloaded about five times.
 
-**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug, of which the first is open.** In one, the views of a cluster with two shards stopped
+**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug, and both have been fixed.** In one, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
@@ -95,12 +95,8 @@ puts 0 before null. With `c1 + 0 = 0` it puts null first, as DeltaFlow does in b
 
 ## What is left
 
-**found-280 is open: the views of two shards stopped while they were being computed again.** A `PURGE` made every replica start again from the log's tables, just as the fault `old-machine` took the log down for 45 s.
-Eleven seconds later, a worker of each shard found that no checkpoint would do and asked for another start. An upgrade and more faults followed. Five minutes after the last fault, the log was making ticks,
-but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
-The cause was not found, and it is not known whether earlier commits have the bug. The workers' threads were parked, and had completed ticks from 03:44:39.9 to 03:44:40.8, which lie among a `CREATE TABLE AS`,
-a new constraint and a `CREATE OR REPLACE MATERIALIZED VIEW`. The purge was at 03:44:42.7. When a copy of the cluster's folder was started, it replayed the same ticks and caught up within 30 s.
-So the log was whole, and the stall lay in the workers' memory. The fix of found-271 is not a likely cause, since the shards had no spare.
+**[found-280](bug-found-280-burst-of-ticks-stalls-a-replay.md) has since been fixed: the views of two shards stopped while they were being computed again.** A `PURGE` had made every replica start again from the log's tables.
+Five minutes after the last fault, the log was making ticks, but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
 
 **[found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md) has a fix: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
 Resuming a view overwrote the reason for which its old feed had ended. A test shows that, but the run has not been repeated, so it is not proved to be what happened there. The checker found no wrong change in the stream.

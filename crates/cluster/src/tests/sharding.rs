@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use deltaflow_ir::{Place, Sharding};
 use futures::StreamExt;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use super::*;
@@ -193,6 +194,40 @@ async fn a_replica_that_leaves_out_a_dropped_view_still_agrees_about_the_operato
             world.checkpointed(&replica.to_string(), stamp).await;
         }
     }
+}
+
+/// The owner replays the log with two views for which a leaf will send nothing more, since it has left them out. Only the
+/// ticks that drop them free the owner, and many ticks before those span next to no time.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replay_gets_past_a_burst_of_ticks_although_another_shard_has_left_some_of_its_views_out() {
+    /// While this clock stands still, each tick is a millisecond later than the last.
+    struct Manual(Mutex<CommitTime>);
+    impl Clock for Manual {
+        fn now(&self) -> Option<CommitTime> {
+            Some(*self.0.lock())
+        }
+    }
+
+    let clock = Arc::new(Manual(Mutex::new(SystemClock.now().unwrap())));
+    let mut world = TestWorld::by(clock.clone()).await;
+    world.define("CREATE MATERIALIZED VIEW low AS SELECT min(hub) FROM parcels").await;
+    world.define("CREATE MATERIALIZED VIEW high AS SELECT max(hub) FROM parcels").await;
+    let (layers, mut auditor) = settled(&mut world).await;
+    drop(layers);
+    for table in 0..40 {
+        world.define(&format!("CREATE TABLE burst_{table} (id bigint)")).await;
+    }
+    *clock.0.lock() = world.head().await.time.saturating_add(Duration::from_secs(5));
+    world.churn().await;
+
+    let owner = start_replica(&world, OWNER, 2);
+    with_timeout(owner.exchange().sent(CommitTime::default())).await;
+    world.define("DROP MATERIALIZED VIEW low; DROP MATERIALIZED VIEW high").await;
+    let replicas = vec![start_replica(&world, 0, 2), start_replica(&world, 1, 2), owner];
+    let mut layers = Layers { replicas, carriers: JoinSet::new() };
+    layers.connect();
+    auditor.resume(&world, layers.owner()).await;
+    auditor.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -13,6 +13,9 @@
 //! - A bulk load has no deadline, so it also waits for every view that has some of it to work through and is not a
 //!   straggler.
 //!
+//! Invariant: no view holds back ticks for good. A view may wait for a shard that has dropped it already, and then only a
+//! later tick can end its wait.
+//!
 //! See `journal/which-views-input-waits-for.md`.
 
 use std::collections::{HashMap, VecDeque};
@@ -31,7 +34,7 @@ const VIEWS_WINDOW: LagWindow = LagWindow { ticks: 1024, weight: 1_000_000 };
 const REPLAY_WINDOW: LagWindow = LagWindow { ticks: 16, ..VIEWS_WINDOW };
 /// A replica replays the log while it has this much of it still to read, by when none of its answers is fresh.
 const REPLAYING_LAG: Duration = Duration::from_secs(2);
-/// A view that lags the tables by no more than this has caught up.
+/// A view that lags the tables by no more than this has caught up, unless it is stuck.
 const CAUGHT_UP_LAG: Duration = Duration::from_millis(250);
 /// A view is stuck once it has spent this long on one tick, plus [`TIME_PER_WEIGHT`] for the tick's rows. At 400,000
 /// rows a second that comes to 0.9 s, which is well before the sequencer stops admitting rows.
@@ -197,8 +200,10 @@ impl ViewBackpressure {
             let weight = current.map_or(0, |current| current.weight_so_far - self.at(complete).weight_so_far);
             now - advanced_at > STUCK_AFTER + TIME_PER_WEIGHT * weight as u32
         };
-        let is_left_behind = applied.since(complete) > CAUGHT_UP_LAG
-            && (before.is_none_or(|before| before.is_left_behind) || complete < overdue || is_stuck());
+        let is_late = before.is_none_or(|before| before.is_left_behind) || complete < overdue;
+        // A stuck view need not lag by much. A burst of ticks, or one heavy tick, fills a window in no time, and the lag then
+        // stops growing.
+        let is_left_behind = (applied.since(complete) > CAUGHT_UP_LAG && is_late) || (unmoved.is_some() && is_stuck());
         let is_set_aside = is_left_behind && now - advanced_at > SET_ASIDE_AFTER;
         ViewProgress { complete, advanced_at, is_left_behind, is_loaded: false, is_set_aside }
     }

@@ -104,3 +104,21 @@ fn a_replay_keeps_the_tables_close_to_the_views_until_those_are_stuck() {
     assert!(!has_room(100, 100));
     assert!(has_room(100, 1000));
 }
+
+#[test]
+fn stuck_views_hold_back_no_tick_however_little_time_the_ticks_in_the_window_span() {
+    // First a burst of ticks fills the window of a replay, and then one heavy tick fills the ordinary window.
+    for (head, ticks, weight) in [(at(100), REPLAY_WINDOW.ticks, 0), (at(0), 1, VIEWS_WINDOW.weight)] {
+        let mut backpressure = ViewBackpressure::new(CommitTime(0), 0);
+        backpressure.note_head(head);
+        (1..=ticks).for_each(|tick| backpressure.note_sent(Duration::ZERO, CommitTime(tick), tick, weight));
+        let mut has_room = |now| {
+            let views = (0..3).map(|view| (ViewId(view), at(0)));
+            backpressure
+                .review(Duration::from_secs(now), CommitTime(ticks), views, |_| at(0), OtherShards::NONE)
+                .has_room
+        };
+        assert!(!has_room(0));
+        assert!(has_room(60));
+    }
+}
