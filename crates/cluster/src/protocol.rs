@@ -151,13 +151,17 @@ pub(crate) struct ReplicaConfig {
 pub(crate) enum MemberReport {
     /// The member cannot restore its part of the chosen checkpoint, for this reason.
     CannotRestore(RestoreFailure),
-    /// The member has finished with its part of the latest checkpoint, whether or not it was saved.
+    /// The member has saved its part of the latest checkpoint.
     PartSaved,
     Usage(Usage),
     /// The member's disk has begun or ceased to hang.
     DiskHangs(bool),
     /// The member cannot connect to this process of the replica.
     CannotReach(usize),
+    /// The member's disk did not take its part of the latest checkpoint.
+    PartFailed,
+    /// The member has abandoned the latest checkpoint.
+    PartAbandoned,
 }
 
 impl WorkerAddress {

@@ -203,7 +203,9 @@ impl Engine {
                 self.tables.retain(|table, _| !tables.contains(table));
                 vec![WorkerCommand::Drop { tables, views }; self.workers]
             }
-            Command::Checkpoint { views } => vec![WorkerCommand::Checkpoint { views }; self.workers],
+            Command::Checkpoint { views, fallback } => {
+                vec![WorkerCommand::Checkpoint { views, fallback }; self.workers]
+            }
         };
         self.commands.as_ref().expect("this is the replica's first process").send(commands);
     }

@@ -62,6 +62,8 @@ pub enum Command {
     Checkpoint {
         /// The views whose state is saved.
         views: Vec<ViewId>,
+        /// The time of the earlier checkpoint that each process is to keep beside this one. The reports repeat it.
+        fallback: CommitTime,
     },
 }
 
@@ -193,6 +195,8 @@ pub enum EngineReport {
         worker: usize,
         /// The runs to save.
         state: WorkerState,
+        /// What the [command](Command::Checkpoint) gave as its `fallback`.
+        fallback: CommitTime,
     },
     /// A worker will not report its part of a checkpoint, because a node was dropped before it reached that time.
     CheckpointAbandoned {

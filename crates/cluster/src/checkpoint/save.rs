@@ -15,7 +15,7 @@ use deltaflow_dataflow::{
     BlockContents, Lease, Page, PageBlock, Run, RunDirectory, STATE_VERSION, SortedRun, TraceId, WorkerState,
 };
 use deltaflow_model::containment::contain;
-use deltaflow_model::{ViewId, ranges_within};
+use deltaflow_model::{CommitTime, ViewId, ranges_within};
 use itertools::Itertools;
 use rustix::process::{Resource, getrlimit};
 
@@ -44,7 +44,11 @@ pub(crate) struct CheckpointLedger {
     /// The leases on all the part's pages. Two ranges may begin with the same page, and only one is in `stretches`.
     leases: Vec<Arc<Lease>>,
     file_names: Vec<String>,
-    /// The files of the part before the last, which is kept in case the last turns out to be damaged.
+    /// The time of the last part's checkpoint.
+    time: CommitTime,
+    /// Whether the last part is of no use, because some other process lacks its own part of that checkpoint.
+    is_orphan: bool,
+    /// The files of an earlier part, which is kept in case the last turns out to be damaged or of no use.
     older_file_names: Vec<String>,
     _older_leases: Vec<Arc<Lease>>,
 }
@@ -80,8 +84,8 @@ enum FileClass {
 }
 
 impl CheckpointLedger {
-    /// Blocks until the part is on disk. Whether or not that succeeds, the folder keeps the last two parts that were
-    /// saved.
+    /// Blocks until the part is on disk. Whether or not that succeeds, the folder keeps the last part that was
+    /// saved, and the latest before it that is not known to be an orphan.
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
@@ -94,11 +98,19 @@ impl CheckpointLedger {
             page_blocks: Vec::new(),
         };
         let saved = saving.write(id, part).map(|new| {
-            let _older_leases = std::mem::take(&mut self.leases);
-            *self = Self { older_file_names: std::mem::take(&mut self.file_names), _older_leases, ..new };
+            let old = std::mem::take(self);
+            *self = match old.is_orphan {
+                true => Self { older_file_names: old.older_file_names, _older_leases: old._older_leases, ..new },
+                false => Self { older_file_names: old.file_names, _older_leases: old.leases, ..new },
+            };
         });
         folder.sweep(&self.file_names.iter().chain(&self.older_file_names).collect());
         saved
+    }
+
+    /// Notes the time of the last checkpoint of which every process has saved its part. Any later part is an orphan.
+    pub(crate) fn note_complete(&mut self, time: CommitTime) {
+        self.is_orphan = self.time > time;
     }
 
     pub(super) fn note<T: Any + Send + Sync>(&mut self, anchor: &Arc<T>, stored: &Stored) {
@@ -113,6 +125,7 @@ impl CheckpointLedger {
 
     pub(super) fn note_files(&mut self, manifest: &CheckpointManifest) {
         self.file_names = manifest.file_names();
+        self.time = manifest.part.checkpoint.time;
     }
 
     /// The data files that the next part may refer to: those that are on this disk and at least half live.

@@ -161,7 +161,7 @@ fn pages_keyed_by(column: usize) -> (TraceId, Vec<Arc<Page>>) {
     let noise = Vec::from_iter(rows.iter().map(|row| row.wrapping_mul(0x5851_f42d_4c95_7f2d)));
     let batches = vec![(TableId(1), Op::Upsert, Chunk::new(vec![rows.into(), noise.into()], vec![1; ROWS]))];
     engine.send(Command::Tick { time: CommitTime(2), batches });
-    engine.send(Command::Checkpoint { views: Vec::new() });
+    engine.send(Command::Checkpoint { views: Vec::new(), fallback: CommitTime::default() });
     let state =
         reports.iter().find_map(|it| if let EngineReport::Checkpoint { state, .. } = it { Some(state) } else { None });
     let (trace, runs) = state.unwrap().traces.remove(0);

@@ -9,7 +9,7 @@ use deltaflow_model::{Code, Error};
 use deltaflow_wire::Replies;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::mesh::MeshFailure;
@@ -19,7 +19,7 @@ use crate::WorkerAddress;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId, nonce};
 use crate::exchange_client::{self, MessagesLost};
 use crate::protocol::{MemberReport, ReplicaConfig, RestoreFailure, WorkerProtocol, WorkerRequest, WorkerResponse};
-use crate::replica::{Condition, Process, Replica, Restored, STATS_EVERY, head, restore};
+use crate::replica::{Condition, PartOutcome, Process, Replica, Restored, STATS_EVERY, head, restore};
 use crate::stats::Usage;
 
 /// How long a worker that has resigned waits before it forms a replica again. A spare, if there is one, takes its place
@@ -91,9 +91,9 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
     }
 
     // Invite the other members while this process loads its own state. Losing any of them ends the replica.
-    let parts_saved = runner.parts_saved.clone();
+    let note_part = runner.note_part.clone();
     let mut member_streams: FuturesUnordered<_> =
-        (1..incarnation.processes).map(|process| invite(node, &config, process, &parts_saved)).collect();
+        (1..incarnation.processes).map(|process| invite(node, &config, process, &note_part)).collect();
     let others = || conditions(node, node.shard()).boxed();
     let leading = async {
         match take_place(node, &config, 0).await {
@@ -184,10 +184,15 @@ async fn assist(node: &WorkerNode, config: ReplicaConfig, process: usize, replie
     };
     let (process, saver) =
         Process::start(&node.host, config.incarnation, shape, part.workers, ledger, &node.health, drop);
-    let (on_saved, mut saved) = mpsc::channel(1);
+    let (note_part, mut parts) = mpsc::channel(1);
+    let report = |outcome| match outcome {
+        PartOutcome::Saved => MemberReport::PartSaved,
+        PartOutcome::Failed => MemberReport::PartFailed,
+        PartOutcome::Abandoned => MemberReport::PartAbandoned,
+    };
     tokio::select! {
-        error = process.assist(saver, on_saved) => tracing::warn!("the replica has ended: {error}"),
-        () = async { while saved.recv().await.is_some() && tell(MemberReport::PartSaved).await {} } => {}
+        error = process.assist(saver, note_part) => tracing::warn!("the replica has ended: {error}"),
+        () = async { while let Some(outcome) = parts.recv().await && tell(report(outcome)).await {} } => {}
         () = async { while tell(MemberReport::Usage(usage(node))).await { sleep(STATS_EVERY).await } } => {}
     }
 }
@@ -197,7 +202,12 @@ fn usage(node: &WorkerNode) -> Usage {
 }
 
 /// Invites the member that is to run `process`, and records its reports. Returns when that member is lost.
-async fn invite(node: &WorkerNode, config: &ReplicaConfig, process: usize, parts_saved: &Semaphore) -> Ending {
+async fn invite(
+    node: &WorkerNode,
+    config: &ReplicaConfig,
+    process: usize,
+    note_part: &mpsc::UnboundedSender<PartOutcome>,
+) -> Ending {
     let worker = config.member(process);
     let name = &worker.name;
     let lost = |how: String| Ending::Failed(Error::new(Code::Unavailable, format!("lost {name}: {how}")));
@@ -208,7 +218,11 @@ async fn invite(node: &WorkerNode, config: &ReplicaConfig, process: usize, parts
     };
     loop {
         match reports.next().await {
-            Ok(Some(WorkerResponse::MemberReport(MemberReport::PartSaved))) => parts_saved.add_permits(1),
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::PartSaved))) => _ = note_part.send(PartOutcome::Saved),
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::PartFailed))) => _ = note_part.send(PartOutcome::Failed),
+            Ok(Some(WorkerResponse::MemberReport(MemberReport::PartAbandoned))) => {
+                _ = note_part.send(PartOutcome::Abandoned)
+            }
             Ok(Some(WorkerResponse::MemberReport(MemberReport::Usage(usage)))) => {
                 drop(node.health.lock().members.insert(process, usage))
             }

@@ -147,6 +147,11 @@ impl ClusterWorker {
     }
 
     #[cfg(test)]
+    pub(crate) fn exchange(&self) -> Option<crate::exchange::ExchangeEndpoint> {
+        self.node.leading.borrow().as_ref().map(|(replica, _)| replica.exchange.clone())
+    }
+
+    #[cfg(test)]
     pub(crate) fn health(&self) -> SharedHealth {
         self.node.health.clone()
     }

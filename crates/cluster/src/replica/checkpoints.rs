@@ -12,11 +12,11 @@ use deltaflow_ir::Place;
 use deltaflow_log::{Position, Progress, Writer};
 use deltaflow_model::{CommitTime, Error, ViewId};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 use super::caught_up::views_reach;
 use super::driver::DriverRequest;
-use super::process::Saver;
+use super::process::{PartOutcome, Saver};
 use super::queries::UNCLAIMED_QUERY_TIMEOUT;
 use super::{Replica, stopped};
 use crate::checkpoint::CheckpointHead;
@@ -35,7 +35,7 @@ const PAUSE_QUERIES_FOR_INTERVALS: u32 = 3;
 pub(super) async fn keep_saving(
     replica: &Replica,
     mut saver: Saver,
-    parts_saved: &Semaphore,
+    other_parts: &mut mpsc::UnboundedReceiver<PartOutcome>,
     progress: &Progress,
     mut last_saved: Position,
     writer: &Writer,
@@ -44,21 +44,27 @@ pub(super) async fn keep_saving(
     // waiting for it.
     let mut rest = saver.every / 5;
     let mut abandoned_since = None;
+    let mut last_complete = last_saved.clone();
     loop {
         tokio::time::sleep(rest).await;
         // During a checkpoint the workers retain their runs until the slowest view reaches it, so let the views catch
         // up first.
         views_reach(&replica.feed, writer, replica.feed.listing().time).await;
         let began = Instant::now();
-        let Some((position, saved)) = take_one(replica, &mut saver, parts_saved).await else {
+        let Some((position, outcome)) = take_one(replica, &mut saver, other_parts, last_complete.time).await else {
             return stopped();
         };
         // If the save was slow, wait about as long again, so that the disk is not kept busy all the time.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
-        let is_abandoned = !saved && replica.health.lock().checkpoint_failure.is_none();
+        let saved = outcome == PartOutcome::Saved;
+        let is_abandoned = outcome == PartOutcome::Abandoned;
         abandoned_since = (is_abandoned && has_role_queries(&position)).then(|| abandoned_since.unwrap_or(began));
         if abandoned_since.take_if(|since| since.elapsed() > PAUSE_QUERIES_AFTER_INTERVALS * saver.every).is_some() {
             pause_queries(replica, writer, PAUSE_QUERIES_FOR_INTERVALS * saver.every).await;
+        }
+        // An old checkpoint takes up ever more disk, and is of no use once the log after it has been trimmed.
+        if saved || position.running - last_complete.running > MAX_LOG_RETENTION {
+            last_complete = position.clone();
         }
         if saved || gives_up_last_checkpoint(replica.exchange.place(), position.running - last_saved.running) {
             // The previous checkpoint is kept as a fallback, so the log must retain the ticks that follow it.
@@ -102,19 +108,24 @@ pub(super) fn keep_log_for(checkpoint: &Position, progress: &Progress) {
     progress.keep_from(checkpoint.next.saturating_sub(1));
 }
 
-/// Takes one checkpoint. Returns its position and whether this process saved its part, or `None` if the replica has
-/// stopped.
-async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore) -> Option<(Position, bool)> {
+/// Takes one checkpoint. Returns its position and the outcome for all its parts, or `None` if the replica has stopped.
+/// Every process keeps its part of the checkpoint at the time `fallback`, since this one may not be completed.
+async fn take_one(
+    replica: &Replica,
+    saver: &mut Saver,
+    other_parts: &mut mpsc::UnboundedReceiver<PartOutcome>,
+    fallback: CommitTime,
+) -> Option<(Position, PartOutcome)> {
     // The driver starts the checkpoint between two ticks, and answers with its position.
     let (answer, answered) = oneshot::channel();
-    replica.requests.send(DriverRequest::Checkpoint(answer)).await.ok()?;
+    replica.requests.send(DriverRequest::Checkpoint { fallback, answer }).await.ok()?;
     let position = answered.await.ok()?;
     let listed = replica.feed.listing().views;
     let is_included = |id| position.catalog.view(id).is_some() && !position.catalog.is_backfilling(id);
     let views = listed.values().filter(|view| is_included(view.id())).cloned().collect();
     let ((time, workers), views) = tokio::join!(saver.collect(), histories(views, position.time));
     assert_eq!(time, position.time, "the workers' state is of the tick that was asked for");
-    let mut saved = false;
+    let mut outcome = PartOutcome::Abandoned;
     if let Some((workers, views)) = workers.zip(views) {
         // The outbox must hold every message up to the checkpoint's time, since a restart will not produce those again.
         replica.exchange.sent(time).await;
@@ -123,11 +134,13 @@ async fn take_one(replica: &Replica, saver: &mut Saver, parts_saved: &Semaphore)
         let position = Position { catalog: position.catalog.without_tokens().into(), ..position.clone() };
         let head =
             CheckpointHead { place, pool: replica.pool, build, position, views, messages: replica.exchange.kept() };
-        saved = saver.save(time, workers, Some(head)).await;
+        outcome = saver.save(time, workers, Some(head)).await;
     }
     // The next checkpoint must not begin until the other processes have finished this one.
-    parts_saved.acquire_many(saver.other_processes()).await.ok()?.forget();
-    Some((position, saved))
+    for _ in 0..saver.other_processes() {
+        outcome = outcome.max(other_parts.recv().await?);
+    }
+    Some((position, outcome))
 }
 
 /// Takes each view's history as soon as it reaches `time`, since a minute later it would no longer reach back that far.

@@ -42,7 +42,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 pub(crate) use self::build::{head, rebuild, superseded};
 use self::driver::{Driver, DriverRequest};
 pub(crate) use self::opening::{Restored, restore};
-pub(crate) use self::process::{Process, STATS_EVERY};
+pub(crate) use self::process::{PartOutcome, Process, STATS_EVERY};
 use self::publisher::Publisher;
 use self::queries::QueryRequest;
 pub(crate) use self::resources::shortage;
@@ -78,8 +78,9 @@ pub(crate) struct Replica {
 pub(crate) struct ReplicaRunner {
     replica: Replica,
     requests: mpsc::Receiver<DriverRequest>,
-    /// Gains a permit whenever another process is done with its part of a checkpoint.
-    pub(crate) parts_saved: Arc<Semaphore>,
+    /// Takes the outcome whenever another process is done with its part of a checkpoint, which bounds what it holds.
+    pub(crate) note_part: mpsc::UnboundedSender<PartOutcome>,
+    other_parts: mpsc::UnboundedReceiver<PartOutcome>,
 }
 
 impl Replica {
@@ -94,7 +95,8 @@ impl Replica {
             requests,
             query_turns,
         };
-        (replica.clone(), ReplicaRunner { replica, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
+        let (note_part, other_parts) = mpsc::unbounded_channel();
+        (replica.clone(), ReplicaRunner { replica, requests: inbox, note_part, other_parts })
     }
 
     /// Runs an ad-hoc query at one complete time, `at_least` or later. Dropping the future cancels the query.
@@ -168,7 +170,7 @@ impl ReplicaRunner {
         restored: Restored,
         others: Option<OtherReplicas<'_>>,
     ) -> Error {
-        let Self { replica, requests, parts_saved } = self;
+        let Self { replica, requests, other_parts, .. } = self;
         let Restored { part, ledger, progress } = restored;
         let is_from_tables = part.head.is_none();
         let has_kept_state = !is_from_tables && part.workers.iter().all(|worker| worker.rescaling.is_none());
@@ -186,7 +188,7 @@ impl ReplicaRunner {
 
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
-        let saving = checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone(), &writer);
+        let saving = checkpoints::keep_saving(replica, saver, other_parts, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
         let driver = Driver::new(
             process,

@@ -26,10 +26,28 @@ pub(crate) struct Process {
     health: SharedHealth,
 }
 
+/// What has become of a process's part of a checkpoint. The checkpoint has the greatest outcome of its parts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PartOutcome {
+    Saved,
+    /// The process's disk did not take the part.
+    Failed,
+    /// Something that the part must hold was dropped or had failed before it reached the checkpoint's time.
+    Abandoned,
+}
+
+/// One worker's answer to a checkpoint that it has not abandoned.
+struct HandedIn {
+    worker: usize,
+    state: WorkerState,
+    /// The time of the earlier checkpoint that is to be kept.
+    fallback: CommitTime,
+}
+
 /// Collects the worker threads' states for each checkpoint, and saves them as this process's part.
 pub(crate) struct Saver {
-    /// Each worker's index and state at a checkpoint, or `None` from a worker that has abandoned the checkpoint.
-    states: mpsc::Receiver<(CommitTime, Option<(usize, WorkerState)>)>,
+    /// Each worker's state at a checkpoint, or `None` from a worker that has abandoned the checkpoint.
+    states: mpsc::Receiver<(CommitTime, Option<HandedIn>)>,
     /// Ends the process, as a failure of its engine does.
     fail: mpsc::WeakSender<String>,
     ledger: CheckpointLedger,
@@ -63,7 +81,9 @@ impl Process {
         let fail_saver = fail.downgrade();
         let engine = Engine::start(shape, restored, move |report| match report {
             EngineReport::Failed(reason) => drop(fail.try_send(reason)),
-            EngineReport::Checkpoint { time, worker, state } => drop(hand_in.try_send((time, Some((worker, state))))),
+            EngineReport::Checkpoint { time, worker, state, fallback } => {
+                drop(hand_in.try_send((time, Some(HandedIn { worker, state, fallback }))))
+            }
             EngineReport::CheckpointAbandoned { time } => drop(hand_in.try_send((time, None))),
             report => publish(report),
         });
@@ -75,13 +95,14 @@ impl Process {
     }
 
     /// Runs a process other than the first, until the engine fails.
-    pub(crate) async fn assist(mut self, mut saver: Saver, on_saved: mpsc::Sender<()>) -> Error {
+    pub(crate) async fn assist(mut self, mut saver: Saver, outcomes: mpsc::Sender<PartOutcome>) -> Error {
         let saving = async {
             loop {
-                if let (time, Some(workers)) = saver.collect().await {
-                    saver.save(time, workers, None).await;
-                }
-                on_saved.send(()).await.ok();
+                let outcome = match saver.collect().await {
+                    (time, Some(workers)) => saver.save(time, workers, None).await,
+                    (_, None) => PartOutcome::Abandoned,
+                };
+                outcomes.send(outcome).await.ok();
             }
         };
         let mut saving = std::pin::pin!(saving);
@@ -130,8 +151,8 @@ impl Drop for Process {
 }
 
 impl Saver {
-    pub(super) fn other_processes(&self) -> u32 {
-        self.incarnation.processes as u32 - 1
+    pub(super) fn other_processes(&self) -> usize {
+        self.incarnation.processes - 1
     }
 
     /// Waits for all of this process's workers to answer a checkpoint. If any of them abandoned it, no states are
@@ -143,18 +164,20 @@ impl Saver {
         }
         let time = answers[0].0;
         assert!(answers.iter().all(|(at, _)| *at == time), "workers handed in states of different times");
-        let states: Option<BTreeMap<_, _>> = answers.into_iter().map(|(_, state)| state).collect();
+        answers[0].1.as_ref().inspect(|answer| self.ledger.note_complete(answer.fallback));
+        let by_worker = |(_, answer): (_, Option<HandedIn>)| answer.map(|it| (it.worker, it.state));
+        let states: Option<BTreeMap<_, _>> = answers.into_iter().map(by_worker).collect();
         (time, states.map(|states| states.into_values().collect()))
     }
 
-    /// Saves this process's part, and returns whether that succeeded. If not, the next restart will replay more of the
+    /// Saves this process's part. If that fails, the next restart will replay more of the
     /// log, and the worker no longer counts as caught up.
     pub(super) async fn save(
         &mut self,
         time: CommitTime,
         workers: Vec<WorkerState>,
         head: Option<CheckpointHead>,
-    ) -> bool {
+    ) -> PartOutcome {
         let id = PartId { checkpoint: CheckpointId { time, by: self.incarnation }, process: self.process };
         let mut ledger = std::mem::take(&mut self.ledger);
         let folder = self.folder.clone();
@@ -174,6 +197,6 @@ impl Saver {
             }
             Err(error) => tracing::warn!("skipping {}: {error}", id.checkpoint),
         }
-        outcome.is_ok()
+        if outcome.is_ok() { PartOutcome::Saved } else { PartOutcome::Failed }
     }
 }

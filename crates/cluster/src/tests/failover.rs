@@ -2,12 +2,14 @@
 
 mod illness;
 
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::sync::mpsc;
 
 use deltaflow_catalog::ADMIN;
 use deltaflow_dataflow::ChangeSet;
 use deltaflow_wire::ClusterId;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 
@@ -333,6 +335,35 @@ async fn a_shard_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_a
     std::fs::remove_file(&folder).unwrap();
     cluster.whole().await;
     assert!(!world.host("worker-1").folder.parts().await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_keeps_its_last_complete_checkpoint_while_one_of_its_processes_saves_no_part() {
+    let world = TestWorld::new().await;
+    let cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 2).await;
+    let [leader, member] = ["worker-0", "worker-2"];
+    let checkpoints = async |name| {
+        BTreeSet::from_iter(world.host(name).folder.parts().await.into_iter().map(|part| part.checkpoint.time))
+    };
+    for (failing, sound) in [(member, leader), (leader, member)] {
+        world.checkpointed(failing, world.head().await.time).await;
+        // With a file in place of its checkpoint folder, the process fails to save.
+        let aside = world.checkpoints("aside");
+        std::fs::create_dir_all(aside.parent().unwrap()).unwrap();
+        std::fs::write(&aside, "").unwrap();
+        let swap = || renameat_with(CWD, world.checkpoints(failing), CWD, &aside, RenameFlags::EXCHANGE).unwrap();
+        swap();
+        for _ in 0..3 {
+            let now = world.head().await.time;
+            until(async || checkpoints(sound).await.last() > Some(&now)).await;
+        }
+
+        let complete = &checkpoints("aside").await & &checkpoints(sound).await;
+        let exchange = cluster.nodes[0].as_ref().unwrap().worker.exchange().unwrap();
+        let released = exchange.saved(exchange.build().await);
+        assert!(complete.last() >= Some(&released), "{complete:?} are complete, and {released} counts as saved");
+        swap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

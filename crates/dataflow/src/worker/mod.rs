@@ -70,6 +70,7 @@ pub(crate) enum WorkerCommand {
     },
     Checkpoint {
         views: Vec<ViewId>,
+        fallback: CommitTime,
     },
     /// Rows from other shards, which the collector has routed to this worker.
     Arrived(Vec<Arrival>),
@@ -257,12 +258,12 @@ impl Worker {
             WorkerCommand::Install(installation) => self.install(*installation),
             WorkerCommand::Backfill(slices) => self.apply_slices(slices),
             WorkerCommand::Drop { tables, views } => self.remove(&tables, views),
-            WorkerCommand::Checkpoint { views } => {
+            WorkerCommand::Checkpoint { views, fallback } => {
                 self.advance_backfills(self.now.next());
                 let (backfills, pinned) = self.backfills_to_save();
                 let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
                 let stateful = nodes.into_iter().filter_map(|id| Some((id, self.nodes.get(&id)?)));
-                self.snapshots.checkpoint(self.now, stateful, backfills, pinned);
+                self.snapshots.checkpoint(self.now, stateful, backfills, pinned, fallback);
             }
             WorkerCommand::Arrived(arrivals) => arrivals.into_iter().for_each(|arrival| self.arrive(arrival)),
             WorkerCommand::Echo(marker) => {

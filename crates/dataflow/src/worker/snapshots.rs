@@ -33,6 +33,7 @@ struct PendingCheckpoint {
     backfills: SavedBackfills,
     /// The sources that the sliced backfill of each of these nodes has pinned.
     pinned: Vec<(NodeId, Rc<PinnedSources>)>,
+    fallback: CommitTime,
 }
 
 /// Makes a worker's share of some content, given the first arrangement of each of its sources.
@@ -60,11 +61,13 @@ impl PendingSnapshots {
         nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
         backfills: SavedBackfills,
         pinned: Vec<(NodeId, Rc<PinnedSources>)>,
+        fallback: CommitTime,
     ) {
         self.checkpoints.push(PendingCheckpoint {
             snapshots: SnapshotSet::new(time, nodes, usize::MAX),
             backfills,
             pinned,
+            fallback,
         });
     }
 
@@ -104,7 +107,7 @@ impl PendingSnapshots {
             scan.supply(graph, worker)
         });
 
-        self.checkpoints.retain_mut(|PendingCheckpoint { snapshots, backfills, pinned }| {
+        self.checkpoints.retain_mut(|PendingCheckpoint { snapshots, backfills, pinned, fallback }| {
             let time = snapshots.time;
             match snapshots.advance() {
                 SnapshotProgress::Waiting => return true,
@@ -112,7 +115,7 @@ impl PendingSnapshots {
                     let own = std::mem::take(&mut snapshots.taken).into_iter().map(|(trace, rows)| (trace, rows.runs));
                     let traces = own.chain(pinned.iter().flat_map(|(node, it)| pinned_traces(*node, it))).collect();
                     let state = WorkerState { traces, rescaling: None, backfills: std::mem::take(backfills) };
-                    report(EngineReport::Checkpoint { time, worker, state })
+                    report(EngineReport::Checkpoint { time, worker, state, fallback: *fallback })
                 }
                 // Sources are pinned before they complete a later time, unless their backfill has been dropped.
                 SnapshotProgress::Done | SnapshotProgress::Abandoned => {

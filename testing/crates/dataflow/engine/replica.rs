@@ -84,7 +84,7 @@ impl Replica {
     }
 
     pub(crate) fn checkpoint(mut self, views: Vec<ViewId>) -> Vec<WorkerState> {
-        self.send(Command::Checkpoint { views });
+        self.send(Command::Checkpoint { views, fallback: Default::default() });
         let mut states = BTreeMap::new();
         while states.len() < self.workers {
             if let EngineReport::Checkpoint { worker, state, .. } = self.next_report() {

@@ -47,7 +47,7 @@ impl Rig {
         let opened = opened.collect_vec();
         let position = self.position.clone();
         let entries = self.journal.len();
-        self.replicas[replica].send(Command::Checkpoint { views: opened.clone() });
+        self.replicas[replica].send(Command::Checkpoint { views: opened.clone(), fallback: Default::default() });
         self.replicas[replica].taking =
             Some(Checkpoint { position, entries, opened, states: Default::default(), abandoned: 0 });
     }

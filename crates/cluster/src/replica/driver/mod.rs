@@ -47,7 +47,10 @@ const LOADING_WEIGHT: usize = 10_000;
 pub(super) enum DriverRequest {
     Query(QueryRequest),
     /// Starts a checkpoint, and answers with the position in the log at which it is taken.
-    Checkpoint(oneshot::Sender<Position>),
+    Checkpoint {
+        fallback: CommitTime,
+        answer: oneshot::Sender<Position>,
+    },
 }
 
 /// The event loop of a replica's first process.
@@ -195,8 +198,8 @@ impl Driver {
                 Some(request) = requests.recv(), if takes_requests => match request {
                     DriverRequest::Query(query) => self.begin_query(query).await,
                     // The request was left over from before the replica was superseded.
-                    DriverRequest::Checkpoint(answer) if answer.is_closed() => {}
-                    DriverRequest::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
+                    DriverRequest::Checkpoint { answer, .. } if answer.is_closed() => {}
+                    DriverRequest::Checkpoint { fallback, answer } => drop(answer.send(self.begin_checkpoint(fallback))),
                 },
                 Some((query, reason)) = self.queries.next_ending() => self.end_query(query, reason),
                 Ok(()) = self.publisher.applied.changed() => {}
@@ -327,8 +330,8 @@ impl Driver {
         }
     }
 
-    fn begin_checkpoint(&mut self) -> Position {
-        self.process.send(Command::Checkpoint { views: self.planner.views().collect() });
+    fn begin_checkpoint(&mut self, fallback: CommitTime) -> Position {
+        self.process.send(Command::Checkpoint { views: self.planner.views().collect(), fallback });
         self.checkpointed_at = self.position.time;
         self.position.clone()
     }
