@@ -9,4 +9,4 @@ its subscriber stayed, and no checkpoint was saved.
 
 **Test.** `a_restart_from_a_checkpoint_does_not_excuse_a_live_query_for_ever` in `crates/cluster/src/replica/live_lags.rs`.
 
-**Cost.** None. A replica that is rebuilt from the tables, or has changed its size, still waits for the live queries that it began with, since a sound one may take hours there.
+**Cost.** None. A replica that is rebuilt from the tables, or has changed its size, still waited for the live queries that it began with, since a sound one may take hours there. [found-301](bug-found-301-rebuild-excuses-a-live-query-for-ever.md) bounds that wait.

@@ -15,6 +15,9 @@ const MUST_GAIN_WITHIN: Duration = Duration::from_secs(20);
 /// How long after a restart from a checkpoint a live query may take to pass the time at which the replica caught up. It
 /// has only the ticks since that checkpoint to repeat, which the views have done already.
 const MUST_RESUME_WITHIN: Duration = Duration::from_secs(120);
+/// After a rebuild, a live query also gets this many times as long as the tables and all the views took together. That
+/// grows with the data, as a sound query's own work does.
+const REBUILD_TIME_FACTOR: u32 = 10;
 
 /// For each live query that is far behind its tables, its least lag since it fell so far, and when it had that.
 #[derive(Default)]
@@ -35,8 +38,8 @@ impl LiveQueryLags {
 /// The lag that a live query which is `complete` at a time is to blame for, given the time of the `slowest` view.
 ///
 /// It has none until it has passed the time at which the replica caught up. Before that it may be computed again after a
-/// loss of state, during which its complete time stays where it was, however fast it gains. A replica that
-/// `has_kept_state` computes nothing again, so there this excuse lasts only for [`MUST_RESUME_WITHIN`].
+/// loss of state, during which its complete time stays where it was, however fast it gains. This excuse ends
+/// when the views pass the `deadline`, which is not known while they are being computed again themselves.
 ///
 /// A query that has no content yet is judged by the time that its backfill has `reached`, since checkpoints wait for that too.
 pub(super) fn own_lag(
@@ -44,11 +47,17 @@ pub(super) fn own_lag(
     reached: Option<CommitTime>,
     caught_up_at: CommitTime,
     slowest: CommitTime,
-    has_kept_state: bool,
+    deadline: Option<CommitTime>,
 ) -> Option<Duration> {
     let complete = complete.or(reached)?;
-    let should_have_resumed = has_kept_state && slowest > caught_up_at.saturating_add(MUST_RESUME_WITHIN);
+    let should_have_resumed = deadline.is_some_and(|deadline| slowest > deadline);
     (complete >= caught_up_at || should_have_resumed).then(|| slowest.since(complete))
+}
+
+/// The time by which the live queries that a replica began with must have caught up, given that its views did so at
+/// `views_ready_at`. `rebuild_took` is zero if the replica computed nothing again.
+pub(super) fn resume_deadline(views_ready_at: CommitTime, rebuild_took: Duration) -> CommitTime {
+    views_ready_at.saturating_add(MUST_RESUME_WITHIN + REBUILD_TIME_FACTOR * rebuild_took)
 }
 
 #[cfg(test)]
@@ -58,18 +67,14 @@ mod tests {
     #[test]
     fn a_live_query_is_not_blamed_for_a_rebuild_or_for_a_lag_that_views_share() {
         let at = |seconds: u64| CommitTime(seconds * 1000);
-        assert_eq!(own_lag(Some(at(19)), None, at(22), at(60), false), None, "it is being computed again");
-        assert_eq!(
-            own_lag(Some(at(25)), None, at(22), at(24), false),
-            Some(Duration::ZERO),
-            "a view is further behind"
-        );
-        assert_eq!(own_lag(Some(at(25)), None, at(22), at(60), false), Some(Duration::from_secs(35)));
+        assert_eq!(own_lag(Some(at(19)), None, at(22), at(60), None), None, "it is being computed again");
+        assert_eq!(own_lag(Some(at(25)), None, at(22), at(24), None), Some(Duration::ZERO), "a view is further behind");
+        assert_eq!(own_lag(Some(at(25)), None, at(22), at(60), None), Some(Duration::from_secs(35)));
     }
 
     #[test]
     fn a_live_query_is_blamed_for_a_backfill_that_falls_behind_unless_the_replica_began_with_it() {
-        let lag = |reached| own_lag(None, Some(CommitTime(reached)), CommitTime(22_000), CommitTime(60_000), false);
+        let lag = |reached| own_lag(None, Some(CommitTime(reached)), CommitTime(22_000), CommitTime(60_000), None);
         assert_eq!(lag(25_000), Some(Duration::from_secs(35)));
         assert_eq!(lag(19_000), None);
     }
@@ -77,11 +82,22 @@ mod tests {
     #[test]
     fn a_restart_from_a_checkpoint_does_not_excuse_a_live_query_for_ever() {
         let at = |seconds: u64| CommitTime(seconds * 1000);
+        let deadline = Some(resume_deadline(at(22), Duration::ZERO));
         for (complete, reached) in [(None, Some(at(19))), (Some(at(19)), None)] {
-            assert_eq!(own_lag(complete, reached, at(22), at(60), true), None, "it may be replaying");
-            assert_eq!(own_lag(complete, reached, at(22), at(219), true), Some(Duration::from_secs(200)));
-            assert_eq!(own_lag(complete, reached, at(22), at(9000), false), None, "a rebuild may take hours");
+            assert_eq!(own_lag(complete, reached, at(22), at(60), deadline), None, "it may be replaying");
+            assert_eq!(own_lag(complete, reached, at(22), at(219), deadline), Some(Duration::from_secs(200)));
+            assert_eq!(own_lag(complete, reached, at(22), at(9000), None), None, "a rebuild may take hours");
         }
+    }
+
+    #[test]
+    fn a_rebuild_excuses_a_live_query_for_a_time_that_follows_from_how_long_the_views_took() {
+        let at = |seconds: u64| CommitTime(seconds * 1000);
+        let is_judged_after_an_hour = |rebuild_seconds| {
+            let deadline = resume_deadline(at(22), Duration::from_secs(rebuild_seconds));
+            own_lag(None, Some(at(19)), at(22), at(3600), Some(deadline)).is_some()
+        };
+        assert_eq!([1, 60, 600].map(is_judged_after_an_hour), [true, true, false]);
     }
 
     #[test]

@@ -31,7 +31,7 @@ mod takeover;
 mod trouble;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{RowStore, Shape};
 use deltaflow_ir::Relation;
@@ -174,6 +174,7 @@ impl ReplicaRunner {
         let Restored { part, ledger, progress } = restored;
         let is_from_tables = part.head.is_none();
         let has_kept_state = !is_from_tables && part.workers.iter().all(|worker| worker.rescaling.is_none());
+        let rebuilding_since = (!has_kept_state).then(Instant::now);
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
         // If the replica is being led again, its feed has already let through queries that need this time.
         let reached_before = replica.feed.listing().time;
@@ -194,7 +195,7 @@ impl ReplicaRunner {
             process,
             publisher,
             opened,
-            has_kept_state,
+            rebuilding_since,
             host.clone(),
             writer.clone(),
             replica.health.clone(),

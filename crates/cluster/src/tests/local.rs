@@ -1,8 +1,9 @@
 //! One replica in one process, as `deltaflow serve` runs it.
 
 use std::fs;
+use std::sync::atomic::{AtomicU32, Ordering};
 
-use deltaflow_catalog::Edit;
+use deltaflow_catalog::{ADMIN, Edit};
 use deltaflow_model::Code;
 
 use super::*;
@@ -440,4 +441,43 @@ async fn a_query_is_not_run_by_a_retention_that_has_been_altered_since_it_was_bo
     let altered = world.define("ALTER TABLE scans SET (retention = '2 hours')").await;
     let refusal = with_timeout(replicas.query(relation, altered, None)).await.unwrap_err();
     assert_eq!(refusal.code, Code::UndefinedTable);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_starts_from_the_tables_stops_a_live_query_that_never_catches_up() {
+    /// A clock that is ahead by some hours.
+    struct Ahead(AtomicU32);
+    impl Clock for Ahead {
+        fn now(&self) -> Option<CommitTime> {
+            Some(SystemClock.now()?.saturating_add(self.0.load(Ordering::Relaxed) * Duration::from_secs(3600)))
+        }
+    }
+
+    let clock = Arc::new(Ahead(0.into()));
+    let mut world = TestWorld::by(clock.clone()).await;
+    let catalog = world.head().await.catalog;
+    let slow =
+        "SELECT count(*) FROM parcels a, parcels b, parcels c WHERE md5(repeat((a.id + b.id + c.id)::text, 6000)) = ''";
+    let query = deltaflow_sql::bind_live_query(slow, &[], ADMIN, &catalog).unwrap();
+    let live = query.view.id;
+    world.change(CatalogChange { version: catalog.version(), edits: vec![Edit::AddLiveQuery(query.into())] }).await;
+    world.churn().await;
+    world.churn().await;
+
+    let replicas = start(&world, "replica", 1);
+    Auditor::open(&world, &replicas).await.audit(&mut world).await;
+    let reason = || world.writer.latest().catalog.suspension(live).map(str::to_owned);
+    let hours_pass = async {
+        loop {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            clock.0.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(Duration::from_secs(30)).await;
+        }
+    };
+    tokio::select! {
+        () = hours_pass => {}
+        () = until(async || reason().is_some()) => {}
+    }
+    assert_eq!(reason().unwrap(), "it keeps falling behind");
+    world.checkpointed("replica", world.head().await.time).await;
 }

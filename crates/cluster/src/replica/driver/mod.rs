@@ -73,8 +73,10 @@ pub(super) struct Driver {
     is_member_short: bool,
     /// The time at which the replica began.
     opened_at: CommitTime,
-    /// Whether the replica began from a checkpoint of its own shape, and so has no state to compute again.
-    has_kept_state: bool,
+    /// When the replica began, unless it did so from a checkpoint of its own shape and has no state to compute again.
+    rebuilding_since: Option<Instant>,
+    /// The time by which the live queries that the replica began with must have caught up, once that is known.
+    resume_deadline: Option<CommitTime>,
     /// For each view that has no content yet, the time of the tick that was the last when a periodic check first saw it.
     begun_at: HashMap<ViewId, CommitTime>,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
@@ -112,7 +114,7 @@ impl Driver {
         process: Process,
         publisher: Publisher,
         Opened { position, planner, build, lookahead }: Opened,
-        has_kept_state: bool,
+        rebuilding_since: Option<Instant>,
         host: Host,
         writer: Writer,
         health: SharedHealth,
@@ -130,7 +132,8 @@ impl Driver {
             last_resort: LastResort::default(),
             is_member_short: false,
             opened_at: position.time,
-            has_kept_state,
+            rebuilding_since,
+            resume_deadline: None,
             begun_at: views.iter().map(|&(view, _)| (view, position.time)).collect(),
             position,
             planner,

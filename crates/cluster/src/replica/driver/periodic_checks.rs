@@ -149,6 +149,7 @@ impl Driver {
     /// The live queries that are far behind the views and the tables, which are complete at `done`, and have long failed
     /// to gain on them. While the tables lag as well, no query is blamed.
     fn live_queries_left_behind(&mut self, done: CommitTime) -> Vec<(ViewId, String)> {
+        self.resume_deadline = self.resume_deadline.or_else(|| self.find_resume_deadline(done));
         let are_tables_fresh = self.writer.latest().time.since(done) < CAUGHT_UP_WITHIN;
         let live = self.position.catalog.live_queries().keys().filter(|_| are_tables_fresh);
         let views = self.positions.iter().filter(|&(&id, _)| self.is_named_view(id));
@@ -157,11 +158,30 @@ impl Driver {
         let sliced = |id: &ViewId| backfills.views.get(id).filter(|_| self.planner.is_backfilling(*id));
         let reached = |id| sliced(id).map(|backfill| backfill.frontier).or(self.begun_at.get(id).copied());
         let own_lag = |id| {
-            live_lags::own_lag(self.positions.get(id)?.0, reached(id), self.caught_up_at?, slowest, self.has_kept_state)
+            live_lags::own_lag(
+                self.positions.get(id)?.0,
+                reached(id),
+                self.caught_up_at?,
+                slowest,
+                self.resume_deadline,
+            )
         };
         let lags = live.filter_map(|id| Some((*id, own_lag(id)?)));
         let left_behind = self.live_lags.left_behind(lags, self.running);
         left_behind.into_iter().map(|id| (id, "it keeps falling behind".into())).collect()
+    }
+
+    /// The deadline for the live queries that the replica began with, or `None` if it has yet to catch up or to compute a
+    /// view again.
+    fn find_resume_deadline(&self, done: CommitTime) -> Option<CommitTime> {
+        let caught_up_at = self.caught_up_at?;
+        let Some(since) = self.rebuilding_since else {
+            return Some(live_lags::resume_deadline(caught_up_at, Duration::ZERO));
+        };
+        let mut views =
+            self.positions.iter().filter(|&(&id, _)| self.is_named_view(id) && !self.planner.is_backfilling(id));
+        let are_ready = views.all(|(_, &(complete, _))| complete >= Some(caught_up_at));
+        are_ready.then(|| live_lags::resume_deadline(done, since.elapsed()))
     }
 
     /// Whether `id` is that of a view which an administrator has created, and not that of an ad-hoc or live query.
