@@ -11,7 +11,7 @@
 //! Invariant: releasing messages too soon costs only time. The receiver is told that they are gone, and restarts from a
 //! later checkpoint.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -50,6 +50,8 @@ struct ShardFetcher {
     leaders: Leaders,
     /// For each of that shard's leaders, by name, the checkpoint time that it last reported and when it did so.
     saved: Mutex<HashMap<String, (CommitTime, Instant)>>,
+    /// The leaders that last said that they wait for a checkpoint. They have no messages, and may never get any.
+    waiting: Mutex<HashSet<String>>,
     refusal: Mutex<Option<FetchRefusal>>,
     lost: mpsc::Sender<MessagesLost>,
 }
@@ -78,6 +80,7 @@ pub(crate) async fn collect(replica: &Replica, topology: &watch::Receiver<Topolo
             shard,
             leaders: Leaders::default(),
             saved: Mutex::new([unheard].into()),
+            waiting: Mutex::default(),
             refusal: Mutex::default(),
             lost: lost.clone(),
         });
@@ -115,6 +118,7 @@ pub(crate) async fn hand_over(
             through: replica.exchange.saved(build),
             caught_up: replica.is_caught_up(),
             is_cut_off: replica.is_cut_off(),
+            awaits_checkpoint: replica.health.lock().awaits_checkpoint,
         };
         while replies.send(&report()).await.is_ok() {
             tokio::time::sleep(REPORT_EVERY).await;
@@ -149,7 +153,11 @@ impl ShardFetcher {
         loop {
             match responses.next().await? {
                 Some(WorkerResponse::Message(message)) => self.exchange.deliver(message).await,
-                Some(WorkerResponse::Saved { through, caught_up, is_cut_off }) => {
+                Some(WorkerResponse::Saved { through, caught_up, is_cut_off, awaits_checkpoint }) => {
+                    match awaits_checkpoint {
+                        true => self.waiting.lock().insert(leader.name.clone()),
+                        false => self.waiting.lock().remove(&leader.name),
+                    };
                     leader.note(through, caught_up, is_cut_off);
                     self.note_saved(&leader, through);
                 }
@@ -178,7 +186,9 @@ impl ShardFetcher {
         let mut refusal = self.refusal.lock();
         refusal.take_if(|earlier| earlier.after != after);
         let first = refusal.get_or_insert_with(|| FetchRefusal { by: leader.name.clone(), after, at: Instant::now() });
-        let is_alone = self.leaders.heard().iter().all(|(other, _)| other.name == leader.name);
+        let waiting = self.waiting.lock();
+        let is_alone =
+            self.leaders.heard().iter().all(|(other, _)| other.name == leader.name || waiting.contains(&other.name));
         first.by != leader.name || (is_alone && first.at.elapsed() > SEEK_OTHER_REPLICA_FOR)
     }
 }

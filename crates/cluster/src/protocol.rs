@@ -101,6 +101,8 @@ pub(crate) enum WorkerResponse {
         caught_up: bool,
         /// Whether the replica has lost touch with the log or with another shard.
         is_cut_off: bool,
+        /// Whether the replica has no state, and waits for another to take a checkpoint.
+        awaits_checkpoint: bool,
     },
     /// The exchange messages that were asked for have been released.
     TooOld,

@@ -146,6 +146,8 @@ pub(crate) struct HealthReadings {
     pub(crate) seeks_log_since: Option<Instant>,
     /// In a leader, since when there has been another shard of which it hears no replica.
     pub(crate) seeks_shard_since: Option<Instant>,
+    /// In a leader, whether its replica has yet to start, because it waits for another to take a checkpoint.
+    pub(crate) awaits_checkpoint: bool,
     /// In a leader, the other processes of the replica whose disks hang.
     pub(crate) hung_members: HashSet<usize>,
 }

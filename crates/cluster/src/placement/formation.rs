@@ -82,6 +82,7 @@ async fn lead(node: &WorkerNode, members: Vec<usize>, skipped: &mut SkippedCheck
         Ok(start_from) => start_from,
         Err(error) => return error,
     };
+    node.health.lock().awaits_checkpoint = false;
     let config = ReplicaConfig { incarnation, shard, members, start_from };
     match &config.start_from {
         Some(CheckpointChoice { checkpoint, sources }) => {

@@ -73,6 +73,7 @@ pub(super) async fn choose_start(
     // A standby pool starts minutes behind the log. Its second replica starts from a checkpoint of the first once that
     // has caught up, so that those minutes are not replayed twice.
     while !node.host.is_serving() && node.slot_assignment.is_senior_behind(node).await {
+        node.health.lock().awaits_checkpoint = true;
         sleep(LOOK_AGAIN_AFTER).await;
     }
     // A replica whose disk takes no checkpoint can still compute its views, if that disturbs no other shard.
@@ -112,6 +113,7 @@ pub(super) async fn choose_start(
         if !std::mem::replace(&mut has_waited, true) {
             tracing::info!("waiting for the other replica to take a checkpoint");
         }
+        node.health.lock().awaits_checkpoint = true;
         sleep(LOOK_AGAIN_AFTER).await;
     }
 }

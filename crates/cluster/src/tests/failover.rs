@@ -315,6 +315,26 @@ async fn a_shard_that_loses_every_checkpoint_has_all_replicas_start_again_and_a_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_has_lost_its_state_expects_no_messages_from_a_worker_that_waits_for_a_checkpoint() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::sharding(&world, Sharding { leaves: 2, root_shards: 0 }, 4, 1).await;
+    (0..4).for_each(|index| cluster.kill(index));
+    // With a file in place of each checkpoint folder, every shard has one replica, and a worker that waits for it.
+    for folder in (0..4).map(|index| world.checkpoints(&format!("worker-{index}"))) {
+        until(async || std::fs::remove_dir_all(&folder).and_then(|()| std::fs::write(&folder, "")).is_ok()).await;
+    }
+    [0, 2].into_iter().for_each(|index| cluster.revive(&world, index));
+
+    // Shard 0 has released messages, as it would have if shard 1 had saved checkpoints before it lost them.
+    let worker = &cluster.nodes[0].as_ref().unwrap().worker;
+    until(async || worker.health().lock().lag.is_some()).await;
+    worker.exchange().unwrap().release(1, world.head().await.time);
+    cluster.revive(&world, 1);
+    let gateway = cluster.gateway();
+    Auditor::open(&world, &gateway).await.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_shard_has_not_caught_up_while_a_worker_is_dead_or_has_no_checkpoint_and_says_which() {
     let world = TestWorld::new().await;
     let mut cluster = Cluster::start(&world, 2, 1).await;
