@@ -204,7 +204,9 @@ impl Engine {
                 self.tables.retain(|table, _| !tables.contains(table));
                 vec![WorkerCommand::Drop { tables, views }; self.workers]
             }
-            Command::Checkpoint { views } => vec![WorkerCommand::Checkpoint { views }; self.workers],
+            Command::Checkpoint { views, fallback } => {
+                vec![WorkerCommand::Checkpoint { views, fallback }; self.workers]
+            }
             Command::PartialCheckpoint { views } => vec![WorkerCommand::PartialCheckpoint { views }; self.workers],
             Command::Restore(states) => {
                 assert!(

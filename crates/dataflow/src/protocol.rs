@@ -62,6 +62,8 @@ pub enum Command {
     Checkpoint {
         /// The views whose state is saved.
         views: Vec<ViewId>,
+        /// The time of the earlier checkpoint that each process is to keep beside this one. The reports repeat it.
+        fallback: CommitTime,
     },
     /// Like [`Command::Checkpoint`], but leaves out the nodes that are held or are being backfilled, and so waits for
     /// nothing but the tables and `views`. It is never reported if it is abandoned, as it is by the next such command.
@@ -202,6 +204,8 @@ pub enum EngineReport {
         worker: usize,
         /// The runs to save.
         state: WorkerState,
+        /// What the [command](Command::Checkpoint) gave as its `fallback`.
+        fallback: CommitTime,
     },
     /// One worker's part of a partial checkpoint.
     PartialCheckpoint {

@@ -15,7 +15,7 @@ use deltaflow_dataflow::{
     BlockContents, Lease, Page, PageBlock, Run, RunDirectory, STATE_VERSION, SortedRun, TraceId, WorkerState,
 };
 use deltaflow_model::containment::contain;
-use deltaflow_model::{ViewId, ranges_within};
+use deltaflow_model::{CommitTime, ViewId, ranges_within};
 use itertools::Itertools;
 use rustix::process::{Resource, getrlimit};
 
@@ -44,9 +44,13 @@ pub(crate) struct CheckpointLedger {
     /// The leases on all the part's pages. Two ranges may begin with the same page, and only one is in `stretches`.
     leases: Vec<Arc<Lease>>,
     file_names: Vec<String>,
-    /// Whether the last part is a partial checkpoint.
+    /// Whether the last part is a partial checkpoint, which is of use only beside a whole one.
     is_partial: bool,
-    /// The files of the last whole part before that, which is kept in case the last is partial or turns out to be damaged.
+    /// The time of the last part's checkpoint.
+    time: CommitTime,
+    /// Whether the last part is of no use, because some other process lacks its own part of that checkpoint.
+    is_orphan: bool,
+    /// The files of an earlier part, which is kept in case the last turns out to be damaged or of no use.
     older_file_names: Vec<String>,
     older_leases: Vec<Arc<Lease>>,
 }
@@ -83,7 +87,7 @@ enum FileClass {
 
 impl CheckpointLedger {
     /// Blocks until the part is on disk. Whether or not that succeeds, the folder keeps the last part that was
-    /// saved, and the last one before it that is not partial.
+    /// saved, and the latest before it that is neither partial nor known to be an orphan.
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
@@ -97,12 +101,20 @@ impl CheckpointLedger {
         };
         let saved = saving.write(id, part).map(|new| {
             let old = std::mem::take(self);
-            let (older_file_names, older_leases) =
-                if old.is_partial { (old.older_file_names, old.older_leases) } else { (old.file_names, old.leases) };
+            let (older_file_names, older_leases) = if old.is_partial || old.is_orphan {
+                (old.older_file_names, old.older_leases)
+            } else {
+                (old.file_names, old.leases)
+            };
             *self = Self { is_partial: id.is_partial(), older_file_names, older_leases, ..new };
         });
         folder.sweep(&self.file_names.iter().chain(&self.older_file_names).collect());
         saved
+    }
+
+    /// Notes the time of the last checkpoint of which every process has saved its part. Any later part is an orphan.
+    pub(crate) fn note_complete(&mut self, time: CommitTime) {
+        self.is_orphan = self.time > time;
     }
 
     pub(super) fn note<T: Any + Send + Sync>(&mut self, anchor: &Arc<T>, stored: &Stored) {
@@ -117,6 +129,7 @@ impl CheckpointLedger {
 
     pub(super) fn note_files(&mut self, manifest: &CheckpointManifest) {
         self.file_names = manifest.file_names();
+        self.time = manifest.part.checkpoint.time;
     }
 
     /// The data files that the next part may refer to: those that are on this disk and at least half live.

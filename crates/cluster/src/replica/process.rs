@@ -28,12 +28,32 @@ pub(crate) struct Process {
     health: SharedHealth,
 }
 
+/// What has become of a process's part of a checkpoint. The checkpoint has the greatest outcome of its parts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PartOutcome {
+    Saved,
+    /// The process's disk did not take the part.
+    Failed,
+    /// Something that the part must hold was dropped or had failed before it reached the checkpoint's time.
+    Abandoned,
+}
+
+/// One worker's answer to a checkpoint that it has not abandoned.
+struct HandedIn {
+    worker: usize,
+    state: WorkerState,
+    /// The time of the earlier checkpoint that is to be kept.
+    fallback: CommitTime,
+}
+
 /// Collects the worker threads' states for each checkpoint, and saves them as this process's part.
 pub(crate) struct Saver {
-    /// Each worker's index and state at a checkpoint, or `None` from a worker that has abandoned the checkpoint.
-    states: mpsc::Receiver<(CommitTime, Option<(usize, WorkerState)>)>,
+    /// Each worker's state at a checkpoint, or `None` from a worker that has abandoned the checkpoint.
+    states: mpsc::Receiver<(CommitTime, Option<HandedIn>)>,
     /// Ends the process, as a failure of its engine does.
     fail: mpsc::WeakSender<String>,
+    /// The fallback of the checkpoint that was last collected.
+    fallback: CommitTime,
     partial_states: PartialStates,
     ledger: Arc<Mutex<CheckpointLedger>>,
     folder: Arc<CheckpointFolder>,
@@ -79,7 +99,9 @@ impl Process {
         let hand_in_partial = partial_states.clone();
         let engine = Engine::start(shape, restored, move |report| match report {
             EngineReport::Failed(reason) => drop(fail.try_send(reason)),
-            EngineReport::Checkpoint { time, worker, state } => drop(hand_in.try_send((time, Some((worker, state))))),
+            EngineReport::Checkpoint { time, worker, state, fallback } => {
+                drop(hand_in.try_send((time, Some(HandedIn { worker, state, fallback }))))
+            }
             EngineReport::CheckpointAbandoned { time } => drop(hand_in.try_send((time, None))),
             EngineReport::PartialCheckpoint { time, worker, state } => {
                 hand_in_partial.lock().as_ref().inspect(|states| drop(states.send((time, worker, state))));
@@ -92,6 +114,7 @@ impl Process {
         let saver = Saver {
             states,
             fail: fail_saver,
+            fallback: CommitTime::default(),
             partial_states,
             ledger,
             folder,
@@ -104,13 +127,14 @@ impl Process {
     }
 
     /// Runs a process other than the first, until the engine fails.
-    pub(crate) async fn assist(mut self, mut saver: Saver, on_saved: mpsc::Sender<()>) -> Error {
+    pub(crate) async fn assist(mut self, mut saver: Saver, outcomes: mpsc::Sender<PartOutcome>) -> Error {
         let saving = async {
             loop {
-                if let (time, Some(workers)) = saver.collect().await {
-                    saver.save(time, workers, None).await;
-                }
-                on_saved.send(()).await.ok();
+                let outcome = match saver.collect().await {
+                    (time, Some(workers)) => saver.save(time, workers, None).await,
+                    (_, None) => PartOutcome::Abandoned,
+                };
+                outcomes.send(outcome).await.ok();
             }
         };
         let mut saving = std::pin::pin!(saving);
@@ -169,8 +193,8 @@ impl Saver {
         }
     }
 
-    pub(super) fn other_processes(&self) -> u32 {
-        self.incarnation.processes as u32 - 1
+    pub(super) fn other_processes(&self) -> usize {
+        self.incarnation.processes - 1
     }
 
     /// Waits for all of this process's workers to answer a checkpoint. If any of them abandoned it, no states are
@@ -182,23 +206,31 @@ impl Saver {
         }
         let time = answers[0].0;
         assert!(answers.iter().all(|(at, _)| *at == time), "workers handed in states of different times");
-        let states: Option<BTreeMap<_, _>> = answers.into_iter().map(|(_, state)| state).collect();
+        answers[0].1.as_ref().inspect(|answer| self.fallback = answer.fallback);
+        let by_worker = |(_, answer): (_, Option<HandedIn>)| answer.map(|it| (it.worker, it.state));
+        let states: Option<BTreeMap<_, _>> = answers.into_iter().map(by_worker).collect();
         (time, states.map(|states| states.into_values().collect()))
     }
 
-    /// Saves this process's part, and returns whether that succeeded. If not, the next restart will replay more of the
+    /// Saves this process's part. If that fails, the next restart will replay more of the
     /// log, and the worker no longer counts as caught up.
     pub(super) async fn save(
         &mut self,
         time: CommitTime,
         workers: Vec<WorkerState>,
         head: Option<CheckpointHead>,
-    ) -> bool {
+    ) -> PartOutcome {
         let id = PartId { checkpoint: CheckpointId { time, by: self.incarnation }, process: self.process };
         let ledger = self.ledger.clone();
         let folder = self.folder.clone();
         let taken = Instant::now();
-        let outcome = blocking(move || ledger.lock().save(&folder, id, CheckpointPart { workers, head })).await;
+        let fallback = self.fallback;
+        let save = move || {
+            let mut ledger = ledger.lock();
+            ledger.note_complete(fallback);
+            ledger.save(&folder, id, CheckpointPart { workers, head })
+        };
+        let outcome = blocking(save).await;
         self.health.lock().checkpoint_failure = outcome.as_ref().err().map(ToString::to_string);
         match &outcome {
             Ok(()) => {
@@ -211,7 +243,7 @@ impl Saver {
             }
             Err(error) => tracing::warn!("skipping {}: {error}", id.checkpoint),
         }
-        outcome.is_ok()
+        if outcome.is_ok() { PartOutcome::Saved } else { PartOutcome::Failed }
     }
 }
 

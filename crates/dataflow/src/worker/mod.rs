@@ -70,6 +70,7 @@ pub(crate) enum WorkerCommand {
     },
     Checkpoint {
         views: Vec<ViewId>,
+        fallback: CommitTime,
     },
     PartialCheckpoint {
         views: Vec<ViewId>,
@@ -262,12 +263,12 @@ impl Worker {
             WorkerCommand::Install(installation) => self.install(*installation),
             WorkerCommand::Backfill(slices) => self.apply_slices(slices),
             WorkerCommand::Drop { tables, views } => self.remove(&tables, views),
-            WorkerCommand::Checkpoint { views } => {
+            WorkerCommand::Checkpoint { views, fallback } => {
                 self.advance_backfills(self.now.next());
                 let (backfills, pinned) = self.backfills_to_save();
                 let nodes = self.graph.reachable(self.roots(views.iter().filter_map(|view| self.views.get(view))));
                 let stateful = nodes.into_iter().filter_map(|id| Some((id, self.nodes.get(&id)?)));
-                self.snapshots.checkpoint(self.now, stateful, backfills, pinned);
+                self.snapshots.checkpoint(self.now, stateful, backfills, pinned, fallback);
             }
             WorkerCommand::PartialCheckpoint { views } => {
                 let selected = views.iter().filter_map(|view| self.views.get(view)).flat_map(|(plan, _)| plan.nodes());

@@ -49,7 +49,10 @@ const LOADING_WEIGHT: usize = 10_000;
 pub(super) enum DriverRequest {
     Query(QueryRequest),
     /// Starts a checkpoint, and answers with the position in the log at which it is taken.
-    Checkpoint(oneshot::Sender<Position>),
+    Checkpoint {
+        fallback: CommitTime,
+        answer: oneshot::Sender<Position>,
+    },
     /// The same for a partial checkpoint of these views.
     PartialCheckpoint(Vec<ViewId>, oneshot::Sender<Position>),
 }
@@ -76,8 +79,10 @@ pub(super) struct Driver {
     is_member_short: bool,
     /// The time at which the replica began.
     opened_at: CommitTime,
-    /// Whether the replica began from a checkpoint of its own shape, and so has no state to compute again.
-    has_kept_state: bool,
+    /// When the replica began, unless it did so from a checkpoint of its own shape and has no state to compute again.
+    rebuilding_since: Option<Instant>,
+    /// The time by which the live queries that the replica began with must have caught up, once that is known.
+    resume_deadline: Option<CommitTime>,
     /// For each view that has no content yet, the time of the tick that was the last when a periodic check first saw it.
     begun_at: HashMap<ViewId, CommitTime>,
     /// How long the driver had been running when it last woke, not counting pauses of the process.
@@ -115,7 +120,7 @@ impl Driver {
         process: Process,
         publisher: Publisher,
         Opened { position, planner, build, lookahead, deferred }: Opened,
-        has_kept_state: bool,
+        rebuilding_since: Option<Instant>,
         host: Host,
         writer: Writer,
         health: SharedHealth,
@@ -134,7 +139,8 @@ impl Driver {
             last_resort: LastResort::default(),
             is_member_short: false,
             opened_at: position.time,
-            has_kept_state,
+            rebuilding_since,
+            resume_deadline: None,
             begun_at: views.iter().map(|&(view, _)| (view, position.time)).collect(),
             position,
             planner,
@@ -207,8 +213,8 @@ impl Driver {
                 Some(request) = requests.recv(), if takes_requests => match request {
                     DriverRequest::Query(query) => self.begin_query(query).await,
                     // The request was left over from before the replica was superseded.
-                    DriverRequest::Checkpoint(answer) if answer.is_closed() => {}
-                    DriverRequest::Checkpoint(answer) => drop(answer.send(self.begin_checkpoint())),
+                    DriverRequest::Checkpoint { answer, .. } if answer.is_closed() => {}
+                    DriverRequest::Checkpoint { fallback, answer } => drop(answer.send(self.begin_checkpoint(fallback))),
                     DriverRequest::PartialCheckpoint(_, answer) if answer.is_closed() => {}
                     DriverRequest::PartialCheckpoint(views, answer) => {
                         self.process.send(Command::PartialCheckpoint { views });
@@ -363,8 +369,8 @@ impl Driver {
         }
     }
 
-    fn begin_checkpoint(&mut self) -> Position {
-        self.process.send(Command::Checkpoint { views: self.planner.views().collect() });
+    fn begin_checkpoint(&mut self, fallback: CommitTime) -> Position {
+        self.process.send(Command::Checkpoint { views: self.planner.views().collect(), fallback });
         self.checkpointed_at = self.position.time;
         self.position.clone()
     }
