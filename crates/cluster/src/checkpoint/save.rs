@@ -44,13 +44,15 @@ pub(crate) struct CheckpointLedger {
     /// The leases on all the part's pages. Two ranges may begin with the same page, and only one is in `stretches`.
     leases: Vec<Arc<Lease>>,
     file_names: Vec<String>,
+    /// Whether the last part is a partial checkpoint, which is of use only beside a whole one.
+    is_partial: bool,
     /// The time of the last part's checkpoint.
     time: CommitTime,
     /// Whether the last part is of no use, because some other process lacks its own part of that checkpoint.
     is_orphan: bool,
     /// The files of an earlier part, which is kept in case the last turns out to be damaged or of no use.
     older_file_names: Vec<String>,
-    _older_leases: Vec<Arc<Lease>>,
+    older_leases: Vec<Arc<Lease>>,
 }
 
 /// Consecutive pages of a run that were written as one piece.
@@ -85,7 +87,7 @@ enum FileClass {
 
 impl CheckpointLedger {
     /// Blocks until the part is on disk. Whether or not that succeeds, the folder keeps the last part that was
-    /// saved, and the latest before it that is not known to be an orphan.
+    /// saved, and the latest before it that is neither partial nor known to be an orphan.
     pub(crate) fn save(&mut self, folder: &CheckpointFolder, id: PartId, part: CheckpointPart) -> io::Result<()> {
         let _writing = folder.lock();
         let reusable = self.files_worth_keeping(folder);
@@ -99,10 +101,12 @@ impl CheckpointLedger {
         };
         let saved = saving.write(id, part).map(|new| {
             let old = std::mem::take(self);
-            *self = match old.is_orphan {
-                true => Self { older_file_names: old.older_file_names, _older_leases: old._older_leases, ..new },
-                false => Self { older_file_names: old.file_names, _older_leases: old.leases, ..new },
+            let (older_file_names, older_leases) = if old.is_partial || old.is_orphan {
+                (old.older_file_names, old.older_leases)
+            } else {
+                (old.file_names, old.leases)
             };
+            *self = Self { is_partial: id.is_partial(), older_file_names, older_leases, ..new };
         });
         folder.sweep(&self.file_names.iter().chain(&self.older_file_names).collect());
         saved

@@ -167,7 +167,10 @@ impl Driver {
             )
         };
         let lags = live.filter_map(|id| Some((*id, own_lag(id)?)));
-        let left_behind = self.live_lags.left_behind(lags, self.running);
+        let backfilling = self.positions.iter().filter(|(_, (complete, _))| complete.is_none());
+        let others = backfilling.filter(|(id, _)| !self.position.catalog.live_queries().contains_key(id)).count();
+        let checkpoint_age = self.health.lock().checkpoint_taken.map_or(self.running, |taken| taken.elapsed());
+        let left_behind = self.live_lags.left_behind(lags, others, checkpoint_age, self.running);
         left_behind.into_iter().map(|id| (id, "it keeps falling behind".into())).collect()
     }
 
