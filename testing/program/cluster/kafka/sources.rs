@@ -1,7 +1,7 @@
 //! What a source makes of a topic.
 
 use rdkafka::producer::Producer as _;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::broker::Broker;
 use crate::rig::TIMEOUT;
@@ -105,6 +105,59 @@ async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() 
     engine.sql.run(&format!("ALTER SOURCE s SET (brokers = '{},localhost:1')", broker.locked_address())).await;
     engine.sql.fails_with("s", "DELTAFLOW_HOSTS_FOR_RIGHT does not list localhost:1").await;
     engine.check_no_password_is_on_disk().await;
+}
+
+#[tokio::test]
+async fn an_update_is_refused_if_its_null_may_stand_for_a_large_value() {
+    let broker = Broker::with(&["readings"]).await;
+    let engine = broker.engine();
+    let producer = broker.producer(&[]);
+    let send = |event: Value| producer.send("readings", 0, "", event.to_string());
+    let row = |id: u32, version: u32, column: &str, value: &Value| {
+        let mut row = json!({"id": id, "version": version, "floats": null, "exact": null, "ints": null, "shape": null});
+        row[column] = value.clone();
+        row
+    };
+    let large = json!(vec![1; 3000]);
+    let values = [
+        ("floats", &large),
+        ("exact", &json!("7".repeat(900))),
+        ("shape", &json!({"wkb": "A".repeat(9000)})),
+        ("floats", &json!([1, 2, 3])),
+        ("exact", &json!("12.5")),
+        ("ints", &large),
+    ];
+    let schema = json!({"fields": [{"field": "after", "fields": [{"field": "shape", "type": "struct"}]}]});
+    let create = |first| {
+        (first..).zip(values).for_each(|(id, (name, value))| send(json!({"op": "c", "after": row(id, 1, name, value)})))
+    };
+    let update = |id| json!({"op": "u", "after": row(id, 2, "id", &json!(id)), "source": {"connector": "postgresql"}});
+    let update_all = |first| (first..first + 6).for_each(|id| send(json!({"schema": schema, "payload": update(id)})));
+
+    println!("the earlier value may be in the same commit, or in the table");
+    create(0);
+    update_all(0);
+    create(10);
+    producer.flush();
+    let table =
+        "CREATE TABLE t (id int PRIMARY KEY, version int, floats float8[], exact numeric, ints int[], shape jsonb)";
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
+    engine.sql.run(&format!("{table}; {source}")).await;
+    engine.sql.comes_to("SELECT count(*) FROM t", json!([[12]])).await;
+    update_all(10);
+    let kept = "SELECT id FROM t WHERE version = 1 ORDER BY id";
+    engine.sql.comes_to(kept, json!([[0], [1], [2], [10], [11], [12]])).await;
+    let refused = "SELECT count(*), count(*) FILTER (WHERE message LIKE '%REPLICA IDENTITY FULL%') FROM s_refused";
+    assert_eq!(engine.sql.rows(refused).await, json!([[6, 6]]));
+
+    println!("a null is real if the event has the old row, and a small value of a wide row is in doubt");
+    send(json!({"op": "u", "before": row(0, 1, "floats", &large), "after": update(0)["after"]}));
+    send(json!({"op": "c", "after": row(20, 1, "floats", &json!([1, 2, 3]))}));
+    let mut wide = update(20);
+    (0..100).for_each(|column| wide["after"][format!("other{column}")] = json!("text"));
+    send(wide);
+    engine.sql.comes_to(refused, json!([[7, 7]])).await;
+    assert_eq!(engine.sql.rows(kept).await, json!([[1], [2], [10], [11], [12], [20]]));
 }
 
 #[tokio::test]

@@ -3,13 +3,15 @@
 //!
 //! Invariant: each record ends up in exactly one of the three, whatever its bytes, so no record can stop a source.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use deltaflow_catalog::{Envelope, Inflow};
 use deltaflow_codec::decode::{Decoded, Notations, Objects};
 use deltaflow_model::{ADMISSION_WINDOW, Chunk, CommitTime, Error, Op, Result, Table, Value};
+use serde::de::IgnoredAny;
 
-use super::debezium::DebeziumEvents;
+use super::debezium::{DebeziumEvents, PartialUpdates};
 use super::offsets::Offsets;
 use crate::kafka::registry::AvroTranscoder;
 use crate::refused::{RefusedRecord, bad};
@@ -30,6 +32,7 @@ pub(super) struct SourceBatch {
     /// The decoded rows, in the order in which they must be applied.
     pub runs: Vec<RowRun>,
     pub malformed: Malformed,
+    pub partial: PartialUpdates,
     /// The offsets that follow the batch's last records.
     pub offsets: Offsets,
     /// How many records the topic held beyond those offsets.
@@ -87,6 +90,7 @@ impl SourceBatch {
             now,
             runs: Vec::new(),
             malformed: Vec::new(),
+            partial: PartialUpdates::default(),
             offsets,
             records_behind: behind,
             topic_id: None,
@@ -122,10 +126,30 @@ impl SourceBatch {
         self.records.push(record);
     }
 
+    /// Takes the rows of these records out of the runs, and refuses the records.
+    pub(super) fn refuse_rows(&mut self, refused: Malformed) {
+        let records = BTreeSet::from_iter(refused.iter().map(|&(at, _)| at));
+        for run in self.runs.iter_mut().filter(|run| run.records.iter().any(|at| records.contains(at))) {
+            run.rows = run.rows.filter(|row| !records.contains(&run.records[row]));
+            run.records.retain(|at| !records.contains(at));
+        }
+        self.runs.retain(|run| !run.records.is_empty());
+        self.malformed.extend(refused);
+    }
+
+    /// How many members the row of a change event has, including those that name no column.
+    pub(super) fn count_members(&self, at: u32) -> usize {
+        const WAS_DECODED: &str = "the record has become a row";
+        let [key, value] = self.records.json(at).expect(WAS_DECODED);
+        let mut partial = PartialUpdates::default();
+        let (_, row, _) = DebeziumEvents::new(None, &mut partial).read(at, key, value).expect(WAS_DECODED);
+        serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(row).map_or(1, |members| members.len())
+    }
+
     /// Decodes a range of the records. If the range is too large to decode, it is split in halves, until a record that
     /// is too large by itself is alone and can be refused.
     fn decode_some(&mut self, some: Range<u32>, inflow: &Inflow, table: &Table) {
-        match self.records.decode(some.clone(), inflow, table, self.now) {
+        match self.records.decode(some.clone(), inflow, table, self.now, &mut self.partial) {
             Ok((runs, malformed)) => {
                 self.runs.extend(runs.into_iter().filter(|run| !run.records.is_empty()));
                 self.malformed.extend(malformed);
@@ -207,6 +231,7 @@ impl Records {
         inflow: &Inflow,
         table: &Table,
         now: CommitTime,
+        partial: &mut PartialUpdates,
     ) -> Result<(Vec<RowRun>, Malformed)> {
         let mut builders = [Op::Upsert, Op::Delete].map(|op| (op, Objects::new(table, op), Vec::new()));
         builders.iter_mut().for_each(|(_, objects, _)| objects.set_now(now));
@@ -216,7 +241,7 @@ impl Records {
             false => Notations::of_debezium(inflow.epoch_unit, Vec::new()),
         };
         let mut malformed = Vec::new();
-        let mut events = DebeziumEvents::new(inflow.epoch_unit);
+        let mut events = DebeziumEvents::new(inflow.epoch_unit, partial);
         // Sort each record into the upserts, the deletes or the refused.
         for at in some {
             let [key, value] = match self.json(at) {
@@ -230,7 +255,7 @@ impl Records {
             let change = match (inflow.envelope, key, value) {
                 _ if record_bytes > max_record_bytes(table) => Err(table.row_too_large()),
                 (_, None, None) => Err(bad("the record has neither a key nor a value")),
-                (Envelope::Debezium, _, _) => events.read(key, value),
+                (Envelope::Debezium, _, _) => events.read(at, key, value),
                 (Envelope::Json, _, Some(value)) => Ok((Op::Upsert, value, &plain)),
                 (Envelope::Json, Some(key), None) if !table.key.is_empty() && !table.append_only => {
                     Ok((Op::Delete, key, &plain))

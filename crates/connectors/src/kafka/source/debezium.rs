@@ -3,6 +3,8 @@
 //! An update is an upsert of its `after`, since Debezium sends a change of key as a delete and a create. So the table's
 //! primary key must be that of the table upstream, and `before` is needed only for a delete.
 
+use std::collections::BTreeSet;
+
 use deltaflow_codec::decode::{Notation, Notations};
 use deltaflow_model::{Code, Error, Op, Result};
 use serde::Deserialize;
@@ -16,6 +18,16 @@ pub(super) struct DebeziumEvents<'a> {
     /// The last schema of a key and the last schema of a value, each with the notations that it declares. Nearly every
     /// record repeats them.
     known: [(&'a str, Notations); 2],
+    partial: &'a mut PartialUpdates,
+}
+
+/// The updates from which PostgreSQL may have left out a value, since they have no `before`.
+#[derive(Clone, Default)]
+pub(super) struct PartialUpdates {
+    /// The index of each in its batch.
+    pub records: BTreeSet<u32>,
+    /// The members for which, by their schemas, Debezium then sends null.
+    pub members_without_placeholder: BTreeSet<String>,
 }
 
 #[derive(Deserialize)]
@@ -26,6 +38,12 @@ struct DebeziumEvent<'a> {
     op: Option<&'a str>,
     before: Option<&'a RawValue>,
     after: Option<&'a RawValue>,
+    source: Option<&'a RawValue>,
+}
+
+#[derive(Deserialize)]
+struct EventSource<'a> {
+    connector: Option<&'a str>,
 }
 
 #[derive(Deserialize)]
@@ -39,6 +57,8 @@ struct Wrapper<'a> {
 #[serde(default)]
 struct Schema {
     field: String,
+    #[serde(rename = "type")]
+    kind: String,
     name: Option<String>,
     parameters: Option<DebeziumParameters>,
     fields: Vec<Schema>,
@@ -52,13 +72,15 @@ struct DebeziumParameters {
 }
 
 impl<'a> DebeziumEvents<'a> {
-    pub(super) fn new(epoch_unit: Option<u32>) -> Self {
-        Self { epoch_unit, known: [(); 2].map(|()| ("null", Notations::of_debezium(epoch_unit, Vec::new()))) }
+    pub(super) fn new(epoch_unit: Option<u32>, partial: &'a mut PartialUpdates) -> Self {
+        Self { epoch_unit, known: [(); 2].map(|()| ("null", Notations::of_debezium(epoch_unit, Vec::new()))), partial }
     }
 
-    /// Returns a record's operation, the JSON of its row, and the notations that the row is written in.
+    /// Returns a record's operation, the JSON of its row, and the notations that the row is written in. `at` is its
+    /// index in its batch.
     pub(super) fn read(
         &mut self,
+        at: u32,
         key: Option<&'a [u8]>,
         value: Option<&'a [u8]>,
     ) -> Result<(Op, &'a [u8], &Notations)> {
@@ -76,6 +98,9 @@ impl<'a> DebeziumEvents<'a> {
             (Some("t"), ..) => return Err(Error::new(Code::NotSupported, "a source can't truncate its table")),
             _ => return Err(bad("not a change event: it needs an \"op\" of c, r or u with an \"after\", or of d")),
         };
+        if event.op == Some("u") && event.before.is_none() && event.may_be_from_postgres() {
+            self.partial.records.insert(at);
+        }
         Ok((op, row.get().as_bytes(), self.notations(1, schema)?))
     }
 
@@ -97,13 +122,33 @@ impl<'a> DebeziumEvents<'a> {
             let schema = schema.unwrap_or_default();
             let row = schema.fields.iter().find(|field| field.field == "after").unwrap_or(&schema);
             let declared = row.fields.iter().filter_map(|field| Some((field.field.clone(), field.notation()?)));
+            let without_placeholder = row.fields.iter().filter(|field| field.lacks_placeholder());
+            self.partial.members_without_placeholder.extend(without_placeholder.map(|field| field.field.clone()));
             *known = (text, Notations::of_debezium(self.epoch_unit, declared.collect()));
         }
         Ok(&known.1)
     }
 }
 
+impl DebeziumEvent<'_> {
+    fn may_be_from_postgres(&self) -> bool {
+        let source = self.source.and_then(|source| serde_json::from_str::<EventSource<'_>>(source.get()).ok());
+        source.is_none_or(|source| source.connector == Some("postgresql"))
+    }
+}
+
 impl Schema {
+    /// Whether Debezium sends null for a value of this schema that PostgreSQL has left out.
+    fn lacks_placeholder(&self) -> bool {
+        let value = self.items.as_deref().unwrap_or(self);
+        let name = value.name.as_ref().and_then(|name| name.rsplit('.').next());
+        match (&*value.kind, name) {
+            ("struct", _) | (_, Some("Decimal" | "Bits")) => true,
+            ("int32" | "int64" | "string" | "bytes", None | Some("Date" | "Uuid" | "Json")) => false,
+            _ => self.items.is_some(),
+        }
+    }
+
     fn notation(&self) -> Option<Notation> {
         if let Some(items) = &self.items {
             return items.notation();

@@ -7,6 +7,7 @@
 mod batch;
 mod debezium;
 mod offsets;
+mod omitted;
 mod reader;
 mod unreadable;
 
@@ -136,6 +137,7 @@ pub(crate) async fn run(
                         };
                         batches = offload(decode_again).await?;
                     }
+                    batches = omitted::refuse_doubtful_updates(context, &head, &tables.rows, batches).await?;
                     let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();
                     match commit(context, &mut committer, &tables, batches.clone(), &offsets, may_decode_again).await {
                         Ok(()) => break,
