@@ -131,6 +131,29 @@ async fn an_object_that_is_renamed_upstream_is_renamed_in_the_rows_that_name_it(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_that_came_and_went_upstream_is_not_kept() {
+    let objects = "CREATE TYPE pair AS (n int, named regclass); CREATE SEQUENCE kept; CREATE ROLE kept";
+    let dropped = "CREATE TABLE brief (); INSERT INTO t VALUES (3, '$'); DROP TABLE brief";
+    let renamed = |kind| {
+        format!("ALTER {kind} kept RENAME TO brief; INSERT INTO t VALUES (3, '$'); ALTER {kind} brief RENAME TO kept")
+    };
+    let cases = [
+        ("regclass", "kept", dropped.into()),
+        ("regclass[]", "{kept,NULL,0,9}", renamed("SEQUENCE")),
+        ("pair", "(1,kept)", dropped.into()),
+        ("regrole", "kept", renamed("ROLE")),
+    ];
+    for (ty, value, script) in cases {
+        let schema = format!("{objects}; CREATE TABLE t (id int PRIMARY KEY, n {ty})");
+        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
+        let first = slot(sql).await;
+        catches_up_after(database, sql, &[&format!("INSERT INTO t VALUES (1, '{value}'), (2, NULL)")]).await;
+        assert_eq!(slot(sql).await, first);
+        catches_up_after(database, sql, &[&script.replace('$', &value.replace("kept", "brief"))]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_follows_the_one_that_has_taken_its_name() {
     let schema = format!("{PLAIN}; CREATE TABLE t_new (LIKE t INCLUDING ALL); INSERT INTO t_new VALUES (2, 20)");
     let (database, engine) = replicating(&schema, "TABLE t, t_new").await;

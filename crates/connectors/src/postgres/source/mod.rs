@@ -15,6 +15,7 @@ mod commit;
 mod definitions;
 mod encoding;
 mod identity;
+mod names;
 mod net;
 mod pgoutput;
 mod publication;

@@ -22,6 +22,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use super::identity::UpstreamIdentity;
+use super::names;
 use super::pgoutput::{AssemblyStep, TransactionAssembler, UpstreamTransaction};
 use super::publication::{self, PublicationChange};
 use super::rows::{SourceWrites, TargetTable};
@@ -241,6 +242,7 @@ impl PostgresSource<'_> {
         let mut committer = SourceCommitter::at(self.context, self.connector.id, head);
         let mut recorder = SourceCommitter::of_identity(self.context, self.connector.id, head);
         let mut identity = UpstreamIdentity::at(head, self.connector.id, slot);
+        let naming_columns = names::naming_columns(*control.lock().await, targets).await?;
         let mut last_commit = start.last_commit;
         let mut check_at = Instant::now();
         let mut waiting = VecDeque::new();
@@ -264,6 +266,9 @@ impl PostgresSource<'_> {
                     self.check_upstream(start, control, identity.as_ref())
                 )?;
                 let Some(upstream) = upstream else { return Ok(Some(StreamEnd::Redefined)) };
+                if !names::are_current(*control.lock().await, &naming_columns, waiting.make_contiguous()).await? {
+                    return Ok(Some(StreamEnd::Redefined));
+                }
                 let mut tables = targets.iter().map(|target| &target.table).chain([refused]);
                 if tables.any(|table| now.catalog.table(table.id) != Some(table)) {
                     return Ok(Some(StreamEnd::AlteredHere));
