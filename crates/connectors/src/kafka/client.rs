@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::{Connector, ConnectorEndpoint};
 use deltaflow_model::{Code, Error, Result};
 use parking_lot::Mutex;
+use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
 use rdkafka::config::{FromClientConfigAndContext, RDKafkaLogLevel};
 use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
@@ -219,6 +220,18 @@ pub(super) fn count_partitions(client: &rdkafka::client::Client<Context>, topic:
         Some((None, count @ 1..)) => Ok(count),
         _ => Err(KafkaError::MetadataFetch(RDKafkaErrorCode::UnknownTopicOrPartition)),
     }
+}
+
+/// Whether the connector's topic is compacted, or `None` if the connector has no right to see its settings.
+pub(super) fn is_compacted(connector: &Connector) -> Result<Option<bool>> {
+    let admin: AdminClient<Context> = connect(&connector.endpoint, &[])?;
+    let topic = ResourceSpecifier::Topic(&connector.resource);
+    let options = AdminOptions::new().request_timeout(Some(BROKER_TIMEOUT));
+    let failure =
+        |error| admin.inner().context().failure(format_args!("describe topic \"{}\"", connector.resource), error);
+    let described = futures::executor::block_on(admin.describe_configs([&topic], &options)).map_err(failure)?;
+    let policy = described.iter().flatten().find_map(|settings| settings.get("cleanup.policy")?.value.as_ref());
+    Ok(policy.map(|policy| policy.contains("compact")))
 }
 
 impl Context {

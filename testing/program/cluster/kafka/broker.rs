@@ -5,7 +5,9 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use itertools::Itertools;
-use rdkafka::admin::{AdminClient, AdminOptions, NewPartitions, NewTopic, TopicReplication};
+use rdkafka::admin::{
+    AdminClient, AdminOptions, AlterConfig, NewPartitions, NewTopic, ResourceSpecifier, TopicReplication,
+};
 use rdkafka::client::DefaultClientContext;
 use rdkafka::producer::{BaseRecord, DefaultProducerContext, Producer as _, ThreadedProducer};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
@@ -150,6 +152,11 @@ impl Broker {
     pub(super) async fn widen(&self, topic: &str, partitions: usize) {
         let outcomes = self.admin().create_partitions(&[NewPartitions::new(topic, partitions)], &patiently()).await;
         outcomes.unwrap().remove(0).unwrap();
+    }
+
+    pub(super) async fn compact(&self, topic: &str) {
+        let change = AlterConfig::new(ResourceSpecifier::Topic(topic)).set("cleanup.policy", "compact");
+        self.admin().alter_configs([&change], &patiently()).await.unwrap().remove(0).unwrap();
     }
 
     /// Deletes a topic, and makes another of the same name.

@@ -243,6 +243,41 @@ async fn a_source_stops_at_a_partition_that_has_lost_records_and_has_grown_past_
 }
 
 #[tokio::test]
+async fn a_source_stops_if_its_last_record_is_gone_from_a_topic_that_is_not_compacted() {
+    let mut broker = Broker::with(&["plain", "compacted"]).await;
+    broker.compact("compacted").await;
+    let mut engine = broker.engine();
+    let topics = ["plain", "compacted"];
+    let produce = |broker: &Broker, id: u32, commits: bool| {
+        let producer = broker.producer(&[("transactional.id", "upstream")]);
+        producer.0.init_transactions(TIMEOUT).unwrap();
+        producer.0.begin_transaction().unwrap();
+        topics.iter().for_each(|topic| producer.send(topic, 0, "key", json!({"id": id}).to_string()));
+        producer.flush();
+        if commits { producer.0.commit_transaction(TIMEOUT) } else { producer.0.abort_transaction(TIMEOUT) }.unwrap();
+    };
+    produce(&broker, 1, true);
+    for name in topics {
+        let source = format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({})", broker.topic(name));
+        engine.sql.run(&format!("CREATE TABLE {name} (id int); {source}")).await;
+        engine.sql.comes_to(&format!("TABLE {name}"), json!([[1]])).await;
+        engine.sql.run(&format!("ALTER SOURCE {name} PAUSE")).await;
+    }
+    engine.crash_and_restart().await;
+    broker.kill(0).await;
+    topics.iter().for_each(|topic| broker.lose_records(topic, 0));
+    broker.start().await;
+
+    // To a consumer, the offsets of an aborted transaction look as if compaction had emptied them.
+    produce(&broker, 2, false);
+    produce(&broker, 3, true);
+    engine.sql.run("ALTER SOURCE plain RESUME; ALTER SOURCE compacted RESUME").await;
+    engine.sql.comes_to("SELECT id FROM compacted ORDER BY id", json!([[1], [3]])).await;
+    engine.sql.fails_with("plain", "the topic has lost records that were read").await;
+    assert_eq!(engine.sql.rows("TABLE plain").await, json!([[1]]));
+}
+
+#[tokio::test]
 async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory() {
     let broker = Broker::with(&["events"]).await;
     let engine = broker.engine_with(&["--memory", "512MiB"]);

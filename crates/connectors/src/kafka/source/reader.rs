@@ -6,6 +6,7 @@
 //! were read from, so no batch is given once the topic has another id. A broker that has been restored from a copy keeps
 //! the id, so on each new connection the last record of each partition is read again, and must be the same.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,7 @@ use rdkafka::Message;
 use super::batch::{Records, SourceBatch, SourceRecord};
 use super::offsets::{Offsets, RecordDigest};
 use super::unreadable;
-use crate::kafka::client::{Consumer, Polled};
+use crate::kafka::client::{Consumer, Polled, is_compacted};
 use crate::kafka::registry::AvroTranscoder;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
@@ -46,6 +47,8 @@ pub(super) struct TopicReader {
     inflow: Inflow,
     table: Arc<Table>,
     offsets: Offsets,
+    /// The partitions whose last record has been asked for again, and has yet to come.
+    unconfirmed: BTreeSet<usize>,
     /// The last known end offset of each partition.
     ends: Vec<i64>,
     refreshed_at: Instant,
@@ -106,6 +109,7 @@ impl TopicReader {
             avro,
             inflow,
             table,
+            unconfirmed: offsets.last.keys().copied().collect(),
             offsets,
             ends,
             refreshed_at: Instant::now(),
@@ -155,6 +159,7 @@ impl TopicReader {
                 for partition in 0..self.offsets.next.len() {
                     self.consumer.seek(partition, self.offsets.start_of(partition))?;
                 }
+                self.unconfirmed = self.offsets.last.keys().copied().collect();
                 continue;
             }
             let message = match polled {
@@ -168,6 +173,7 @@ impl TopicReader {
             let partition = message.partition() as usize;
             let offset = message.offset();
             let digest = RecordDigest::of(&message);
+            let is_unconfirmed = self.unconfirmed.remove(&partition);
             if let Some(&last) = self.offsets.last.get(&partition)
                 && (last.0..self.offsets.next[partition]).contains(&offset)
             {
@@ -179,6 +185,9 @@ impl TopicReader {
                      create it again"
                 ));
                 return Err(Error::new(Code::HistoryGone, error.message));
+            }
+            if is_unconfirmed {
+                self.check_last_record_was_removed(partition)?;
             }
             if records.len() == 0 {
                 // The first record settles which topic is being read, so that a batch never has records of two.
@@ -204,6 +213,21 @@ impl TopicReader {
             return Err(failure.error);
         }
         Ok(records)
+    }
+
+    /// Fails with `HistoryGone` if the last record of a `partition`, which has not come again, cannot have been removed by
+    /// retention or compaction. Its offset then belongs to a transaction's marker or to an aborted record.
+    fn check_last_record_was_removed(&self, partition: usize) -> Result<()> {
+        let Some(offset) = self.offsets.last.get(&partition).map(|last| last.0) else { return Ok(()) };
+        if is_compacted(&self.source)? == Some(false)
+            && self.consumer.extents()?.get(partition).is_some_and(|&(first, _)| first <= offset)
+        {
+            let error = self.consumer.failure(format_args!(
+                "partition {partition} no longer has the record at offset {offset}; drop the source and create it again"
+            ));
+            return Err(Error::new(Code::HistoryGone, error.message));
+        }
+        Ok(())
     }
 
     /// Gives up comparing the last records that are in an unreadable batch which begins at `first_offset`, and returns
