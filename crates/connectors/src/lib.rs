@@ -31,5 +31,7 @@ mod status;
 mod thread;
 
 pub use context::{ConnectorContext, RowCounters};
+#[cfg(feature = "kafka")]
+pub use kafka::limits::KafkaLimits;
 pub use runner::serve;
 pub use status::{ConnectorStatus, list};

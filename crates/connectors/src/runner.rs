@@ -24,6 +24,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Stands by for every connector in the catalog, and runs those whose lease this node wins, until the future is
 /// dropped. `address` is how `SHOW SOURCES` and `SHOW SINKS` name this node.
 pub async fn serve(context: ConnectorContext, address: String) -> Infallible {
+    #[cfg(feature = "kafka")]
+    crate::KafkaLimits::set_budget(context.replicas.row_store().budget_bytes());
     let mut tasks: HashMap<String, (Arc<Connector>, AbortOnDropHandle<Infallible>)> = HashMap::new();
     let mut known: Vec<Arc<Connector>> = Vec::new();
     let candidate = LeaseCandidate::new(address);

@@ -20,6 +20,7 @@ use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, Statistics, TopicPartitionList};
 
+use super::limits::KafkaLimits;
 use crate::secrets::reveal;
 
 /// How long a broker may take to answer any request.
@@ -43,7 +44,7 @@ pub(super) enum Polled<'a> {
     Nothing,
 }
 
-/// A compressed batch that is damaged, or that expands to more than the client's `receive.message.max.bytes`.
+/// A compressed batch that is damaged, or that expands to more than [`KafkaLimits::batch_bytes`].
 pub(super) struct UnreadableBatch {
     pub first_offset: i64,
     pub error: Error,
@@ -120,7 +121,12 @@ impl Consumer {
             ("fetch.wait.max.ms", "100"),
             ("fetch.queue.backoff.ms", "10"),
         ];
-        Ok(Self { client: connect(&connector.endpoint, &[&usual, own].concat())?, topic: connector.resource.clone() })
+        let limits = KafkaLimits::current().settings();
+        let limits = limits.each_ref().map(|(name, value)| (*name, value.as_str()));
+        Ok(Self {
+            client: connect(&connector.endpoint, &[&usual[..], &limits, own].concat())?,
+            topic: connector.resource.clone(),
+        })
     }
 
     /// Returns, for each partition, the first offset that it still holds and the offset after the last readable record.

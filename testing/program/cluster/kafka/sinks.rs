@@ -202,6 +202,26 @@ async fn a_keyed_sink_sends_a_row_that_its_topic_has_lost_though_the_last_checks
 }
 
 #[tokio::test]
+async fn a_sink_reads_back_a_topic_that_compresses_well_within_its_memory() {
+    let broker = Broker::with(&["loads"]).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    let sql = &engine.sql;
+    sql.run("CREATE TABLE t (id int); CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', 300000) FROM t").await;
+    sql.has_delivered("k", sql.run(&format!("CREATE SINK k FROM v INTO KAFKA ({})", broker.topic("loads"))).await)
+        .await;
+    for first in (0..2000).step_by(100) {
+        sql.has_delivered("k", sql.run(&format!("INSERT INTO t SELECT generate_series({first}, {first} + 99)")).await)
+            .await;
+    }
+    let before_mib = engine.peak_memory_mib();
+    let replaced = sql.run("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, repeat('x', 1) FROM t").await;
+    sql.has_delivered("k", replaced + 1).await;
+    let peak_mib = engine.peak_memory_mib();
+    println!("the peak went from {before_mib} MiB to {peak_mib} MiB");
+    assert!(peak_mib < before_mib + 256);
+}
+
+#[tokio::test]
 async fn a_sink_reads_back_a_topic_that_is_larger_than_its_memory() {
     let broker = Broker::with(&["loads"]).await;
     let engine = broker.engine_with(&["--memory", "256MiB"]);

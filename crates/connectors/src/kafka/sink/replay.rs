@@ -21,8 +21,7 @@ const FIRST_LOOK_BACK: i64 = 64;
 /// How long one call reads before it returns, which bounds how long a replay goes on after it has been dropped.
 const READ_SLICE: Duration = Duration::from_millis(200);
 /// A replay fetches less ahead than the client's 64 MiB, which is outside the process's budget.
-const SETTINGS: [(&str, &str); 3] =
-    [("enable.partition.eof", "true"), ("queued.max.messages.kbytes", "8192"), ("fetch.max.bytes", "4194304")];
+const SETTINGS: [(&str, &str); 2] = [("enable.partition.eof", "true"), ("queued.max.messages.kbytes", "8192")];
 
 /// One pass over some partitions of a topic, up to their ends.
 struct TopicReplay {

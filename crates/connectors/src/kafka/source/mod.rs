@@ -85,8 +85,7 @@ pub(crate) async fn run(
         let from = committed.clone();
         let topic_id = identity.id.clone();
         let avro = RegistryClient::of(&source.endpoint)?.map(AvroTranscoder::new);
-        let budget_bytes = context.replicas.row_store().budget_bytes();
-        move || TopicReader::open(&source, inflow, table, from, topic_id, avro, budget_bytes)
+        move || TopicReader::open(&source, inflow, table, from, topic_id, avro)
     };
     let reader = match DedicatedThread::start("kafka", open).await {
         Ok(reader) => reader,

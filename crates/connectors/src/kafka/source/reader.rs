@@ -30,9 +30,6 @@ const GATHER_FOR: Duration = Duration::from_millis(8);
 /// How often a quiet topic yields an empty batch, which updates the source's lag.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
-/// The client may expand a batch of zstd to this fraction of the process's budget, and always to its own default.
-const EXPANSION_FRACTION: usize = 4;
-const MIN_EXPANSION_BYTES: usize = 100_000_000;
 const SETTINGS: [(&str, &str); 3] =
     [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000"), ("debug", "topic,broker")];
 
@@ -40,8 +37,6 @@ const SETTINGS: [(&str, &str); 3] =
 pub(super) struct TopicReader {
     source: Connector,
     consumer: Consumer,
-    /// The consumer's setting for the most bytes to which it expands a batch.
-    max_expansion: String,
     /// The reader of the records' schemas, if they are in Avro.
     avro: Option<AvroTranscoder>,
     inflow: Inflow,
@@ -69,12 +64,8 @@ impl TopicReader {
         from: Option<Offsets>,
         topic_id: Option<String>,
         avro: Option<AvroTranscoder>,
-        budget_bytes: usize,
     ) -> Result<Self> {
-        let max_expansion =
-            (budget_bytes / EXPANSION_FRACTION).clamp(MIN_EXPANSION_BYTES, i32::MAX as usize).to_string();
-        let consumer =
-            Consumer::new(source, &[&SETTINGS[..], &[("receive.message.max.bytes", &max_expansion)]].concat())?;
+        let consumer = Consumer::new(source, &SETTINGS)?;
         let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
         let start = if inflow.starts_at_end { &ends } else { &firsts };
         let Offsets { mut next, mut last } =
@@ -105,7 +96,6 @@ impl TopicReader {
         Ok(Self {
             source: source.clone(),
             consumer,
-            max_expansion,
             avro,
             inflow,
             table,
@@ -237,7 +227,7 @@ impl TopicReader {
         for (partition, last) in self.offsets.last.clone() {
             let offset = last.0;
             if offset >= first_offset
-                && unreadable::end_of_batch(&self.source, &self.max_expansion, partition, offset, offset + 1)?.is_some()
+                && unreadable::end_of_batch(&self.source, partition, offset, offset + 1)?.is_some()
             {
                 self.offsets.last.remove(&partition);
                 self.consumer.seek(partition, self.offsets.next[partition])?;
@@ -251,7 +241,7 @@ impl TopicReader {
         let lost_before = self.lost.len();
         for (partition, (next, (_, end))) in self.offsets.next.iter_mut().zip(self.consumer.extents()?).enumerate() {
             if *next < end
-                && let Some(after) = unreadable::end_of_batch(&self.source, &self.max_expansion, partition, *next, end)?
+                && let Some(after) = unreadable::end_of_batch(&self.source, partition, *next, end)?
             {
                 let why = format!(
                     "offsets {next} to {} are in a compressed batch that is damaged, or too large for this node's memory",

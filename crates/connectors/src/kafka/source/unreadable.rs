@@ -13,22 +13,12 @@ use deltaflow_model::Result;
 use crate::kafka::client::{BROKER_TIMEOUT, Consumer, Polled};
 
 /// If the next batch from `offset` in a `partition` cannot be expanded, returns the offset after that batch. The
-/// partition ends at `end`, and `max_bytes` is the limit of the source's own client.
-pub(super) fn end_of_batch(
-    source: &Connector,
-    max_bytes: &str,
-    partition: usize,
-    offset: i64,
-    end: i64,
-) -> Result<Option<i64>> {
+/// partition ends at `end`.
+pub(super) fn end_of_batch(source: &Connector, partition: usize, offset: i64, end: i64) -> Result<Option<i64>> {
     let unreadable_at = |offset| {
         // A broker sends one whole batch however little is asked for.
-        let settings = [
-            ("enable.partition.eof", "true"),
-            ("max.partition.fetch.bytes", "1"),
-            ("queued.min.messages", "1"),
-            ("receive.message.max.bytes", max_bytes),
-        ];
+        let settings =
+            [("enable.partition.eof", "true"), ("max.partition.fetch.bytes", "1"), ("queued.min.messages", "1")];
         let consumer = Consumer::new(source, &settings)?;
         consumer.follow([(partition, offset)])?;
         let deadline = Instant::now() + BROKER_TIMEOUT;
