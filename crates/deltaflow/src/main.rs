@@ -2,6 +2,8 @@
 
 #[cfg(test)]
 mod command_reference;
+#[cfg(target_os = "linux")]
+mod decompression;
 
 use std::process::ExitCode;
 

@@ -120,6 +120,8 @@ impl Consumer {
             ("check.crcs", "true"),
             ("fetch.wait.max.ms", "100"),
             ("fetch.queue.backoff.ms", "10"),
+            // This is also the pause after a fetch that was cut short because it expanded too far.
+            ("fetch.error.backoff.ms", "50"),
         ];
         let limits = KafkaLimits::current().settings();
         let limits = limits.each_ref().map(|(name, value)| (*name, value.as_str()));

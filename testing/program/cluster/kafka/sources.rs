@@ -294,6 +294,35 @@ async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory()
 }
 
 #[tokio::test]
+async fn compressed_batches_of_any_size_and_number_are_read_within_the_memory() {
+    const CODECS: [&str; 3] = ["gzip", "lz4", "zstd"];
+    let broker = Broker::with(&CODECS).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    let record = |id: i32| json!({"id": id}).to_string() + &" ".repeat(900_000);
+    for codec in CODECS {
+        let whole = [("message.max.bytes", "1000000000"), ("batch.size", "1000000000"), ("linger.ms", "60000")];
+        let producer = broker.producer(&[&whole[..], &[("compression.type", codec)]].concat());
+        (0..120).for_each(|_| producer.send(codec, 0, "", record(-1)));
+        producer.flush();
+        // Each of these is a batch of its own, and a fetch of 1 MB could have them all.
+        let producer = broker.producer(&[("compression.type", codec)]);
+        (0..900).for_each(|id| producer.send(codec, id % 3, "", record(id)));
+        producer.flush();
+
+        let source = format!("CREATE SOURCE {codec} INTO {codec} FROM KAFKA ({})", broker.topic(codec));
+        engine.sql.run(&format!("CREATE TABLE {codec} (id int); {source}")).await;
+        engine.sql.shows(codec, |line| line["offsets"] == json!([420, 300, 300])).await;
+        let read = format!("SELECT count(*), count(DISTINCT id), min(id) FROM {codec}");
+        assert_eq!(engine.sql.rows(&read).await, json!([[900, 900, 0]]), "{codec}");
+        let refused = format!("SELECT code, split_part(message, ' are ', 1) FROM {codec}_refused");
+        assert_eq!(engine.sql.rows(&refused).await, json!([["too_large", "offsets 0 to 119"]]), "{codec}");
+        let peak_mib = engine.peak_memory_mib();
+        println!("after {codec} the peak is {peak_mib} MiB");
+        assert!(peak_mib < 512);
+    }
+}
+
+#[tokio::test]
 async fn a_batch_that_expands_too_far_is_refused_and_the_records_around_it_arrive() {
     let broker = Broker::with(&["events"]).await;
     let engine = broker.engine_with(&["--memory", "256MiB"]);

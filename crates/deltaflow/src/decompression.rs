@@ -1,0 +1,124 @@
+//! Holds librdkafka to [`KafkaLimits`] where it has no setting for that.
+//!
+//! It expands a batch of gzip or LZ4 to any size, and any number of zstd batches in one fetch. So `build.rs` links with
+//! `--wrap`, which sends the library's calls of a function `f` to `__wrap_f` here, and ours of `__real_f` to the original.
+//! A wrapper either calls the original with the same arguments, or fails as the original may.
+//!
+//! The functions are internal to librdkafka 2.16. When that is upgraded, compare these signatures with its `rdgz.h`,
+//! `rdkafka_lz4.h`, `rdkafka_zstd.h` and `rdkafka_fetcher.h`.
+
+#![allow(unsafe_code, reason = "only a foreign function can come between the library and its decompression")]
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::io::{self, Read};
+use std::{ptr, slice};
+
+use deltaflow_connectors::KafkaLimits;
+
+/// `RD_KAFKA_RESP_ERR__BAD_COMPRESSION`, for which a source refuses the batch.
+const BAD_COMPRESSION: c_int = -198;
+/// `RD_KAFKA_RESP_ERR__TIMED_OUT`, which our consumers ignore. As after any error in a batch, the library drops the rest
+/// of what it has fetched from that partition, and fetches it again.
+const TIMED_OUT: c_int = -185;
+/// How many times each format can expand its input. A batch that is too small to pass the limit is not measured.
+const MAX_GZIP_RATIO: usize = 1032;
+const MAX_LZ4_RATIO: usize = 255;
+
+thread_local! {
+    /// What the zstd batches of this thread's last fetch have expanded to. Each connection has a thread of its own.
+    static FETCHED_ZSTD_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+unsafe extern "C" {
+    fn __real_rd_gz_decompress(input: *const u8, input_bytes: c_int, output_bytes: *mut u64) -> *mut c_void;
+    fn __real_rd_kafka_lz4_decompress(
+        broker: *mut c_void,
+        has_proper_checksum: c_int,
+        offset: i64,
+        input: *mut u8,
+        input_bytes: usize,
+        output: *mut *mut c_void,
+        output_bytes: *mut usize,
+    ) -> c_int;
+    fn __real_rd_kafka_zstd_decompress(
+        broker: *mut c_void,
+        input: *mut u8,
+        input_bytes: usize,
+        output: *mut *mut c_void,
+        output_bytes: *mut usize,
+    ) -> c_int;
+    fn __real_rd_kafka_broker_fetch_toppars(broker: *mut c_void, now: i64) -> c_int;
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_gz_decompress(
+    input: *const u8,
+    input_bytes: c_int,
+    output_bytes: *mut u64,
+) -> *mut c_void {
+    // SAFETY: the library passes a buffer and its length.
+    let batch = unsafe { slice::from_raw_parts(input, input_bytes as usize) };
+    if expands_too_far(batch, MAX_GZIP_RATIO, flate2::bufread::GzDecoder::new) {
+        return ptr::null_mut();
+    }
+    // SAFETY: these are the library's own arguments.
+    unsafe { __real_rd_gz_decompress(input, input_bytes, output_bytes) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_lz4_decompress(
+    broker: *mut c_void,
+    has_proper_checksum: c_int,
+    offset: i64,
+    input: *mut u8,
+    input_bytes: usize,
+    output: *mut *mut c_void,
+    output_bytes: *mut usize,
+) -> c_int {
+    // SAFETY: the library passes a buffer and its length.
+    let batch = unsafe { slice::from_raw_parts(input, input_bytes) };
+    if expands_too_far(batch, MAX_LZ4_RATIO, lz4_flex::frame::FrameDecoder::new) {
+        return BAD_COMPRESSION;
+    }
+    // SAFETY: these are the library's own arguments.
+    unsafe {
+        __real_rd_kafka_lz4_decompress(broker, has_proper_checksum, offset, input, input_bytes, output, output_bytes)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_zstd_decompress(
+    broker: *mut c_void,
+    input: *mut u8,
+    input_bytes: usize,
+    output: *mut *mut c_void,
+    output_bytes: *mut usize,
+) -> c_int {
+    if FETCHED_ZSTD_BYTES.get() > KafkaLimits::current().fetch_bytes {
+        return TIMED_OUT;
+    }
+    // SAFETY: these are the library's own arguments, and on success it has written the size.
+    unsafe {
+        let error = __real_rd_kafka_zstd_decompress(broker, input, input_bytes, output, output_bytes);
+        if error == 0 {
+            FETCHED_ZSTD_BYTES.set(FETCHED_ZSTD_BYTES.get() + *output_bytes);
+        }
+        error
+    }
+}
+
+/// The library calls this to send a fetch, once it has handled the answer to the last.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_broker_fetch_toppars(broker: *mut c_void, now: i64) -> c_int {
+    FETCHED_ZSTD_BYTES.set(0);
+    // SAFETY: these are the library's own arguments.
+    unsafe { __real_rd_kafka_broker_fetch_toppars(broker, now) }
+}
+
+/// Whether `batch` is larger than the limit once it is decoded. Damage is left for the library to report.
+fn expands_too_far<'a, R: Read>(batch: &'a [u8], max_ratio: usize, decoder: impl FnOnce(&'a [u8]) -> R) -> bool {
+    let limit = KafkaLimits::current().batch_bytes;
+    batch.len() > limit / max_ratio
+        && io::copy(&mut decoder(batch).take(limit as u64 + 1), &mut io::sink()).is_ok_and(|bytes| bytes > limit as u64)
+}
