@@ -37,11 +37,15 @@ pub enum Notation {
     QuotedJson,
     /// Bytes as a string in Base64.
     Base64,
+    /// Bytes as a string that may be in Base64 or in hexadecimal. One that could be either is not read.
+    Base64UnlessHexadecimal,
 }
 
 /// Says which notation each member of an object is in.
 pub struct Notations {
     declared: Vec<(String, Notation)>,
+    /// The members whose schema is that of a string, or of an array of strings.
+    strings: Vec<String>,
     epoch_unit: Option<u32>,
     pub(super) is_debezium: bool,
 }
@@ -50,12 +54,18 @@ impl Notations {
     /// The notations of plain JSON records. With an `epoch_unit`, in units per second, numbers may stand for
     /// timestamps.
     pub fn plain(epoch_unit: Option<u32>) -> Self {
-        Self { declared: Vec::new(), epoch_unit, is_debezium: false }
+        Self { declared: Vec::new(), strings: Vec::new(), epoch_unit, is_debezium: false }
     }
 
     /// The notations of Debezium's change events. `declared` lists those that the event's schema gives, by member name.
     pub fn of_debezium(epoch_unit: Option<u32>, declared: Vec<(String, Notation)>) -> Self {
-        Self { declared, epoch_unit, is_debezium: true }
+        Self { declared, strings: Vec::new(), epoch_unit, is_debezium: true }
+    }
+
+    /// Notes the members that are declared as strings. Debezium declares bytes so if `binary.handling.mode` is set, and
+    /// does not say which mode that is.
+    pub fn with_strings(self, strings: Vec<String>) -> Self {
+        Self { strings, ..self }
     }
 
     /// Returns the notation of the member `name`, or `None` if its value is read like a value in a batch.
@@ -71,7 +81,10 @@ impl Notations {
             (None, b'-' | b'0'..=b'9', Type::Date) if self.is_debezium => Some(Notation::Days),
             (None, b'"', Type::Json | Type::Jsonb) if self.is_debezium => Some(Notation::QuotedJson),
             // Avro's bytes have become hexadecimal after `\x`, which is never Base64.
-            (None, b'"', Type::Bytea) if self.is_debezium && !json.starts_with(r#""\\x"#) => Some(Notation::Base64),
+            (None, b'"', Type::Bytea) if self.is_debezium && !json.starts_with(r#""\\x"#) => {
+                let is_string = self.strings.iter().any(|string| string == name);
+                Some(if is_string { Notation::Base64UnlessHexadecimal } else { Notation::Base64 })
+            }
             _ => None,
         }
     }
@@ -105,6 +118,12 @@ impl Notation {
         let text = match self {
             Self::Epoch(_) | Self::TimeOfDay(_) | Self::Days => Some(text::to_string(self.word(json, ty)?, ty)),
             Self::Base64 => base64(json).map(|bytes| text::to_string(ValueRef::Bytes(&bytes), ty)),
+            Self::Base64UnlessHexadecimal if is_hexadecimal(json) => {
+                let message =
+                    "the bytes may be in hexadecimal or in Base64; leave binary.handling.mode unset in Debezium";
+                return Err(Error::new(Code::InvalidText, message));
+            }
+            Self::Base64UnlessHexadecimal => return Self::Base64.text(json, ty),
             Self::Microseconds => Some(format!("{json} microseconds")),
             Self::Base64Decimal(scale) => decimal(json, scale),
             Self::QuotedJson => serde_json::from_str(json).ok(),
@@ -126,6 +145,11 @@ impl Notation {
 
 fn invalid(json: &str, ty: Type) -> Error {
     Error::new(Code::InvalidText, format!("cannot read {json} as {ty}"))
+}
+
+fn is_hexadecimal(json: &str) -> bool {
+    let digits = json.trim_matches('"');
+    !digits.is_empty() && digits.bytes().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
 }
 
 fn base64(json: &str) -> Option<Vec<u8>> {

@@ -124,7 +124,9 @@ impl<'a> DebeziumEvents<'a> {
             let declared = row.fields.iter().filter_map(|field| Some((field.field.clone(), field.notation()?)));
             let without_placeholder = row.fields.iter().filter(|field| field.lacks_placeholder());
             self.partial.members_without_placeholder.extend(without_placeholder.map(|field| field.field.clone()));
-            *known = (text, Notations::of_debezium(self.epoch_unit, declared.collect()));
+            let strings = row.fields.iter().filter(|field| field.items.as_deref().unwrap_or(field).kind == "string");
+            let strings = strings.map(|field| field.field.clone()).collect();
+            *known = (text, Notations::of_debezium(self.epoch_unit, declared.collect()).with_strings(strings));
         }
         Ok(&known.1)
     }

@@ -179,6 +179,21 @@ fn a_schema_says_how_to_read_times_of_day_and_the_elements_of_arrays() {
 }
 
 #[test]
+fn bytes_that_may_be_in_hexadecimal_are_refused() {
+    let decode = |ty: &str, schema: serde_json::Value, value: serde_json::Value| {
+        let schema = json!({"fields": [{"field": "after", "fields": [schema]}]});
+        let event = json!({"schema": schema, "payload": {"op": "c", "after": {"id": 1, "blob": value}}});
+        decode_topic(&format!("id int PRIMARY KEY, blob {ty}"), ", format = 'debezium'", &[&event.to_string()])
+            .remove(0)
+    };
+    let [string, bytes] = ["string", "bytes"].map(|kind| json!({"field": "blob", "type": kind}));
+    assert!(decode("bytea", string.clone(), json!("deadbeef")).contains("binary.handling.mode"));
+    assert!(decode("bytea[]", json!({"field": "blob", "items": string}), json!(["0102"])).contains("handling.mode"));
+    assert_eq!(decode("bytea", string, json!("AQI=")), r#"0 Upsert [1,"\\x0102"]"#);
+    assert_eq!(decode("bytea", bytes, json!("deadbeef")), r#"0 Upsert [1,"\\x75e69d6de79f"]"#);
+}
+
+#[test]
 fn an_event_that_leaves_out_a_large_value_of_any_type_is_refused() {
     let placeholder = "__debezium_unavailable_value";
     let in_base64 = "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==";
