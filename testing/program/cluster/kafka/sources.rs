@@ -294,6 +294,22 @@ async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory()
 }
 
 #[tokio::test]
+async fn a_backlog_of_small_records_for_a_table_with_large_defaults_is_read_within_the_memory() {
+    let broker = Broker::with(&["events"]).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    let producer = broker.producer(&[]);
+    (0..10_000).for_each(|id| producer.send("events", 0, "", json!({"id": id % 10}).to_string()));
+    producer.flush();
+    let columns = Vec::from_iter((0..4).map(|column| format!("c{column} text DEFAULT repeat('x', 30000)"))).join(", ");
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, {columns}); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 10_000).await;
+    let peak_mib = engine.peak_memory_mib();
+    println!("the peak was {peak_mib} MiB");
+    assert!(peak_mib < 384);
+}
+
+#[tokio::test]
 async fn compressed_batches_of_any_size_and_number_are_read_within_the_memory() {
     const CODECS: [&str; 3] = ["gzip", "lz4", "zstd"];
     let broker = Broker::with(&CODECS).await;

@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, Inflow};
-use deltaflow_model::{Code, CommitTime, Error, Result, Table};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table, Type};
+use deltaflow_scalar::{Expr, rules};
 use rdkafka::Message;
 
 use super::batch::{Records, SourceBatch, SourceRecord};
@@ -22,9 +23,10 @@ use crate::kafka::registry::AvroTranscoder;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
 const MAX_BATCH_BYTES: usize = 2 << 20;
-/// A null takes as much memory as any short value, so small records may make wide rows. This many cells take up to
-/// 4 MiB, which bounds the batches that wait for a commit. A table of up to 50 columns is not held back by it.
-const MAX_BATCH_CELLS: usize = 250_000;
+/// Small records may make large rows, since a null takes as much memory as any short value, and a default or a padded
+/// `char` takes more. This bounds those in a batch. A table of up to 50 short columns is not held back by it.
+const MAX_BATCH_FILLING_BYTES: usize = 4_000_000;
+const CELL_BYTES: usize = 16;
 /// How long a batch waits for more records after its first.
 const GATHER_FOR: Duration = Duration::from_millis(8);
 /// How often a quiet topic yields an empty batch, which updates the source's lag.
@@ -41,6 +43,8 @@ pub(super) struct TopicReader {
     avro: Option<AvroTranscoder>,
     inflow: Inflow,
     table: Arc<Table>,
+    /// The most records in a batch.
+    max_records: usize,
     offsets: Offsets,
     /// The partitions whose last record has been asked for again, and has yet to come.
     unconfirmed: BTreeSet<usize>,
@@ -98,6 +102,7 @@ impl TopicReader {
             consumer,
             avro,
             inflow,
+            max_records: MAX_BATCH_RECORDS.min(MAX_BATCH_FILLING_BYTES.div_ceil(filling_bytes(&table).max(1))),
             table,
             unconfirmed: offsets.last.keys().copied().collect(),
             offsets,
@@ -138,8 +143,7 @@ impl TopicReader {
         let mut records = Records::default();
         let mut failure = None;
         let mut until = Instant::now() + IDLE_WAIT;
-        let max_records = MAX_BATCH_RECORDS.min(MAX_BATCH_CELLS.div_ceil(self.table.fields.len().max(1)));
-        while records.len() < max_records
+        while records.len() < self.max_records
             && records.bytes() < MAX_BATCH_BYTES
             && let Some(wait) = until.checked_duration_since(Instant::now())
         {
@@ -273,4 +277,14 @@ impl TopicReader {
         }
         Ok(())
     }
+}
+
+/// Roughly how much memory a row of `table` may take beyond what its record holds.
+fn filling_bytes(table: &Table) -> usize {
+    let bytes_of = |column: usize| {
+        let default = rules::default_of(table, column, &Expr::null(Type::TimestampTz), 0, &Expr::bigint(0));
+        let padding = if let Type::Char(Some(width)) = table.fields[column].ty { width as usize } else { 0 };
+        CELL_BYTES + default.map_or(0, |default| default.fold().literal_bytes()).max(padding)
+    };
+    (0..table.fields.len()).map(bytes_of).sum()
 }
