@@ -230,3 +230,24 @@ async fn a_new_sink_takes_over_a_former_sinks_table_only_as_that_left_it() {
     sql.fails_with("boards", "it has rows that no sink wrote").await;
     assert_eq!(database.rows("TABLE live.loads").await, json!([["8", "8", "8"]]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sink_whose_server_does_not_answer_is_not_shown_as_running() {
+    let database = Database::start().await;
+    let Engine { sql, .. } = &database.engine(&[]);
+    database.run("CREATE SCHEMA live").await;
+    sql.run(&format!("{SCHEMA}; {}", create_sink(&database))).await;
+    all_are_delivered(&database, sql).await;
+    let hang = "
+        CREATE TABLE live.brake AS SELECT 1 AS applied;
+        CREATE FUNCTION live.hang() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN WHILE EXISTS (TABLE live.brake) LOOP PERFORM pg_sleep(0.1); END LOOP; RETURN NULL; END';
+        CREATE TRIGGER hang AFTER INSERT ON live.loads EXECUTE FUNCTION live.hang()";
+    database.run(hang).await;
+    sql.shows("boards", |line| line["status"] == "running").await;
+    sql.run("INSERT INTO scans VALUES (40, 1)").await;
+    sql.shows("boards", |line| line["status"] == "starting").await;
+    database.run("DELETE FROM live.brake").await;
+    sql.shows("boards", |line| line["status"] == "running").await;
+    all_are_delivered(&database, sql).await;
+}
