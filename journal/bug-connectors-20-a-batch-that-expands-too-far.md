@@ -4,12 +4,17 @@
 
 **Cause.** librdkafka expands every batch of a fetch whole. It limits only zstd, and its refusal was taken for an outage.
 
-**Fix.** Only the first half is fixed. The limit is a quarter of the budget, and no less than 100 MB. A batch that the client will not expand is refused as one range of
+**Fix.** The limit is a quarter of the budget, and no less than 100 MB. A batch that the client will not expand is refused as one range of
 offsets, whose end is found by a search (`crates/connectors/src/kafka/source/unreadable.rs`), and the source goes on.
 
-The overrun remains. librdkafka 2.16 has no setting or callback that limits gzip, LZ4 or Snappy, or the sum of a fetch's batches, and it never hands over a batch that it has not expanded.
-Building it without zlib would refuse all gzip. A fix needs a change to librdkafka, or a client of our own for fetching.
+librdkafka 2.16 has no setting or callback that limits gzip or LZ4, or the sum of a fetch's batches. For gzip, LZ4 and Snappy, whose ratios are bounded, the sum is limited by fetching
+little enough (`crates/connectors/src/kafka/limits.rs`). The rest is done by the linker's `--wrap`, which puts four small functions between the library and its own
+(`crates/deltaflow/src/decompression.rs`). They measure a batch of gzip or LZ4 before it is expanded, and cut a fetch short once its zstd batches have taken an eighth of the budget.
+A patched copy of the library would have had to be kept in the repository, and a client of our own would have had to repeat its TLS, SASL and transactions.
 
-**Test.** `a_batch_that_expands_too_far_is_refused_and_the_records_around_it_arrive` in `testing/program/cluster/kafka/sources.rs`.
+**Test.** `a_batch_that_expands_too_far_is_refused_and_the_records_around_it_arrive` and `compressed_batches_of_any_size_and_number_are_read_within_the_memory` in `testing/program/cluster/kafka/sources.rs`.
 
 **Cost.** The records of such a batch are not applied, and one refused record stands for them all. The search takes about twenty short connections for a hundred records.
+A fetch asks for about an 8,000th of the budget, so a distant broker is read more slowly. A million small records took 3.2 s in place of 2.2 s with 256 MiB, and no longer with 4 GiB.
+The wrappers are the program's only unsafe code, work only on Linux, and depend on four internal signatures, which must be compared when librdkafka is upgraded.
+The limits hold for each connection to a broker. A batch in Snappy is not measured, and expands at most 22 times.

@@ -1,18 +1,23 @@
-# Debezium sends null for an unchanged large value, which is still open
+# Debezium's null for an unchanged large value overwrote it
 
 **How it showed.** An update of another column overwrote a large `float8[]` with null.
 
-**Cause.** Debezium has no placeholder for `numeric` and for some arrays, and sends null where PostgreSQL has left a
-value out.
+**Cause.** Debezium has no placeholder for `numeric`, `bit varying` and most arrays, and sends null where PostgreSQL has
+left a value out. We compared the events of Debezium 3.7 for `SET version = 2` and for `SET version = 2, large = NULL`.
+They differ only in their times, transaction ids and positions in the WAL, so no reader can apply both rightly.
 
-**What was tried.** We compared the events of Debezium 3.7 for `SET version = 2` and for `SET version = 2, large =
-NULL`. They have the same schema, a null `before` and the same `after`, and differ only in their times, transaction ids
-and positions in the WAL. So no reader of the topic can apply both rightly.
+**Fix.** Both are refused, but only if the earlier value may have been out of line
+(`crates/connectors/src/kafka/source/omitted.rs`). Before a commit, the source looks up the rows of the updates that have
+no `before` and a null in such a column, and follows them through the commit's records. PostgreSQL moves a value out only
+if it has more than 24 bytes and is the largest in a row of more than 2 kB. So a value is in doubt if its size times the
+number of the event's columns, plus the row's numerics, passes that.
 
-What is left is to refuse both. Refusing every update that has no `before` and a null in such a column would stop
-ordinary tables. Refusing only those whose stored value is large needs a read of the table before each commit, and still
-refuses good updates. Size is also a weak sign, since PostgreSQL may move a value of a few dozen bytes out of a wide
-row. That was not built.
+One case is open, as found-330. If the table does not hold the earlier value, there is nothing to go by. That is so after
+a change of the key, which arrives as a delete and a create on any two partitions, and when the source began after the
+row was created. Refusing every such null would refuse most rows of a compacted topic that have one. The estimate of the
+size also assumes PostgreSQL's default storage settings, and that Debezium sends most of the columns.
 
-**Test.** `testing/known_issues/connectors/found-176-debezium-sends-null-for-an-unchanged-value.py`, which is expected
-to fail.
+**Test.** `an_update_is_refused_if_its_null_may_stand_for_a_large_value` in `testing/program/cluster/kafka/sources.rs`.
+
+**Cost.** A real update of such a value to null is refused too, as are later updates of that row, until the table has
+`REPLICA IDENTITY FULL`. A commit with a null in such a column takes one lookup, and so needs a replica.

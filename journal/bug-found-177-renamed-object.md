@@ -8,10 +8,8 @@ the source was `running`. The other `reg` types and `aclitem` were alike.
 **Fix.** If a published column uses such a type, even within a domain, an array or a composite, the check of the catalog
 covers all objects of that kind, the schemas and the search path. A change leads to a snapshot.
 
-One case is open, as found-244.
-The catalog cannot show an object that came and went between two checks, or a role, an index or a sequence that was
-renamed and renamed back between them. A row that names it and is written just then keeps that name. Temporary objects
-are not covered.
+The catalog cannot show a name that came and went between two checks, which is
+[found-244](bug-found-244-name-that-came-and-went.md).
 
 **Test.** `an_object_that_is_renamed_upstream_is_renamed_in_the_rows_that_name_it` in
 `testing/program/cluster/postgres/changes.rs`.

@@ -11,7 +11,8 @@ When it starts, and whenever a connection to a broker has ended, it reads from t
 or another lies between it and the source's offset, the source stops and records that.
 
 A record that is merely gone proves nothing, since retention and compaction remove records. So a loss is still missed if
-the partition has no committed record left at those offsets.
+the partition has no committed record left at those offsets, which
+[found-332](bug-found-332-last-record-that-is-gone.md) narrows.
 
 **Test.** `a_source_stops_at_a_partition_that_has_lost_records_and_has_grown_past_its_offset` in
 `testing/program/cluster/kafka/sources.rs`.

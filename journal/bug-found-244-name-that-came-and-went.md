@@ -1,0 +1,21 @@
+# A source kept a name that came and went in a `regclass` column
+
+**How it showed.** One transaction created a table, inserted a row that named it, and dropped it. PostgreSQL then printed
+the former id, and the table here had the name.
+
+**Cause.** The fix of [found-177](bug-found-177-renamed-object.md) compares the catalog at two times, and both lack the
+table.
+
+**Fix.** Before each commit, the source asks PostgreSQL whether every name in the received rows is still the name of an
+object, and takes a snapshot if one is not (`crates/connectors/src/postgres/source/names.rs`).
+
+Two cases are open, as found-331. A name passes if it belongs to another object by now, which takes two indexes,
+sequences or roles that exchange names and exchange them back between two checks. The stream gives no ids, and the
+versions of those catalog rows are hidden for roles, and change with each `TRUNCATE` for indexes. And a temporary object
+may be dropped after the check. Watching those would take a snapshot for each temporary table that anybody creates.
+
+**Test.** `a_name_that_came_and_went_upstream_is_not_kept` in `testing/program/cluster/postgres/changes.rs`.
+
+**Cost.** A commit takes one more query for each such column that it has values of. A value within a domain or a
+composite is checked by a cast, so one that names an overloaded function, or a schema that the source may not use, leads
+to a needless snapshot.
