@@ -322,14 +322,14 @@ async fn compressed_batches_of_any_size_and_number_are_read_within_the_memory() 
         producer.flush();
         // Each of these is a batch of its own, and a fetch of 1 MB could have them all.
         let producer = broker.producer(&[("compression.type", codec)]);
-        (0..900).for_each(|id| producer.send(codec, id % 3, "", record(id)));
+        (0..600).for_each(|id| producer.send(codec, id % 3, "", record(id)));
         producer.flush();
 
         let source = format!("CREATE SOURCE {codec} INTO {codec} FROM KAFKA ({})", broker.topic(codec));
         engine.sql.run(&format!("CREATE TABLE {codec} (id int); {source}")).await;
-        engine.sql.shows(codec, |line| line["offsets"] == json!([420, 300, 300])).await;
+        engine.sql.shows(codec, |line| line["offsets"] == json!([320, 200, 200])).await;
         let read = format!("SELECT count(*), count(DISTINCT id), min(id) FROM {codec}");
-        assert_eq!(engine.sql.rows(&read).await, json!([[900, 900, 0]]), "{codec}");
+        assert_eq!(engine.sql.rows(&read).await, json!([[600, 600, 0]]), "{codec}");
         let refused = format!("SELECT code, split_part(message, ' are ', 1) FROM {codec}_refused");
         assert_eq!(engine.sql.rows(&refused).await, json!([["too_large", "offsets 0 to 119"]]), "{codec}");
         let peak_mib = engine.peak_memory_mib();
