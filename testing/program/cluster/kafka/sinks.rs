@@ -206,19 +206,21 @@ async fn a_sink_reads_back_a_topic_that_compresses_well_within_its_memory() {
     let broker = Broker::with(&["loads"]).await;
     let engine = broker.engine_with(&["--memory", "256MiB"]);
     let sql = &engine.sql;
-    sql.run("CREATE TABLE t (id int); CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', 300000) FROM t").await;
+    let columns = "id, repeat('x', 100000) AS x, repeat('y', 100000) AS y, repeat('z', 100000) AS z";
+    sql.run(&format!("CREATE TABLE t (id int); CREATE MATERIALIZED VIEW v AS SELECT {columns} FROM t")).await;
     sql.has_delivered("k", sql.run(&format!("CREATE SINK k FROM v INTO KAFKA ({})", broker.topic("loads"))).await)
         .await;
-    for first in (0..2000).step_by(100) {
+    for first in (0..1200).step_by(100) {
         sql.has_delivered("k", sql.run(&format!("INSERT INTO t SELECT generate_series({first}, {first} + 99)")).await)
             .await;
     }
     let before_mib = engine.peak_memory_mib();
-    let replaced = sql.run("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, repeat('x', 1) FROM t").await;
+    let replaced =
+        sql.run(&format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT {columns} FROM t WHERE id > 0")).await;
     sql.has_delivered("k", replaced + 1).await;
     let peak_mib = engine.peak_memory_mib();
     println!("the peak went from {before_mib} MiB to {peak_mib} MiB");
-    assert!(peak_mib < before_mib + 256);
+    assert!(peak_mib < before_mib + 128);
 }
 
 #[tokio::test]
