@@ -171,7 +171,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-173](bug-found-173-revoked-while-opening.md): A revoked grant did not end a subscription that was waiting for its first answer
 - [found-174](bug-found-174-staging-names.md): A role could stop a source by taking the name of its staging table
 - [found-175](bug-found-175-row-spoilt-before-its-snapshot.md): A row that fitted stayed missing if it had been spoilt again before its snapshot
-- [found-176](bug-found-176-null-for-an-unchanged-value.md): Debezium sends null for an unchanged large value, which is still open
+- [found-176](bug-found-176-null-for-an-unchanged-value.md): Debezium's null for an unchanged large value overwrote it
 - [found-177](bug-found-177-renamed-object.md): A source kept the old name of an object in a `regclass` column
 - [found-180](bug-found-180-now-compared-twice.md): A column that depends on now() made a view compute all the others, if it was compared with now()
 - [found-181](bug-found-181-pages-repeat-copies.md): Pages repeated the copies of a row after their table gained a column
@@ -194,6 +194,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-241](bug-found-241-equal-keys-in-other-forms.md): A keyed sink deleted a row whose key had changed to an equal value
 - [found-242](bug-found-242-renamed-column-of-a-sink.md): A sink carried on after another column had taken the name of one of its own
 - [found-243](bug-found-243-rows-of-an-older-transaction.md): A new sink deleted rows that an older transaction had put in a former sink's table
+- [found-244](bug-found-244-name-that-came-and-went.md): A source kept a name that came and went in a `regclass` column
 - [found-250](bug-found-250-slow-ad-hoc-queries-in-turn.md): Slow ad-hoc queries in turn prevented every checkpoint
 - [found-251](bug-found-251-slow-live-query-across-a-restart.md): A restart excused a slow live query for ever
 - [found-255](bug-found-255-a-waiting-read-outlived-its-grant.md): A read that waited for a view outlived its grant
@@ -201,9 +202,24 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-257](bug-found-257-a-purge-failed-a-replacement.md): A purge failed a replacement that was being backfilled
 - [found-258](bug-found-258-a-granted-view-named-hidden-objects.md): A granted view told a role the names of what it may not see
 - [found-271](bug-found-271-a-leader-that-cannot-call-kept-a-spare-idle.md): A worker that could be called but could not call kept a healthy one idle
+- [found-280](bug-found-280-burst-of-ticks-stalls-a-replay.md): A burst of ticks stalled a replay for good
 - [found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md): A view that was suspended and resumed was reported as dropped
 - [found-285](bug-found-285-script-refused-after-its-commit.md): A script was refused as overloaded after it had committed
 - [found-286](bug-found-286-replacement-waited-for-a-suspended-shadow-view.md): A transaction that replaced a view twice failed if a dependent was suspended
+- [found-290](bug-found-290-ties-are-read-for-each-part.md): A rank read all its ties again for each part of a large change
+- [found-300](bug-found-300-incomplete-checkpoint-counted-as-saved.md): A checkpoint that lacked a part counted as saved
+- [found-301](bug-found-301-rebuild-excuses-a-live-query-for-ever.md): A rebuild excused a slow live query for ever
+- [found-302](bug-found-302-rolling-back-in-place-sticks.md): Rolling back in place to 0.1.0 sticks if a replica has several processes
+- [found-303](bug-found-303-waiting-worker-hides-lost-messages.md): A worker that waited for a checkpoint hid the loss of exchange messages
+- [found-310](bug-found-310-one-large-group-holds-up-a-worker.md): One very large group held up the other views of its worker
+- [found-311](bug-found-311-live-queries-blamed-for-each-other.md): Live queries that began together were stopped for waiting for each other
+- [found-312](bug-found-312-many-merges-of-wide-rows.md): Hundreds of views each held a merge of wide rows
+- [found-313](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md): A lagging view delays the restart of a large replica
+- [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
+- [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well
+- [found-334](bug-found-334-debezium-bytes-in-hexadecimal.md): Debezium's bytes in hexadecimal were read as Base64
+- [found-335](bug-found-335-sink-that-waits-is-shown-as-running.md): A sink whose server was paused said that it was running
+- [found-336](bug-found-336-backlog-with-large-defaults.md): A backlog of small records for a table with a large default overran the memory
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
