@@ -60,8 +60,8 @@ impl SkippedCheckpoints {
 /// Chooses the checkpoint that a new replica starts from, or `None` if it is to start from the log's tables.
 ///
 /// Starting from the tables may make all other shards compute their views again. So if there are other shards, and another
-/// replica of this one is running, it waits for that replica to take a checkpoint. It starts a new build only once the
-/// shard's state is known to be lost.
+/// replica of this one is running, it waits for that replica to take a checkpoint. But if that replica has yet to catch up,
+/// and the current build can still be joined, it joins. It starts a new build only once the shard's state is known to be lost.
 pub(super) async fn choose_start(
     node: &WorkerNode,
     writer: &Writer,
@@ -101,7 +101,9 @@ pub(super) async fn choose_start(
         }
 
         let has_senior = node.slot_assignment.has_senior(node).await;
-        if !has_senior && skipped.unjoinable != Some(build) && node.host.log.base_at(build.base).await?.is_some() {
+        // A senior that has yet to catch up may be on a slow machine, and no view answers until one of the two has.
+        let is_served = has_senior && !node.slot_assignment.is_senior_behind(node).await;
+        if !is_served && skipped.unjoinable != Some(build) && node.host.log.base_at(build.base).await?.is_some() {
             return Ok(None);
         }
         let is_lost = !has_senior && is_state_lost(node).await;

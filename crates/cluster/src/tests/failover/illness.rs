@@ -79,9 +79,19 @@ async fn an_idle_worker_that_lets_its_turn_pass_is_passed_over() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_does_not_wait_for_the_checkpoint_of_one_that_is_stuck() {
+    rebuild_beside(WorkerStatus::Leading { members: vec![0], trails: None, is_stuck: true }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_wait_for_the_checkpoint_of_one_that_is_slow_to_compute_its_views() {
+    rebuild_beside(WorkerStatus::Leading { members: vec![0], trails: None, is_stuck: false }).await;
+}
+
+/// Starts a new build of two shards, whose views must come back although the first worker only ever reports `status`.
+async fn rebuild_beside(status: WorkerStatus) {
     let mut world = TestWorld::new().await;
     let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
-    let _hung = cluster.hang(0, WorkerStatus::Leading { members: vec![0], trails: None, is_stuck: true });
+    let _hung = cluster.hang(0, status);
     let old = world.head().await.catalog.build(0);
     crate::replica::rebuild(&world.host("worker-0"), &world.writer, old).await.unwrap();
     let stamp = world.head().await.time;
