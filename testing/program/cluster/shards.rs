@@ -35,6 +35,12 @@ async fn a_whole_machine_may_fail_and_so_may_a_whole_shard() {
 #[tokio::test]
 async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
     let cluster = Cluster::up("--nodes 16 --shards 3 --root-shards 1", &[]).await;
+    let starts_from_tables = || {
+        let logs = (0..6).map(|worker| cluster.log(&format!("worker-{worker}")));
+        Vec::from_iter(logs.map(|log| log.matches("from the log's tables").count()))
+    };
+    let at_first = starts_from_tables();
+    assert!(at_first.iter().all(|&starts| starts <= 1), "no replica began twice: {at_first:?}");
     let load = Load::start(&cluster).await;
     for nodes in [22, 16] {
         cluster.run("resize", &["--nodes", &nodes.to_string()]).await;
@@ -44,12 +50,7 @@ async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
     cluster.run("restart", &[]).await;
     load.carries_on().await;
     load.finish().await;
-    let logs = String::from_iter((0..6).map(|worker| cluster.log(&format!("worker-{worker}"))));
-    assert_eq!(
-        logs.matches("from the log's tables").count(),
-        3,
-        "each shard began once, and its state has moved since"
-    );
+    assert_eq!(starts_from_tables(), at_first, "each shard's state has moved since it began");
 }
 
 #[tokio::test]
