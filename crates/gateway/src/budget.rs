@@ -64,9 +64,19 @@ impl Allowance {
             Error::new(Code::Overloaded, "this node holds as much unfinished input as it may")
                 .with_hint("Send it again shortly, or to another node.")
         })?;
+        self.add(bytes);
+        Ok(())
+    }
+
+    /// Takes `bytes` more even if the budget lacks them, for what cannot be refused. Later requests find less room.
+    pub(crate) fn overdraw(&mut self, bytes: usize) {
+        self.budget.spent_bytes.fetch_add(bytes, Relaxed);
+        self.add(bytes);
+    }
+
+    fn add(&mut self, bytes: usize) {
         self.bytes += bytes;
         self.charge.iter_mut().for_each(|charge| charge.grow(bytes));
-        Ok(())
     }
 }
 

@@ -670,3 +670,20 @@ async fn lookups_that_would_need_much_memory_are_left_to_the_workers() {
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
     assert!(peak.parse::<usize>().unwrap() < 700 << 10, "the server took {peak} kB");
 }
+
+#[tokio::test]
+async fn unread_lists_of_refused_rows_count_against_a_tokens_share_of_the_input_buffer() {
+    let depot = Depot::open().await;
+    let truck = depot.client("truck", "scanner").await;
+    // Each response has over 40 MB, so at most seven fit in a token's share.
+    let body = Bytes::from(format!("parcel\n{}", format!("{}\n", "\x01".repeat(60)).repeat(100_000)));
+    let mut unread = Vec::new();
+    while unread.last().is_none_or(|response: &reqwest::Response| response.status() == 422) {
+        assert!(unread.len() < 12, "the gateway holds every response");
+        unread.push(truck.batch("scans", "text/csv", body.clone()).send().await.unwrap());
+    }
+    assert_eq!(unread.last().unwrap().status(), 429);
+    scan(&depot.owner, "other").await.expect(200);
+    let first: serde_json::Value = serde_json::from_slice(&unread.swap_remove(0).bytes().await.unwrap()).unwrap();
+    assert_eq!(first["error"]["rows"][99_999]["row"], 99_999);
+}

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use aws_lc_rs::digest::{Context, SHA256};
+use axum::body::{Body, HttpBody};
 use axum::extract::{Path, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -18,6 +19,7 @@ use deltaflow_catalog::{Catalog, Item, Privilege};
 use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
 use deltaflow_log::{Batch, BatchFingerprint, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table};
+use futures::stream;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -27,6 +29,7 @@ use super::{body, equal_rows};
 use crate::Gateway;
 use crate::access::{Principal, RateUnit};
 use crate::budget::Allowance;
+use crate::follow::PIECE_BYTES;
 use crate::offload::{QUICK_ROWS, offload_decoding, offload_if};
 use crate::operations::SessionActivity;
 
@@ -141,7 +144,24 @@ pub(super) async fn accept(
     // The response lists every refused row, so a long one is written on a blocking thread.
     let listed_rows = outcome.as_ref().map_or_else(|failure| failure.rows.len(), |receipt| receipt.refused.len());
     let respond = move || outcome.map_or_else(IntoResponse::into_response, |receipt| acknowledge(&receipt));
-    Ok(offload_if(listed_rows > QUICK_ROWS, respond).await)
+    Ok(charged(offload_if(listed_rows > QUICK_ROWS, respond).await, gateway.allowance(&caller)).await)
+}
+
+/// Counts a long `response` as input until it has been sent, since a client may leave one unread on every connection.
+async fn charged(response: Response, mut allowance: Allowance) -> Response {
+    if response.body().size_hint().lower() <= PIECE_BYTES as u64 {
+        return response;
+    }
+    let (mut head, body) = response.into_parts();
+    let text = axum::body::to_bytes(body, usize::MAX).await.expect("the body is in memory");
+    allowance.overdraw(text.len());
+    head.headers.insert(header::CONTENT_LENGTH, text.len().into());
+    let pieces = stream::unfold((text, allowance), async |(mut rest, allowance)| {
+        // A piece is copied, or the last ones would keep the whole text in the connection's buffer.
+        let piece = rest.split_to(rest.len().min(PIECE_BYTES)).to_vec();
+        (!piece.is_empty()).then_some((Ok::<_, Error>(piece), (rest, allowance)))
+    });
+    Response::from_parts(head, Body::from_stream(pieces))
 }
 
 impl BatchHeaders {
@@ -277,6 +297,11 @@ impl Upload {
         let batch = self.decode(gateway, caller, table.clone()).await?;
         // The right may have been revoked while the body arrived, or while it waited to be decoded.
         self.batch_headers.authorize(gateway, caller, name)?;
+        // The response will list these rows, and by then it cannot be refused.
+        let listed_bytes: usize = batch.malformed.iter().map(|row| size_of_val(row) + row.error.message.len()).sum();
+        if listed_bytes > PIECE_BYTES {
+            self.allowance.grow((self.body.len() + listed_bytes).saturating_sub(self.allowance.bytes()))?;
+        }
         // A row may look malformed only because it has a column that was added a moment ago. Such a row must not be
         // skipped.
         let is_stale = async || Ok::<_, Error>(gateway.writer.head().await?.catalog.table(table.id) != Some(table));
