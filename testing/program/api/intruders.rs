@@ -687,3 +687,21 @@ async fn unread_lists_of_refused_rows_count_against_a_tokens_share_of_the_input_
     let first: serde_json::Value = serde_json::from_slice(&unread.swap_remove(0).bytes().await.unwrap()).unwrap();
     assert_eq!(first["error"]["rows"][99_999]["row"], 99_999);
 }
+
+#[tokio::test]
+async fn a_transaction_cannot_read_more_of_its_own_rows_than_there_is_memory_for() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, client) = launch_with(program, data.path(), &["--memory=256MiB"]).await;
+    while client.get("/readyz").await.status != 200 {}
+    client.sql("CREATE TABLE t (a int, b int, c int, d int); CREATE TABLE other (a int)").await.expect(200);
+    let script = |rows, read| {
+        format!(
+            "BEGIN; INSERT INTO t (a) SELECT 1 FROM generate_series(1, {rows}); SELECT count(*) FROM {read}; COMMIT"
+        )
+    };
+    client.sql(&script(300_000, "t")).await.fails(413, "too_large");
+    client.sql(&script(300_000, "other")).await.expect(200);
+    client.sql(&script(30_000, "t")).await.expect(200);
+    assert_eq!(client.rows("SELECT count(*) FROM t").await, json!([[330_000]]));
+}

@@ -3,12 +3,35 @@
 //! The query is rewritten to mention only what is committed. A table that the transaction has changed becomes that
 //! table less one constant and plus another; a materialized view that this affects, or that is new, becomes its query.
 
+use deltaflow_codec::decode::variable_bytes;
 use deltaflow_ir::{JoinType, Operator, Relation};
-use deltaflow_model::{Chunk, Table, Type, ValueRef};
+use deltaflow_model::{Chunk, Diff, Table, Type, Value, ValueRef};
 use deltaflow_scalar::{Comparison, Expr};
 use foldhash::HashMap;
 
 use super::transaction::Transaction;
+
+/// How many times a constant's rows are in memory while its query is planned and run, as measured in one process.
+const COPIES_OF_A_CONSTANT: usize = 10;
+
+/// Estimates the memory that the constants which [`apply`] puts in `relation` take until the query has ended.
+pub(super) fn estimate_bytes(relation: &Relation, transaction: &Transaction) -> usize {
+    if transaction.changes.is_empty() {
+        return 0;
+    }
+    let of_table = |name: &String| {
+        let net = transaction.changes.net(name)?;
+        let has_key = !transaction.catalog().get(name)?.as_table()?.key.is_empty();
+        let of_row = |(row, diff): (usize, &Diff)| {
+            let values = net.row(row).map(|value| size_of::<Value>() + variable_bytes(value)).sum::<usize>();
+            // A key's change is listed once to remove its old row, and once more if there is a new one.
+            let listings = if has_key { 1 + usize::from(*diff > 0) } else { diff.unsigned_abs() as usize };
+            listings * (size_of::<Vec<Value>>() + values)
+        };
+        Some(net.diffs().iter().enumerate().map(of_row).sum::<usize>())
+    };
+    COPIES_OF_A_CONSTANT * transaction.catalog().tables_under(relation).iter().filter_map(of_table).sum::<usize>()
+}
 
 /// Rewrites `relation` so that it includes the transaction's uncommitted changes.
 pub(super) fn apply(relation: &Relation, transaction: &Transaction) -> Relation {

@@ -190,6 +190,11 @@ impl SqlSession {
     }
 
     async fn query(&self, relation: &Relation) -> Result<Content> {
+        let own_bytes = overlay::estimate_bytes(relation, &self.transaction);
+        let room = (own_bytes > 0).then(|| self.gateway.charge_statement(&self.caller, own_bytes));
+        let _room = room.transpose().map_err(|error| {
+            error.with_hint("The statement reads many rows that its own transaction has changed. COMMIT first.")
+        })?;
         // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
         let relation = overlay::apply(relation, &self.transaction);
         let rights = self.gateway.rights(&self.caller)?;
