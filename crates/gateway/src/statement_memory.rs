@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use deltaflow_model::{Code, Error, Result};
+use deltaflow_model::{Code, Error, Field, Result};
 
 use crate::budget::AccountCharge;
 
@@ -90,6 +90,11 @@ impl StatementMemory {
             .with_detail("That includes the statements of all open transactions, and those that are prepared. A limited token may take only as much as it leaves free.")
             .with_hint("Send shorter statements, commit more often, or use COPY.")
     }
+}
+
+/// The memory that a list of `columns` takes.
+pub(crate) fn columns_bytes(columns: &[Field]) -> usize {
+    size_of_val(columns) + columns.iter().map(|column| column.name.len()).sum::<usize>()
 }
 
 /// Estimates the memory that parsing and binding `script` take, without allocating any.

@@ -705,3 +705,17 @@ async fn a_transaction_cannot_read_more_of_its_own_rows_than_there_is_memory_for
     client.sql(&script(30_000, "t")).await.expect(200);
     assert_eq!(client.rows("SELECT count(*) FROM t").await, json!([[330_000]]));
 }
+
+#[tokio::test]
+async fn the_names_of_a_results_columns_are_limited_and_count_against_a_roles_memory() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard MEMORY LIMIT 4 MB").await.expect(200);
+    let wall = connect(&depot, "wall", "dashboard").await;
+    let query =
+        |stars| format!("WITH a AS (SELECT 1 AS {}) SELECT {} FROM a", "x".repeat(2_000), vec!["*"; stars].join(","));
+    assert!(is_too_large(wall.batch_execute(&query(1_000)).await.err()));
+    // The texts of these take under 3 MB of the role's memory, and their columns 2 MB.
+    let query = query(100);
+    let prepared = join_all((0..10).map(|_| wall.prepare(&query))).await;
+    assert!(prepared[0].is_ok() && is_too_large(prepared.into_iter().find_map(Result::err)));
+}

@@ -49,11 +49,10 @@ impl Connection {
                 let subscribe = self.session.subscription(call, &description.parameters).await?;
                 let columns = subscribe.map_or(description.fields, |subscribe| subscribe::columns(&subscribe));
                 let columns = columns.filter(|_| parsed.declared_cursor().is_none()).map(Arc::from);
-                Prepared {
-                    call: Some(call.clone().prepared()),
-                    parameters: description.parameters,
-                    columns: columns.or_else(|| Some(self.fetched(call)?.0)),
-                }
+                let columns = columns.or_else(|| Some(self.fetched(call)?.0));
+                let call =
+                    self.session.with_columns(call.clone().prepared(), columns.as_deref().unwrap_or_default())?;
+                Prepared { call: Some(call), parameters: description.parameters, columns }
             }
             _ => {
                 return Err(

@@ -11,6 +11,7 @@ use crate::follow::{self, ReaderRoom, ViewFollower};
 use crate::listing::RowListing;
 use crate::read::Answer;
 use crate::session::{SqlSession, StatementCall};
+use crate::statement_memory::columns_bytes;
 
 /// A prepared statement, with the types of its parameters and of its result.
 pub(super) struct Prepared {
@@ -68,7 +69,8 @@ impl RowCursor {
 
     pub(super) fn heap_bytes(&self) -> usize {
         match self {
-            Self::Rows { answer, .. } => answer.rows.unshared_bytes(),
+            // The portal has a copy of the columns.
+            Self::Rows { answer, .. } => answer.rows.unshared_bytes() + 2 * columns_bytes(&answer.fields),
             // The rows of a subscription are shared.
             Self::Changes(_) => follow::PIECE_BYTES,
         }

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use deltaflow_codec::decode::QUICK_TEXT_BYTES;
-use deltaflow_model::{Result, Type, Value};
+use deltaflow_model::{Field, Result, Type, Value};
 use deltaflow_sql::Settings;
 
 use super::call::StatementCall;
 use super::state::SqlSession;
 use crate::budget::AccountCharge;
 use crate::offload::offload_if;
-use crate::statement_memory::estimate_bytes;
+use crate::statement_memory::{columns_bytes, estimate_bytes};
 
 /// About how many bytes of syntax tree one byte of a script becomes, if the script is dense with tokens.
 const SYNTAX_BYTES_A_BYTE: usize = 128;
@@ -59,6 +59,15 @@ impl SqlSession {
         let bytes = size_of_val(&*parameters) + parameters.iter().map(bytes).sum::<usize>();
         call.room.extend(self.room_for(bytes, bytes)?);
         Ok(StatementCall { parameters, ..call })
+    }
+
+    /// Charges a call for the description of its result, which `*` can make far longer than its text.
+    pub(crate) fn with_columns(&self, mut call: StatementCall, columns: &[Field]) -> Result<StatementCall> {
+        let bytes = columns_bytes(columns);
+        if bytes > CALL_BYTES {
+            call.room.extend(self.room_for(bytes, bytes)?);
+        }
+        Ok(call)
     }
 
     fn room_for(&self, for_role: usize, for_gateway: usize) -> Result<Vec<Arc<AccountCharge>>> {

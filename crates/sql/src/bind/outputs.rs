@@ -13,11 +13,15 @@ use crate::{names, types};
 
 /// The maximum number of columns in a select list, as in PostgreSQL.
 const MAX_OUTPUTS: usize = 1_664;
+/// The most bytes of names that `*` may copy into a select list. PostgreSQL's names, which have at most 63, always fit.
+const MAX_COPIED_NAME_BYTES: usize = 256 << 10;
 
 impl Binder<'_> {
     pub(super) fn outputs(&mut self, items: &[SelectItem]) -> Result<Vec<ScopeColumn>> {
         let mut outputs = Vec::new();
+        let mut copied_name_bytes = 0;
         for item in items {
+            let earlier = outputs.len();
             match item {
                 SelectItem::UnnamedExpr(ast::Expr::Function(call)) if gives_records(&call.name) => {
                     let fields = self.each_row_of(call)?.into_iter().map(|(_, field)| field);
@@ -52,6 +56,13 @@ impl Binder<'_> {
                     outputs.extend_from_slice(&self.range(&names::parts(name))?.columns);
                 }
                 other => return Err(unsupported(format_args!("SELECT {other}"))),
+            }
+            if let SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..) = item {
+                copied_name_bytes += outputs[earlier..].iter().map(|column| column.name.len()).sum::<usize>();
+            }
+            if copied_name_bytes > MAX_COPIED_NAME_BYTES {
+                let message = format!("the names that * selects may have at most {} kB", MAX_COPIED_NAME_BYTES >> 10);
+                return Err(Error::new(Code::TooLarge, message).with_hint("List the columns that you need."));
             }
             if outputs.len() > MAX_OUTPUTS {
                 return Err(too_complex(format!("It selects more than {MAX_OUTPUTS} columns.")));
