@@ -35,6 +35,11 @@ pub fn spend(bytes: usize) -> bool {
     !is_spent()
 }
 
+/// The bytes that the thread's meter has left, if it has one.
+pub fn room_bytes() -> Option<usize> {
+    ROOM_BYTES.get()
+}
+
 pub(crate) fn is_spent() -> bool {
     ROOM_BYTES.get() == Some(0)
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use deltaflow_catalog::{Catalog, View};
 use deltaflow_model::{Result, ViewId};
-use deltaflow_scalar::work;
+use deltaflow_scalar::{meter, work};
 
 use crate::errors::too_complex;
 
@@ -20,6 +20,9 @@ const PARSING_PASSES: usize = 5;
 const BINDING_BASE_UNITS: usize = 60_000_000;
 /// The further budget for each byte of a statement's text, of its parameters, and of the plain views that it reads.
 const BINDING_UNITS_PER_BYTE: usize = 600;
+/// The part of that budget which a statement has under any meter. It is enough to copy each value a few times.
+const UNMETERED_UNITS_PER_TOKEN: usize = 1_200;
+const UNMETERED_UNITS_PER_BYTE: usize = 16;
 
 /// Runs `parse` within the budget for a script whose tokens cost `pass_units` to read once.
 pub(crate) fn for_parsing<T>(pass_units: usize, parse: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -27,9 +30,14 @@ pub(crate) fn for_parsing<T>(pass_units: usize, parse: impl FnOnce() -> Result<T
         .unwrap_or_else(|| Err(too_complex("Parsing it would take too much time or memory.")))
 }
 
-/// Runs `bind` within the budget for binding and planning a statement of `text_bytes`.
-pub(crate) fn for_binding<T>(text_bytes: usize, bind: impl FnOnce() -> Result<T>) -> Result<T> {
-    work::within(BINDING_BASE_UNITS + BINDING_UNITS_PER_BYTE * text_bytes, bind)
+/// Runs `bind` within the budget for binding and planning a statement of so many `tokens` and `text_bytes`.
+///
+/// A unit may be a byte of memory, and a gateway reserves only a few bytes for each byte of a long value. So if the
+/// statement runs under a [`meter`], as a limited role's does, such values add little more than the meter allows.
+pub(crate) fn for_binding<T>(tokens: usize, text_bytes: usize, bind: impl FnOnce() -> Result<T>) -> Result<T> {
+    let unmetered = UNMETERED_UNITS_PER_TOKEN * tokens + UNMETERED_UNITS_PER_BYTE * text_bytes;
+    let most = meter::room_bytes().map_or(usize::MAX, |room_bytes| unmetered.saturating_add(room_bytes));
+    work::within(BINDING_BASE_UNITS + most.min(BINDING_UNITS_PER_BYTE * text_bytes), bind)
         .unwrap_or_else(|| Err(too_complex("Planning it and computing its constants would take too long.")))
 }
 

@@ -107,11 +107,12 @@ async fn a_short_text_does_not_swell_beyond_its_roles_memory() {
     }
     // The role's memory refuses the first of these, the limit on literals the second, and the budget of work the third.
     let concatenations = |copies| format!("SELECT {} FROM by_hub", vec!["$1 || hub"; copies].join(","));
-    for (query, parameter_bytes, code) in [
-        (format!("SELECT 'a' IN ({})", ["$1"; 1000].join(",")), 100_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
-        (concatenations(5), 1_000_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
-        (concatenations(50), 100_000, SqlState::STATEMENT_TOO_COMPLEX),
+    for (limit_mb, query, parameter_bytes, code) in [
+        (16, format!("SELECT 'a' IN ({})", ["$1"; 1000].join(",")), 100_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
+        (256, concatenations(5), 1_000_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
+        (16, concatenations(50), 100_000, SqlState::STATEMENT_TOO_COMPLEX),
     ] {
+        depot.owner.sql(&format!("ALTER ROLE dashboard MEMORY LIMIT {limit_mb} MB")).await.expect(200);
         let refusal = wall.query(&query, &[&"x".repeat(parameter_bytes)]).await.unwrap_err();
         assert_eq!(refusal.code(), Some(&code), "{}: {refusal:?}", &query[..50]);
     }
@@ -718,4 +719,18 @@ async fn the_names_of_a_results_columns_are_limited_and_count_against_a_roles_me
     let query = query(100);
     let prepared = join_all((0..10).map(|_| wall.prepare(&query))).await;
     assert!(prepared[0].is_ok() && is_too_large(prepared.into_iter().find_map(Result::err)));
+}
+
+#[tokio::test]
+async fn a_long_constant_buys_a_role_no_more_work_than_its_memory_allows() {
+    let depot = Depot::open().await;
+    let wall = depot.client("wall", "dashboard").await;
+    let list = (0..50).map(|n| format!("a::text || {n}")).join(",");
+    let query = format!(
+        "SELECT CASE WHEN false THEN '{}' || a IN ({list}) END FROM generate_series(1, 3) a",
+        "x".repeat(1_000_000)
+    );
+    wall.sql(&query).await.fails(400, "too_complex");
+    let ids = (1_000_000..1_100_000).join(",");
+    wall.sql(&format!("SELECT * FROM by_hub WHERE hub = ANY ('{{{ids}}}')")).await.expect(200);
 }

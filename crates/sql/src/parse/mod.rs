@@ -47,7 +47,8 @@ pub struct Parsed {
     /// If the statement is a `DECLARE`, the cursor that it declares. The `syntax` is then that of the cursor's query.
     cursor: Option<CursorDeclaration>,
     stack: StackSize,
-    /// The total length of the statement's tokens, which decides its budget for binding.
+    /// The number and the total length of the statement's tokens, which decide its budget for binding.
+    token_count: usize,
     text_bytes: usize,
     excerpt: Arc<str>,
 }
@@ -176,7 +177,8 @@ pub(crate) fn with_view_syntax<T>(
 impl Parsed {
     /// Runs `bind` on the statement's syntax, on a large enough stack and within the statement's budget of work.
     pub(crate) fn with_syntax<T>(&self, parameter_bytes: usize, bind: impl FnOnce(&Syntax) -> Result<T>) -> Result<T> {
-        self.stack.run(|| budget::for_binding(self.text_bytes + parameter_bytes, || bind(&self.syntax)))
+        self.stack
+            .run(|| budget::for_binding(self.token_count, self.text_bytes + parameter_bytes, || bind(&self.syntax)))
     }
 
     /// If the statement defines a table that starts with rows, the query for those rows. That is so for `CREATE TABLE
@@ -269,12 +271,13 @@ fn parse_one(tokens: &[TokenWithSpan], script: &mut ScriptCursor<'_>) -> Result<
     let tokens = respell::respelled(without_final);
     let stack = StackSize::of(&tokens)?;
     let text_bytes = tokens.iter().map(|token| text_bytes(&token.token)).sum();
+    let token_count = tokens.len();
     let mut cursor = None;
     let syntax = stack.run(|| syntax_of(tokens, is_final, &mut cursor)).map_err(|error| {
         let lacking = (error.code == Code::Syntax).then(|| unsupported::lacking_clause(written)).flatten();
         lacking.map_or(error, crate::errors::unsupported)
     })?;
-    let mut parsed = Parsed { syntax, cursor, stack, text_bytes, excerpt };
+    let mut parsed = Parsed { syntax, cursor, stack, token_count, text_bytes, excerpt };
     let text_of = |query: Option<&[TokenWithSpan]>| match query {
         Some(tokens @ [_, ..]) => Ok(start.text(tokens).to_owned()),
         _ => Err(Error::new(Code::Syntax, "syntax error: expected a query")),
