@@ -734,3 +734,18 @@ async fn a_long_constant_buys_a_role_no_more_work_than_its_memory_allows() {
     let ids = (1_000_000..1_100_000).join(",");
     wall.sql(&format!("SELECT * FROM by_hub WHERE hub = ANY ('{{{ids}}}')")).await.expect(200);
 }
+
+#[tokio::test]
+async fn a_role_cannot_push_an_administrators_definitions_out_of_the_audit_log() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 1").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    // Each of these statements takes 48 kB in a file, so together they fill more than two.
+    let script = format!("DROP MATERIALIZED VIEW IF EXISTS /*{}*/ nothing;", "\x01".repeat(8_000)).repeat(10);
+    for _ in 0..160 {
+        wall.sql(&script).await.expect(200);
+        depot.owner.sql("SHOW AUDIT LOG OF ACTIONS").await.expect(200);
+    }
+    let log = depot.owner.sql("SHOW AUDIT LOG OF DEFINITIONS LIMIT 10000").await.text;
+    assert!(log.contains("GRANT SELECT ON by_hub") && log.contains("DROP MATERIALIZED VIEW"));
+}

@@ -1,7 +1,8 @@
 //! Keeps the audit log in files of JSON lines, and repeats each record in the process's own log.
 //!
-//! Invariant: each kind of record has files of its own, so that a flood of refusals cannot push out a definition. No
-//! client waits for these files.
+//! Invariant: each kind of record has files of its own, so that a flood of refusals cannot push out a definition. So have
+//! the definitions and actions of limited roles, which thus cannot push out an administrator's. No client waits for these
+//! files.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -55,9 +56,9 @@ fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
         for job in [first].into_iter().chain(queue.try_iter()) {
             match job {
                 AuditFileJob::Append(record) => {
-                    let AuditEvent { kind, token, address, outcome, detail, .. } = &record.event;
+                    let AuditEvent { kind, token, address, outcome, detail, can_flood, .. } = &record.event;
                     tracing::info!(target: "audit", token, address, outcome, count = record.count, detail, "{kind}");
-                    let text = lines.entry(kind.clone()).or_default();
+                    let text = lines.entry(if *can_flood { of_roles(kind) } else { kind.clone() }).or_default();
                     serde_json::to_writer(&mut *text, &record).expect("a record is plain data");
                     text.push(b'\n');
                 }
@@ -70,9 +71,15 @@ fn serve(folder: &Path, queue: &mpsc::Receiver<AuditFileJob>) {
             }
         }
         for (kinds, limit, reply) in reads {
-            reply.send(kinds.iter().flat_map(|kind| latest(folder, kind.name(), limit)).collect()).ok();
+            let names = kinds.iter().flat_map(|kind| [kind.name().to_owned(), of_roles(kind.name())]);
+            reply.send(names.flat_map(|name| latest(folder, &name, limit)).collect()).ok();
         }
     }
+}
+
+/// The name of the files for the records of this `kind` that limited roles cause.
+fn of_roles(kind: &str) -> String {
+    format!("{kind}-of-roles")
 }
 
 fn append(folder: &Path, kind: &str, text: &[u8]) -> io::Result<()> {

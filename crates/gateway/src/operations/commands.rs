@@ -84,7 +84,7 @@ fn session_row(session: SessionListing) -> Vec<Value> {
 }
 
 fn audit_row(AuditRecord { time_ms, gateway, event, count }: AuditRecord) -> Vec<Value> {
-    let AuditEvent { kind, token, address, protocol, outcome, detail } = event;
+    let AuditEvent { kind, token, address, protocol, outcome, detail, .. } = event;
     let texts = [Some(gateway), Some(kind), token, address, protocol, Some(outcome)].map(text);
     [timestamp(time_ms)].into_iter().chain(texts).chain([count.cast_signed().into(), text(detail)]).collect()
 }
