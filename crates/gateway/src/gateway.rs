@@ -23,8 +23,10 @@ use crate::readiness::LatestTrial;
 use crate::recent_heads::RecentHeads;
 use crate::statement_memory::StatementMemory;
 
-/// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
-const IN_FLIGHT_BYTES: usize = 512 << 20;
+/// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`. It is half
+/// of the process's budget, within these bounds. The lesser lets a limited token send the largest `COPY`.
+const MIN_IN_FLIGHT_BYTES: usize = 256 << 20;
+const MAX_IN_FLIGHT_BYTES: usize = 512 << 20;
 
 /// Serves clients. It can't tell whether its log and its replicas are in this process or on other machines.
 #[derive(Clone)]
@@ -128,6 +130,7 @@ impl Gateway {
         token: Option<&str>,
         GatewayPlace { name, number, data, neighbours }: GatewayPlace<'_>,
     ) -> Self {
+        let in_flight_bytes = (replicas.row_store().budget_bytes() / 2).clamp(MIN_IN_FLIGHT_BYTES, MAX_IN_FLIGHT_BYTES);
         Self(Arc::new(Parts {
             writer,
             statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
@@ -135,7 +138,7 @@ impl Gateway {
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),
-            budget: ByteBudget::new(IN_FLIGHT_BYTES),
+            budget: ByteBudget::new(in_flight_bytes),
             answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
             counters: Counters::default(),
             recent_heads: RecentHeads::default(),

@@ -749,3 +749,25 @@ async fn a_role_cannot_push_an_administrators_definitions_out_of_the_audit_log()
     let log = depot.owner.sql("SHOW AUDIT LOG OF DEFINITIONS LIMIT 10000").await.text;
     assert!(log.contains("GRANT SELECT ON by_hub") && log.contains("DROP MATERIALIZED VIEW"));
 }
+
+#[tokio::test]
+async fn the_input_buffer_is_smaller_under_a_small_budget() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, client) = launch_with(program, data.path(), &["--memory=256MiB"]).await;
+    while client.get("/readyz").await.status != 200 {}
+    client.sql("CREATE TABLE t (s text)").await.expect(200);
+    let address = client.request(reqwest::Method::GET, "/").build().unwrap().url().authority().to_owned();
+    let head = format!(
+        "POST /v1/tables/t/rows HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n",
+        60 << 20
+    );
+    let unfinished = [head.as_bytes(), &vec![b'x'; 59 << 20]].concat();
+    let mut sockets = Vec::new();
+    for _ in 0..3 {
+        let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+        socket.write_all(&unfinished).await.unwrap();
+        sockets.push(socket);
+    }
+    client.csv("t", &"x".repeat(60 << 20)).await.fails(429, "overloaded");
+}
