@@ -15,6 +15,8 @@ use deltaflow_model::{Code, Error, Result};
 
 /// How many bytes a request must leave free for each byte that it holds, up to a quarter of the budget.
 const SPARE_FOR_EACH_BYTE: usize = 8;
+/// The most that is sent of an error's message, of its detail or of its hint.
+const MAX_ERROR_BYTES: usize = 32 << 10;
 
 /// A limit on the bytes that all allowances hold together. Clones share the count.
 #[derive(Clone)]
@@ -117,6 +119,11 @@ impl Drop for AccountCharge {
     fn drop(&mut self) {
         self.total.fetch_sub(self.amount, Relaxed);
     }
+}
+
+/// As much of an error's `text` as is sent. It may quote a name of any length, and no budget counts it while it is unread.
+pub(crate) fn error_text(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_ERROR_BYTES)]
 }
 
 #[cfg(test)]

@@ -771,3 +771,40 @@ async fn the_input_buffer_is_smaller_under_a_small_budget() {
     }
     client.csv("t", &"x".repeat(60 << 20)).await.fails(429, "overloaded");
 }
+
+#[tokio::test]
+async fn an_error_does_not_quote_a_huge_name_whole() {
+    let depot = Depot::open().await;
+    let query = format!("SELECT {}", "x".repeat(1_000_000));
+    assert!(depot.owner.sql(&query).await.text.len() < 100_000);
+    let refusal = connect(&depot, "wall", "dashboard").await.batch_execute(&query).await.unwrap_err();
+    assert!(refusal.as_db_error().unwrap().message().len() < 100_000);
+}
+
+#[tokio::test]
+async fn an_idle_connection_does_not_keep_the_room_of_its_longest_row() {
+    let data = TempDir::new().unwrap();
+    let mut program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    program.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--memory=512MiB", "--data"]);
+    program.arg(data.path()).env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG");
+    let mut server = program.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut log = BufReader::new(server.stderr.take().unwrap()).lines();
+    let address = loop {
+        let line = log.next_line().await.unwrap().expect("it says where it listens before it exits");
+        if let Some(address) = line.split(' ').find_map(|word| word.strip_prefix("pg=")) {
+            break format!("postgres://deltaflow@{address}");
+        }
+    };
+    tokio::spawn(async move { while let Ok(Some(_)) = log.next_line().await {} });
+    let query = format!("SELECT {} FROM (SELECT repeat('x', 100000) s) x", ["s"; 100].join(","));
+    let mut clients = Vec::new();
+    for _ in 0..80 {
+        let (client, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client.batch_execute(&query).await.unwrap();
+        clients.push(client);
+    }
+    let status = std::fs::read_to_string(format!("/proc/{}/status", server.id().unwrap())).unwrap();
+    let held = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB")).unwrap();
+    assert!(held.parse::<usize>().unwrap() < 512 << 10, "the server holds {held} kB");
+}

@@ -8,6 +8,8 @@ use deltaflow_log::Refusal;
 use deltaflow_model::{Code, Error};
 use serde::Serialize;
 
+use crate::budget::error_text;
+
 /// An error together with the HTTP status that it is sent with.
 #[derive(Debug)]
 pub(super) struct HttpFailure {
@@ -126,7 +128,8 @@ pub(super) struct RefusalJson<'a> {
 
 impl<'a> From<&'a Error> for ErrorJson<'a> {
     fn from(Error { code, message, detail, hint }: &'a Error) -> Self {
-        Self { code: code.name(), message, detail: detail.as_deref(), hint: hint.as_deref(), rows: Vec::new() }
+        let [detail, hint] = [detail, hint].map(|text| text.as_deref().map(error_text));
+        Self { code: code.name(), message: error_text(message), detail, hint, rows: Vec::new() }
     }
 }
 

@@ -8,7 +8,7 @@ use pgwire::messages::response::CommandComplete;
 use pgwire::messages::startup::ParameterStatus;
 
 use super::portal::{Portal, Prepared};
-use super::socket::{PostgresSocket, Stop};
+use super::socket::{PostgresSocket, Stop, shrink_output};
 use crate::Gateway;
 use crate::session::SqlSession;
 
@@ -55,6 +55,8 @@ impl Connection {
     /// Sends messages that are encoded already.
     pub(super) async fn send_encoded(&mut self, messages: &[u8]) -> Result<(), Stop> {
         self.socket.write_buffer_mut().extend_from_slice(messages);
-        Ok(self.socket.flush().await?)
+        self.socket.flush().await?;
+        shrink_output(&mut self.socket);
+        Ok(())
     }
 }

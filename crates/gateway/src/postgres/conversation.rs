@@ -12,7 +12,7 @@ use pgwire::messages::{PgWireBackendMessage as Backend, PgWireFrontendMessage as
 use super::connection::Connection;
 use super::portal::PortalLifetime;
 use super::rows::Formats;
-use super::socket::{Stop, error_info, fill, receive_checked};
+use super::socket::{Stop, error_info, fill, receive_checked, shrink_output};
 use crate::operations::SessionPhase;
 use crate::session::{Block, MAX_SCRIPT_BYTES};
 
@@ -74,6 +74,7 @@ impl Connection {
 
     /// Receives the next message, or closes the connection if it has been idle for longer than its role allows.
     async fn receive_in_time(&mut self) -> PgWireResult<Option<(Frontend, Result<(), Error>)>> {
+        shrink_output(&mut self.socket);
         let allowance = || self.gateway.allowance(&self.session.caller);
         let receiving = receive_checked(&mut self.socket, MAX_SCRIPT_BYTES, allowance);
         let Some(limit) = self.session.idle_timeout() else { return receiving.await };

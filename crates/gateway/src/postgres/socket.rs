@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::io;
 use std::task::Poll;
 
+use bytes::BytesMut;
 use deltaflow_model::{Code, Error};
 use futures::{SinkExt, StreamExt};
 use pgwire::error::{ErrorInfo, PgWireError, PgWireResult};
@@ -14,12 +15,14 @@ use pgwire::tokio::server::{MaybeTls, PgWireMessageServerCodec};
 use tokio::io::AsyncReadExt;
 use tokio_util::codec::{Decoder, Framed};
 
-use crate::budget::Allowance;
+use crate::budget::{Allowance, error_text};
 
 /// A message of up to this size is free of charge, so that ordinary statements are never refused for it.
 const UNCHARGED_BYTES: usize = 256 << 10;
 /// A message begins with its type and its length, which counts itself but not the type.
 const HEADER_BYTES: usize = 5;
+/// A connection keeps a buffer of less than this for its output. The usual pieces of an answer fit in one.
+const MAX_KEPT_OUTPUT_BYTES: usize = 1 << 20;
 const READ_BYTES: usize = 8 << 10;
 
 pub(super) type PostgresSocket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
@@ -75,6 +78,14 @@ pub(super) async fn receive_checked(
     }
     let verdict = check_text(kind, &message[HEADER_BYTES..]);
     Ok(socket.codec_mut().decode(&mut message)?.map(|message| (message, verdict)))
+}
+
+/// Gives back the room that a long message has left in the buffer for output, unless some of it has yet to be sent.
+pub(super) fn shrink_output(socket: &mut PostgresSocket) {
+    let buffer = socket.write_buffer_mut();
+    if buffer.is_empty() && buffer.try_reclaim(MAX_KEPT_OUTPUT_BYTES) {
+        *buffer = BytesMut::new();
+    }
 }
 
 /// Waits until the client has sent `bytes` that have not been received yet. Returns false if it hangs up first.
@@ -134,9 +145,10 @@ async fn refuse<T>(socket: &mut PostgresSocket, error: Error) -> PgWireResult<Op
 }
 
 pub(super) fn error_info(severity: &str, Error { code, message, detail, hint }: Error) -> ErrorInfo {
-    let mut info = ErrorInfo::new(severity.into(), code.sqlstate().into(), message);
-    info.detail = detail;
-    info.hint = hint;
+    let sent = |text: String| error_text(&text).to_owned();
+    let mut info = ErrorInfo::new(severity.into(), code.sqlstate().into(), sent(message));
+    info.detail = detail.map(sent);
+    info.hint = hint.map(sent);
     info
 }
 
