@@ -330,6 +330,18 @@ async fn a_gateway_lets_no_stranger_in_before_it_has_read_the_log() {
 }
 
 #[tokio::test]
+async fn revoking_the_last_token_lets_no_stranger_in() {
+    let gateways = TwoGateways::start(None, false).await;
+    let issued = gateways.near.bearing("sesame").rows("CREATE TOKEN ada FOR ROLE admin").await;
+    let ada = gateways.far.bearing(issued[0][1].as_str().unwrap());
+    while gateways.far.get("/v1/catalog").await.status != 401 {}
+    ada.sql("DROP TOKEN ada").await;
+    for client in [&ada, &gateways.far] {
+        client.get("/v1/catalog").await.fails(401, "unauthorized");
+    }
+}
+
+#[tokio::test]
 async fn a_stale_read_shows_a_revoked_token_nothing_from_after_its_revocation() {
     let gateways = TwoGateways::start(Some("sesame"), false).await;
     let owner = gateways.near.bearing("sesame");

@@ -1,0 +1,13 @@
+# Revoking the last token let everyone in
+
+**How it showed.** A server was restarted without its own token, and refused strangers as it should. An administrator then dropped all tokens, and a stranger could read every table.
+This is a sibling of [access-12](bug-access-12-open-while-starting.md).
+
+**Cause.** Such a gateway was open whenever the catalog had no token.
+
+**Fix.** A gateway that has once seen a token stays closed for as long as it runs.
+
+**Test.** `revoking_the_last_token_lets_no_stranger_in` in `testing/program/api/intruders.rs`.
+
+**Cost.** That gateway then lets nobody in, until a token is created at another or it is restarted. The catalog does not record that it once had tokens,
+so a gateway that is started afterwards without a token of its own is open, as any new server is.
