@@ -12,3 +12,8 @@ limited roles over a view have their own permits, of which a token has two.
 the fault `hostile-tokens` sends the cursor.
 
 **Cost.** A token has two reads at a time that no index serves, at each gateway.
+
+**The fix was later broken with wide rows.** It counted rows and not bytes, and still copied the rows that it held for each chunk. Four pages of a view of 2,000 rows
+of 19 kB took over 20 s, and a page could hold 10,000 rows of any size. Rows are now copied only when half of them can be dropped, and go through the disk beyond 16 MiB.
+A page of several rows that takes over 64 MiB is refused, which is the cost. The test is `a_page_of_wide_rows_is_sorted_through_the_disk_and_has_a_limit_in_bytes`
+in `testing/program/api/intruders.rs`.

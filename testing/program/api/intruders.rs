@@ -820,3 +820,18 @@ async fn an_idle_connection_does_not_keep_the_room_of_its_longest_row() {
     let held = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB")).unwrap();
     assert!(held.parse::<usize>().unwrap() < 512 << 10, "the server holds {held} kB");
 }
+
+#[tokio::test]
+async fn a_page_of_wide_rows_is_sorted_through_the_disk_and_has_a_limit_in_bytes() {
+    let engine = Engine::with("CREATE TABLE t (k int, s text); CREATE MATERIALIZED VIEW v AS SELECT * FROM t").await;
+    for first in [0, 400] {
+        let rows = format!("SELECT k, repeat(md5(k::text), 3000) FROM generate_series({first}, {first} + 399) k");
+        engine.sql(&format!("INSERT INTO t {rows}")).await.expect(200);
+    }
+    engine.get("/v1/views/v?order=k.desc&limit=800").await.fails(413, "too_large");
+    let first = engine.get("/v1/views/v?order=k.desc&limit=400").await.expect(200);
+    let cursor = first["next"].as_str().unwrap();
+    let second = engine.get(&format!("/v1/views/v?order=k.desc&limit=400&cursor={cursor}")).await.expect(200);
+    let keys = [&first, &second].into_iter().flat_map(|page| page["rows"].as_array().unwrap());
+    assert!(keys.map(|row| row[0].as_i64().unwrap()).eq((0..800).rev()) && second["next"].is_null());
+}

@@ -27,6 +27,8 @@ use crate::read::{Answer, Freshness, explain_broken};
 /// The most rows that a page picks out in memory. It is enough for the largest page, unless its cursor counts off many
 /// rows. Then they are sorted through the disk.
 const MAX_HELD_ROWS: usize = 12_000;
+/// Rows are also sorted through the disk once those that have been picked out take more than this.
+const MAX_HELD_BYTES: usize = 16 << 20;
 /// How many more rows than it needs a page asks of an index at first, if the index has only nearly its order.
 const FIRST_SPARE_ROWS: usize = 64;
 /// It asks for four times as many until they are enough, or are more than this, which no lookup would give.
@@ -127,21 +129,26 @@ impl Gateway {
 /// The rows of `content` that `query` selects. If it needs only some, few more than those are kept.
 fn filtered(content: Content, query: &PageQuery, store: &RowStore) -> Content {
     let filter = query.filter().prepare();
-    let passing = content.rows.stream().map(|rows| filter.apply(&rows).rows);
+    let mut passing = content.rows.stream().map(|rows| filter.apply(&rows).rows).filter(|rows| !rows.is_empty());
     let none = Chunk::empty(&Vec::from_iter(query.all_fields().iter().map(|field| field.ty.layout())));
-    let rows = match query.rows_needed().filter(|&needed| needed <= MAX_HELD_ROWS) {
-        Some(needed) => {
-            let keep_first = |kept: Chunk, more: Chunk| {
-                let rows = Chunk::concat(&[kept, more]);
-                if rows.len() > 2 * needed { rows.sort(&query.order).slice(0..needed) } else { rows }
-            };
-            passing.fold(none, keep_first).into()
+    let mut kept = vec![none.clone()];
+    if let Some(needed) = query.rows_needed().filter(|&needed| needed <= MAX_HELD_ROWS) {
+        let mut kept_rows = 0;
+        let mut kept_bytes = 0;
+        while kept_bytes <= MAX_HELD_BYTES {
+            let Some(more) = passing.next() else { return Content { rows: Chunk::concat(&kept).into(), ..content } };
+            kept_rows += more.len();
+            kept_bytes += more.heap_bytes();
+            kept.push(more);
+            if kept_rows > 2 * needed {
+                let first = Chunk::concat(&kept).sort(&query.order).slice(0..needed);
+                kept_rows = needed;
+                kept_bytes = first.heap_bytes();
+                kept = vec![first];
+            }
         }
-        None => {
-            let mut sorter = RowSorter::new(store, &none);
-            passing.for_each(|rows| sorter.push(rows));
-            sorter.finish()
-        }
-    };
-    Content { rows, ..content }
+    }
+    let mut sorter = RowSorter::new(store, &none);
+    kept.into_iter().chain(passing).for_each(|rows| sorter.push(rows));
+    Content { rows: sorter.finish(), ..content }
 }

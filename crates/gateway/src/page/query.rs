@@ -17,6 +17,8 @@ use super::cursor::{self, CursorKey, OrderHash, PageCursor, PagePlace, SentPlace
 
 /// The most bytes of values in a cursor, which has to fit in a URL.
 const MAX_POSITION_BYTES: usize = 2 << 10;
+/// The most that a page of several rows may take, since it is held in memory until it has been sent.
+const MAX_PAGE_BYTES: usize = 64 << 20;
 /// The most filters in one request.
 const MAX_FILTERS: usize = 64;
 
@@ -251,7 +253,9 @@ impl PageQuery {
         }
         // Count off the copies that earlier pages have listed, and then those of this page.
         let mut to_skip = *listed as Diff;
-        let mut room = self.limit.expect("only a page with a limit is cut") as Diff;
+        let limit = self.limit.expect("only a page with a limit is cut") as Diff;
+        let mut room = limit;
+        let mut page_bytes = 0;
         let mut passed = 0;
         let mut following = None;
         let mut pieces = vec![Chunk::empty(&sorted.chunk().layouts())];
@@ -269,9 +273,13 @@ impl PageQuery {
                 }
                 listed.push(taken);
             }
-            pieces.extend(
-                Some(rows.with_diffs(listed.clone()).filter(|row| listed[row] > 0)).filter(|it| !it.is_empty()),
-            );
+            let piece = rows.with_diffs(listed.clone()).filter(|row| listed[row] > 0);
+            page_bytes += piece.value_bytes();
+            pieces.extend(Some(piece).filter(|it| !it.is_empty()));
+            if page_bytes > MAX_PAGE_BYTES && room + 1 < limit {
+                let message = format!("the rows of a page may take at most {} MiB", MAX_PAGE_BYTES >> 20);
+                return Err(Error::new(Code::TooLarge, message).with_hint("Ask for a smaller limit."));
+            }
             if following.is_some() {
                 break;
             }
