@@ -11,7 +11,7 @@ const ARROW: &str = "application/vnd.apache.arrow.stream";
 const NDJSON: &str = "application/x-ndjson";
 
 /// The columns of the table that the batches are for.
-pub(crate) const COLUMNS: &str = "id bigint, kind text, amount numeric, detail jsonb, qty int, cents int";
+pub(crate) const COLUMNS: &str = "id bigint, kind text, amount numeric, detail jsonb, qty int, cents int, tags int[]";
 
 /// The body of one request. A request without a body is a `GET`.
 pub(crate) struct Attack {
@@ -30,6 +30,7 @@ pub(crate) fn batches() -> Vec<Attack> {
         compressed("id", Arc::new(dictionary))
     };
     let refused = |name, content_type, body| Attack { name, content_type, body, must_be_refused: true };
+    let tiny_numbers = format!("amount\n{}", "1e-16383\n".repeat(100_000)).into();
     let overflow = br#"{"id":1,"qty":100000,"cents":100000}"#.to_vec();
     vec![
         refused("a row of 60 MiB", ARROW, compressed("kind", text("x".repeat(60 << 20)))),
@@ -39,6 +40,9 @@ pub(crate) fn batches() -> Vec<Attack> {
         refused("a huge jsonb", ARROW, compressed("detail", text(format!("[{}1]", "1,".repeat(31_000_000))))),
         refused("huge numbers", NDJSON, "{\"amount\":9e131071}\n".repeat(1_600).into()),
         refused("millions of members", NDJSON, format!("{{{}\"\":0}}", "\"\":0,".repeat(13_000_000)).into()),
+        refused("a header of 60 MiB", "text/csv", format!("{}\n1\n", "\x01".repeat(60 << 20)).into()),
+        refused("an array of 60 MiB", NDJSON, format!("{{\"tags\":[{}1]}}", "1,".repeat(30 << 20)).into()),
+        Attack { name: "tiny numbers", content_type: "text/csv", body: tiny_numbers, must_be_refused: false },
         Attack { name: "a row that breaks a view", content_type: NDJSON, body: overflow, must_be_refused: false },
     ]
 }
@@ -46,6 +50,8 @@ pub(crate) fn batches() -> Vec<Attack> {
 /// What a role with `LOGIN` and no grants sends.
 pub(crate) fn scripts() -> Vec<Attack> {
     let doublings = (1..=40).map(|n| format!(", c{n} AS (TABLE c{0} UNION ALL TABLE c{0})", n - 1)).join("");
+    let long = "x".repeat(1_900_000);
+    let texts = (0..1_500).map(|n| format!("a::text || {n}")).join(",");
     let scripts = [
         ("a query that doubles 40 times", format!("WITH c0 AS (SELECT 1 a){doublings} SELECT count(*) FROM c40")),
         ("nested DESCRIBE", "describe ".repeat(120) + "select 1"),
@@ -54,6 +60,11 @@ pub(crate) fn scripts() -> Vec<Attack> {
         ("a deep default", format!("create table z(a int default 1{})", "+1".repeat(1_900))),
         ("nested joins", format!("select 1 from a{}{}", " join a".repeat(300), " on true".repeat(300))),
         ("a column named case", format!("select {}1", ("1+".repeat(3_000) + "a.case+").repeat(15))),
+        (
+            "a long name that * repeats",
+            format!("WITH a AS (SELECT 1 AS {long}) SELECT {} FROM a", ["*"; 1000].join(",")),
+        ),
+        ("a long constant that IN repeats", format!("SELECT '{long}' || a IN ({texts}) FROM generate_series(1, 3) a")),
         ("nested position()", format!("select {}1{}", "position(".repeat(40), ")".repeat(40))),
     ];
     let attack = |(name, script): (_, String)| Attack {
