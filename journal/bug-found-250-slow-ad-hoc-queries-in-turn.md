@@ -11,3 +11,7 @@ ended, and for 15 s more (`crates/cluster/src/replica/checkpoints.rs`). No query
 **Test.** `checkpoints_go_on_although_a_role_gives_up_one_slow_query_after_another` in `crates/cluster/src/tests/sharding.rs`.
 
 **Cost.** The ad-hoc queries of all roles but administrators then wait, for up to 135 s, since the log does not say whose a query is.
+
+**The fix is not enough, and the bug is open again.** On two shards, a role that kept replacing both endless live queries and endless ad-hoc queries prevented every checkpoint,
+in runs of up to 375 s. Ad-hoc queries alone did so in the one run of 195 s that left out live queries. In the longest run, three workers each paused the queries every 80 s, for about 20 s, and still saved nothing.
+The cause was not found, and no fix has been tried. The script is `testing/known_issues/found/found-250-slow-queries-of-both-kinds-prevent-checkpoints.py`.

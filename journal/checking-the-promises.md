@@ -119,3 +119,42 @@ for all nodes and started none, as it did in a913bc48.
 **The lie that the self-test missed** was a wrong answer to an ad-hoc query, of which its short sample happened to hold none. The checker now recomputes every ad-hoc query, and catches that lie in the same history.
 
 No run on f6160400 or 2fc83328 judged the answers after an upgrade, which is promise 111. Thirty promises are still not covered, and the list marks them.
+
+## Did the fixes weaken a promise?
+
+A weaker promise is not a fix. So someone who wrote none of the fixes read every change to the manual from a913bc48 to 362a355c, most closely those to the contract and
+to the pages on security, writes, the cluster, HTTP and live queries. The wording of the eight promises is unchanged. These are the places that now promise less.
+
+### Not allowed by the promise
+
+| what the manual now says | verdict |
+| --- | --- |
+| Amid a stream of new views, a slower replica counts as caught up after every fourth round ([cluster-06](bug-cluster-06-caught-up-without-a-view.md)). | It contradicts promise 8, and was stated only as a rule. It costs time and no rows. Without it a resize might never end, so it stays, as the known issue found-349. |
+| A role with `LOGIN` may overshoot its memory limit and exhaust a node. This admission is older. | It contradicts promise 7, and hid real bugs. found-340 to found-346 are fixed, and found-348 is a known issue. |
+| Small budgets are overrun by receipts, and Debezium may send a null for an unchanged value. | They are bugs, and were already the known issues found-221 and found-176. |
+
+### Allowed, but only just
+
+| what the manual now says | verdict |
+| --- | --- |
+| A batch gets 413 if its list of scattered refused rows finds no room ([found-07](bug-found-07-long-list-of-refusals.md)). | Promise 4 says that a timely row is applied whatever else is in its batch, and promise 7 lets what is too large be refused. It takes over 100 million rows in one owner's remembered batches, and the sender is told. The alternative is to forget the list, and to answer a resend after an alteration with `already_applied`. |
+| A connected subscription to `*` ends when there is a further view, or one is renamed ([found-58](bug-found-58-resume-all-after-a-new-view.md)). | It used to be endless, but its client could resume into a wrong answer. It is a recorded cost. Replacing, replanning or truncating does not end it, which we checked. |
+| A view can be suspended for the errors of all views together ([found-93](bug-found-93-errors-of-many-views.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. Only a view that raises many errors itself is affected. A dashboard's 32 failing live queries did not get such a view suspended. |
+
+### Recorded costs
+
+| what the manual now says | why it stands |
+| --- | --- |
+| A restarted witness waits for both the others ([commit-01](bug-commit-01-a-machine-forgets.md)). | It takes two failures, and the cluster resumes by itself once the nodes are back. The old rule lost acknowledged rows. |
+| Limits on the number of views, a row of 64 MiB, decoded fields, statements, readers' memory, a role's definitions and a `CHECK`. New reasons for a suspension. Status 429 when state fills the memory. | Promise 7 lets what is too large be refused or suspended with the reason. Each replaces an overrun or a crash. |
+| While a checkpoint is overdue, a role with a stopped live query can start no other, and with two such roles nobody can ([found-110](bug-found-110-slow-live-queries-in-turn.md)). | It refuses new queries and stops none. Two stolen dashboards can use it to delay others' new queries. |
+| A name has no history from before its view took it, and a cursor gets 410 when its meaning has changed. | Each replaces a wrong answer. |
+| `REPEATABLE READ` fails after a truncation or a replacement, and a transaction after an alteration of its table. | The promise allows `40001`. |
+| A transaction has one `now()`, so a long one may fail as `too_late`. | That is PostgreSQL's meaning, and nothing is applied. |
+| A primary key is refused while final windows read the table ([plans-02](bug-plans-02-final-windows-change.md)). | A key would let a final window change. |
+| An administrator cannot give a role's view a query that the role may not run, and some names are reserved. | Otherwise a role reads beyond its grants. |
+| A gateway accepts only the server's token until it has reached the log, and answers no stale read beyond what it has read. | Promise 3 lets a read fail, and both closed a way around a revocation. |
+| `/readyz` fails on every gateway while the log takes no input. | That is what it was said to mean. `fail_open` keeps reads available. |
+| A data folder may not open in 0.1.0 again. | A format changed, and the changelog says so. |
+
+The other changes promise more than before, or remove an admission.
