@@ -220,6 +220,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-334](bug-found-334-debezium-bytes-in-hexadecimal.md): Debezium's bytes in hexadecimal were read as Base64
 - [found-335](bug-found-335-sink-that-waits-is-shown-as-running.md): A sink whose server was paused said that it was running
 - [found-336](bug-found-336-backlog-with-large-defaults.md): A backlog of small records for a table with a large default overran the memory
+- [found-340](bug-found-340-unread-lists-of-refusals.md): A scanner's unread responses exhausted a gateway's memory
+- [found-341](bug-found-341-transaction-reads-its-own-rows.md): A transaction that read its own million rows ended the server
+- [found-342](bug-found-342-names-of-a-result.md): The names of a result's columns were charged to nobody
+- [found-343](bug-found-343-long-constant-buys-work.md): A long constant bought a role a gigabyte for planning
+- [found-344](bug-found-344-role-rotates-the-audit-log.md): A role pushed a `GRANT` out of the audit log's files
+- [found-345](bug-found-345-input-buffer-ignored-the-budget.md): The input buffer did not follow `--memory`
+- [found-346](bug-found-346-output-of-a-connection.md): Errors and idle connections held memory that nothing counted
+- [found-347](bug-found-347-last-token-opens-a-gateway.md): Revoking the last token let everyone in
+- [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
