@@ -180,3 +180,10 @@ SELECT a, b, (SELECT count(*) FROM ties WHERE b >= first.b) FROM (SELECT * FROM 
 ---
 a integer, b integer, count bigint
 (1, 2, 1)
+
+# A list after IN may begin with a subquery.
+SELECT a, a IN ((SELECT 1), (SELECT 1)), a NOT IN (((SELECT 1)), 3), a IN ((SELECT 1) + 1), a IN ((SELECT 3) UNION SELECT 2), a IN ((SELECT b FROM ties)) FROM ties ORDER BY a
+---
+a integer, ?column? boolean, ?column? boolean, ?column? boolean, ?column? boolean, ?column? boolean
+(1, true, false, false, false, true)
+(2, false, true, true, true, true)

@@ -15,6 +15,8 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::respell::NOT_A_QUERY;
+
 /// The charge for passing over one token, besides a unit for each byte of its text.
 pub(super) const TOKEN_UNITS: usize = 200;
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
@@ -70,6 +72,10 @@ macro_rules! as_postgres {
 impl Dialect for MeteredDialect {
     fn parse_prefix(&self, parser: &mut Parser<'_>) -> Option<Result<Expr, ParserError>> {
         self.charge(parser);
+        if matches!(&parser.peek_token_ref().token, Token::Word(word) if word.quote_style.is_none() && word.value == NOT_A_QUERY)
+        {
+            parser.advance_token();
+        }
         None
     }
 

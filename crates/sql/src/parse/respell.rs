@@ -6,6 +6,9 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Word};
 
 use super::{is_word, keyword};
 
+/// A word that no client can write, with which no query can begin, and which the dialect skips before an expression.
+pub(super) const NOT_A_QUERY: &str = "NOT A QUERY";
+
 pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     let mut spelled: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     let mut rest = tokens;
@@ -32,6 +35,7 @@ pub(super) fn respelled(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
         respell_grouping(&mut spelled, at);
         enclose_frame_offset(&mut spelled, at);
         open_query_of_value(&mut spelled, at);
+        mark_list_of_queries(&mut spelled, at);
         move_interval_precision(&mut spelled, at);
         name_trim_function(&mut spelled, at);
     }
@@ -70,13 +74,7 @@ fn open_query_of_value(tokens: &mut Vec<TokenWithSpan>, at: usize) {
         return;
     }
     let span = inner.span;
-    let mut depth = 0;
-    let closes = |token: &TokenWithSpan| {
-        work::spend(4);
-        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
-        depth == 0
-    };
-    if let Some(after) = tokens[at..].iter().position(closes).map(|length| at + length + 1)
+    if let Some(after) = after_brackets(tokens, at)
         && tokens.get(after).is_some_and(|next| matches!(keyword(&next.token), EXCEPT | INTERSECT | UNION))
     {
         work::spend(4 * (tokens.len() - at));
@@ -85,6 +83,34 @@ fn open_query_of_value(tokens: &mut Vec<TokenWithSpan>, at: usize) {
         tokens.splice(after..after, [word("AS"), word("q")].map(placed));
         tokens.splice(at..at, [word("SELECT"), Token::Mul, word("FROM")].map(placed));
     }
+}
+
+/// In `IN ((SELECT 1), 2)` and `IN ((SELECT 1) + 2)`, `sqlparser` takes the first query for all that is in the brackets.
+/// So [`NOT_A_QUERY`] is put before it.
+fn mark_list_of_queries(tokens: &mut Vec<TokenWithSpan>, at: usize) {
+    use Keyword::{EXCEPT, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ORDER, SELECT, UNION, VALUES, WITH};
+    if !has_words(tokens, at, &["in", "(", "("]) {
+        return;
+    }
+    let first = tokens[at + 1..].iter().find(|token| token.token != Token::LParen);
+    if first.is_some_and(|first| matches!(keyword(&first.token), SELECT | VALUES | WITH))
+        && let Some(next) = after_brackets(tokens, at + 2).and_then(|after| tokens.get(after))
+        && next.token != Token::RParen
+        && !matches!(keyword(&next.token), EXCEPT | FETCH | FOR | INTERSECT | LIMIT | OFFSET | ORDER | UNION)
+    {
+        replace(tokens, at + 2, 0, [pseudo_function(NOT_A_QUERY)]);
+    }
+}
+
+/// The position after the bracket that closes the one at position `open`.
+fn after_brackets(tokens: &[TokenWithSpan], open: usize) -> Option<usize> {
+    let mut depth = 0;
+    let closes = |token: &TokenWithSpan| {
+        work::spend(4);
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0
+    };
+    tokens[open..].iter().position(closes).map(|length| open + length + 1)
 }
 
 /// `sqlparser` drops the precision of `INTERVAL (2) '1.234'`. So that becomes the equivalent
