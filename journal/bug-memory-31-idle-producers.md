@@ -12,4 +12,4 @@ A layer has at most about a twelfth of all receipts, and layers are written one 
 
 **Cost.** Recording a batch packs one or two blocks of 16 receipts again.
 
-**Still open.** The case above now fits, but both rooms for producers do not when they are full. That is found-221 in [the known issues](../README.md#known-issues).
+**Later.** The case above then fitted, but both rooms for producers did not when they were full. That was [found-221](bug-found-221-producers-fill-a-small-budget.md).

@@ -17,7 +17,7 @@ use super::Manifest;
 use crate::answer::ReceiptDetail;
 use crate::ledger::ConflictTracker;
 use crate::ledger::DedupState;
-use crate::ledger::{Ledger, Receipts};
+use crate::ledger::{LazySequence, Ledger, Receipts};
 use crate::log::unreadable;
 use crate::tasks::offload;
 use crate::{BlobName, Log};
@@ -32,7 +32,7 @@ const FEW_RECEIPTS: usize = 100;
 /// At this many layers, all are merged. Producers that send seldom keep their receipts for hours, in layers that would
 /// otherwise never be merged.
 const MAX_LAYERS: usize = 32;
-/// A layer is encoded and decoded whole, which takes several times what its receipts do. So a span of time is divided into
+/// A layer is decoded whole, which takes several times what its receipts do. So a span of time is divided into
 /// layers of no more than one part in this many of all receipts, or else [`MANY_RECEIPTS`]. A merge of all layers then leaves
 /// well under [`MAX_LAYERS`].
 const LAYER_FRACTION: usize = 12;
@@ -71,9 +71,8 @@ impl Log {
         for span in spans {
             let end = span.end;
             let draft = move || {
-                let DedupState { receipts, admitted } = &ledger.dedup;
-                let slice = DedupState { receipts: receipts.slice(&span), admitted: admitted.clone() };
-                (receipts.times_in(&span).count(), encode(slice), ledger)
+                let receipts = ledger.dedup.receipts.times_in(&span).count();
+                (receipts, encode(&ledger.dedup, span, receipts), ledger)
             };
             let (receipts, bytes);
             (receipts, bytes, ledger) = offload(draft).await;
@@ -132,10 +131,12 @@ fn divide(span: Range<CommitTime>, receipts: &Receipts, max_receipts: usize) -> 
     starts.into_iter().chain([span.end]).tuple_windows().map(|(start, end)| start..end).collect()
 }
 
-fn encode(mut state: DedupState) -> Bytes {
-    let details = Vec::from_iter(state.receipts.details().map(Option::take));
-    if details.iter().any(Option::is_some) {
-        DETAILED_FORMAT.encode(&DetailedDedupState { state, details })
+/// Encodes the layer for a `span` of time, which has `count` receipts, as a [`DetailedDedupState`] or a [`DedupState`].
+fn encode(DedupState { receipts, admitted }: &DedupState, span: Range<CommitTime>, count: usize) -> Bytes {
+    let slice = receipts.slice(span);
+    let state = (&slice, admitted);
+    if slice.details().any(|detail| detail.is_some()) {
+        DETAILED_FORMAT.encode(&(state, LazySequence(count, || slice.details())))
     } else {
         FORMAT.encode(&state)
     }

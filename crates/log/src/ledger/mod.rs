@@ -12,7 +12,7 @@ use deltaflow_model::CommitTime;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::conflicts::ConflictTracker;
-pub(crate) use self::receipts::Receipts;
+pub(crate) use self::receipts::{LazySequence, Receipts};
 use crate::compaction_lease::CompactionLease;
 use crate::entry::{CompactionState, PassedOver, Stamp, TickEntry};
 use crate::segment::{Header, Notice};
@@ -20,6 +20,8 @@ use crate::{BlobName, Position};
 
 /// How often expired receipts and dropped tables are forgotten.
 const TIDY_EVERY_TICKS: u64 = 512;
+/// How often refused batches are forgotten, which can come by the thousand each second.
+const FORGET_REFUSED_EVERY_TICKS: u64 = 8;
 
 /// The result of applying every tick up to a position.
 #[derive(Default)]
@@ -91,6 +93,9 @@ impl Ledger {
         }
         for purge in entry.change_in(headers).into_iter().flat_map(|change| change.purges()) {
             self.conflicts.record_purge(purge.table.id, entry.time);
+        }
+        if entry.index.is_multiple_of(FORGET_REFUSED_EVERY_TICKS) {
+            receipts.forget_refused(self.position.time);
         }
         if entry.index.is_multiple_of(TIDY_EVERY_TICKS) {
             receipts.tidy(&self.position);

@@ -36,6 +36,8 @@ pub(super) struct Kept {
 pub(super) struct ReceiptList {
     blocks: VecDeque<ReceiptBlock>,
     len: usize,
+    /// The sum of the blocks' [sizes](ReceiptBlock::bytes).
+    bytes: usize,
 }
 
 struct ReceiptBlock {
@@ -64,6 +66,11 @@ struct PackedReceipt {
 impl ReceiptList {
     pub(super) fn len(&self) -> usize {
         self.len
+    }
+
+    /// The memory that the receipts take, in two ledgers together.
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// The size of the receipts' long lists of refused rows.
@@ -107,10 +114,13 @@ impl ReceiptList {
             self.len -= count;
             if count < usize::from(first.len) {
                 if count > 0 {
-                    *first = ReceiptBlock::pack(&Vec::from_iter(first.unpack().skip(count)));
+                    let rest = ReceiptBlock::pack(&Vec::from_iter(first.unpack().skip(count)));
+                    self.bytes = self.bytes + rest.bytes() - first.bytes();
+                    *first = rest;
                 }
                 break;
             }
+            self.bytes -= first.bytes();
             self.blocks.pop_front();
         }
     }
@@ -118,7 +128,9 @@ impl ReceiptList {
 
 impl Extend<Kept> for ReceiptList {
     fn extend<I: IntoIterator<Item = Kept>>(&mut self, receipts: I) {
+        self.bytes -= self.blocks.back().map_or(0, ReceiptBlock::bytes);
         let mut open = self.blocks.pop_back().map_or_else(Vec::new, |last| last.unpack().collect());
+        let untouched = self.blocks.len();
         for kept in receipts {
             let is_boundary = kept.sequence % BLOCK_RECEIPTS as i64 == 0 && open.len() >= BLOCK_RECEIPTS / 2;
             if is_boundary || open.len() == 2 * BLOCK_RECEIPTS {
@@ -132,6 +144,7 @@ impl Extend<Kept> for ReceiptList {
             self.blocks.reserve_exact(1);
             self.blocks.push_back(ReceiptBlock::pack(&open));
         }
+        self.bytes += self.blocks.range(untouched..).map(ReceiptBlock::bytes).sum::<usize>();
     }
 }
 
@@ -173,6 +186,11 @@ impl ReceiptBlock {
             sequences: receipts.iter().fold([last.sequence; 2], widen),
             last: (last.stamp.time, last.running_seconds),
         }
+    }
+
+    /// The memory that the block takes in two ledgers, which share what is packed.
+    fn bytes(&self) -> usize {
+        2 * size_of::<Self>() + self.packed.len()
     }
 
     fn unpack(&self) -> impl Iterator<Item = Kept> {
@@ -234,6 +252,7 @@ mod tests {
         for (seconds, first) in [(35, 35), (1_000, 38)] {
             list.forget_before(seconds, 64);
             assert_eq!(format!("{:?}", Vec::from_iter(list.iter())), format!("{:?}", &given[first..]));
+            assert_eq!(list.bytes(), list.blocks.iter().map(ReceiptBlock::bytes).sum::<usize>());
         }
     }
 

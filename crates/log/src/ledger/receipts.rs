@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use deltaflow_model::CommitTime;
 use itertools::Itertools;
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::receipt_list::{Kept, ReceiptList};
 use crate::Position;
@@ -28,8 +29,7 @@ const RECENT_SECONDS: u64 = 65;
 /// count, since the producer may be waiting to resend.
 const IDLE_LIMIT: Duration = Duration::from_hours(7 * 24);
 
-/// The part of a process's budget that is allowed for each producer. One that has all its latest receipts takes about
-/// half of that, in the two ledgers of a sequencer that compacts.
+/// The part of a process's budget that is allowed for each producer, in each of the two rooms.
 const BUDGET_BYTES_PER_PRODUCER: usize = 8 << 10;
 /// There is room for this many producers under any budget.
 const MIN_PRODUCERS: usize = 62_500;
@@ -47,11 +47,35 @@ const SHORT_LIST_BYTES: usize = 64;
 /// Longer lists have a room of their own, of this much for each producer that there is room for.
 const LIST_BYTES_PER_PRODUCER: usize = 1 << 10;
 
+/// The rooms together could hold more than a process's budget, so all producers may take only this many sixteenths of it.
+/// That is a little more than one full room takes.
+const BUDGET_SIXTEENTHS: usize = 9;
+/// They may also take only three quarters of what the budget has beyond this, which is for connections and the program.
+const OTHER_BYTES: usize = 128 << 20;
+/// A smaller budget than this is not kept, since the program itself takes much of it.
+const MIN_ENFORCED_BUDGET_BYTES: usize = 256 << 20;
+/// A producer counts as at least this, which it takes once it has all its latest receipts. So it can always get that far.
+/// This size and the next two are for the two ledgers of a sequencer that compacts.
+const RESERVED_BYTES: usize = 4 << 10;
+/// The memory that a producer takes besides its name, its receipts and its further ranges.
+const PRODUCER_BYTES: usize = 1_000;
+/// The memory that each range of sequences takes beyond the [`FIRST_NODE_RANGES`].
+const RANGE_BYTES: usize = 80;
+/// This many ranges fit in the first node of a `BTreeMap`, which every producer has.
+const FIRST_NODE_RANGES: usize = 11;
+/// Each ledger has a producer's name, and has it again for its owner.
+const NAME_COPIES: usize = 4;
+/// The part of the budget that is allowed for each recent batch that applied nothing. One takes up to a tenth of that.
+const BUDGET_BYTES_PER_REFUSED: usize = 8 << 10;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Receipts {
     /// The room that the producers take. It follows from `producers`, so it is not saved.
     #[serde(skip)]
     taken: RoomTaken,
+    /// The memory that the producers take or have reserved. It is not saved either.
+    #[serde(skip)]
+    bytes: usize,
     /// The room that long lists of refused rows take. Those that are forgotten count until the next [`Self::tidy`].
     #[serde(skip)]
     lists: ListBytes,
@@ -62,6 +86,14 @@ pub(crate) struct Receipts {
     /// Recent batches of which every row was refused, by producer and sequence, with the time by which they were
     /// judged.
     refused: HashMap<(String, i64), CommitTime>,
+}
+
+/// A part of a ledger's [`Receipts`], which is encoded as they are but without being copied first.
+pub(crate) struct ReceiptSlice<'a> {
+    /// The producers that have receipts in the span, in the order of their names.
+    producers: Vec<(&'a String, &'a Producer)>,
+    refused: &'a HashMap<(String, i64), CommitTime>,
+    span: Range<CommitTime>,
 }
 
 /// The room that some producers take, counted in gaps.
@@ -126,6 +158,13 @@ impl Receipts {
         (stamp.judged_at < *refused_at).then_some(PassedOver::JudgeAgain)
     }
 
+    /// Whether one more batch that applied nothing can be remembered within a process's `budget_bytes`, besides the
+    /// `earlier` ones of the same tick. If not, there will be room within seconds.
+    pub(crate) fn has_room_for_refused(&self, earlier: &Self, budget_bytes: usize) -> bool {
+        self.refused.len() + earlier.refused.len()
+            < budget_bytes.max(MIN_ENFORCED_BUDGET_BYTES) / BUDGET_BYTES_PER_REFUSED
+    }
+
     /// Whether a batch that has no [`objection`](Self::objection) can be remembered within a process's `budget_bytes`,
     /// besides the `earlier` ones of the same tick.
     pub(crate) fn has_room_for(&self, batch: &BatchHeader, earlier: &Self, budget_bytes: usize) -> bool {
@@ -136,8 +175,49 @@ impl Receipts {
             let own: usize = [self, earlier].iter().filter_map(|receipts| receipts.lists.by_owner.get(owner)).sum();
             own < (producers * LIST_BYTES_PER_PRODUCER).saturating_sub(self.lists.total + earlier.lists.total)
         };
+        let has_memory = || {
+            let limit_bytes = (budget_bytes / 16 * BUDGET_SIXTEENTHS).min((budget_bytes - OTHER_BYTES) / 4 * 3);
+            self.has_memory_for(origin, batch.detail.as_ref(), earlier, limit_bytes)
+        };
         (long_list_bytes(batch.detail.as_ref()) == 0 || has_room_for_list())
             && self.has_room_for_sequence(origin, earlier, GAPS_PER_PRODUCER * producers)
+            && (budget_bytes < MIN_ENFORCED_BUDGET_BYTES || has_memory())
+    }
+
+    /// Whether a batch fits, if all producers together may take `limit_bytes`. That of a known producer always does,
+    /// unless the producer has outgrown what was reserved for it, and the batch has refused rows or leaves yet another gap.
+    ///
+    /// As memory fills, those who have most are refused first, and new producers before known ones.
+    fn has_memory_for(
+        &self,
+        origin: &Origin,
+        detail: Option<&ReceiptDetail>,
+        earlier: &Self,
+        limit_bytes: usize,
+    ) -> bool {
+        let known = [self, earlier].into_iter().find_map(|receipts| receipts.producers.get(&origin.producer));
+        if let Some(producer) = known {
+            let adds_range = producer.applied.len() >= FIRST_NODE_RANGES && !producer.adjoins(origin.sequence);
+            let list_bytes = detail.map_or(0, |detail| detail.answer.run_bytes());
+            if !adds_range && list_bytes == 0 || producer.used_bytes() + list_bytes < RESERVED_BYTES {
+                return true;
+            }
+        }
+        let owner = owner_of(&origin.producer);
+        let own: usize = [self, earlier].iter().filter_map(|receipts| receipts.taken.by_owner.get(owner)).sum();
+        let has_much = own >= COMMON_ROOM_PER_OWNER || long_list_bytes(detail) > 0;
+        let sixteenth = limit_bytes / 16;
+        let to_leave = match known {
+            // So one large owner gets a third, and all of them together get half.
+            None if has_much => {
+                (4 * sixteenth).max((own + self.taken.by_large_owners) / GAPS_PER_PRODUCER * RESERVED_BYTES)
+            }
+            Some(_) if has_much => 3 * sixteenth,
+            None if owner == origin.producer => 2 * sixteenth,
+            None => sixteenth,
+            Some(_) => 0,
+        };
+        limit_bytes.saturating_sub(self.bytes + earlier.bytes) > to_leave
     }
 
     /// Whether a sequence fits in this much `room`. One that follows on from its producer's others always does.
@@ -173,6 +253,7 @@ impl Receipts {
             }
         };
         let room_before = producer.room();
+        self.bytes -= producer.charged_bytes(name);
         if !producer.is_remembered(stamp.time, running) {
             *producer = Producer { since: stamp.time, ..Producer::default() };
         }
@@ -188,11 +269,16 @@ impl Receipts {
         self.lists.add(name, long_list_bytes(batch.detail.as_ref()));
         let detail = batch.detail.clone();
         producer.kept.extend([Kept { sequence, digest, stamp, running_seconds: running.as_secs(), detail }]);
+        self.bytes += producer.charged_bytes(name);
+    }
+
+    /// Forgets the refused batches of which no earlier copy can be admitted any more.
+    pub(crate) fn forget_refused(&mut self, now: CommitTime) {
+        self.refused.retain(|_, judged_at| now.since(*judged_at) < ADMISSION_WINDOW);
     }
 
     /// Forgets expired receipts and idle producers. It visits every producer, so it should not run at every tick.
     pub(crate) fn tidy(&mut self, now: &Position) {
-        self.refused.retain(|_, judged_at| now.time.since(*judged_at) < ADMISSION_WINDOW);
         self.producers.retain(|_, producer| {
             producer.forget_old(now.running, LATEST_KEPT);
             producer.is_remembered(now.time, now.running)
@@ -207,9 +293,7 @@ impl Receipts {
 
     /// The times of the receipts that were stamped in a span of time, in no order.
     pub(crate) fn times_in(&self, span: &Range<CommitTime>) -> impl Iterator<Item = CommitTime> {
-        self.producers.values().flat_map(|producer| {
-            producer.kept.since(span.start).map(|kept| kept.stamp.time).take_while(|time| *time < span.end)
-        })
+        self.producers.values().flat_map(|producer| producer.kept_in(span)).map(|kept| kept.stamp.time)
     }
 
     /// How many of the receipts were stamped before `time`.
@@ -218,20 +302,13 @@ impl Receipts {
     }
 
     /// The receipts that were stamped in a span of time, and all else that is known of their producers.
-    pub(crate) fn slice(&self, span: &Range<CommitTime>) -> Self {
-        let slice = |(name, producer): (&String, &Producer)| {
-            let recent = producer.kept.since(span.start).take_while(|kept| kept.stamp.time < span.end);
-            let recent = VecDeque::from_iter(recent);
-            (!recent.is_empty()).then(|| {
-                let applied = producer.applied.clone();
-                (name.clone(), Producer { since: producer.since, applied, recent, kept: ReceiptList::default() })
-            })
-        };
-        let producers = self.producers.iter().filter_map(slice).collect();
-        Self { producers, refused: self.refused.clone(), ..Self::default() }
+    pub(crate) fn slice(&self, span: Range<CommitTime>) -> ReceiptSlice<'_> {
+        let producers = self.producers.iter().filter(|(_, producer)| producer.kept_in(&span).next().is_some());
+        let producers = producers.sorted_unstable_by_key(|&(name, _)| name).collect();
+        ReceiptSlice { producers, refused: &self.refused, span }
     }
 
-    /// The detail of every receipt of a slice, in the order of the producers' names and then of the stamps.
+    /// The detail of every receipt of a decoded slice, in the order of the producers' names and then of the stamps.
     pub(crate) fn details(&mut self) -> impl Iterator<Item = &mut Option<ReceiptDetail>> {
         let producers = self.producers.iter_mut().sorted_unstable_by_key(|&(name, _)| name);
         producers.flat_map(|(_, producer)| &mut producer.recent).map(|kept| &mut kept.detail)
@@ -258,10 +335,41 @@ impl Receipts {
     fn count_room(&mut self) {
         self.taken = RoomTaken::default();
         self.producers.iter().for_each(|(name, producer)| self.taken.change(name, 0, producer.room()));
+        self.bytes = self.producers.iter().map(|(name, producer)| producer.charged_bytes(name)).sum();
         self.lists = ListBytes::default();
         self.producers.iter().for_each(|(name, producer)| self.lists.add(name, producer.kept.long_list_bytes()));
         self.loads.clear();
         self.producers.keys().for_each(|name| note_load(&mut self.loads, name));
+    }
+}
+
+impl ReceiptSlice<'_> {
+    /// The detail of every receipt, in the order in which [`Receipts::details`] takes them back.
+    pub(crate) fn details(&self) -> impl Iterator<Item = Option<ReceiptDetail>> {
+        self.producers.iter().flat_map(|(_, producer)| producer.kept_in(&self.span)).map(|kept| kept.detail)
+    }
+}
+
+impl Serialize for ReceiptSlice<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let producers = || {
+            self.producers.iter().map(|&(name, producer)| {
+                (name, (producer.since, &producer.applied, Vec::from_iter(producer.kept_in(&self.span))))
+            })
+        };
+        (LazySequence(self.producers.len(), producers), self.refused).serialize(serializer)
+    }
+}
+
+/// A sequence of this length, whose items the function makes one at a time while they are encoded. By position, a
+/// sequence of pairs is encoded as a map is, and a tuple as a struct is.
+pub(crate) struct LazySequence<F>(pub usize, pub F);
+
+impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for LazySequence<F> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut sequence = serializer.serialize_seq(Some(self.0))?;
+        self.1().try_for_each(|item| sequence.serialize_element(&item))?;
+        sequence.end()
     }
 }
 
@@ -347,6 +455,20 @@ impl Producer {
     /// The room that the producer takes, counted in gaps. It takes none until it has applied a sequence.
     fn room(&self) -> usize {
         if self.applied.is_empty() { 0 } else { GAPS_PER_PRODUCER + self.applied.len().saturating_sub(FREE_RANGES) }
+    }
+
+    fn kept_in(&self, span: &Range<CommitTime>) -> impl Iterator<Item = Kept> {
+        self.kept.since(span.start).take_while(|kept| kept.stamp.time < span.end)
+    }
+
+    /// The memory that the producer takes, without its name.
+    fn used_bytes(&self) -> usize {
+        PRODUCER_BYTES + RANGE_BYTES * self.applied.len().saturating_sub(FIRST_NODE_RANGES) + self.kept.bytes()
+    }
+
+    /// The memory that counts for the producer of this `name`. None does until it has applied a sequence.
+    fn charged_bytes(&self, name: &str) -> usize {
+        if self.applied.is_empty() { 0 } else { NAME_COPIES * name.len() + self.used_bytes().max(RESERVED_BYTES) }
     }
 
     /// Whether applying `sequence` would extend a range, and not start one.

@@ -324,6 +324,9 @@ impl Proposer {
                     None if batch.weight > 0 && !receipts.has_room_for(batch, &this_tick, self.budget_bytes) => {
                         passed_over.push((place, PassedOver::NoRoom))
                     }
+                    None if batch.weight == 0 && !receipts.has_room_for_refused(&this_tick, self.budget_bytes) => {
+                        passed_over.push((place, PassedOver::JudgeAgain))
+                    }
                     None => this_tick.record(batch, stamp, running),
                 }
             }

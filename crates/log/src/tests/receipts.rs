@@ -269,3 +269,53 @@ fn a_producer_that_leaves_many_gaps_leaves_room_for_the_others() {
     }
     assert!((0..39_000).all(|truck| apply(origin(format!("truck-{truck}"), 0), Duration::from_hours(1))));
 }
+
+/// Records a batch if there is room for it in this many mebibytes, and says whether there was.
+fn fits(receipts: &mut Receipts, budget_mib: usize, producer: String, sequence: i64) -> bool {
+    let origin = Some(Origin { producer, sequence, digest: 0 });
+    let batch = BatchHeader { origin, weight: 1, ..BatchHeader::default() };
+    let has_room = receipts.has_room_for(&batch, &Receipts::default(), budget_mib << 20);
+    if has_room {
+        receipts.record(&batch, Stamp { time: START, order: 0, judged_at: START }, Duration::ZERO);
+    }
+    has_room
+}
+
+#[test]
+fn producers_and_their_gaps_are_refused_before_they_fill_a_small_budget() {
+    let mut receipts = Receipts::default();
+    let mut admitted = |name: fn(usize) -> String| (0..).take_while(|&n| fits(&mut receipts, 256, name(n), 0)).count();
+    let counts = [admitted(|n| format!("fleet/{n}")), admitted(|n| n.to_string()), admitted(|n| format!("{n}/boot"))];
+    assert!(counts.iter().all(|&count| count > 1_000), "nobody is kept out by those before: {counts:?}");
+    assert!(counts.iter().sum::<usize>() * 4_096 < 96 << 20, "{counts:?} have no room for all their receipts");
+
+    let mut gaps = |n: usize| (1..64).take_while(|turn| fits(&mut receipts, 256, n.to_string(), turn << 40)).count();
+    assert_eq!(gaps(0), 63);
+    let first_refused = (1..counts[1]).find(|&n| gaps(n) < 63).expect("gaps take memory too");
+    let name = || (first_refused + 1).to_string();
+    assert!((1..200).all(|sequence| fits(&mut receipts, 256, name(), sequence)), "a known producer carries on");
+    assert!(fits(&mut receipts, 256, name(), 205), "even if a few of its batches arrive out of order");
+}
+
+#[test]
+fn half_a_gibibyte_has_room_for_a_fleet_beside_an_owner_that_has_taken_all_it_can() {
+    let mut receipts = Receipts::default();
+    assert!((0..).take_while(|n| fits(&mut receipts, 512, format!("stolen/{n}"), 0)).count() > 24_000);
+    assert!((0..39_000).all(|n| fits(&mut receipts, 512, format!("scanner-{n}"), 0)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn batches_that_apply_nothing_wait_while_too_many_are_remembered() {
+    let log = Memory::default().log();
+    let sequencer = Sequencer::configured(crate::TICK, 256 << 20, log.clone(), RuntimeClock::from(START), 0);
+    let server = Server { writer: Writer::start(log.clone(), sequencer.link()), log, sequencer };
+    server.create(scans()).await;
+    let began = tokio::time::Instant::now();
+    for first in (0..36_000).step_by(4_000) {
+        let answers = join_all((first..first + 4_000).map(|n| server.writer.submit(numbered(n, rows([]))))).await;
+        assert!(answers.iter().all(|answer| answer.as_ref().err().is_none_or(|it| it.code == Code::Overloaded)));
+    }
+    assert!(began.elapsed() >= crate::lateness::ADMISSION_WINDOW, "the last waited until the first were forgotten");
+    assert!(began.elapsed() < 2 * crate::lateness::ADMISSION_WINDOW);
+    assert_eq!(server.writer.submit(numbered(0, rows([(1, START)]))).await.unwrap().accepted, 1);
+}
