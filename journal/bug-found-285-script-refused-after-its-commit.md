@@ -9,4 +9,4 @@ A client that followed the hint inserted the row twice. This was caused by the f
 
 **Test.** `unread_answers_of_sql_are_counted_but_one_that_has_committed_is_never_refused` in `testing/program/api/many_clients.rs`.
 
-**Cost.** The unread answers of scripts that write can exceed the room for slow readers, as those of `RETURNING` can.
+**Cost.** The unread answers of scripts that write can exceed the room for slow readers, as those of `RETURNING` can. [found-321](bug-found-321-answers-of-commits.md) has since bounded both.

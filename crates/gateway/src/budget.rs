@@ -92,6 +92,10 @@ impl AccountCharge {
         total.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Self { total: total.clone(), amount })
     }
 
+    pub(crate) fn amount(&self) -> usize {
+        self.amount
+    }
+
     /// The part of the total that the token's other charges make up.
     pub(crate) fn others(&self) -> usize {
         self.total.load(Relaxed) - self.amount

@@ -12,6 +12,7 @@ use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
+use crate::connection_memory::ConnectionMemory;
 use crate::decoding::DecodingRoom;
 use crate::follow::ReaderMemory;
 use crate::intake::IntakeStats;
@@ -25,6 +26,8 @@ use crate::statement_memory::StatementMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
 const IN_FLIGHT_BYTES: usize = 512 << 20;
+/// The bodies that are still arriving may take half of the process's budget, or else this, which has room for the largest.
+const MIN_ARRIVING_BYTES: usize = 128 << 20;
 
 /// Serves clients. It can't tell whether its log and its replicas are in this process or on other machines.
 #[derive(Clone)]
@@ -39,11 +42,14 @@ pub struct Parts {
     pub(crate) replicas: Replicas,
     pub(crate) authenticator: Authenticator,
     pub(crate) budget: ByteBudget,
+    /// The budget for the bodies that are still arriving, which count against `budget` too.
+    pub(crate) arriving: ByteBudget,
     pub(crate) decoding_room: DecodingRoom,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
     pub(crate) statement_memory: StatementMemory,
     pub(crate) reader_memory: ReaderMemory,
+    pub(crate) connection_memory: ConnectionMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) latest_trial: LatestTrial,
@@ -132,7 +138,9 @@ impl Gateway {
             writer,
             statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
             reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
+            connection_memory: ConnectionMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
+            arriving: ByteBudget::new((replicas.row_store().budget_bytes() / 2).max(MIN_ARRIVING_BYTES)),
             replicas,
             authenticator: Authenticator::new(token),
             budget: ByteBudget::new(IN_FLIGHT_BYTES),

@@ -13,6 +13,7 @@
 mod access;
 mod backfills;
 mod budget;
+mod connection_memory;
 mod decoding;
 mod explain;
 mod follow;

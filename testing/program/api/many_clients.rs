@@ -1,13 +1,18 @@
 //! More producers than the server may have open files, and more slow readers than it has memory for.
 
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpSocket;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::Command;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::send;
-use crate::restart::{launch, launch_with};
+use crate::restart::{launch, launch_with, launch_with_postgres};
 
 #[tokio::test]
 async fn producers_take_turns_when_there_are_not_enough_connections_for_all() {
@@ -37,7 +42,7 @@ async fn readers_that_stop_reading_are_counted_and_those_beyond_the_budget_are_r
         stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").as_bytes()).await.unwrap();
         let mut status = [0; 12];
         stream.read_exact(&mut status).await.unwrap();
-        stalled.push(stream);
+        stalled.push(keep_open(stream));
         status.ends_with(b"429")
     };
 
@@ -73,7 +78,7 @@ async fn unread_answers_of_sql_are_counted_but_one_that_has_committed_is_never_r
         let mut stream = socket.connect(client.address).await.unwrap();
         stream.write_all(request.as_bytes()).await.unwrap();
         stream.read_exact(&mut status).await.unwrap();
-        stalled.push(stream);
+        stalled.push(keep_open(stream));
     }
     assert!(stalled.len() > 2, "only {} readers were let in", stalled.len());
     client
@@ -82,4 +87,92 @@ async fn unread_answers_of_sql_are_counted_but_one_that_has_committed_is_never_r
         .expect(200);
     // A query commits the statements before it, which a client that was refused would send again.
     client.sql("INSERT INTO t VALUES ('once'); SELECT * FROM v").await.expect(200);
+}
+
+/// Reads a few kilobytes a second until dropped, which frees none of the server's memory. The server closes a connection that
+/// has read nothing for half a minute, and a loaded machine can take longer than that to fill the readers' room.
+fn keep_open(mut stream: TcpStream) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        while let Ok(1..) = stream.read(&mut [0; 8192]).await {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }))
+}
+
+/// Sends a request on a new connection that reads next to nothing, and returns the connection with the head of the response.
+async fn stalled_request(address: SocketAddr, line: &str, body: &str) -> (TcpStream, String) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let mut stream = socket.connect(address).await.unwrap();
+    let request = format!("{line} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        head.push(stream.read_u8().await.unwrap().into());
+    }
+    (stream, head)
+}
+
+#[tokio::test]
+async fn a_write_whose_answer_has_no_room_is_refused_before_it_commits() {
+    let data = TempDir::new().unwrap();
+    let command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    // Readers have 64 MiB under this budget too, and input is never held back for it.
+    let (_child, client) = launch_with(command, data.path(), &["--memory=200MiB"]).await;
+    client.sql("CREATE TABLE t (n int)").await.expect(200);
+    let write =
+        |rows| format!("INSERT INTO t SELECT generate_series(1, {rows}) RETURNING repeat(n::text || ' ', 20000)");
+    client.sql(&write(1_000)).await.fails(413, "too_large");
+
+    let (stalled, head) = stalled_request(client.address, "POST /v1/sql", &write(840)).await;
+    let _stalled = keep_open(stalled);
+    assert!(head.starts_with("HTTP/1.1 200"), "{head}");
+    client.sql(&write(60)).await.fails(429, "overloaded");
+    let script =
+        "INSERT INTO t VALUES (0); COMMIT; SELECT string_agg(repeat('x', 100000) || n, '') FROM t WHERE n < 30";
+    let failure = client.sql(script).await.fails(503, "unavailable");
+    assert!(failure.to_string().contains("have been committed"), "{failure}");
+    assert_eq!(client.rows("SELECT count(*) FROM t").await, json!([[841]]));
+}
+
+#[tokio::test]
+async fn connections_stay_open_only_while_they_fit_in_the_budget_and_requests_are_answered_all_the_same() {
+    let data = TempDir::new().unwrap();
+    let open_files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files }).unwrap();
+    let command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_child, client, postgres) = launch_with_postgres(command, data.path(), &["--memory=256MiB"]).await;
+    client.sql("CREATE MATERIALIZED VIEW v AS SELECT 1").await.expect(200);
+
+    // A long address leaves its connection with a large buffer, so that a few hundred fill the room.
+    let padding = "&".repeat(40_000);
+    let mut idle = Vec::new();
+    loop {
+        let (stream, head) = stalled_request(client.address, &format!("GET /v1/head?{padding}"), "").await;
+        assert!(head.starts_with("HTTP/1.1 200"), "{head}");
+        if head.contains("connection: close") {
+            break;
+        }
+        idle.push(stream);
+        assert!(idle.len() < 800, "every connection was kept open");
+    }
+
+    let address = format!("host=127.0.0.1 port={} user=deltaflow", postgres.port());
+    let connect = async || tokio_postgres::connect(&address, tokio_postgres::NoTls).await;
+    let mut sessions = Vec::new();
+    let refusal = loop {
+        match connect().await {
+            Ok(session) => sessions.push(session),
+            Err(refusal) => break refusal,
+        }
+        assert!(sessions.len() < 300, "no session was refused");
+    };
+    assert!(sessions.len() > 200, "idle HTTP connections left room for only {} sessions", sessions.len());
+    assert_eq!(refusal.code().unwrap().code(), "53000");
+    let (_, head) = stalled_request(client.address, &format!("GET /v1/subscribe?views=v{padding}"), "").await;
+    assert!(head.starts_with("HTTP/1.1 429"), "{head}");
+    assert_eq!(client.rows("SELECT * FROM v").await, json!([[1]]));
+
+    sessions.clear();
+    while connect().await.is_err() {}
 }

@@ -23,16 +23,27 @@ pub(crate) async fn launch(command: Command, data: &Path) -> (Child, Client) {
     launch_with(command, data, &[]).await
 }
 
-pub(crate) async fn launch_with(mut command: Command, data: &Path, flags: &[&str]) -> (Child, Client) {
+pub(crate) async fn launch_with(command: Command, data: &Path, flags: &[&str]) -> (Child, Client) {
+    let (child, client, _) = launch_with_postgres(command, data, flags).await;
+    (child, client)
+}
+
+/// Also returns the address of the PostgreSQL protocol.
+pub(crate) async fn launch_with_postgres(
+    mut command: Command,
+    data: &Path,
+    flags: &[&str],
+) -> (Child, Client, SocketAddr) {
     command.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--data"]).arg(data).args(flags);
     command.env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG");
     let mut child = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut log = BufReader::new(child.stderr.take().unwrap()).lines();
-    let address: SocketAddr = loop {
+    let (http, postgres) = loop {
         let line = log.next_line().await.unwrap().expect("it says where it listens before it exits");
         eprintln!("{line}");
-        if let Some(address) = line.split(' ').find_map(|word| word.strip_prefix("http=")) {
-            break address.parse().unwrap();
+        let address = |name| line.split(' ').find_map(|word| word.strip_prefix(name)?.parse::<SocketAddr>().ok());
+        if let Some(http) = address("http=") {
+            break (http, address("pg=").unwrap());
         }
     };
     tokio::spawn(async move {
@@ -40,7 +51,7 @@ pub(crate) async fn launch_with(mut command: Command, data: &Path, flags: &[&str
             eprintln!("{line}");
         }
     });
-    (child, Client::new(address))
+    (child, Client::new(http), postgres)
 }
 
 #[tokio::test]

@@ -38,6 +38,12 @@ impl Gateway {
         self.budget.empty_allowance(caller.limited().map(charge))
     }
 
+    /// Returns an empty allowance of the gateway's budget for bodies that are still arriving.
+    pub(crate) fn allowance_while_arriving(&self, caller: &Principal) -> Allowance {
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).arriving_bytes);
+        self.arriving.empty_allowance(caller.limited().map(charge))
+    }
+
     /// Waits until the caller's token may decode one more input, which it may until the permit is dropped. A caller
     /// without limits needs no permit.
     pub(crate) async fn decoding_permit(&self, caller: &Principal) -> Option<OwnedSemaphorePermit> {

@@ -20,7 +20,8 @@ use crate::budget::AccountCharge;
 /// Readers may take this fraction of the process's budget, or else [`MIN_LIMIT_BYTES`].
 const BUDGET_FRACTION: usize = 4;
 const MIN_LIMIT_BYTES: usize = 64 << 20;
-/// New readers may not take the last part in this many, which is for those that have begun. No reservation is larger.
+/// New readers may not take the last part in this many, which is for those that have begun or commit. No reader of
+/// a view reserves more at once.
 const SPARE_FRACTION: usize = 4;
 /// Rows of up to this size are sent without a reservation. A connection's own buffers take as much.
 const UNRESERVED_BYTES: usize = 16 << 10;
@@ -74,20 +75,22 @@ impl ReaderAccount {
         self.reserve_leaving(bytes, self.memory.limit_bytes / SPARE_FRACTION).ok_or_else(exhausted)
     }
 
-    /// Reserves what a slow reader of an answer's `rows` would hold: their stream, and the pieces in its connection's
-    /// buffer. The answer of a request that `has_committed` is counted but never refused, since the client must learn of the
-    /// commit.
-    pub(crate) fn admit_answer(&self, rows: &RowSet, has_committed: bool) -> Result<ReaderRoom> {
-        if rows.value_bytes() <= ANSWER_PIECE_BYTES {
-            return Ok(ReaderRoom::default());
+    /// Reserves what a slow reader of an answer's `rows` would hold, or refuses it.
+    pub(crate) fn admit_answer(&self, rows: &RowSet) -> Result<ReaderRoom> {
+        answer_bytes(rows).map_or_else(|| Ok(ReaderRoom::default()), |bytes| self.admit(bytes))
+    }
+
+    /// The same for the answer of a request that commits, which may take the spare room too. It counts in full, since the
+    /// rows of `RETURNING` are all in memory.
+    pub(crate) fn admit_answer_of_commit(&self, rows: &RowSet) -> Result<ReaderRoom> {
+        match answer_bytes(rows) {
+            None => Ok(ReaderRoom::default()),
+            Some(bytes) if bytes > self.memory.limit_bytes => {
+                Err(Error::new(Code::TooLarge, "the answer is larger than this node may hold for its readers")
+                    .with_hint("Return fewer rows or columns, or raise --memory."))
+            }
+            Some(bytes) => self.reserve_in_full(bytes, 0).ok_or_else(exhausted),
         }
-        let bytes = rows.stream_bytes() + 2 * ANSWER_PIECE_BYTES;
-        if !has_committed {
-            return self.admit(bytes);
-        }
-        let totals = [Some(&self.memory.held_bytes), self.token_bytes.as_ref()].into_iter().flatten();
-        let bytes = bytes.min(self.memory.limit_bytes / SPARE_FRACTION);
-        Ok(ReaderRoom { charges: totals.flat_map(|total| AccountCharge::within(total, bytes, usize::MAX)).collect() })
     }
 
     /// Reserves `bytes`, if they are free now.
@@ -121,8 +124,11 @@ impl ReaderAccount {
     }
 
     fn reserve_leaving(&self, bytes: usize, spare_bytes: usize) -> Option<ReaderRoom> {
+        self.reserve_in_full(bytes.min(self.memory.limit_bytes / SPARE_FRACTION), spare_bytes)
+    }
+
+    fn reserve_in_full(&self, bytes: usize, spare_bytes: usize) -> Option<ReaderRoom> {
         let ReaderMemory { limit_bytes, held_bytes } = &self.memory;
-        let bytes = bytes.min(limit_bytes / SPARE_FRACTION);
         let of_token = self.token_bytes.as_ref().map_or(0, |held| held.load(Relaxed));
         let limit = limit_bytes.saturating_sub(spare_bytes + of_token);
         let mut reservation = ReaderRoom { charges: vec![AccountCharge::within(held_bytes, bytes, limit)?] };
@@ -143,6 +149,12 @@ impl AsRef<[u8]> for CountedPiece {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
+}
+
+/// What a slow reader of an answer's `rows` holds: their stream, and the pieces in its connection's buffer. It is `None` if they
+/// need no reservation.
+fn answer_bytes(rows: &RowSet) -> Option<usize> {
+    (rows.value_bytes() > ANSWER_PIECE_BYTES).then(|| rows.stream_bytes() + 2 * ANSWER_PIECE_BYTES)
 }
 
 fn exhausted() -> Error {

@@ -13,6 +13,8 @@ use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
 
+use crate::Gateway;
+use crate::access::Principal;
 use crate::budget::Allowance;
 use crate::operations::SessionActivity;
 
@@ -25,7 +27,13 @@ const MAX_DISCARDED_BYTES: usize = 256 << 20;
 
 /// Reads a body of at most `limit_bytes`. It charges `allowance` as the bytes arrive, so that merely announcing a large
 /// body takes none of the budget. It fails if the request is cancelled meanwhile.
-pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut Allowance) -> Result<Bytes> {
+pub(super) async fn read(
+    gateway: &Gateway,
+    caller: &Principal,
+    request: Request,
+    limit_bytes: usize,
+    allowance: &mut Allowance,
+) -> Result<Bytes> {
     let announced_bytes = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
     if announced_bytes > limit_bytes {
         discard(request).await;
@@ -34,6 +42,7 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
     let mut body = Vec::with_capacity(announced_bytes.min(MAX_BYTES_ON_TRUST));
     let session = request.extensions().get::<Arc<SessionActivity>>().expect("each request has a session").clone();
     let mut stream = request.into_body().into_data_stream();
+    let mut arriving = gateway.allowance_while_arriving(caller);
     loop {
         let frame = tokio::select! {
             biased;
@@ -46,7 +55,9 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
         };
         let Some(frame) = frame else { return Ok(body.into()) };
         let fits = body.len() + frame.len() <= limit_bytes;
-        if let Err(refusal) = if fits { allowance.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {
+        let mut charge = || arriving.grow(frame.len()).and_then(|()| allowance.grow(frame.len()));
+        if let Err(refusal) = if fits { charge() } else { Err(too_large(limit_bytes)) } {
+            drop((body, arriving));
             drain(stream).await;
             return Err(refusal);
         }

@@ -21,6 +21,8 @@ use super::failure::HttpFailure;
 use super::origins::{self, AllowedOrigins};
 use crate::Gateway;
 use crate::access::{ConnectionPermit, Principal, RateUnit, SignedToken, secret};
+use crate::budget::AccountCharge;
+use crate::connection_memory::ConnectionMemory;
 use crate::operations::{ClientProtocol, OpenSession};
 use crate::unauthenticated::UnauthenticatedConnection;
 
@@ -31,13 +33,15 @@ const REVOCATION_GRACE: Duration = Duration::from_secs(1);
 
 /// The authentication state of one HTTP connection.
 pub(super) struct ConnectionGuard {
-    gateway: Gateway,
+    pub(super) gateway: Gateway,
     pub(super) session: OpenSession,
     origins: AllowedOrigins,
     /// The connection's slot among the unauthenticated connections, held until the client has shown a token.
     unauthenticated: Mutex<Option<UnauthenticatedConnection>>,
     /// The permit for the token that the client showed last. A proxy may show many tokens on one connection.
     connection_permit: Mutex<Option<ConnectionPermit>>,
+    /// The memory that has been reserved for the connection. It only grows, as the connection's buffers do.
+    memory: Mutex<Vec<AccountCharge>>,
 }
 
 /// What a request has proved about its client.
@@ -67,7 +71,28 @@ impl ConnectionGuard {
     ) -> Self {
         let unauthenticated = Mutex::new((!gateway.is_open()).then_some(unauthenticated));
         let session = gateway.open_session(ClientProtocol::Http, address);
-        Self { gateway, session, origins, unauthenticated, connection_permit: Mutex::default() }
+        Self {
+            gateway,
+            session,
+            origins,
+            unauthenticated,
+            connection_permit: Mutex::default(),
+            memory: Mutex::default(),
+        }
+    }
+
+    /// Makes sure that `bytes` are reserved for the connection, so that it may stay open. `reserve` takes what is missing.
+    pub(super) fn reserve_memory(
+        &self,
+        bytes: usize,
+        reserve: fn(&ConnectionMemory, usize) -> Result<AccountCharge>,
+    ) -> Result<()> {
+        let mut charges = self.memory.lock();
+        let missing_bytes = bytes.saturating_sub(charges.iter().map(AccountCharge::amount).sum());
+        if missing_bytes > 0 {
+            charges.push(reserve(&self.gateway.connection_memory, missing_bytes)?);
+        }
+        Ok(())
     }
 
     /// Authenticates a request, and checks that the caller may use its path. A refusal is audited.

@@ -217,7 +217,7 @@ impl Upload {
             }
         };
         let mut allowance = gateway.allowance(caller);
-        let body = body::read(request, MAX_BYTES, &mut allowance).await?;
+        let body = body::read(gateway, caller, request, MAX_BYTES, &mut allowance).await?;
         let recognition = batch_headers.recognition(table, body.clone()).await;
         Ok(Self { session, batch_headers, body, recognition, allowance, is_counted: false, is_last_decoding: false })
     }

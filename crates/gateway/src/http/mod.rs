@@ -11,6 +11,7 @@ mod guard;
 mod ingest;
 mod inspect;
 mod live;
+mod metered_stream;
 mod metrics;
 mod origins;
 mod read;
@@ -41,7 +42,9 @@ use tokio::time::timeout;
 use self::extract::Options;
 use self::failure::HttpFailure;
 use self::guard::{ConnectionGuard, RequestCredentials};
+use self::metered_stream::{INITIAL_BUFFER_BYTES, MeteredStream};
 pub(crate) use self::origins::AllowedOrigins;
+use crate::connection_memory::{ConnectionMemory, HTTP_BYTES, TLS_BYTES};
 use crate::listener::is_near_connection_limit;
 use crate::operations::SessionPhase;
 use crate::{Gateway, Listener};
@@ -67,10 +70,11 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
         let guard = ConnectionGuard::new(gateway.clone(), origins.clone(), address, unauthenticated);
         async move {
             let conversation = async {
-                let Some(acceptor) = acceptor else { return converse(stream, &guard, &router).await };
+                let Some(acceptor) = acceptor else { return converse(stream, HTTP_BYTES, &guard, &router).await };
                 // The future is boxed, so that a connection without TLS does not reserve the memory for TLS.
                 Box::pin(async {
-                    converse(timeout(MAX_HANDSHAKE, acceptor.accept(stream)).await??, &guard, &router).await
+                    let stream = timeout(MAX_HANDSHAKE, acceptor.accept(stream)).await??;
+                    converse(stream, HTTP_BYTES + TLS_BYTES, &guard, &router).await
                 })
                 .await
             };
@@ -85,18 +89,22 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     listener.serve(welcome).await
 }
 
+/// Serves the requests of a connection that takes `idle_bytes` as long as their headers are short.
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
+    idle_bytes: usize,
     guard: &ConnectionGuard,
     router: &TowerToHyperService<Router>,
 ) -> io::Result<()> {
     let mut protocol = http1::Builder::new();
     protocol.timer(TokioTimer::new()).header_read_timeout(MAX_IDLE).max_buf_size(MAX_HEADER_BYTES);
-    let service = service_fn(|request| respond(guard, router, request));
+    let service = service_fn(|request| respond(idle_bytes, guard, router, request));
+    let stream = MeteredStream::new(stream, &guard.gateway.connection_memory);
     protocol.serve_connection(TokioIo::new(stream), service).await.map_err(io::Error::other)
 }
 
 async fn respond(
+    idle_bytes: usize,
     guard: &ConnectionGuard,
     router: &TowerToHyperService<Router>,
     mut request: Request<Incoming>,
@@ -104,6 +112,13 @@ async fn respond(
     let origin = request.headers().get(header::ORIGIN).filter(|origin| guard.allows(origin)).cloned();
     let is_preflight = request.method() == Method::OPTIONS;
     let admitted = guard.admit(request.method(), request.uri(), request.headers()).await;
+    let connection_bytes = idle_bytes + read_buffer_growth(&request);
+    let admitted = admitted.and_then(|credentials| {
+        if request.uri().path() == SUBSCRIBE_PATH && !is_preflight {
+            guard.reserve_memory(connection_bytes, ConnectionMemory::admit)?;
+        }
+        Ok(credentials)
+    });
     // A connection that stayed open would go on counting against the signer, long after the signed token has expired.
     let is_signed = matches!(admitted, Ok(RequestCredentials::Signed(_)));
     let mut response = match admitted {
@@ -132,16 +147,24 @@ async fn respond(
     if let Some(origin) = origin {
         origins::share_with(origin, is_preflight, response.headers_mut());
     }
-    // Near the connection limit, close each connection after its response. That lets us serve more producers than we
+    // Near the limit on connections or on their memory, close each connection after its response. That lets us serve more producers than we
     // may have connections, at the price of connecting for each batch.
     if is_near_connection_limit()
         || is_signed
         || guard.is_unauthenticated()
         || response.status() == StatusCode::UNAUTHORIZED
+        || guard.reserve_memory(connection_bytes, ConnectionMemory::keep_alive).is_err()
     {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)
+}
+
+/// About how much a connection's buffer has grown to hold the first line and the headers of this request.
+fn read_buffer_growth(request: &Request<Incoming>) -> usize {
+    let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+    let head_bytes = headers.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len());
+    head_bytes.next_power_of_two().clamp(INITIAL_BUFFER_BYTES, MAX_HEADER_BYTES) - INITIAL_BUFFER_BYTES
 }
 
 fn router(gateway: Gateway) -> Router {

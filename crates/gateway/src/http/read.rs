@@ -208,7 +208,7 @@ impl ReadOptions {
 
     async fn respond(&self, gateway: &Gateway, caller: &Principal, page: RowsPage) -> Result<Response, HttpFailure> {
         let rows = &page.answer.rows;
-        let room = (gateway.room_to_send(caller, rows)?, gateway.reader_account(caller).admit_answer(rows, false)?);
+        let room = (gateway.room_to_send(caller, rows)?, gateway.reader_account(caller).admit_answer(rows)?);
         let next = self.request.limit.map(|_| ("next", page.next.map(|cursor| cursor.encode()).into()));
         Ok(answer::respond(page.answer, next, self.bigints, room).await?)
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::BytesMut;
 use deltaflow_model::{Code, Error};
 use futures::SinkExt;
 use pgwire::error::PgWireResult;
@@ -151,6 +152,9 @@ impl Connection {
             self.portals.retain(|_, portal| portal.lifetime == PortalLifetime::Session);
         }
         self.report_settings().await?;
-        Ok(self.socket.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?)
+        self.socket.send(Backend::ReadyForQuery(ReadyForQuery::new(status))).await?;
+        // The buffer is empty now, and would otherwise keep the room that its longest answer took.
+        *self.socket.write_buffer_mut() = BytesMut::new();
+        Ok(())
     }
 }

@@ -35,7 +35,7 @@ impl Connection {
         }
         let columns = Some(answer.fields.clone().into());
         let formats = Formats::All { is_binary: cursor.is_binary };
-        let rows = RowCursor::new(answer, formats.clone(), "SELECT", &self.session)?;
+        let rows = RowCursor::new(answer, formats.clone(), "SELECT", &mut self.session)?;
         let room = self.gateway.keep(&self.session.caller, rows.heap_bytes())?;
         let portal = Portal { columns, formats, stage: Stage::Listing(rows), room, lifetime };
         keep(&mut self.portals, Some(cursor.name.clone()), portal)

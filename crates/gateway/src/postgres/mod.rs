@@ -29,11 +29,12 @@ pub(crate) async fn serve(gateway: Gateway, listener: Listener) -> Infallible {
     let login = Arc::new(LoginService::new(gateway, listener.tls.clone()));
     let converse = |stream, address, unauthenticated| {
         let login = login.clone();
-        async move {
+        // The future is boxed, since each future that wraps it would otherwise have room for it twice.
+        Box::pin(async move {
             if let Err(error) = login.converse(stream, address, unauthenticated).await {
                 tracing::debug!(%error, "a PostgreSQL connection broke");
             }
-        }
+        })
     };
     listener.serve(converse).await
 }

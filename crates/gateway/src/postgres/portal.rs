@@ -61,7 +61,7 @@ pub(super) enum RowCursor {
 }
 
 impl RowCursor {
-    pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str, session: &SqlSession) -> Result<Self> {
+    pub(super) fn new(answer: Answer, formats: Formats, tag: &'static str, session: &mut SqlSession) -> Result<Self> {
         let _room = session.room_to_send(&answer)?;
         Ok(Self::Rows { listing: Box::new(RowListing::new(&answer.rows)), answer, formats, tag, _room })
     }

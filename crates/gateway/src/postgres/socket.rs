@@ -70,7 +70,7 @@ pub(super) async fn receive_checked(
     }
     let mut message = socket.read_buffer_mut().split_to(bytes);
     // The buffer would otherwise keep the room that its longest message took.
-    if charge.is_some() {
+    if bytes > READ_BYTES {
         *socket.read_buffer_mut() = socket.read_buffer()[..].into();
     }
     let verdict = check_text(kind, &message[HEADER_BYTES..]);

@@ -27,6 +27,8 @@ use tokio::sync::watch;
 use super::connection::Connection;
 use super::socket::{PostgresSocket, error_info, receive};
 use crate::access::{Principal, secret, unauthorized};
+use crate::budget::AccountCharge;
+use crate::connection_memory::{POSTGRES_BYTES, TLS_BYTES};
 use crate::operations::{ClientProtocol, OpenSession};
 use crate::session::{Settings, SqlSession};
 use crate::unauthenticated::UnauthenticatedConnection;
@@ -60,8 +62,10 @@ impl LoginService {
         unauthenticated: UnauthenticatedConnection,
     ) -> PgWireResult<()> {
         let listed = self.gateway.open_session(ClientProtocol::Postgres, address);
-        let Ok(admitted) = tokio::time::timeout(MAX_STARTUP, self.admit(stream, &listed)).await else { return Ok(()) };
-        let Some((mut socket, caller)) = admitted? else { return Ok(()) };
+        // Both large futures are boxed, so that a connection holds the memory of only one at a time.
+        let admitting = Box::pin(self.admit(stream, &listed));
+        let Ok(admitted) = tokio::time::timeout(MAX_STARTUP, admitting).await else { return Ok(()) };
+        let Some((mut socket, caller, _memory)) = admitted? else { return Ok(()) };
         drop(unauthenticated);
         let _connection_permit = match &caller {
             Principal::Anyone | Principal::Owner => None,
@@ -87,7 +91,7 @@ impl LoginService {
         let session = SqlSession::new(self.gateway.clone(), caller, settings, listed.activity());
         let key = (pid, secret.to_bytes());
         self.cancellers.lock().insert(key.clone(), listed.cancelled.clone());
-        let outcome = Connection::new(socket, self.gateway.clone(), session).run().await;
+        let outcome = Box::pin(Connection::new(socket, self.gateway.clone(), session).run()).await;
         self.cancellers.lock().remove(&key);
         outcome
     }
@@ -98,7 +102,7 @@ impl LoginService {
         &self,
         stream: TcpStream,
         listed: &OpenSession,
-    ) -> PgWireResult<Option<(PostgresSocket, Principal)>> {
+    ) -> PgWireResult<Option<(PostgresSocket, Principal, Option<AccountCharge>)>> {
         let certificate = self.tls.as_ref().map(Tls::current);
         let acceptor = certificate.as_ref().map(|certificate| certificate.for_postgres.clone());
         let Some(mut socket) = pgwire::tokio::server::negotiate_tls(stream, acceptor).await? else {
@@ -114,6 +118,7 @@ impl LoginService {
         let mut scram = ScramAuth::new(claim.clone());
         certificate.iter().try_for_each(|certificate| scram.configure_certificate(&certificate.pem))?;
         let scram = (!self.gateway.is_open()).then(|| SaslMechanisms::new(vec![Arc::new(scram)]));
+        let mut memory = None;
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
             let Some(message) = receive(&mut socket, MAX_STARTUP_BYTES).await? else { return Ok(None) };
             if let Frontend::CancelRequest(request) = message {
@@ -122,7 +127,7 @@ impl LoginService {
                 }
                 return Ok(None);
             }
-            if let Err(error) = self.authenticate(scram.as_ref(), listed.id, &mut socket, message).await {
+            if let Err(error) = self.authenticate(scram.as_ref(), listed.id, &mut socket, message, &mut memory).await {
                 let mut info = ErrorInfo::from(error);
                 // The client's own message names the user, which might be a secret in the wrong place.
                 if info.code.starts_with(AUTHORIZATION_CLASS) {
@@ -135,15 +140,17 @@ impl LoginService {
             }
         }
         let caller = if scram.is_some() { claim.caller.lock().take() } else { Some(Principal::Anyone) };
-        Ok(caller.map(|caller| (socket, caller)))
+        Ok(caller.map(|caller| (socket, caller, memory)))
     }
 
+    /// Takes one step of the login. The last step reserves the connection's `memory`.
     async fn authenticate(
         &self,
         scram: Option<&SaslMechanisms>,
         session_id: u32,
         socket: &mut PostgresSocket,
         message: Frontend,
+        memory: &mut Option<AccountCharge>,
     ) -> PgWireResult<()> {
         if let Frontend::Startup(startup) = &message {
             initial_settings(&startup.parameters.clone().into_iter().collect()).map_err(fatal)?;
@@ -170,6 +177,8 @@ impl LoginService {
         for message in final_message.into_iter().chain([Authentication::Ok]) {
             socket.feed(Backend::Authentication(message)).await?;
         }
+        let bytes = POSTGRES_BYTES + if socket.is_secure() { TLS_BYTES } else { 0 };
+        *memory = Some(self.gateway.connection_memory.admit(bytes).map_err(fatal)?);
         finish_startup(socket, session_id).await
     }
 }

@@ -83,10 +83,10 @@ impl Connection {
     ) -> Result<Option<RowCursor>, Stop> {
         match outcome {
             StatementOutcome::Rows(answer) => {
-                return Ok(Some(RowCursor::new(answer, formats, "SELECT", &self.session)?));
+                return Ok(Some(RowCursor::new(answer, formats, "SELECT", &mut self.session)?));
             }
             StatementOutcome::Returned(answer, tag) => {
-                return Ok(Some(RowCursor::new(answer, formats, tag, &self.session)?));
+                return Ok(Some(RowCursor::new(answer, formats, tag, &mut self.session)?));
             }
             StatementOutcome::CopyOut(answer, spelling) => self.copy_out(answer, &spelling).await?,
             StatementOutcome::CopyIn(_) => unreachable!("its rows have been read"),

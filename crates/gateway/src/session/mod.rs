@@ -73,8 +73,10 @@ impl SqlSession {
         // If the commit had to run this statement again, the client gets the outcome of that run.
         let is_step = self.transaction.steps.len() > steps;
         let commits = self.block == Block::Outside && !self.transaction.is_empty();
+        let room = if commits { self.reserve_before_commit(&outcome)? } else { None };
         let mut outcome = self.conclude().await?.filter(|_| is_step).unwrap_or(outcome);
         self.has_committed |= commits;
+        self.room_for_answer = room;
         if let StatementOutcome::Returned(answer, _) = &mut outcome {
             answer.time = answer.time.max(self.time());
         }

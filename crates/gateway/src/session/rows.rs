@@ -24,8 +24,24 @@ use crate::read::Answer;
 
 impl SqlSession {
     /// Reserves the memory that the client holds for as long as it takes to read `answer`.
-    pub(crate) fn room_to_send(&self, answer: &Answer) -> Result<ReaderRoom> {
-        self.gateway.reader_account(&self.caller).admit_answer(&answer.rows, self.has_committed)
+    pub(crate) fn room_to_send(&mut self, answer: &Answer) -> Result<ReaderRoom> {
+        let account = self.gateway.reader_account(&self.caller);
+        match self.room_for_answer.take() {
+            Some(room) => Ok(room),
+            // Any other error would tell the client that nothing has changed.
+            None if self.has_committed => account.admit_answer_of_commit(&answer.rows).map_err(|error| {
+                Error::new(Code::Unavailable, "the changes have been committed, but the answer cannot be sent")
+                    .with_detail(error.message)
+            }),
+            None => account.admit_answer(&answer.rows),
+        }
+    }
+
+    /// Reserves the room to send the rows of `outcome`, if it has any, before the commit makes it too late to refuse them.
+    pub(super) fn reserve_before_commit(&self, outcome: &StatementOutcome) -> Result<Option<ReaderRoom>> {
+        use StatementOutcome::{CopyOut, Returned, Rows};
+        let (Rows(answer) | Returned(answer, _) | CopyOut(answer, _)) = outcome else { return Ok(None) };
+        self.gateway.reader_account(&self.caller).admit_answer_of_commit(&answer.rows).map(Some)
     }
 
     /// Executes a `SELECT`, a write, or a definition that fills its table. `is_told` says whether the client sees the

@@ -13,6 +13,7 @@ use serde::Serialize;
 use super::transaction::Transaction;
 use crate::Gateway;
 use crate::access::Principal;
+use crate::follow::ReaderRoom;
 use crate::live::QueryText;
 use crate::operations::SessionActivity;
 use crate::read::{Answer, Freshness};
@@ -37,6 +38,8 @@ pub(crate) struct SqlSession {
     pub has_committed: bool,
     /// Whether any statement of the session has committed changes.
     pub has_ever_committed: bool,
+    /// The room that was reserved before the last statement committed, until the protocol takes it to send the answer.
+    pub(super) room_for_answer: Option<ReaderRoom>,
     /// Warnings that the protocol has yet to send.
     pub notices: Vec<SqlNotice>,
     /// The session's entry in the gateway's list, through which its statements are shown and cancelled.
@@ -126,6 +129,7 @@ impl SqlSession {
             savepoints: Vec::new(),
             seen: CommitTime::default(),
             has_committed: false,
+            room_for_answer: None,
             has_ever_committed: false,
             notices: Vec::new(),
             activity,
