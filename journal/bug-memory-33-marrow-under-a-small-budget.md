@@ -1,14 +1,20 @@
-# Marrow's views overrun a budget of 512 MiB
-
-**This bug is still open.**
+# Marrow's views overran a budget of 512 MiB
 
 **How it showed.** At 50,000 scans a second under `--memory 512MiB`, the process peaked at 627 to 745 MiB, where 563 are allowed.
 
 **Cause.** A sampling heap profile at a peak of 632 MiB found about 420 live. Of those, 200 were the views' last minute of changes, and 50 were directories and indexes.
 The other 210 MiB were resident but not allocated, and 180 still were without huge pages. In two runs that fell behind, ticks and open connections held 50 to 65 MiB as well.
 
-**What has been done.** The history now spills, [small budgets have no huge pages](bug-found-94-huge-pages-under-a-small-budget.md), and the queues shrink while the process is over its budget.
-Three runs of a development build on an overloaded machine then peaked at 529, 544 and 582 MiB.
+The last resort held back input only if state that cannot spill took a sixth of the budget. Here it took less, so the process grew by 4 MiB a second with nothing refused.
 
-**What is left.** Input is held back only if state that cannot spill takes a sixth of the budget, and here it takes less. Holding it back for any overrun would be the next thing to try.
-It needs a limit, or memory that input has no part in would stop the writers for good.
+**What did not suffice.** The history spills, [small budgets have no huge pages](bug-found-94-huge-pages-under-a-small-budget.md), and the queues shrink while the process is over its budget.
+Runs of a development build on a busy machine then peaked at 529 to 646 MiB.
+
+**Fix.** A replica that has a process a twentieth over its budget asks for light input only, whatever the cause (`crates/cluster/src/replica/overrun.rs`). It does so for 12 s more, since
+a burst of 50 MiB comes every 10 s. If 90 s of that do not help, input has no part in the overrun, and only further growth slows it again. Two runs peaked at 506 and 507 MiB.
+So that eviction comes first, the pages' minimum now stays low for up to a minute after a burst has passed the budget. In 1 GiB the same load is not slowed.
+
+**Test.** `heavy_input_is_slowed_while_memory_that_is_not_state_overruns_the_budget` in `testing/program/api/ingest.rs`, and the tests in `crates/cluster/src/replica/overrun.rs`.
+
+**Cost.** In 512 MiB, about a third of Marrow's 50,000 scans a second are admitted once the history has filled. One burst beyond the line holds back bulk loads for 12 s.
+A replica is spared only if the shard's other replica is over its budget too, as with all backpressure.

@@ -273,16 +273,53 @@ async fn a_delete_removes_an_equal_row_that_arrives_just_before_it() {
 #[tokio::test]
 async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
     let data = tempfile::TempDir::new().unwrap();
-    let options =
-        ServeOptions { memory: Some("256MiB".parse().unwrap()), ..ServeOptions::local(data.path().into(), 1) };
-    let server = Server::start(&options, Arc::new(ScriptedClock::new(NOON))).unwrap();
-    server.ready().await.unwrap();
-    let client = Client::new(server.http);
+    // The server has a process of its own, since its budget would count the memory of the other tests.
+    let command = tokio::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_child, client) = crate::restart::launch_with(command, data.path(), &["--memory=256MiB"]).await;
     let columns = String::from_iter((0..150).map(|column| format!(", c{column} text")));
     client.sql(&format!("CREATE TABLE t (id bigint{columns})")).await.expect(200);
     let body = |rows| format!("id,c0\n{}", "1,a text that makes the body long enough\n".repeat(rows));
     client.csv("t", &body(20_000)).await.fails(413, "too_large");
     client.csv("t", &body(5_000)).await.expect(200);
+}
+
+#[tokio::test]
+async fn heavy_input_is_slowed_while_memory_that_is_not_state_overruns_the_budget() {
+    let _ballast = std::hint::black_box(vec![1_u8; 280 << 20]);
+    let data = tempfile::TempDir::new().unwrap();
+    let options =
+        ServeOptions { memory: Some("256MiB".parse().unwrap()), ..ServeOptions::local(data.path().into(), 1) };
+    let server = Server::start(&options, Arc::new(ScriptedClock::new(NOON))).unwrap();
+    server.ready().await.unwrap();
+    let client = Client::new(server.http);
+    client.sql("CREATE TABLE t (n int)").await.expect(200);
+
+    // A batch that is held back waits for tens of ticks. A loaded machine only makes that longer.
+    for _ in 0..60 {
+        let sent = std::time::Instant::now();
+        let status = client.csv("t", &format!("n\n{}", "1\n".repeat(9_000))).await.status;
+        if status == 200 && sent.elapsed() > Duration::from_secs(1) {
+            return;
+        }
+    }
+    panic!("heavy input was not slowed");
+}
+
+#[tokio::test]
+async fn bodies_that_stop_arriving_take_no_more_than_half_of_a_small_budget() {
+    use tokio::io::AsyncWriteExt;
+    let data = tempfile::TempDir::new().unwrap();
+    let command = tokio::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_child, client) = crate::restart::launch_with(command, data.path(), &["--memory=256MiB"]).await;
+    client.sql(SCHEMA).await.expect(200);
+    let mut stalled = tokio::net::TcpStream::connect(client.address).await.unwrap();
+    let head =
+        format!("POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n", 64 << 20);
+    stalled.write_all(&[head.as_bytes(), &vec![b'\n'; 63 << 20]].concat()).await.unwrap();
+    while !client.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {}\n", 63 << 20)) {}
+
+    client.csv("hubs", &format!("id,name\n1,Leeds{}", "\n".repeat(40 << 20))).await.fails(429, "overloaded");
+    client.csv("hubs", "id,name\n1,York").await.expect(200);
 }
 
 #[tokio::test]

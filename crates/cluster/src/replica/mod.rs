@@ -20,6 +20,7 @@ mod held_errors;
 mod live_lags;
 mod lookahead;
 mod opening;
+mod overrun;
 mod process;
 mod publisher;
 mod queries;

@@ -22,7 +22,7 @@ use crate::stats::{CAUGHT_UP_WITHIN, MemoryUse, Usage};
 
 /// A node that cannot hold this much, on disk or in memory, has a problem that stopping a view would not cure. It is a
 /// few times the size of the program itself.
-const MIN_BLAMED_BYTES: u64 = 256 << 20;
+pub(super) const MIN_BLAMED_BYTES: u64 = 256 << 20;
 /// What a tick is counted as, besides its rows. This limits a view to a million ticks, which etcd can hold.
 const TICK_BYTES: u64 = MAX_HELD_LOG_BYTES >> 20;
 /// How finely [`LogVolume`] records the past.

@@ -233,12 +233,15 @@ impl MemoryBudget {
         body_bytes > (self.budget_bytes / 4096).min(1024)
     }
 
-    /// Sets the arrangements' share. `last_burst` is when a review last found the process in a burst.
-    fn review_share(&self, last_burst: &mut Option<Instant>) {
+    /// Sets the arrangements' share. `last_burst` is when a review last found the process in a burst, and `overrun` is
+    /// what the last review remembered.
+    fn review_share(&self, last_burst: &mut Option<Instant>, overrun: &mut usize) {
         let budget = self.budget_bytes;
         let used = self.used_bytes();
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
-        let sample = MemorySample { budget, resident: resident_bytes().unwrap_or(2 * used), used, pinned };
+        let resident = resident_bytes().unwrap_or(2 * used);
+        let sample = MemorySample { budget, resident, earlier_overrun: *overrun, used, pinned };
+        *overrun = sample.remembered_overrun();
         self.resident_bytes.store(sample.resident, Relaxed);
         *last_burst =
             sample.is_in_burst().then(Instant::now).or(last_burst.filter(|at| at.elapsed() < BURST_REMEMBERED));
@@ -400,10 +403,11 @@ fn start_eviction_thread(memory: Weak<MemoryBudget>) {
     let keep = move || {
         let mut next_review = Instant::now();
         let mut last_burst = None;
+        let mut overrun = 0;
         while let Some(memory) = memory.upgrade() {
             if Instant::now() >= next_review {
                 next_review = Instant::now() + EVICTION_INTERVAL;
-                memory.review_share(&mut last_burst);
+                memory.review_share(&mut last_burst, &mut overrun);
             }
             if !memory.keep() {
                 drop(memory);

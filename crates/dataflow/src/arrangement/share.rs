@@ -16,6 +16,8 @@ const HEADROOM_BYTES: usize = 256 << 20;
 /// Rows lose this many bytes of their minimum for each byte by which the process is over its budget. So they are down
 /// from a quarter of the budget to a sixteenth before the process is a twentieth over.
 const OVERRUN_PENALTY: usize = 4;
+/// At each look this fraction of the budget is forgotten of an overrun, so one of a twentieth lasts for about a minute.
+const FORGETTING_DIVISOR: usize = 20_000;
 /// Under a smaller budget than this an overrun takes nothing from rows, since that would spare little beside the size of
 /// the program itself.
 pub(super) const LEAST_KEPT_BUDGET_BYTES: usize = 256 << 20;
@@ -25,6 +27,8 @@ pub(super) const LEAST_KEPT_BUDGET_BYTES: usize = 256 << 20;
 pub(super) struct MemorySample {
     pub(super) budget: usize,
     pub(super) resident: usize,
+    /// The overrun that is [remembered](Self::remembered_overrun) from the look before.
+    pub(super) earlier_overrun: usize,
     pub(super) used: usize,
     /// The part of what is used that can't be evicted.
     pub(super) pinned: usize,
@@ -62,8 +66,14 @@ impl MemorySample {
     fn row_floor(self) -> usize {
         let usual = min_row_bytes(self.budget);
         let least = if self.budget < LEAST_KEPT_BUDGET_BYTES { usual } else { self.budget / 16 };
-        let overrun = self.resident.saturating_sub(self.budget);
-        usual.saturating_sub(OVERRUN_PENALTY * overrun).max(least)
+        usual.saturating_sub(OVERRUN_PENALTY * self.remembered_overrun()).max(least)
+    }
+
+    /// How far the process is over its budget, or lately was. Rows leave room for bursts that come again and again, which
+    /// would otherwise grow until they slowed input.
+    pub(super) fn remembered_overrun(self) -> usize {
+        let earlier = self.earlier_overrun.min(self.budget / 20).saturating_sub(self.budget / FORGETTING_DIVISOR);
+        self.resident.saturating_sub(self.budget).max(earlier)
     }
 
     /// The resident size to aim for. A burst is no smaller under a small budget, so up to a quarter of that is left free.
@@ -85,7 +95,8 @@ pub(super) fn min_row_bytes(budget: usize) -> usize {
 mod tests {
     use super::*;
 
-    const ROOMY: MemorySample = MemorySample { budget: 1600, resident: 1200, used: 700, pinned: 100 };
+    const ROOMY: MemorySample =
+        MemorySample { budget: 1600, resident: 1200, earlier_overrun: 0, used: 700, pinned: 100 };
 
     #[test]
     fn state_may_grow_into_whatever_is_free() {
@@ -96,8 +107,13 @@ mod tests {
     #[test]
     fn rows_give_up_most_of_their_minimum_before_the_budget_is_passed_by_a_tenth() {
         let settled_mib = |resident: usize| {
-            let sample =
-                MemorySample { budget: 2048 << 20, resident: resident << 20, used: 1300 << 20, pinned: 700 << 20 };
+            let sample = MemorySample {
+                budget: 2048 << 20,
+                resident: resident << 20,
+                used: 1300 << 20,
+                pinned: 700 << 20,
+                ..ROOMY
+            };
             (0..1000).fold(usize::MAX, |share, _| sample.next_share(share, false)) >> 20
         };
         assert_eq!([2048, 2080, 2150, 4000].map(settled_mib), [700 + 512, 700 + 384, 700 + 128, 700 + 128]);
@@ -109,6 +125,18 @@ mod tests {
             MemorySample { budget: budget << 20, resident: resident << 20, ..ROOMY }.row_floor() >> 20
         };
         assert_eq!([floor_mib(256, 256), floor_mib(256, 268), floor_mib(64, 268)], [64, 16, 16]);
+    }
+
+    #[test]
+    fn rows_leave_room_for_the_next_burst_after_one_has_passed_the_budget() {
+        let floor_mib_after = |looks: usize| {
+            let mut sample = MemorySample { budget: 1024 << 20, resident: 1064 << 20, ..ROOMY };
+            for _ in 0..looks {
+                sample = MemorySample { resident: 950 << 20, earlier_overrun: sample.remembered_overrun(), ..sample };
+            }
+            sample.row_floor() >> 20
+        };
+        assert_eq!([0, 200, 1_000].map(floor_mib_after), [96, 136, 256]);
     }
 
     #[test]

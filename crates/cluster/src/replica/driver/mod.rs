@@ -23,6 +23,7 @@ use super::footprint::Footprint;
 use super::live_lags::LiveQueryLags;
 use super::lookahead::Lookahead;
 use super::opening::Opened;
+use super::overrun::{OverrunThrottle, percent_of_budget};
 use super::process::{Process, STATS_EVERY};
 use super::publisher::Publisher;
 use super::queries::{Queries, QueryRequest};
@@ -68,6 +69,9 @@ pub(super) struct Driver {
     last_resort: LastResort,
     /// Whether another process of the replica was short of memory at the last periodic check.
     is_member_short: bool,
+    /// The largest percentage of its budget that another process held then.
+    fullest_member_percent: u64,
+    overrun_throttle: OverrunThrottle,
     /// The time at which the replica began.
     opened_at: CommitTime,
     /// Whether the replica began from a checkpoint of its own shape, and so has no state to compute again.
@@ -126,6 +130,8 @@ impl Driver {
             log_volume: LogVolume::default(),
             last_resort: LastResort::default(),
             is_member_short: false,
+            fullest_member_percent: 0,
+            overrun_throttle: OverrunThrottle::default(),
             opened_at: position.time,
             has_kept_state,
             begun_at: views.iter().map(|&(view, _)| (view, position.time)).collect(),
@@ -170,12 +176,17 @@ impl Driver {
             let decision = self.review_backpressure();
             done.send_if_modified(|done| std::mem::replace(done, decision.done) != decision.done);
             self.review_start(decision.done);
+            let percent = percent_of_budget(self.host.memory_use()).max(self.fullest_member_percent);
+            let is_overrun = self.overrun_throttle.review(self.running, percent);
             if !self.host.is_serving() {
                 progress.stand_by();
             } else if self.is_member_short || shortage(self.host.memory_use()).is_some() {
                 // The sequencer admits no rows for a replica that is this far behind, unless the other one has room.
                 // Ticks go on, so views still answer, and what is dropped or expires is still freed.
                 progress.applied(AppliedTicks::before(0));
+            } else if is_overrun {
+                // While only its views are this far behind, the sequencer admits light input.
+                progress.applied(AppliedTicks { by_tables: decision.applied.by_tables, ..AppliedTicks::before(0) });
             } else {
                 progress.applied(decision.applied);
             }

@@ -12,7 +12,7 @@ use deltaflow_model::{Code, CommitTime, Error, ViewId};
 use super::Driver;
 use crate::replica::stall::Stall;
 use crate::replica::trouble::{Cause, Trouble};
-use crate::replica::{failed_starts, live_lags, resources};
+use crate::replica::{failed_starts, live_lags, overrun, resources};
 use crate::stats::{CAUGHT_UP_WITHIN, Usage};
 
 impl Driver {
@@ -21,6 +21,8 @@ impl Driver {
         let usages: Vec<Usage> = {
             let health = self.health.lock();
             self.is_member_short = health.members.values().any(|usage| resources::shortage(usage.memory()).is_some());
+            let percents = health.members.values().map(|usage| overrun::percent_of_budget(usage.memory()));
+            self.fullest_member_percent = percents.max().unwrap_or(0);
             health.members.values().cloned().chain([self.host.usage(&health.workers)]).collect()
         };
         let stalls = self.survey_stalls(&usages);
