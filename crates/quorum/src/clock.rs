@@ -136,12 +136,14 @@ impl ClockVote {
 
         // The samples were taken at different moments, at which different clocks may have been wrong.
         let is_step = estimate.is_some_and(|estimate| time > estimate.saturating_add(MAX_STEP));
-        if self.step_seen.take().is_none() && is_step {
+        if self.step_seen.is_none() && is_step {
             self.step_seen = Some(now);
             self.samples = Default::default();
             self.slow = None;
             return None;
         }
+        // Two witnesses that disagree do not refute a step, since the third may be about to confirm it.
+        self.step_seen = self.step_seen.filter(|&seen| is_split && !is_step && now - seen <= MAX_SAMPLE_AGE);
         self.decided = Some(time);
         self.slow = Some((earliest, time - early)).filter(|&(_, lag)| lag > MAX_LOCAL_ERROR);
         self.estimate = Some((time, now));
@@ -306,5 +308,18 @@ mod tests {
 
         assert_eq!(rig.after(1, [Some(NOON + DAY + 3); 3]), None);
         assert_eq!(rig.after(1, [Some(NOON + DAY + 4); 3]), Some(NOON + DAY + 4));
+    }
+
+    #[test]
+    fn a_slow_witness_does_not_keep_the_other_two_from_confirming_a_step() {
+        for slow in 0..3 {
+            let mut rig = Rig::at_noon();
+            let samples = |second| [0, 1, 2].map(|witness| Some(if witness == slow { second } else { NOON + second }));
+            rig.after(1, samples(1));
+            // The sequencer has been paused for a minute.
+            rig.after(60, samples(61));
+            let times = (62..70).map(|second| rig.after(1, samples(second))).collect_vec();
+            assert_eq!(times.last(), Some(&Some(NOON + 69)), "witness {slow} is slow");
+        }
     }
 }
