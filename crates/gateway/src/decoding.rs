@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use deltaflow_codec::decode::Quota;
-use deltaflow_model::{Code, Result};
+use deltaflow_codec::decode::{MAX_BYTES, Quota};
+use deltaflow_model::{Code, Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Gateway;
@@ -18,6 +18,11 @@ const ROOM_FRACTION: usize = 4;
 const CELL_FRACTION: usize = 16;
 /// Under any budget, an input has room for the cells of 100,000 rows of 19 text columns.
 const MIN_CELL_BYTES: usize = 32 << 20;
+/// One input, and its values once it is decoded, may take one part in this many of the memory budget. A run of batches
+/// of wide rows was measured at eight times the size of one.
+const INPUT_FRACTION: usize = 16;
+/// Under any budget, an input has room for the largest row, and for a batch of the Python client.
+const MIN_INPUT_BYTES: usize = 20 << 20;
 /// A smaller budget serves only to force state onto the disk, and a larger one has room for any inputs.
 const MIN_BUDGET_BYTES: usize = 256 << 20;
 const MAX_BUDGET_BYTES: usize = 64 << 30;
@@ -27,6 +32,10 @@ const MIN_USUAL_BYTES: usize = 4 << 20;
 
 /// The memory that inputs may take while they are being decoded.
 pub(crate) struct DecodingRoom {
+    pub(crate) max_input_bytes: usize,
+    /// The budget for the bodies of batches, from their arrival until their stamp. Each is held several times over, by
+    /// the gateway, the log and its readers.
+    pub(crate) batch_bodies: ByteBudget,
     max_cell_bytes: usize,
     total_mib: usize,
     free_mib: Arc<Semaphore>,
@@ -51,6 +60,12 @@ impl Gateway {
         T: Send + 'static,
         F: Fn(Quota) -> Result<T> + Send + 'static,
     {
+        let max_bytes = self.decoding_room.max_input_bytes;
+        if sent_bytes > max_bytes {
+            let message =
+                format!("the input is larger than {} MiB, which is all that --memory allows", max_bytes >> 20);
+            return Err(Error::new(Code::TooLarge, message).with_hint("Send it in several parts."));
+        }
         if sent_bytes <= quick_bytes {
             match decode(Quota::QUICK) {
                 Err(error) if error.code == Code::TooLarge => {}
@@ -69,6 +84,7 @@ impl Gateway {
         };
         // Few inputs need all that they may have, and reserving that would keep others from being decoded meanwhile.
         let whole = Quota::for_input(sent_bytes).with_cells_at_most(self.decoding_room.max_cell_bytes);
+        let whole = whole.with_values_at_most(max_bytes);
         let usual = whole.at_most(usual_bytes(sent_bytes));
         match attempt(usual, decode, permit).await {
             (Err(error), decode, permit) if error.code == Code::TooLarge && usual.peak_bytes() < whole.peak_bytes() => {
@@ -85,7 +101,10 @@ impl DecodingRoom {
         let budget_bytes = budget_bytes.clamp(MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
         let total_mib = (budget_bytes / ROOM_FRACTION) >> 20;
         let max_cell_bytes = (budget_bytes / CELL_FRACTION).max(MIN_CELL_BYTES);
+        let input_bytes = (budget_bytes / INPUT_FRACTION).max(MIN_INPUT_BYTES);
         Self {
+            max_input_bytes: input_bytes.min(MAX_BYTES),
+            batch_bodies: ByteBudget::new(2 * input_bytes),
             max_cell_bytes,
             total_mib,
             free_mib: Arc::new(Semaphore::new(total_mib)),

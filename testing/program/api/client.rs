@@ -26,8 +26,17 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub(crate) async fn with_token(token: Option<&str>) -> Self {
+        Self::start(|options| options.token = token.map(Into::into)).await
+    }
+
+    pub(crate) async fn with_memory(memory: &str) -> Self {
+        Self::start(|options| options.memory = Some(memory.parse().unwrap())).await
+    }
+
+    async fn start(configure: impl FnOnce(&mut ServeOptions)) -> Self {
         let data = TempDir::new().unwrap();
-        let mut options = ServeOptions { token: token.map(Into::into), ..ServeOptions::local(data.path().into(), 2) };
+        let mut options = ServeOptions::local(data.path().into(), 2);
+        configure(&mut options);
         options.security.allow_origins = vec![ALLOWED_ORIGIN.into()];
         let clock = Arc::new(ScriptedClock::new(NOON));
         let server = Server::start(&options, clock.clone()).unwrap();

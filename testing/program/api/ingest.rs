@@ -8,6 +8,8 @@ use arrow_ipc::writer::StreamWriter;
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::ScriptedClock;
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 
 use crate::client::{Client, Engine, NOON, send};
 
@@ -102,13 +104,13 @@ async fn a_request_that_can_never_succeed_says_so() {
 
 #[tokio::test]
 async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
-    use tokio::io::AsyncWriteExt;
-    let engine = Engine::with(SCHEMA).await;
+    let engine = Engine::with_memory("4GiB").await;
+    engine.sql(SCHEMA).await.expect(200);
     let budget_bytes = 512 << 20;
     let mut held_bytes = 0;
     let mut stalled = Vec::new();
     let mut stall = async |bytes: usize| {
-        let mut stream = tokio::net::TcpStream::connect(engine.server.http).await.unwrap();
+        let mut stream = TcpStream::connect(engine.server.http).await.unwrap();
         let head = format!(
             "POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n",
             bytes + 1
@@ -283,6 +285,22 @@ async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
     let body = |rows| format!("id,c0\n{}", "1,a text that makes the body long enough\n".repeat(rows));
     client.csv("t", &body(20_000)).await.fails(413, "too_large");
     client.csv("t", &body(5_000)).await.expect(200);
+}
+
+#[tokio::test]
+async fn the_size_of_one_batch_and_of_all_that_are_arriving_follows_the_memory() {
+    let engine = Engine::with_memory("256MiB").await;
+    engine.sql("CREATE TABLE t (p text)").await.expect(200);
+    let body = |mib: usize| format!("p\n{}", format!("{}\n", "x".repeat(1023)).repeat(mib << 10));
+    engine.csv("t", &body(21)).await.fails(413, "too_large");
+    engine.csv("t", &body(19)).await.expect(200);
+
+    let mut stalled = TcpStream::connect(engine.server.http).await.unwrap();
+    let head = "POST /v1/tables/t/rows HTTP/1.1\r\nHost: any\r\nContent-Type: text/csv\r\nContent-Length: 20000000";
+    stalled.write_all(format!("{head}\r\n\r\n{}", body(16)).as_bytes()).await.unwrap();
+    while !engine.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {}\n", body(16).len())) {}
+    engine.csv("t", &body(16)).await.fails(429, "overloaded");
+    engine.csv("t", &body(1)).await.expect(200);
 }
 
 #[tokio::test]

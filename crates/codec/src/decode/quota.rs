@@ -59,8 +59,16 @@ impl Quota {
 
     /// This quota with at most `limit_bytes` for each of its buffers, its cells and its values.
     pub fn at_most(self, limit_bytes: usize) -> Self {
-        let buffer_bytes = self.buffer_bytes.min(limit_bytes);
-        Self { buffer_bytes, value_bytes: self.value_bytes.min(limit_bytes), ..self.with_cells_at_most(limit_bytes) }
+        self.with_values_at_most(limit_bytes).with_cells_at_most(limit_bytes)
+    }
+
+    /// This quota with at most `limit_bytes` for each of its buffers and its values.
+    pub fn with_values_at_most(self, limit_bytes: usize) -> Self {
+        Self {
+            buffer_bytes: self.buffer_bytes.min(limit_bytes),
+            value_bytes: self.value_bytes.min(limit_bytes),
+            ..self
+        }
     }
 
     /// This quota with at most `limit_bytes` for its cells.
@@ -141,7 +149,9 @@ fn expands_too_far() -> Error {
     let least = MIN_EXPANDED_BYTES >> 20;
     let most = MAX_BYTES >> 20;
     Error::new(Code::TooLarge, "the input expands to more than its size allows")
-        .with_detail(format!("It may expand to {least} MiB or {EXPANSION} times its size, and at most {most} MiB."))
+        .with_detail(format!(
+            "It may expand to {least} MiB or {EXPANSION} times its size, and at most {most} MiB, or less if --memory is small."
+        ))
         .with_hint("Send fewer rows at a time, or send them without compression and dictionaries.")
 }
 

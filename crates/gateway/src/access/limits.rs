@@ -38,6 +38,12 @@ impl Gateway {
         self.budget.empty_allowance(caller.limited().map(charge))
     }
 
+    /// Returns an empty allowance of the gateway's budget for the bodies of batches.
+    pub(crate) fn batch_allowance(&self, caller: &Principal) -> Allowance {
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).batch_bytes);
+        self.decoding_room.batch_bodies.empty_allowance(caller.limited().map(charge))
+    }
+
     /// Waits until the caller's token may decode one more input, which it may until the permit is dropped. A caller
     /// without limits needs no permit.
     pub(crate) async fn decoding_permit(&self, caller: &Principal) -> Option<OwnedSemaphorePermit> {

@@ -13,7 +13,6 @@ use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
 
-use crate::budget::Allowance;
 use crate::operations::SessionActivity;
 
 /// How long a client may stall in the middle of a body, and so hold its allowance, before the request fails.
@@ -23,9 +22,13 @@ const MAX_BYTES_ON_TRUST: usize = 256 << 10;
 /// The most bytes of a refused body that are read and thrown away.
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 
-/// Reads a body of at most `limit_bytes`. It charges `allowance` as the bytes arrive, so that merely announcing a large
+/// Reads a body of at most `limit_bytes`. It calls `charge` as the bytes arrive, so that merely announcing a large
 /// body takes none of the budget. It fails if the request is cancelled meanwhile.
-pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut Allowance) -> Result<Bytes> {
+pub(super) async fn read(
+    request: Request,
+    limit_bytes: usize,
+    mut charge: impl FnMut(usize) -> Result<()>,
+) -> Result<Bytes> {
     let announced_bytes = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
     if announced_bytes > limit_bytes {
         discard(request).await;
@@ -46,7 +49,8 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
         };
         let Some(frame) = frame else { return Ok(body.into()) };
         let fits = body.len() + frame.len() <= limit_bytes;
-        if let Err(refusal) = if fits { allowance.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {
+        if let Err(refusal) = if fits { charge(frame.len()) } else { Err(too_large(limit_bytes)) } {
+            drop(body);
             drain(stream).await;
             return Err(refusal);
         }

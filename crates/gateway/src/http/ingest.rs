@@ -94,6 +94,7 @@ struct Upload {
     /// How the log recognises a resend, if the batch has a producer.
     recognition: Option<(Origin, BatchFingerprint)>,
     allowance: Allowance,
+    _batch_allowance: Allowance,
     /// Whether the rows have been counted towards the caller's rate and the table's input, which is done only once.
     is_counted: bool,
     /// Whether the batch will not be decoded again. One that takes longer to decode than its table's lateness must be told
@@ -217,9 +218,28 @@ impl Upload {
             }
         };
         let mut allowance = gateway.allowance(caller);
-        let body = body::read(request, MAX_BYTES, &mut allowance).await?;
+        let mut batch_allowance = gateway.batch_allowance(caller);
+        let charge = |bytes: usize| {
+            // A body that is too large to be decoded must still fit, since it may be a resend of one that was applied.
+            let counted = bytes.min(gateway.decoding_room.max_input_bytes - batch_allowance.bytes());
+            let outcome = if counted > 0 { batch_allowance.grow(counted) } else { Ok(()) };
+            // The room is given back at once, or bodies that arrive together might all be refused.
+            outcome
+                .and_then(|()| allowance.grow(bytes))
+                .inspect_err(|_| batch_allowance = gateway.batch_allowance(caller))
+        };
+        let body = body::read(request, MAX_BYTES, charge).await?;
         let recognition = batch_headers.recognition(table, body.clone()).await;
-        Ok(Self { session, batch_headers, body, recognition, allowance, is_counted: false, is_last_decoding: false })
+        Ok(Self {
+            session,
+            batch_headers,
+            body,
+            recognition,
+            allowance,
+            _batch_allowance: batch_allowance,
+            is_counted: false,
+            is_last_decoding: false,
+        })
     }
 
     /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it again.

@@ -46,7 +46,8 @@ pub(super) async fn sign(
     request: Request,
 ) -> Result<Json<SigningResponse>, HttpFailure> {
     let secret = guard::bearer(request.headers()).to_vec();
-    let request = body::read(request, MAX_REQUEST_BYTES, &mut gateway.allowance(&caller)).await?;
+    let mut allowance = gateway.allowance(&caller);
+    let request = body::read(request, MAX_REQUEST_BYTES, move |bytes| allowance.grow(bytes)).await?;
     gateway.head_for(&caller).await?.1.check_live_queries()?;
     let SigningRequest { query, parameters, expires_in_seconds } = from_json(&request, "the body")?;
     // The server's own token was chosen by a person, and a signature would let a stranger test guesses at it.

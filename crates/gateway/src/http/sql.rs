@@ -41,7 +41,7 @@ pub(super) async fn run(
         return Err(refusal.into());
     }
     let mut allowance = gateway.allowance(&caller);
-    let script = body::read(request, session::MAX_SCRIPT_BYTES, &mut allowance).await?;
+    let script = body::read(request, session::MAX_SCRIPT_BYTES, |bytes| allowance.grow(bytes)).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
     let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);
