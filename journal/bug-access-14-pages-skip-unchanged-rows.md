@@ -11,7 +11,7 @@ view. In place of long values it holds the shortest prefix that lies between two
 it count rows, and it then has a digest of them, so that a change gives 410 and not a wrong page.
 
 A first fix read the view again at the time of the page before. A view that is ordered by a `numeric` sorts by a hidden column, so paging
-through one that changed got 410 after a minute (found-53), or at once with `max_staleness` (found-52).
+through one that changed got 410 after a minute ([found-53](bug-found-53-late-page-of-a-changing-view.md)), or at once with `max_staleness` ([found-52](bug-found-52-stale-page-of-a-changing-view.md)).
 
 **Test.** `pages_list_an_unchanged_row_once_although_a_cursor_cannot_hold_its_sort_column`,
 `pages_keep_their_place_in_an_order_by_hidden_or_long_values` and `a_cursor_shows_no_hidden_value_and_is_gone_if_its_place_is_lost`

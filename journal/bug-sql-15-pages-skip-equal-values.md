@@ -9,7 +9,7 @@ their own types back, under which 2.50 is neither the same as 2.5 nor after it.
 **Fix.** The condition compares bytes. A term of `order` whose bytes do not sort as SQL says gets the sort key that `ORDER BY`
 uses. An index has the stored order, so a lookup reads on past the rows that the two orders may rank otherwise.
 
-A first fix gave up the index for such an order, so a role without `LOGIN` was refused a read that it used to get (found-51).
+A first fix gave up the index for such an order, so a role without `LOGIN` was refused a read that it used to get ([found-51](bug-found-51-page-lost-its-index.md)).
 
 **Test.** `pages_are_in_the_order_of_sql_and_lose_no_value_that_equals_another` and
 `pages_are_in_the_order_of_sql_however_equal_values_are_written` in `testing/program/api/lookups.rs`.
