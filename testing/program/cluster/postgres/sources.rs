@@ -101,7 +101,11 @@ async fn tables_follow_every_kind_of_change_without_another_snapshot() {
     assert_eq!(slot(&engine.sql).await, first_slot);
 
     println!("only the truncation of a partitioned table needs a snapshot");
-    database.run("TRUNCATE visits, fleet.legs; INSERT INTO fleet.legs VALUES (12, 0)").await;
+    engine.crash_and_restart().await;
+    let truncation = "
+        INSERT INTO visits VALUES (7, 'gone'); TRUNCATE visits, fleet.legs; INSERT INTO visits VALUES (1, 'x'), (1, 'x');
+        INSERT INTO fleet.legs VALUES (12, 0)";
+    database.run(truncation).await;
     all_agree(&engine.sql).await;
     assert_eq!(engine.sql.rows("SELECT * FROM erp_refused").await, json!([]));
 
