@@ -25,11 +25,9 @@ use crate::recent_heads::RecentHeads;
 use crate::statement_memory::StatementMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`. It is half
-/// of the process's budget, within these bounds. The lesser lets a limited token send the largest `COPY`.
+/// of the process's budget, within these bounds. The lesser has room for a limited token's largest transaction.
 const MIN_IN_FLIGHT_BYTES: usize = 256 << 20;
 const MAX_IN_FLIGHT_BYTES: usize = 512 << 20;
-/// The bodies that are still arriving may take half of the process's budget, or else this, which has room for the largest.
-const MIN_ARRIVING_BYTES: usize = 128 << 20;
 
 /// Serves clients. It can't tell whether its log and its replicas are in this process or on other machines.
 #[derive(Clone)]
@@ -44,8 +42,6 @@ pub struct Parts {
     pub(crate) replicas: Replicas,
     pub(crate) authenticator: Authenticator,
     pub(crate) budget: ByteBudget,
-    /// The budget for the bodies that are still arriving, which count against `budget` too.
-    pub(crate) arriving: ByteBudget,
     pub(crate) decoding_room: DecodingRoom,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
@@ -143,7 +139,6 @@ impl Gateway {
             reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
             connection_memory: ConnectionMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
-            arriving: ByteBudget::new((replicas.row_store().budget_bytes() / 2).max(MIN_ARRIVING_BYTES)),
             replicas,
             authenticator: Authenticator::new(token),
             budget: ByteBudget::new(in_flight_bytes),

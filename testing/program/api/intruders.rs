@@ -13,8 +13,8 @@ use deltaflow_cluster::{Host, Replicas};
 use deltaflow_gateway::{Gateway, Listener};
 use deltaflow_log::{Appended, Log, Sequencer, SystemClock, TickIndex, TickStore, Writer};
 use deltaflow_model::Result;
-use futures::StreamExt;
 use futures::future::join_all;
+use futures::{SinkExt, StreamExt};
 use itertools::Itertools;
 use serde_json::json;
 use tempfile::TempDir;
@@ -27,7 +27,7 @@ use tokio_postgres::error::SqlState;
 
 use crate::client::{Client, Engine};
 use crate::live;
-use crate::restart::{launch, launch_with};
+use crate::restart::{launch, launch_with, launch_with_postgres};
 use crate::roles::{Depot, scan};
 
 pub(crate) async fn connect(depot: &Depot, name: &str, role: &str) -> tokio_postgres::Client {
@@ -766,22 +766,23 @@ async fn a_role_cannot_push_an_administrators_definitions_out_of_the_audit_log()
 async fn the_input_buffer_is_smaller_under_a_small_budget() {
     let data = TempDir::new().unwrap();
     let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
-    let (_server, client) = launch_with(program, data.path(), &["--memory=256MiB"]).await;
-    while client.get("/readyz").await.status != 200 {}
+    let (_server, client, postgres) = launch_with_postgres(program, data.path(), &["--memory=256MiB"]).await;
     client.sql("CREATE TABLE t (s text)").await.expect(200);
-    let address = client.request(reqwest::Method::GET, "/").build().unwrap().url().authority().to_owned();
-    let head = format!(
-        "POST /v1/tables/t/rows HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n",
-        60 << 20
-    );
-    let unfinished = [head.as_bytes(), &vec![b'x'; 59 << 20]].concat();
-    let mut sockets = Vec::new();
-    for _ in 0..3 {
-        let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
-        socket.write_all(&unfinished).await.unwrap();
-        sockets.push(socket);
+    let mut copies = Vec::new();
+    for count in 1..=12 {
+        let (session, connection) =
+            tokio_postgres::connect(&format!("postgres://deltaflow@{postgres}"), NoTls).await.unwrap();
+        tokio::spawn(connection);
+        let mut copy = Box::pin(session.copy_in("COPY t FROM STDIN").await.unwrap());
+        for _ in 0..120 {
+            copy.send(Bytes::from(vec![b'x'; 128 << 10])).await.unwrap();
+        }
+        copies.push((session, copy));
+        let held = format!("deltaflow_in_flight_bytes {}\n", count * (15 << 20));
+        while !client.get("/metrics").await.text.contains(&held) {}
     }
-    client.csv("t", &"x".repeat(60 << 20)).await.fails(429, "overloaded");
+    let refusal = client.csv("t", &"x".repeat(15 << 20)).await.fails(429, "overloaded");
+    assert!(refusal.to_string().contains("unfinished input"), "{refusal}");
 }
 
 #[tokio::test]
@@ -796,18 +797,9 @@ async fn an_error_does_not_quote_a_huge_name_whole() {
 #[tokio::test]
 async fn an_idle_connection_does_not_keep_the_room_of_its_longest_row() {
     let data = TempDir::new().unwrap();
-    let mut program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
-    program.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--memory=512MiB", "--data"]);
-    program.arg(data.path()).env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG");
-    let mut server = program.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
-    let mut log = BufReader::new(server.stderr.take().unwrap()).lines();
-    let address = loop {
-        let line = log.next_line().await.unwrap().expect("it says where it listens before it exits");
-        if let Some(address) = line.split(' ').find_map(|word| word.strip_prefix("pg=")) {
-            break format!("postgres://deltaflow@{address}");
-        }
-    };
-    tokio::spawn(async move { while let Ok(Some(_)) = log.next_line().await {} });
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (server, _, postgres) = launch_with_postgres(program, data.path(), &["--memory=512MiB"]).await;
+    let address = format!("postgres://deltaflow@{postgres}");
     let query = format!("SELECT {} FROM (SELECT repeat('x', 100000) s) x", ["s"; 100].join(","));
     let mut clients = Vec::new();
     for _ in 0..80 {

@@ -38,10 +38,10 @@ impl Gateway {
         self.budget.empty_allowance(caller.limited().map(charge))
     }
 
-    /// Returns an empty allowance of the gateway's budget for bodies that are still arriving.
-    pub(crate) fn allowance_while_arriving(&self, caller: &Principal) -> Allowance {
-        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).arriving_bytes);
-        self.arriving.empty_allowance(caller.limited().map(charge))
+    /// Returns an empty allowance of the gateway's budget for HTTP bodies.
+    pub(crate) fn body_allowance(&self, caller: &Principal) -> Allowance {
+        let charge = |token| AccountCharge::empty(&self.authenticator.accounts.of(token).body_bytes);
+        self.decoding_room.bodies.empty_allowance(caller.limited().map(charge))
     }
 
     /// Waits until the caller's token may decode one more input, which it may until the permit is dropped. A caller

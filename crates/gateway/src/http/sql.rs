@@ -9,9 +9,10 @@ use deltaflow_codec::json::Bigints;
 use deltaflow_model::{Chunk, Code, Error, Result};
 use serde::Deserialize;
 
+use super::answer;
+use super::body::{self, ChargedBody};
 use super::extract::Options;
 use super::failure::HttpFailure;
-use super::{answer, body};
 use crate::Gateway;
 use crate::access::Principal;
 use crate::operations::SessionActivity;
@@ -40,8 +41,8 @@ pub(super) async fn run(
         body::discard(request).await;
         return Err(refusal.into());
     }
-    let mut allowance = gateway.allowance(&caller);
-    let script = body::read(&gateway, &caller, request, session::MAX_SCRIPT_BYTES, &mut allowance).await?;
+    let ChargedBody { body: script, allowance: _allowance, .. } =
+        body::read(&gateway, &caller, request, session::MAX_SCRIPT_BYTES).await?;
     let Query(options) = options?;
     let script = String::from_utf8(script.into()).map_err(|_| Error::new(Code::BadRequest, "the body is not UTF-8"))?;
     let mut session = SqlSession::new(gateway, caller, Settings::default(), activity);

@@ -8,7 +8,7 @@ use pgwire::messages::response::CommandComplete;
 use pgwire::messages::startup::ParameterStatus;
 
 use super::portal::{Portal, Prepared};
-use super::socket::{PostgresSocket, Stop, shrink_output};
+use super::socket::{MAX_BUSY_OUTPUT_BYTES, PostgresSocket, Stop, shrink_output};
 use crate::Gateway;
 use crate::session::SqlSession;
 
@@ -56,7 +56,7 @@ impl Connection {
     pub(super) async fn send_encoded(&mut self, messages: &[u8]) -> Result<(), Stop> {
         self.socket.write_buffer_mut().extend_from_slice(messages);
         self.socket.flush().await?;
-        shrink_output(&mut self.socket);
+        shrink_output(&mut self.socket, MAX_BUSY_OUTPUT_BYTES);
         Ok(())
     }
 }

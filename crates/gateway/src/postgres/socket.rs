@@ -21,8 +21,10 @@ use crate::budget::{Allowance, error_text};
 const UNCHARGED_BYTES: usize = 256 << 10;
 /// A message begins with its type and its length, which counts itself but not the type.
 const HEADER_BYTES: usize = 5;
-/// A connection keeps a buffer of less than this for its output. The usual pieces of an answer fit in one.
-const MAX_KEPT_OUTPUT_BYTES: usize = 1 << 20;
+/// Between the pieces of an answer, a connection keeps a buffer of less than this for its output. The usual pieces fit in one.
+pub(super) const MAX_BUSY_OUTPUT_BYTES: usize = 1 << 20;
+/// While it waits for a message, it keeps one of less than this, which is counted with the connection.
+pub(super) const MAX_IDLE_OUTPUT_BYTES: usize = 4 << 10;
 const READ_BYTES: usize = 8 << 10;
 
 pub(super) type PostgresSocket = Framed<MaybeTls, PgWireMessageServerCodec<()>>;
@@ -80,10 +82,10 @@ pub(super) async fn receive_checked(
     Ok(socket.codec_mut().decode(&mut message)?.map(|message| (message, verdict)))
 }
 
-/// Gives back the room that a long message has left in the buffer for output, unless some of it has yet to be sent.
-pub(super) fn shrink_output(socket: &mut PostgresSocket) {
+/// Gives back the buffer for output if it has room for `limit_bytes`, unless some of it has yet to be sent.
+pub(super) fn shrink_output(socket: &mut PostgresSocket, limit_bytes: usize) {
     let buffer = socket.write_buffer_mut();
-    if buffer.is_empty() && buffer.try_reclaim(MAX_KEPT_OUTPUT_BYTES) {
+    if buffer.is_empty() && buffer.try_reclaim(limit_bytes) {
         *buffer = BytesMut::new();
     }
 }
