@@ -11,8 +11,8 @@ The last resort held back input only if state that cannot spill took a sixth of 
 Runs of a development build on a busy machine then peaked at 529 to 646 MiB.
 
 **Fix.** A replica that has a process a twentieth over its budget asks for light input only, whatever the cause (`crates/cluster/src/replica/overrun.rs`). It does so for 12 s more, since
-a burst of 50 MiB comes every 10 s. If 90 s of that do not help, input has no part in the overrun, and only further growth slows it again. Two runs peaked at 506 and 507 MiB.
-So that eviction comes first, the pages' minimum now stays low for up to a minute after a burst has passed the budget. In 1 GiB the same load is not slowed.
+a burst of 50 MiB comes every 10 s. If 90 s of that do not help, input has no part in the overrun, and only further growth slows it again. Runs peaked at 506 to 541 MiB.
+So that eviction comes first, the pages' minimum now stays low for up to eight minutes after a burst has passed the budget. In 1 GiB the same load was not slowed in a run of eight minutes, which peaked at 1,000 MiB.
 
 **Test.** `heavy_input_is_slowed_while_memory_that_is_not_state_overruns_the_budget` in `testing/program/api/ingest.rs`, and the tests in `crates/cluster/src/replica/overrun.rs`.
 

@@ -16,8 +16,9 @@ const HEADROOM_BYTES: usize = 256 << 20;
 /// Rows lose this many bytes of their minimum for each byte by which the process is over its budget. So they are down
 /// from a quarter of the budget to a sixteenth before the process is a twentieth over.
 const OVERRUN_PENALTY: usize = 4;
-/// At each look this fraction of the budget is forgotten of an overrun, so one of a twentieth lasts for about a minute.
-const FORGETTING_DIVISOR: usize = 20_000;
+/// At each look this fraction of the budget is forgotten of an overrun, so one of a twentieth lasts for about eight
+/// minutes. With one minute, rows took the room back between Marrow's larger bursts.
+const FORGETTING_DIVISOR: usize = 200_000;
 /// Under a smaller budget than this an overrun takes nothing from rows, since that would spare little beside the size of
 /// the program itself.
 pub(super) const LEAST_KEPT_BUDGET_BYTES: usize = 256 << 20;
@@ -136,7 +137,7 @@ mod tests {
             }
             sample.row_floor() >> 20
         };
-        assert_eq!([0, 200, 1_000].map(floor_mib_after), [96, 136, 256]);
+        assert_eq!([0, 2_000, 10_000].map(floor_mib_after), [96, 136, 256]);
     }
 
     #[test]
