@@ -3,7 +3,7 @@
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
 These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was often overloaded about five times.
 
-**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug, of which the first is open.** In one, the views of a cluster with two shards stopped
+**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug, and both have been fixed.** In one, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
@@ -56,6 +56,7 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | f6160400 | first | `--shape shards --seed 505 --seconds 150 --faults all --rate 4000` | 36 | No violation. |
 | 2fc83328 | extended | `--shape shards --seed 506 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | not noted | **The views stopped and did not recover**: found-280, below. The history was not judged. |
 | 2fc83328 | first | `--shape cluster --seed 507 --seconds 150 --faults all --rate 4000` | 33 | **`status` 1**: found-281, below. |
+| 362a355c, with found-280, 300, 301 and 303 | extended | `--shape shards --seed 506 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. This repeats the case of found-280 after its fix. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -95,12 +96,8 @@ puts 0 before null. With `c1 + 0 = 0` it puts null first, as DeltaFlow does in b
 
 ## What is left
 
-**found-280 is open: the views of two shards stopped while they were being computed again.** A `PURGE` made every replica start again from the log's tables, just as the fault `old-machine` took the log down for 45 s.
-Eleven seconds later, a worker of each shard found that no checkpoint would do and asked for another start. An upgrade and more faults followed. Five minutes after the last fault, the log was making ticks,
-but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
-The cause was not found, and it is not known whether earlier commits have the bug. The workers' threads were parked, and had completed ticks from 03:44:39.9 to 03:44:40.8, which lie among a `CREATE TABLE AS`,
-a new constraint and a `CREATE OR REPLACE MATERIALIZED VIEW`. The purge was at 03:44:42.7. When a copy of the cluster's folder was started, it replayed the same ticks and caught up within 30 s.
-So the log was whole, and the stall lay in the workers' memory. The fix of found-271 is not a likely cause, since the shards had no spare.
+**[found-280](bug-found-280-burst-of-ticks-stalls-a-replay.md) has since been fixed: the views of two shards stopped while they were being computed again.** A `PURGE` had made every replica start again from the log's tables.
+Five minutes after the last fault, the log was making ticks, but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
 
 **[found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md) has a fix: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
 Resuming a view overwrote the reason for which its old feed had ended. A test shows that, but the run has not been repeated, so it is not proved to be what happened there. The checker found no wrong change in the stream.
@@ -119,3 +116,42 @@ for all nodes and started none, as it did in a913bc48.
 **The lie that the self-test missed** was a wrong answer to an ad-hoc query, of which its short sample happened to hold none. The checker now recomputes every ad-hoc query, and catches that lie in the same history.
 
 No run on f6160400 or 2fc83328 judged the answers after an upgrade, which is promise 111. Thirty promises are still not covered, and the list marks them.
+
+## Did the fixes weaken a promise?
+
+A weaker promise is not a fix. So someone who wrote none of the fixes read every change to the manual from a913bc48 to 362a355c, most closely those to the contract and
+to the pages on security, writes, the cluster, HTTP and live queries. The wording of the eight promises is unchanged. These are the places that now promise less.
+
+### Not allowed by the promise
+
+| what the manual now says | verdict |
+| --- | --- |
+| Amid a stream of new views, a slower replica counts as caught up after every fourth round ([cluster-06](bug-cluster-06-caught-up-without-a-view.md)). | It contradicts promise 8, and was stated only as a rule. It costs time and no rows. Without it a resize might never end, so it stays, as the known issue found-349. |
+| A role with `LOGIN` may overshoot its memory limit and exhaust a node. This admission is older. | It contradicts promise 7, and hid real bugs. found-340 to found-346 are fixed, and found-348 is a known issue. |
+| Small budgets are overrun by receipts, and Debezium may send a null for an unchanged value. | They are bugs, and were already the known issues found-221 and found-176. |
+
+### Allowed, but only just
+
+| what the manual now says | verdict |
+| --- | --- |
+| A batch gets 413 if its list of scattered refused rows finds no room ([found-07](bug-found-07-long-list-of-refusals.md)). | Promise 4 says that a timely row is applied whatever else is in its batch, and promise 7 lets what is too large be refused. It takes over 100 million rows in one owner's remembered batches, and the sender is told. The alternative is to forget the list, and to answer a resend after an alteration with `already_applied`. |
+| A connected subscription to `*` ends when there is a further view, or one is renamed ([found-58](bug-found-58-resume-all-after-a-new-view.md)). | It used to be endless, but its client could resume into a wrong answer. It is a recorded cost. Replacing, replanning or truncating does not end it, which we checked. |
+| A view can be suspended for the errors of all views together ([found-93](bug-found-93-errors-of-many-views.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. Only a view that raises many errors itself is affected. A dashboard's 32 failing live queries did not get such a view suspended. |
+
+### Recorded costs
+
+| what the manual now says | why it stands |
+| --- | --- |
+| A restarted witness waits for both the others ([commit-01](bug-commit-01-a-machine-forgets.md)). | It takes two failures, and the cluster resumes by itself once the nodes are back. The old rule lost acknowledged rows. |
+| Limits on the number of views, a row of 64 MiB, decoded fields, statements, readers' memory, a role's definitions and a `CHECK`. New reasons for a suspension. Status 429 when state fills the memory. | Promise 7 lets what is too large be refused or suspended with the reason. Each replaces an overrun or a crash. |
+| While a checkpoint is overdue, a role with a stopped live query can start no other, and with two such roles nobody can ([found-110](bug-found-110-slow-live-queries-in-turn.md)). | It refuses new queries and stops none. Two stolen dashboards can use it to delay others' new queries. |
+| A name has no history from before its view took it, and a cursor gets 410 when its meaning has changed. | Each replaces a wrong answer. |
+| `REPEATABLE READ` fails after a truncation or a replacement, and a transaction after an alteration of its table. | The promise allows `40001`. |
+| A transaction has one `now()`, so a long one may fail as `too_late`. | That is PostgreSQL's meaning, and nothing is applied. |
+| A primary key is refused while final windows read the table ([plans-02](bug-plans-02-final-windows-change.md)). | A key would let a final window change. |
+| An administrator cannot give a role's view a query that the role may not run, and some names are reserved. | Otherwise a role reads beyond its grants. |
+| A gateway accepts only the server's token until it has reached the log, and answers no stale read beyond what it has read. | Promise 3 lets a read fail, and both closed a way around a revocation. |
+| `/readyz` fails on every gateway while the log takes no input. | That is what it was said to mean. `fail_open` keeps reads available. |
+| A data folder may not open in 0.1.0 again. | A format changed, and the changelog says so. |
+
+The other changes promise more than before, or remove an admission.

@@ -24,10 +24,10 @@ use crate::readiness::LatestTrial;
 use crate::recent_heads::RecentHeads;
 use crate::statement_memory::StatementMemory;
 
-/// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`.
-const IN_FLIGHT_BYTES: usize = 512 << 20;
-/// The bodies that are still arriving may take half of the process's budget, or else this, which has room for the largest.
-const MIN_ARRIVING_BYTES: usize = 128 << 20;
+/// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`. It is half
+/// of the process's budget, within these bounds. The lesser lets a limited token send the largest `COPY`.
+const MIN_IN_FLIGHT_BYTES: usize = 256 << 20;
+const MAX_IN_FLIGHT_BYTES: usize = 512 << 20;
 
 /// Serves clients. It can't tell whether its log and its replicas are in this process or on other machines.
 #[derive(Clone)]
@@ -42,8 +42,6 @@ pub struct Parts {
     pub(crate) replicas: Replicas,
     pub(crate) authenticator: Authenticator,
     pub(crate) budget: ByteBudget,
-    /// The budget for the bodies that are still arriving, which count against `budget` too.
-    pub(crate) arriving: ByteBudget,
     pub(crate) decoding_room: DecodingRoom,
     /// The budget for the answers that limited roles are being sent, not counting the runs that readers share.
     pub(crate) answers: ByteBudget,
@@ -134,16 +132,16 @@ impl Gateway {
         token: Option<&str>,
         GatewayPlace { name, number, data, neighbours }: GatewayPlace<'_>,
     ) -> Self {
+        let in_flight_bytes = (replicas.row_store().budget_bytes() / 2).clamp(MIN_IN_FLIGHT_BYTES, MAX_IN_FLIGHT_BYTES);
         Self(Arc::new(Parts {
             writer,
             statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
             reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
             connection_memory: ConnectionMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
-            arriving: ByteBudget::new((replicas.row_store().budget_bytes() / 2).max(MIN_ARRIVING_BYTES)),
             replicas,
             authenticator: Authenticator::new(token),
-            budget: ByteBudget::new(IN_FLIGHT_BYTES),
+            budget: ByteBudget::new(in_flight_bytes),
             answers: ByteBudget::new(ANSWER_BUDGET_BYTES),
             counters: Counters::default(),
             recent_heads: RecentHeads::default(),

@@ -306,23 +306,6 @@ async fn heavy_input_is_slowed_while_memory_that_is_not_state_overruns_the_budge
 }
 
 #[tokio::test]
-async fn bodies_that_stop_arriving_take_no_more_than_half_of_a_small_budget() {
-    use tokio::io::AsyncWriteExt;
-    let data = tempfile::TempDir::new().unwrap();
-    let command = tokio::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
-    let (_child, client) = crate::restart::launch_with(command, data.path(), &["--memory=256MiB"]).await;
-    client.sql(SCHEMA).await.expect(200);
-    let mut stalled = tokio::net::TcpStream::connect(client.address).await.unwrap();
-    let head =
-        format!("POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n", 64 << 20);
-    stalled.write_all(&[head.as_bytes(), &vec![b'\n'; 63 << 20]].concat()).await.unwrap();
-    while !client.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {}\n", 63 << 20)) {}
-
-    client.csv("hubs", &format!("id,name\n1,Leeds{}", "\n".repeat(40 << 20))).await.fails(429, "overloaded");
-    client.csv("hubs", "id,name\n1,York").await.expect(200);
-}
-
-#[tokio::test]
 async fn a_read_that_must_include_a_batch_is_not_answered_as_of_an_earlier_time() {
     let engine = Engine::with("CREATE TABLE t (n int); CREATE MATERIALIZED VIEW v AS SELECT n FROM t").await;
     let early = engine.get("/v1/views/v").await.time();

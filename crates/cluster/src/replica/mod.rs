@@ -21,6 +21,7 @@ mod live_lags;
 mod lookahead;
 mod opening;
 mod overrun;
+mod partial_checkpoints;
 mod process;
 mod publisher;
 mod queries;
@@ -32,7 +33,7 @@ mod takeover;
 mod trouble;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_dataflow::{RowStore, Shape};
 use deltaflow_ir::Relation;
@@ -43,7 +44,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 pub(crate) use self::build::{head, rebuild, superseded};
 use self::driver::{Driver, DriverRequest};
 pub(crate) use self::opening::{Restored, restore};
-pub(crate) use self::process::{Process, STATS_EVERY};
+pub(crate) use self::process::{PartOutcome, Process, STATS_EVERY};
 use self::publisher::Publisher;
 use self::queries::QueryRequest;
 pub(crate) use self::resources::shortage;
@@ -79,8 +80,9 @@ pub(crate) struct Replica {
 pub(crate) struct ReplicaRunner {
     replica: Replica,
     requests: mpsc::Receiver<DriverRequest>,
-    /// Gains a permit whenever another process is done with its part of a checkpoint.
-    pub(crate) parts_saved: Arc<Semaphore>,
+    /// Takes the outcome whenever another process is done with its part of a checkpoint, which bounds what it holds.
+    pub(crate) note_part: mpsc::UnboundedSender<PartOutcome>,
+    other_parts: mpsc::UnboundedReceiver<PartOutcome>,
 }
 
 impl Replica {
@@ -95,7 +97,8 @@ impl Replica {
             requests,
             query_turns,
         };
-        (replica.clone(), ReplicaRunner { replica, requests: inbox, parts_saved: Arc::new(Semaphore::new(0)) })
+        let (note_part, other_parts) = mpsc::unbounded_channel();
+        (replica.clone(), ReplicaRunner { replica, requests: inbox, note_part, other_parts })
     }
 
     /// Runs an ad-hoc query at one complete time, `at_least` or later. Dropping the future cancels the query.
@@ -169,10 +172,11 @@ impl ReplicaRunner {
         restored: Restored,
         others: Option<OtherReplicas<'_>>,
     ) -> Error {
-        let Self { replica, requests, parts_saved } = self;
+        let Self { replica, requests, other_parts, .. } = self;
         let Restored { part, ledger, progress } = restored;
         let is_from_tables = part.head.is_none();
         let has_kept_state = !is_from_tables && part.workers.iter().all(|worker| worker.rescaling.is_none());
+        let rebuilding_since = (!has_kept_state).then(Instant::now);
         let progress = progress.unwrap_or_else(|| Progress::start(host.link.clone(), host.place.shard));
         // If the replica is being led again, its feed has already let through queries that need this time.
         let reached_before = replica.feed.listing().time;
@@ -180,20 +184,23 @@ impl ReplicaRunner {
         let (mut process, saver) =
             Process::start(host, incarnation, shape, part.workers, ledger, &replica.health, publish);
         failed_starts::note_start(host, &writer, others).await;
-        let opened = match opening::open(part.head, host, &writer, &progress, &mut process, &publisher).await {
-            Ok(opened) => opened,
-            Err(error) => return error,
-        };
+        let opened =
+            match opening::open(part.head, host, incarnation, &writer, &progress, &mut process, &publisher).await {
+                Ok(opened) => opened,
+                Err(error) => return error,
+            };
 
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
-        let saving = checkpoints::keep_saving(replica, saver, parts_saved, &progress, opened.position.clone(), &writer);
+        let saving_partly =
+            partial_checkpoints::keep_saving(host, replica, incarnation, opened.build, saver.for_partial_checkpoints());
+        let saving = checkpoints::keep_saving(replica, saver, other_parts, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
         let driver = Driver::new(
             process,
             publisher,
             opened,
-            has_kept_state,
+            rebuilding_since,
             host.clone(),
             writer.clone(),
             replica.health.clone(),
@@ -201,6 +208,7 @@ impl ReplicaRunner {
         tokio::select! {
             error = driver.run(reader, requests, reached_before, &progress, done) => error,
             error = saving => error,
+            error = saving_partly => error,
             error = suspension::keep_reviewing(host, &replica.health, &writer, others) => error,
             error = caught_up::keep_checking(replica, &writer, done_watch, is_from_tables) => error,
             error = superseded => error,

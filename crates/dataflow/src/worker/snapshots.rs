@@ -22,6 +22,7 @@ use crate::{EngineReport, SavedBackfills, TraceId, WorkerState};
 #[derive(Default)]
 pub(super) struct PendingSnapshots {
     checkpoints: Vec<PendingCheckpoint>,
+    partial_checkpoint: Option<SnapshotSet>,
     /// The sliced scans that have more to read, each with the sources that it has yet to pin.
     scans: Vec<(Rc<SlicedScan>, Option<SnapshotSet>)>,
     backfills: Vec<(SnapshotSet, ContentReader, Backfill)>,
@@ -33,6 +34,7 @@ struct PendingCheckpoint {
     backfills: SavedBackfills,
     /// The sources that the sliced backfill of each of these nodes has pinned.
     pinned: Vec<(NodeId, Rc<PinnedSources>)>,
+    fallback: CommitTime,
 }
 
 /// Makes a worker's share of some content, given the first arrangement of each of its sources.
@@ -60,12 +62,23 @@ impl PendingSnapshots {
         nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
         backfills: SavedBackfills,
         pinned: Vec<(NodeId, Rc<PinnedSources>)>,
+        fallback: CommitTime,
     ) {
         self.checkpoints.push(PendingCheckpoint {
             snapshots: SnapshotSet::new(time, nodes, usize::MAX),
             backfills,
             pinned,
+            fallback,
         });
+    }
+
+    /// Arranges for all the state of `nodes` to be reported as of `time`, in place of any earlier partial checkpoint.
+    pub(super) fn partial_checkpoint<'a>(
+        &mut self,
+        time: CommitTime,
+        nodes: impl Iterator<Item = (NodeId, &'a InstalledNode)>,
+    ) {
+        self.partial_checkpoint = Some(SnapshotSet::new(time, nodes, usize::MAX));
     }
 
     /// Has `scan` read the `sources` as of `time`.
@@ -104,7 +117,7 @@ impl PendingSnapshots {
             scan.supply(graph, worker)
         });
 
-        self.checkpoints.retain_mut(|PendingCheckpoint { snapshots, backfills, pinned }| {
+        self.checkpoints.retain_mut(|PendingCheckpoint { snapshots, backfills, pinned, fallback }| {
             let time = snapshots.time;
             match snapshots.advance() {
                 SnapshotProgress::Waiting => return true,
@@ -112,7 +125,7 @@ impl PendingSnapshots {
                     let own = std::mem::take(&mut snapshots.taken).into_iter().map(|(trace, rows)| (trace, rows.runs));
                     let traces = own.chain(pinned.iter().flat_map(|(node, it)| pinned_traces(*node, it))).collect();
                     let state = WorkerState { traces, rescaling: None, backfills: std::mem::take(backfills) };
-                    report(EngineReport::Checkpoint { time, worker, state })
+                    report(EngineReport::Checkpoint { time, worker, state, fallback: *fallback })
                 }
                 // Sources are pinned before they complete a later time, unless their backfill has been dropped.
                 SnapshotProgress::Done | SnapshotProgress::Abandoned => {
@@ -121,6 +134,16 @@ impl PendingSnapshots {
             }
             false
         });
+
+        let ended = self.partial_checkpoint.take_if(|it| !matches!(it.advance(), SnapshotProgress::Waiting));
+        if let Some(SnapshotSet { time, taken, .. }) = ended.filter(|it| it.missing.is_empty()) {
+            let traces = taken.into_iter().map(|(trace, rows)| (trace, rows.runs)).collect();
+            report(EngineReport::PartialCheckpoint {
+                time,
+                worker,
+                state: WorkerState { traces, ..Default::default() },
+            });
+        }
 
         self.backfills.retain(|(.., backfill)| backfill.is_wanted());
         let ready = self.backfills.extract_if(.., |(sources, ..)| matches!(sources.advance(), SnapshotProgress::Done));

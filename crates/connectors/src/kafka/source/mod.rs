@@ -7,6 +7,7 @@
 mod batch;
 mod debezium;
 mod offsets;
+mod omitted;
 mod reader;
 mod unreadable;
 
@@ -84,8 +85,7 @@ pub(crate) async fn run(
         let from = committed.clone();
         let topic_id = identity.id.clone();
         let avro = RegistryClient::of(&source.endpoint)?.map(AvroTranscoder::new);
-        let budget_bytes = context.replicas.row_store().budget_bytes();
-        move || TopicReader::open(&source, inflow, table, from, topic_id, avro, budget_bytes)
+        move || TopicReader::open(&source, inflow, table, from, topic_id, avro)
     };
     let reader = match DedicatedThread::start("kafka", open).await {
         Ok(reader) => reader,
@@ -136,6 +136,7 @@ pub(crate) async fn run(
                         };
                         batches = offload(decode_again).await?;
                     }
+                    batches = omitted::refuse_doubtful_updates(context, &head, &tables.rows, batches).await?;
                     let may_decode_again = decoding < MAX_DECODINGS && !tables.rows.defaults.is_empty();
                     match commit(context, &mut committer, &tables, batches.clone(), &offsets, may_decode_again).await {
                         Ok(()) => break,

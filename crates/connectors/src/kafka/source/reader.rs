@@ -6,32 +6,32 @@
 //! were read from, so no batch is given once the topic has another id. A broker that has been restored from a copy keeps
 //! the id, so on each new connection the last record of each partition is read again, and must be the same.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, Inflow};
-use deltaflow_model::{Code, CommitTime, Error, Result, Table};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table, Type};
+use deltaflow_scalar::{Expr, rules};
 use rdkafka::Message;
 
 use super::batch::{Records, SourceBatch, SourceRecord};
 use super::offsets::{Offsets, RecordDigest};
 use super::unreadable;
-use crate::kafka::client::{Consumer, Polled};
+use crate::kafka::client::{Consumer, Polled, is_compacted};
 use crate::kafka::registry::AvroTranscoder;
 
 const MAX_BATCH_RECORDS: usize = 5_000;
 const MAX_BATCH_BYTES: usize = 2 << 20;
-/// A null takes as much memory as any short value, so small records may make wide rows. This many cells take up to
-/// 4 MiB, which bounds the batches that wait for a commit. A table of up to 50 columns is not held back by it.
-const MAX_BATCH_CELLS: usize = 250_000;
+/// Small records may make large rows, since a null takes as much memory as any short value, and a default or a padded
+/// `char` takes more. This bounds those in a batch. A table of up to 50 short columns is not held back by it.
+const MAX_BATCH_FILLING_BYTES: usize = 4_000_000;
+const CELL_BYTES: usize = 16;
 /// How long a batch waits for more records after its first.
 const GATHER_FOR: Duration = Duration::from_millis(8);
 /// How often a quiet topic yields an empty batch, which updates the source's lag.
 const IDLE_WAIT: Duration = Duration::from_millis(500);
 const REFRESH_EVERY: Duration = Duration::from_millis(500);
-/// The client may expand a batch of zstd to this fraction of the process's budget, and always to its own default.
-const EXPANSION_FRACTION: usize = 4;
-const MIN_EXPANSION_BYTES: usize = 100_000_000;
 const SETTINGS: [(&str, &str); 3] =
     [("statistics.interval.ms", "500"), ("topic.metadata.refresh.interval.ms", "5000"), ("debug", "topic,broker")];
 
@@ -39,13 +39,15 @@ const SETTINGS: [(&str, &str); 3] =
 pub(super) struct TopicReader {
     source: Connector,
     consumer: Consumer,
-    /// The consumer's setting for the most bytes to which it expands a batch.
-    max_expansion: String,
     /// The reader of the records' schemas, if they are in Avro.
     avro: Option<AvroTranscoder>,
     inflow: Inflow,
     table: Arc<Table>,
+    /// The most records in a batch.
+    max_records: usize,
     offsets: Offsets,
+    /// The partitions whose last record has been asked for again, and has yet to come.
+    unconfirmed: BTreeSet<usize>,
     /// The last known end offset of each partition.
     ends: Vec<i64>,
     refreshed_at: Instant,
@@ -66,12 +68,8 @@ impl TopicReader {
         from: Option<Offsets>,
         topic_id: Option<String>,
         avro: Option<AvroTranscoder>,
-        budget_bytes: usize,
     ) -> Result<Self> {
-        let max_expansion =
-            (budget_bytes / EXPANSION_FRACTION).clamp(MIN_EXPANSION_BYTES, i32::MAX as usize).to_string();
-        let consumer =
-            Consumer::new(source, &[&SETTINGS[..], &[("receive.message.max.bytes", &max_expansion)]].concat())?;
+        let consumer = Consumer::new(source, &SETTINGS)?;
         let (firsts, ends): (Vec<i64>, Vec<i64>) = consumer.extents()?.into_iter().unzip();
         let start = if inflow.starts_at_end { &ends } else { &firsts };
         let Offsets { mut next, mut last } =
@@ -102,10 +100,11 @@ impl TopicReader {
         Ok(Self {
             source: source.clone(),
             consumer,
-            max_expansion,
             avro,
             inflow,
+            max_records: MAX_BATCH_RECORDS.min(MAX_BATCH_FILLING_BYTES.div_ceil(filling_bytes(&table).max(1))),
             table,
+            unconfirmed: offsets.last.keys().copied().collect(),
             offsets,
             ends,
             refreshed_at: Instant::now(),
@@ -144,8 +143,7 @@ impl TopicReader {
         let mut records = Records::default();
         let mut failure = None;
         let mut until = Instant::now() + IDLE_WAIT;
-        let max_records = MAX_BATCH_RECORDS.min(MAX_BATCH_CELLS.div_ceil(self.table.fields.len().max(1)));
-        while records.len() < max_records
+        while records.len() < self.max_records
             && records.bytes() < MAX_BATCH_BYTES
             && let Some(wait) = until.checked_duration_since(Instant::now())
         {
@@ -155,6 +153,7 @@ impl TopicReader {
                 for partition in 0..self.offsets.next.len() {
                     self.consumer.seek(partition, self.offsets.start_of(partition))?;
                 }
+                self.unconfirmed = self.offsets.last.keys().copied().collect();
                 continue;
             }
             let message = match polled {
@@ -168,6 +167,7 @@ impl TopicReader {
             let partition = message.partition() as usize;
             let offset = message.offset();
             let digest = RecordDigest::of(&message);
+            let is_unconfirmed = self.unconfirmed.remove(&partition);
             if let Some(&last) = self.offsets.last.get(&partition)
                 && (last.0..self.offsets.next[partition]).contains(&offset)
             {
@@ -179,6 +179,9 @@ impl TopicReader {
                      create it again"
                 ));
                 return Err(Error::new(Code::HistoryGone, error.message));
+            }
+            if is_unconfirmed {
+                self.check_last_record_was_removed(partition)?;
             }
             if records.len() == 0 {
                 // The first record settles which topic is being read, so that a batch never has records of two.
@@ -206,6 +209,21 @@ impl TopicReader {
         Ok(records)
     }
 
+    /// Fails with `HistoryGone` if the last record of a `partition`, which has not come again, cannot have been removed by
+    /// retention or compaction. Its offset then belongs to a transaction's marker or to an aborted record.
+    fn check_last_record_was_removed(&self, partition: usize) -> Result<()> {
+        let Some(offset) = self.offsets.last.get(&partition).map(|last| last.0) else { return Ok(()) };
+        if is_compacted(&self.source)? == Some(false)
+            && self.consumer.extents()?.get(partition).is_some_and(|&(first, _)| first <= offset)
+        {
+            let error = self.consumer.failure(format_args!(
+                "partition {partition} no longer has the record at offset {offset}; drop the source and create it again"
+            ));
+            return Err(Error::new(Code::HistoryGone, error.message));
+        }
+        Ok(())
+    }
+
     /// Gives up comparing the last records that are in an unreadable batch which begins at `first_offset`, and returns
     /// whether there was any. A node with more memory may have read them.
     fn forget_unreadable_records(&mut self, first_offset: i64) -> Result<bool> {
@@ -213,7 +231,7 @@ impl TopicReader {
         for (partition, last) in self.offsets.last.clone() {
             let offset = last.0;
             if offset >= first_offset
-                && unreadable::end_of_batch(&self.source, &self.max_expansion, partition, offset, offset + 1)?.is_some()
+                && unreadable::end_of_batch(&self.source, partition, offset, offset + 1)?.is_some()
             {
                 self.offsets.last.remove(&partition);
                 self.consumer.seek(partition, self.offsets.next[partition])?;
@@ -227,7 +245,7 @@ impl TopicReader {
         let lost_before = self.lost.len();
         for (partition, (next, (_, end))) in self.offsets.next.iter_mut().zip(self.consumer.extents()?).enumerate() {
             if *next < end
-                && let Some(after) = unreadable::end_of_batch(&self.source, &self.max_expansion, partition, *next, end)?
+                && let Some(after) = unreadable::end_of_batch(&self.source, partition, *next, end)?
             {
                 let why = format!(
                     "offsets {next} to {} are in a compressed batch that is damaged, or too large for this node's memory",
@@ -259,4 +277,14 @@ impl TopicReader {
         }
         Ok(())
     }
+}
+
+/// Roughly how much memory a row of `table` may take beyond what its record holds.
+fn filling_bytes(table: &Table) -> usize {
+    let bytes_of = |column: usize| {
+        let default = rules::default_of(table, column, &Expr::null(Type::TimestampTz), 0, &Expr::bigint(0));
+        let padding = if let Type::Char(Some(width)) = table.fields[column].ty { width as usize } else { 0 };
+        CELL_BYTES + default.map_or(0, |default| default.fold().literal_bytes()).max(padding)
+    };
+    (0..table.fields.len()).map(bytes_of).sum()
 }
