@@ -7,7 +7,6 @@ use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow_ipc::writer::StreamWriter;
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::ScriptedClock;
-use futures::{StreamExt, stream};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::io::AsyncWriteExt;
@@ -300,11 +299,12 @@ async fn heavy_input_is_slowed_while_memory_that_is_not_state_overruns_the_budge
     let client = Client::new(server.http);
     client.sql("CREATE TABLE t (n int)").await.expect(200);
 
-    // Batches get 429 once others have been held back for a second. A loaded machine only makes that likelier.
-    let body = format!("n\n{}", "1\n".repeat(9_000));
-    let mut replies = stream::iter(0..200).map(|_| client.csv("t", &body)).buffer_unordered(4);
-    while let Some(reply) = replies.next().await {
-        if reply.status == 429 {
+    // The clock stands, so each tick adds a millisecond. Light input is at most three of these batches in 40 ticks.
+    let mut stamps = Vec::new();
+    for _ in 0..30 {
+        let reply = client.csv("t", &format!("n\n{}", "1\n".repeat(9_000))).await;
+        stamps.extend((reply.status != 429).then(|| reply.expect(200)["time"].as_u64().unwrap()));
+        if stamps.windows(4).any(|four| four[3] - four[0] >= 40) {
             return;
         }
     }
