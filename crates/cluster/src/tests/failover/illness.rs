@@ -105,6 +105,27 @@ async fn rebuild_beside(status: WorkerStatus) {
     audit_through_new_gateway(&mut world, &cluster).await;
 }
 
+/// The second worker of shard 0 keeps saying that it waits for a checkpoint, as one does that cannot join the build.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_has_lost_its_state_asks_for_a_new_build_if_the_other_shards_second_worker_only_waits() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
+    (1..4).for_each(|index| cluster.kill(index));
+    let _waiting = cluster.impostor(2, &cluster.ports[2][0], async |request, replies| {
+        let through = CommitTime::default();
+        let report = WorkerResponse::Saved { through, caught_up: false, is_cut_off: false, awaits_checkpoint: true };
+        while matches!(request, WorkerRequest::Collect { .. }) && replies.send(&report).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    cluster.nodes[0].as_ref().unwrap().worker.exchange().unwrap().release(1, world.head().await.time);
+    until(async || std::fs::remove_dir_all(world.checkpoints("worker-1")).is_ok()).await;
+    let old = world.head().await.catalog.build(0);
+    cluster.revive(&world, 1);
+    until(async || world.head().await.catalog.build(0) > old).await;
+    audit_through_new_gateway(&mut world, &cluster).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_worker_that_reaches_no_sequencer_says_that_its_replica_is_stuck() {
     let mut world = TestWorld::new().await;
