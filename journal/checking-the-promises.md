@@ -3,8 +3,9 @@
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
 These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was often overloaded about five times.
 
-**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug, and both have been fixed.** In one, the views of a cluster with two shards stopped
+**On the mended code no run that was judged found a lost row, a wrong answer or a crash. Two runs on 2fc83328 each found a bug, and both have been fixed.** In one, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
+The runs on 362a355c and after it reported no violation. But one of them passed only narrowly, and showed that a slow worker could hold up every view after a `PURGE`. That has been fixed too.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -56,7 +57,31 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | f6160400 | first | `--shape shards --seed 505 --seconds 150 --faults all --rate 4000` | 36 | No violation. |
 | 2fc83328 | extended | `--shape shards --seed 506 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | not noted | **The views stopped and did not recover**: found-280, below. The history was not judged. |
 | 2fc83328 | first | `--shape cluster --seed 507 --seconds 150 --faults all --rate 4000` | 33 | **`status` 1**: found-281, below. |
+| 362a355c | first | `--shape cluster --seed 507 --seconds 150 --faults all --rate 4000` | 33 | No violation. |
+| 362a355c | extended | `--shape shards --seed 601 --seconds 120 --faults default,upgrade --rate 4000` | 28 | No violation. |
+| 362a355c | extended | `--shape shards --seed 700 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 32 | No violation. |
+| 362a355c | first | `--shape shards --seed 701 --seconds 150 --faults all --rate 4000` | 30 | No violation. |
+| 362a355c | extended | `--shape shards --seed 702 --seconds 150 --faults all --rate 4000` | 37 | No violation. |
+| 362a355c | first | `--shape shards --seed 703 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 34 | No violation. |
+| 362a355c | first | `--seed 705 --memory 256MiB --rate 30000` | 57 | No violation. |
+| 362a355c | extended | `--shape cluster --seed 707 --seconds 150 --faults all --rate 4000` | 39 | No violation. |
+| 362a355c | extended | `--shape serve --seed 709 --seconds 150 --faults all --rate 4000` | 11 | No violation. |
+| 362a355c | first | `--shape cluster --seed 710 --seconds 150 --faults all --rate 4000` | 39 | No violation. |
+| 362a355c | extended | `--shape cluster --seed 711 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 35 | No violation. |
+| 362a355c | first | `--shape serve --seed 712 --seconds 150 --faults all --rate 4000` | 7 | No violation. |
+| 362a355c | extended | `--shape serve --seed 713 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 14 | No violation. |
+| 362a355c | first | `--shape serve --seed 714 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 9 | No violation. |
+| 362a355c | first | `--shape cluster --seed 715 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 32 | No violation. |
+| 362a355c | extended | `--shape shards --seed 717 --seconds 180 --faults old-machine,ambush,kill,kill-role,partition,empty-disk,upgrade --ddl purge,replace,constraint,truncate,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 38 | No violation, but **one replica stood still for two minutes**. That was probably found-280, as described below. |
+| 362a355c | extended | `--shape root-shards --seed 718 --seconds 180 --faults default,upgrade,reshard --ddl purge,replace,retention,rename,add-column,replan --ddl-every 1.5 --rate 4000 --memory 256MiB` | 25 | No violation. |
+| 362a355c, with found-280 | extended | `--shape shards --seed 719 --seconds 180 --faults old-machine,ambush,kill,kill-role,partition,empty-disk,upgrade --ddl purge,replace,constraint,truncate,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 35 | No violation. |
+| 362a355c, with found-280 | extended | `--shape shards --seed 720 --seconds 180 --faults ambush,partition,pause-all,kill-role,slow,old-machine --ddl purge,replace,suspend,replan,retention --ddl-every 1 --rate 4000 --memory 256MiB` | 29 | No violation, but **no view answered for a minute beside one slow worker**: found-360, below. |
+| 362a355c, with found-280 | extended | `--shape root-shards --seed 721 --seconds 180 --faults old-machine,ambush,kill,kill-role,partition,empty-disk,upgrade --ddl purge,replace,constraint,truncate,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 45 | No violation. |
+| 362a355c, with found-280 and 360 | extended | `--shape shards --seed 720 --seconds 180 --faults ambush,partition,pause-all,kill-role,slow,old-machine --ddl purge,replace,suspend,replan,retention --ddl-every 1 --rate 4000 --memory 256MiB` | 42 | No violation. This repeats the case of found-360, and the longest wait under one fault was 0.9 s. |
+| 362a355c, with found-280 and 360 | extended | `--shape root-shards --seed 723 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 33 | No violation. |
+| 362a355c, with found-280 and 360 | extended | `--shape shards --seed 724 --seconds 150 --faults default,upgrade --ddl purge,replace,constraint,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 23 | No violation. |
 | 362a355c, with found-280, 300, 301 and 303 | extended | `--shape shards --seed 506 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. This repeats the case of found-280 after its fix. |
+| 3e141456, with found-360 | extended | `--shape shards --seed 726 --seconds 150 --faults all --ddl purge,replace,constraint,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 20 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -70,6 +95,11 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 57878f6f | The same. | 92 | No violation. |
 | 691ebac5 | `--isolate --drives --seed 305 --kafka` | 17 | No violation. |
 | 691ebac5 | `--isolate --drives --seed 308 --shape shards` | 32 | No violation. |
+| 362a355c | `--isolate --drives --seed 704 --shape shards --seconds 150 --faults hung-amid-starts,full-amid-starts,cut-amid-starts` | 9 | No violation. |
+| 362a355c | `--isolate --drives --seed 706 --kafka` | 40 | No violation. |
+| 362a355c | `--isolate --drives --seed 708 --shape shards` | 31 | No violation. |
+| 362a355c | `--isolate --drives --seed 716 --shape wide-cluster --seconds 150 --faults hung-amid-starts,full-amid-starts,cut-amid-starts` | 12 | No violation. |
+| 362a355c, with found-280 and 360 | `--isolate --drives --seed 725 --shape shards --seconds 150 --faults hung-amid-starts,full-amid-starts,cut-amid-starts,empty-all-workers,kill-role,empty-disk,blackout` | 14 | No violation. |
 
 ## The other checkers
 
@@ -96,6 +126,12 @@ puts 0 before null. With `c1 + 0 = 0` it puts null first, as DeltaFlow does in b
 
 ## What is left
 
+**[found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md) has since been fixed: after a `PURGE`, no view of two shards answered for a minute while one worker was slow.** The checker allows a minute for service under one fault,
+and its last attempt succeeded after 60.07 s, so it counted no violation. The logs show that the shard's other worker waited for the slow one throughout, which breaks promise 55.
+
+**With seed 717, one replica of a shard stood still while it replayed the log after a `PURGE`.** Its peer served, and after two minutes the replica ended for falling behind, and recovered.
+The log had 16 ticks within 200 ms just where the replay began, which is the trigger of found-280. No stacks were taken, so the cause is not proved. No run with that bug's fix has shown such a stall.
+
 **[found-280](bug-found-280-burst-of-ticks-stalls-a-replay.md) has since been fixed: the views of two shards stopped while they were being computed again.** A `PURGE` had made every replica start again from the log's tables.
 Five minutes after the last fault, the log was making ticks, but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
 
@@ -115,4 +151,4 @@ for all nodes and started none, as it did in a913bc48.
 
 **The lie that the self-test missed** was a wrong answer to an ad-hoc query, of which its short sample happened to hold none. The checker now recomputes every ad-hoc query, and catches that lie in the same history.
 
-No run on f6160400 or 2fc83328 judged the answers after an upgrade, which is promise 111. Thirty promises are still not covered, and the list marks them.
+No run on f6160400 or 2fc83328 judged the answers after an upgrade, which is promise 111. On 362a355c, seeds 700, 701, 703, 717 and 718 did. Thirty promises are still not covered, and the list marks them.
