@@ -12,6 +12,7 @@ use deltaflow_model::{NodeLiveness, NodeUsage, Result};
 
 use crate::access::accounts::Authenticator;
 use crate::budget::ByteBudget;
+use crate::connection_memory::ConnectionMemory;
 use crate::decoding::DecodingRoom;
 use crate::follow::ReaderMemory;
 use crate::intake::IntakeStats;
@@ -46,6 +47,7 @@ pub struct Parts {
     pub(crate) answers: ByteBudget,
     pub(crate) statement_memory: StatementMemory,
     pub(crate) reader_memory: ReaderMemory,
+    pub(crate) connection_memory: ConnectionMemory,
     pub(crate) counters: Counters,
     pub(crate) recent_heads: RecentHeads,
     pub(crate) latest_trial: LatestTrial,
@@ -135,6 +137,7 @@ impl Gateway {
             writer,
             statement_memory: StatementMemory::within(replicas.row_store().budget_bytes()),
             reader_memory: ReaderMemory::within(replicas.row_store().budget_bytes()),
+            connection_memory: ConnectionMemory::within(replicas.row_store().budget_bytes()),
             decoding_room: DecodingRoom::within(replicas.row_store().budget_bytes()),
             replicas,
             authenticator: Authenticator::new(token),
