@@ -188,6 +188,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-214](bug-found-214-right-witness-taken-for-slow.md): A right witness was taken for slow, and commit time ran ahead
 - [found-215](bug-found-215-two-restores-with-one-first-tick.md): Two restores of one backup could both claim one bucket
 - [found-220](bug-found-220-unread-answers-of-sql.md): Unread answers of SQL were not counted
+- [found-221](bug-found-221-producers-fill-a-small-budget.md): As many producers as were allowed did not fit in a small budget
 - [found-230](bug-found-230-disputed-view-blocks-an-upgrade.md): A view about which two releases disagreed kept an upgrade from ending
 - [found-231](bug-found-231-late-machine-keeps-the-old-size.md): A machine on which a command was run again late kept workers of the old size
 - [found-240](bug-found-240-restored-partition-that-grew.md): A source skipped records of a restored partition that had grown again
@@ -215,6 +216,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-311](bug-found-311-live-queries-blamed-for-each-other.md): Live queries that began together were stopped for waiting for each other
 - [found-312](bug-found-312-many-merges-of-wide-rows.md): Hundreds of views each held a merge of wide rows
 - [found-313](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md): A lagging view delays the restart of a large replica
+- [found-320](bug-found-320-idle-connections.md): Idle connections were not counted
+- [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
+- [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
 - [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
 - [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well
 - [found-334](bug-found-334-debezium-bytes-in-hexadecimal.md): Debezium's bytes in hexadecimal were read as Base64
@@ -316,7 +320,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [memory-30](bug-memory-30-copies-left-by-add-column.md): Each `ADD COLUMN` left a copy of the table that nothing read
 - [memory-31](bug-memory-31-idle-producers.md): The receipts of idle producers did not fit in a small budget
 - [memory-32](bug-memory-32-verify-has-its-own-budget.md): `VERIFY` had a budget of its own
-- [memory-33](bug-memory-33-marrow-under-a-small-budget.md): Marrow's views overrun a budget of 512 MiB
+- [memory-33](bug-memory-33-marrow-under-a-small-budget.md): Marrow's views overran a budget of 512 MiB
 - [memory-34](bug-memory-34-endless-first-content.md): An endless new view or query was never stopped
 - [operations-01](bug-operations-01-etcd-on-every-interface.md): etcd listened on every interface if its host was a name
 - [operations-02](bug-operations-02-former-authority.md): Renewal signed certificates with a former authority's key
