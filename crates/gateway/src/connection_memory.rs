@@ -15,6 +15,10 @@ const BUDGET_FRACTION: usize = 4;
 const MIN_LIMIT_BYTES: usize = 64 << 20;
 /// Idle HTTP connections leave one part in this many to sessions and subscriptions, which cannot take turns.
 const SPARE_FRACTION: usize = 4;
+/// Limited tokens leave one part in this many to administrators.
+const ADMIN_FRACTION: usize = 32;
+/// Besides that, a limited token leaves free as much as it holds, up to one part in this many.
+const OTHER_TOKENS_FRACTION: usize = 8;
 
 /// What an idle connection was measured to take, with its task and its buffers.
 pub(crate) const HTTP_BYTES: usize = 22 << 10;
@@ -34,9 +38,14 @@ impl ConnectionMemory {
         Self { limit_bytes: (budget_bytes / BUDGET_FRACTION).max(MIN_LIMIT_BYTES), held_bytes: Arc::default() }
     }
 
-    /// Reserves `bytes` for a session or a subscription, or refuses it.
-    pub(crate) fn admit(&self, bytes: usize) -> Result<AccountCharge> {
-        AccountCharge::within(&self.held_bytes, bytes, self.limit_bytes).ok_or_else(exhausted)
+    /// Reserves `bytes` for a session or a subscription, or refuses it. If that is a limited token's, `token_connections`
+    /// is how many the token has.
+    pub(crate) fn admit(&self, bytes: usize, token_connections: Option<usize>) -> Result<AccountCharge> {
+        let spare_bytes = token_connections.map_or(0, |connections| {
+            self.limit_bytes / ADMIN_FRACTION
+                + (connections * POSTGRES_BYTES).min(self.limit_bytes / OTHER_TOKENS_FRACTION)
+        });
+        AccountCharge::within(&self.held_bytes, bytes, self.limit_bytes - spare_bytes).ok_or_else(exhausted)
     }
 
     /// Reserves `bytes` for a larger buffer, which only makes a connection faster, if half of the room is free.

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use reqwest::Method;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 use tempfile::TempDir;
@@ -175,4 +176,41 @@ async fn connections_stay_open_only_while_they_fit_in_the_budget_and_requests_ar
 
     sessions.clear();
     while connect().await.is_err() {}
+}
+
+#[tokio::test]
+async fn one_tokens_subscriptions_leave_room_for_other_tokens_and_all_leave_room_for_an_administrator() {
+    let data = TempDir::new().unwrap();
+    let open_files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files }).unwrap();
+    let command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let flags = ["--memory=256MiB", "--token=sesame"];
+    let (_child, client, postgres) = launch_with_postgres(command, data.path(), &flags).await;
+    let owner = client.bearing("sesame");
+    let site =
+        "CREATE MATERIALIZED VIEW v AS SELECT 1; CREATE ROLE site CONNECTION LIMIT 20000; GRANT SELECT ON v TO site";
+    owner.sql(site).await.expect(200);
+
+    // A long address leaves its connection with a large buffer, so that a few hundred fill the room.
+    let path = format!("/v1/subscribe?views=v{}", "&".repeat(40_000));
+    let mut subscriptions = Vec::new();
+    for number in 0.. {
+        let rows = owner.rows(&format!("CREATE TOKEN page_{number} FOR ROLE site")).await;
+        let page = client.bearing(rows[0][1].as_str().unwrap());
+        let before = subscriptions.len();
+        loop {
+            let response = page.request(Method::GET, &path).send().await.unwrap();
+            if response.status() == 429 {
+                break;
+            }
+            subscriptions.push(response.error_for_status().unwrap());
+        }
+        if subscriptions.len() == before {
+            assert!(number > 3, "{number} tokens kept out the next");
+            break;
+        }
+    }
+    assert_eq!(owner.request(Method::GET, &path).send().await.unwrap().status(), 200);
+    let address = format!("postgres://deltaflow:sesame@{postgres}");
+    tokio_postgres::connect(&address, tokio_postgres::NoTls).await.map(drop).unwrap();
 }

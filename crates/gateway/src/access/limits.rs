@@ -1,6 +1,7 @@
 //! Enforces the limits of a token's role on connections, memory and threads, by charging the token's account.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use deltaflow_catalog::{AccessToken, Limits};
 use deltaflow_model::containment::contain;
@@ -30,6 +31,12 @@ impl Gateway {
             return Err(Error::new(Code::Overloaded, message).with_hint("Close one, or raise its CONNECTION LIMIT."));
         };
         Ok(ConnectionPermit { token: token.clone(), _charge: charge })
+    }
+
+    /// Reserves `bytes` for a session or a subscription, which leaves room for others if it is a `limited` token's.
+    pub(crate) fn admit_connection(&self, limited: Option<&AccessToken>, bytes: usize) -> Result<AccountCharge> {
+        let connections = limited.map(|token| self.authenticator.accounts.of(token).connections.load(Relaxed));
+        self.connection_memory.admit(bytes, connections)
     }
 
     /// Returns an empty allowance of the gateway's budget for input.

@@ -22,7 +22,6 @@ use super::origins::{self, AllowedOrigins};
 use crate::Gateway;
 use crate::access::{ConnectionPermit, Principal, RateUnit, SignedToken, secret};
 use crate::budget::AccountCharge;
-use crate::connection_memory::ConnectionMemory;
 use crate::operations::{ClientProtocol, OpenSession};
 use crate::unauthenticated::UnauthenticatedConnection;
 
@@ -85,12 +84,12 @@ impl ConnectionGuard {
     pub(super) fn reserve_memory(
         &self,
         bytes: usize,
-        reserve: fn(&ConnectionMemory, usize) -> Result<AccountCharge>,
+        reserve: impl FnOnce(usize) -> Result<AccountCharge>,
     ) -> Result<()> {
         let mut charges = self.memory.lock();
         let missing_bytes = bytes.saturating_sub(charges.iter().map(AccountCharge::amount).sum());
         if missing_bytes > 0 {
-            charges.push(reserve(&self.gateway.connection_memory, missing_bytes)?);
+            charges.push(reserve(missing_bytes)?);
         }
         Ok(())
     }

@@ -84,7 +84,7 @@ mod tests {
     #[tokio::test]
     async fn reads_stay_short_while_there_is_no_memory_for_a_large_buffer() {
         let memory = ConnectionMemory::within(0);
-        let others = memory.admit(32 << 20).unwrap();
+        let others = memory.admit(32 << 20, None).unwrap();
         let mut stream = MeteredStream::new(tokio::io::repeat(7), &memory);
         let mut buffer = vec![0; 20_000];
         let mut read = async || stream.read(&mut buffer).await.unwrap();

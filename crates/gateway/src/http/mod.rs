@@ -44,7 +44,7 @@ use self::failure::HttpFailure;
 use self::guard::{ConnectionGuard, RequestCredentials};
 use self::metered_stream::{INITIAL_BUFFER_BYTES, MeteredStream};
 pub(crate) use self::origins::AllowedOrigins;
-use crate::connection_memory::{ConnectionMemory, HTTP_BYTES, TLS_BYTES};
+use crate::connection_memory::{HTTP_BYTES, TLS_BYTES};
 use crate::listener::is_near_connection_limit;
 use crate::operations::SessionPhase;
 use crate::{Gateway, Listener};
@@ -115,7 +115,13 @@ async fn respond(
     let connection_bytes = idle_bytes + read_buffer_growth(&request);
     let admitted = admitted.and_then(|credentials| {
         if request.uri().path() == SUBSCRIBE_PATH && !is_preflight {
-            guard.reserve_memory(connection_bytes, ConnectionMemory::admit)?;
+            let limited = match &credentials {
+                RequestCredentials::Unneeded => None,
+                RequestCredentials::Proved(caller) => caller.limited(),
+                // Anyone may have been given a signed token, even if an administrator signed it.
+                RequestCredentials::Signed(signed) => Some(&*signed.signer),
+            };
+            guard.reserve_memory(connection_bytes, |bytes| guard.gateway.admit_connection(limited, bytes))?;
         }
         Ok(credentials)
     });
@@ -153,7 +159,7 @@ async fn respond(
         || is_signed
         || guard.is_unauthenticated()
         || response.status() == StatusCode::UNAUTHORIZED
-        || guard.reserve_memory(connection_bytes, ConnectionMemory::keep_alive).is_err()
+        || guard.reserve_memory(connection_bytes, |bytes| guard.gateway.connection_memory.keep_alive(bytes)).is_err()
     {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }

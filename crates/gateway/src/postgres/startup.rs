@@ -127,7 +127,9 @@ impl LoginService {
                 }
                 return Ok(None);
             }
-            if let Err(error) = self.authenticate(scram.as_ref(), listed.id, &mut socket, message, &mut memory).await {
+            if let Err(error) =
+                self.authenticate(scram.as_ref(), &claim, listed.id, &mut socket, message, &mut memory).await
+            {
                 let mut info = ErrorInfo::from(error);
                 // The client's own message names the user, which might be a secret in the wrong place.
                 if info.code.starts_with(AUTHORIZATION_CLASS) {
@@ -147,6 +149,7 @@ impl LoginService {
     async fn authenticate(
         &self,
         scram: Option<&SaslMechanisms>,
+        claim: &LoginClaim,
         session_id: u32,
         socket: &mut PostgresSocket,
         message: Frontend,
@@ -178,7 +181,9 @@ impl LoginService {
             socket.feed(Backend::Authentication(message)).await?;
         }
         let bytes = POSTGRES_BYTES + if socket.is_secure() { TLS_BYTES } else { 0 };
-        *memory = Some(self.gateway.connection_memory.admit(bytes).map_err(fatal)?);
+        let caller = claim.caller.lock().clone();
+        *memory =
+            Some(self.gateway.admit_connection(caller.as_ref().and_then(Principal::limited), bytes).map_err(fatal)?);
         finish_startup(socket, session_id).await
     }
 }
