@@ -133,7 +133,10 @@ async fn a_write_whose_answer_has_no_room_is_refused_before_it_commits() {
         "INSERT INTO t VALUES (0); COMMIT; SELECT string_agg(repeat('x', 100000) || n, '') FROM t WHERE n < 30";
     let failure = client.sql(script).await.fails(503, "unavailable");
     assert!(failure.to_string().contains("have been committed"), "{failure}");
-    assert_eq!(client.rows("SELECT count(*) FROM t").await, json!([[841]]));
+    let failure =
+        client.sql(&format!("INSERT INTO t VALUES (0); COMMIT; {}", write(60))).await.fails(503, "unavailable");
+    assert!(failure.to_string().contains("have been committed"), "{failure}");
+    assert_eq!(client.rows("SELECT count(*) FROM t").await, json!([[842]]));
 }
 
 #[tokio::test]

@@ -19,6 +19,7 @@ use super::transaction::Step;
 use crate::access::privileges;
 use crate::follow::ReaderRoom;
 use crate::offload::{QUICK_ROWS, offload_if};
+use crate::operations::ClientProtocol;
 use crate::postgres::check_unchanged;
 use crate::read::Answer;
 
@@ -41,7 +42,14 @@ impl SqlSession {
     pub(super) fn reserve_before_commit(&self, outcome: &StatementOutcome) -> Result<Option<ReaderRoom>> {
         use StatementOutcome::{CopyOut, Returned, Rows};
         let (Rows(answer) | Returned(answer, _) | CopyOut(answer, _)) = outcome else { return Ok(None) };
-        self.gateway.reader_account(&self.caller).admit_answer_of_commit(&answer.rows).map(Some)
+        match self.gateway.reader_account(&self.caller).admit_answer_of_commit(&answer.rows) {
+            // A script has one answer, so a refusal would hide the commits of its earlier statements.
+            Err(error) if self.has_ever_committed && self.activity.protocol == ClientProtocol::Http => {
+                let message = "earlier changes have been committed, but not the last, whose answer cannot be sent";
+                Err(Error::new(Code::Unavailable, message).with_detail(error.message))
+            }
+            room => room.map(Some),
+        }
     }
 
     /// Executes a `SELECT`, a write, or a definition that fills its table. `is_told` says whether the client sees the
