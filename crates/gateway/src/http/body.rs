@@ -72,7 +72,7 @@ pub(super) async fn read(
         };
         if let Err(refusal) = if fits { charge() } else { Err(too_large(limit_bytes)) } {
             // The room is given back at once, or bodies that arrive together might all be refused.
-            drop((body, allowance, body_allowance));
+            drop((body_allowance, allowance, body));
             drain(stream).await;
             return Err(refusal);
         }
