@@ -15,8 +15,8 @@ const SLOW_SUBSCRIBERS: usize = 100;
 const STRANGERS: usize = 500;
 /// As many as a token may have by default. Together their messages take half as much again as a process may grow by.
 const UNFINISHED_MESSAGES: usize = 100;
-/// How many of the large lookups are sent at once.
-const LOOKUPS: usize = 8;
+/// How many of the large lookups, and of the sparse batches, are sent at once.
+const AT_ONCE: usize = 8;
 /// How far the attacks may raise any process's peak of resident memory. A copy of the view for each slow subscriber
 /// would take three times this.
 const MAX_GROWTH_BYTES: u64 = 1 << 30;
@@ -51,6 +51,14 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
             CREATE ROLE IF NOT EXISTS analyst_{id} LOGIN; GRANT SELECT ON equal_{id} TO analyst_{id}"
         ),
     )?;
+    let sparse_columns = attacks::sparse_columns();
+    execute(
+        nemesis,
+        &format!(
+            "CREATE TABLE IF NOT EXISTS sparse_{id} ({sparse_columns});
+            CREATE ROLE IF NOT EXISTS sender_{id}; GRANT INSERT ON sparse_{id} TO sender_{id}"
+        ),
+    )?;
     let equal_rows = format!("SELECT 1, 1 FROM generate_series(1, 1800) WHERE NOT EXISTS (SELECT FROM equal_{id})");
     execute(nemesis, &format!("INSERT INTO equal_{id} {equal_rows}"))?;
     let rows = "SELECT n, repeat(md5(n::text), 10) FROM generate_series(1, 100000) n";
@@ -60,6 +68,8 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     let reader = issue_token(nemesis, &format!("reader_{id}"))?;
     let nobody = issue_token(nemesis, &format!("nobody_{id}"))?;
     let analyst = issue_token(nemesis, &format!("analyst_{id}"))?;
+    let sender = |n| issue_named_token(nemesis, &format!("sender_{id}_{n}"), &format!("sender_{id}"));
+    let senders: Vec<String> = (0..AT_ONCE / 2).map(sender).try_collect()?;
     let peaks_before = Vec::from_iter(nemesis.system.nodes.iter().map(|node| node.peak_resident_bytes()));
 
     let unfinished = nemesis.load.within_timeout("unfinished messages to be sent", async |client| {
@@ -88,7 +98,10 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     let (path, read) = attacks::hidden_branches(&format!("shown_{id}"));
     send(nemesis, &reader, &path, &read)?;
     let lookup = attacks::large_lookup(&format!("equal_{id}"));
-    send_at_once(nemesis, &analyst, "/v1/sql", &lookup, LOOKUPS)?;
+    send_at_once(nemesis, &[&*analyst; AT_ONCE], "/v1/sql", &lookup)?;
+    // A token has only two batches decoded at a time.
+    let senders = Vec::from_iter(senders.iter().cycle().take(AT_ONCE).map(String::as_str));
+    send_at_once(nemesis, &senders, &format!("/v1/tables/sparse_{id}/rows"), &attacks::sparse_batch())?;
     nemesis.load.await_every_gateway("amid hostile tokens")?;
     for (node, before) in nemesis.system.nodes.iter().zip(peaks_before) {
         let growth_bytes = node.peak_resident_bytes().saturating_sub(before);
@@ -97,23 +110,26 @@ pub(super) fn attack(nemesis: &mut Nemesis) -> Result<()> {
     }
     drop(held);
 
-    let roles = ["scanner", "dashboard", "reader", "nobody", "analyst"]
+    let roles = ["scanner", "dashboard", "reader", "nobody", "analyst", "sender"]
         .map(|role| format!("DROP ROLE IF EXISTS {role}_{id} CASCADE;"))
         .concat();
-    execute(nemesis, &format!("{roles} DROP TABLE IF EXISTS exposed_{id}, bulky_{id}, keyed_{id}, equal_{id} CASCADE"))
-        .map(drop)
+    execute(
+        nemesis,
+        &format!("{roles} DROP TABLE IF EXISTS exposed_{id}, bulky_{id}, keyed_{id}, equal_{id}, sparse_{id} CASCADE"),
+    )
+    .map(drop)
 }
 
 /// Checks that every gateway answers the attack, that no process has ended, and that the ordinary load is still served.
 fn send(nemesis: &Nemesis, token: &str, path: &str, attack: &Attack) -> Result<()> {
-    send_at_once(nemesis, token, path, attack, 1)
+    send_at_once(nemesis, &[token], path, attack)
 }
 
-/// Like [`send`], but from this many `clients` at once.
-fn send_at_once(nemesis: &Nemesis, token: &str, path: &str, attack: &Attack, clients: usize) -> Result<()> {
+/// Like [`send`], but at once from a client for each of the `tokens`.
+fn send_at_once(nemesis: &Nemesis, tokens: &[&str], path: &str, attack: &Attack) -> Result<()> {
     let name = attack.name;
-    let send_one = async |_| nemesis.load.client().attack_each_gateway(token, path, attack).await;
-    let answers = nemesis.load.within_timeout(name, async |_| join_all((0..clients).map(send_one)).await)?;
+    let send_one = async |token: &&str| nemesis.load.client().attack_each_gateway(token, path, attack).await;
+    let answers = nemesis.load.within_timeout(name, async |_| join_all(tokens.iter().map(send_one)).await)?;
     if let Some(node) = nemesis.system.nodes.iter().find(|node| !node.is_alive()) {
         let what = format!("{} died of {name}: {}", node.name, node.last_words());
         return Err(Violation { promise: Promise::NoCrash, what }.into());
@@ -130,7 +146,11 @@ fn send_at_once(nemesis: &Nemesis, token: &str, path: &str, attack: &Attack, cli
 
 /// Issues a token that has its role's name.
 fn issue_token(nemesis: &Nemesis, role: &str) -> Result<String> {
-    let script = format!("CREATE OR REPLACE TOKEN {role} FOR ROLE {role}");
+    issue_named_token(nemesis, role, role)
+}
+
+fn issue_named_token(nemesis: &Nemesis, name: &str, role: &str) -> Result<String> {
+    let script = format!("CREATE OR REPLACE TOKEN {name} FOR ROLE {role}");
     let (answer, _) = nemesis.load.within_timeout("a token", async |mut client| client.insist(&script).await)?;
     Ok(answer.body["rows"][0][1].as_str().with_context(|| format!("{script} was answered {}", answer.body))?.to_owned())
 }

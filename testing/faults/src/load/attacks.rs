@@ -9,6 +9,7 @@ use itertools::Itertools;
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 const NDJSON: &str = "application/x-ndjson";
+const SPARSE_COLUMNS: usize = 150;
 
 /// The columns of the table that the batches are for.
 pub(crate) const COLUMNS: &str = "id bigint, kind text, amount numeric, detail jsonb, qty int, cents int, tags int[]";
@@ -109,6 +110,17 @@ pub(crate) fn large_lookup(table: &str) -> Attack {
         format!("SELECT row_number() OVER (ORDER BY a.v) r FROM {table} a JOIN {table} b USING (hub) WHERE a.hub = 1");
     let body = format!("SELECT max(r) FROM ({numbered}) x").into();
     Attack { name: "lookups of a self-join", content_type: "text/plain", body, must_be_refused: false }
+}
+
+/// The text columns of the table that [`sparse_batch`] is for.
+pub(crate) fn sparse_columns() -> String {
+    (0..SPARSE_COLUMNS).map(|n| format!("c{n} text")).join(", ")
+}
+
+/// A batch of 3 MB whose empty cells take hundreds. Its last row is malformed, so none is applied.
+pub(crate) fn sparse_batch() -> Attack {
+    let rows = (1..100_000).map(|n| format!("{{\"c{}\":\"a text of some length\"}}\n", n % SPARSE_COLUMNS)).join("");
+    Attack { name: "sparse batches", content_type: NDJSON, body: (rows + "{\n").into(), must_be_refused: true }
 }
 
 fn subscribe(query: String) -> String {
