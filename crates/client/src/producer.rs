@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::{ApiClient, Problem, percent_encoded, problem, refusal};
 
 pub(crate) const ARROW: &str = "application/vnd.apache.arrow.stream";
+/// No whole batch has a sequence this high.
+const FIRST_PART_SEQUENCE: u64 = 1 << 48;
 
 /// Sends numbered batches, one at a time. A resend is therefore always of the latest batch, whose outcome the engine
 /// remembers.
@@ -35,6 +37,8 @@ pub(crate) enum UploadOutcome {
     Conflict,
     /// The batch was refused because of its rows, and nothing was applied.
     Refused(Problem),
+    /// The batch was refused for its size, and nothing was applied.
+    TooLarge(anyhow::Error),
 }
 
 /// The engine's acknowledgement that a batch is durable.
@@ -74,6 +78,7 @@ impl BatchProducer {
             UploadOutcome::Applied(receipt) => Ok(Some(receipt)),
             UploadOutcome::Refused(problem) if problem.code == "too_late" => Ok(None),
             UploadOutcome::Refused(problem) => bail!("the batch was refused: {}", problem.message),
+            UploadOutcome::TooLarge(refusal) => Err(refusal),
             UploadOutcome::AppliedLongAgo | UploadOutcome::Conflict => {
                 bail!("the producer's name, {}, has been used before", self.name)
             }
@@ -87,11 +92,21 @@ impl BatchProducer {
 
     /// Sends a batch under the same sequence as the last.
     pub(crate) async fn offer_again(&self, upload: &BatchUpload) -> Result<UploadOutcome> {
+        self.offer_as(self.sequence, upload).await
+    }
+
+    /// Sends a further part of the last batch, which has at most `parts` of those. They count from 0, and have sequences of
+    /// their own, so that later batches have the same sequences whether or not this one was divided.
+    pub(crate) async fn offer_part(&self, part: usize, parts: usize, upload: &BatchUpload) -> Result<UploadOutcome> {
+        self.offer_as(FIRST_PART_SEQUENCE + self.sequence * parts as u64 + part as u64, upload).await
+    }
+
+    async fn offer_as(&self, sequence: u64, upload: &BatchUpload) -> Result<UploadOutcome> {
         let request = |address: &str| {
             (self.client.request(Method::POST, address, &upload.path))
                 .header(CONTENT_TYPE, upload.content_type)
                 .header("Deltaflow-Producer", &self.name)
-                .header("Deltaflow-Sequence", self.sequence)
+                .header("Deltaflow-Sequence", sequence)
                 .body(upload.body.clone())
         };
         let (status, body) = self.client.send_with_retries(self.client.gateways.timeout(), request).await?;
@@ -102,6 +117,7 @@ impl BatchProducer {
             Some(problem) if status == StatusCode::UNPROCESSABLE_ENTITY => Ok(UploadOutcome::Refused(problem)),
             Some(problem) if problem.code == "already_applied" => Ok(UploadOutcome::AppliedLongAgo),
             Some(problem) if problem.code == "sequence_conflict" => Ok(UploadOutcome::Conflict),
+            Some(problem) if problem.code == "too_large" => Ok(UploadOutcome::TooLarge(refusal(status, &body))),
             _ => Err(refusal(status, &body)),
         }
     }

@@ -15,7 +15,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 
-use crate::client::Engine;
+use crate::client::{Client, Engine};
+use crate::restart::launch_within;
 
 const SCHEMA: &str = "CREATE TABLE t (n bigint, note text);
     CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS rows, count(DISTINCT n) AS kinds FROM t";
@@ -197,6 +198,34 @@ async fn a_suggested_table_takes_the_standard_input_that_it_was_made_from() {
         engine.sql(&statement).await.expect(200);
         assert!(load_stdin(&[]).await.ends_with(" rows loaded, 0 loaded before, 0 refused\n"));
     }
+}
+
+#[tokio::test]
+async fn a_parquet_batch_that_is_too_large_is_loaded_in_parts_and_only_once_whatever_memory_the_server_has() {
+    let folder = TempDir::new().unwrap();
+    let data = folder.path().join("data");
+    // The first batch takes 24 MB, and so does the second.
+    let load = async |client: &Client, row_25_500: &str| {
+        let number = |n: usize| if n == 25_500 { row_25_500.to_owned() } else { n.to_string() };
+        let numbers = StringArray::from_iter_values((1..=40_100).map(number));
+        let notes = StringArray::from(vec!["x".repeat(1_200); 40_100]);
+        let columns = [("n", Arc::new(numbers) as _), ("note", Arc::new(notes) as _)];
+        fs::write(folder.path().join("t.parquet"), parquet(&RecordBatch::try_from_iter(columns).unwrap())).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+        command.args(["load", "t", "t.parquet", "--http", &client.address.to_string()]).env_remove("DELTAFLOW_TOKEN");
+        let output = command.current_dir(&folder).kill_on_drop(true).output().await.unwrap();
+        String::from_utf8([output.stderr, output.stdout].concat()).unwrap()
+    };
+    // Batches have 20 MiB under this budget too, and input is never held back for it.
+    let (mut server, client) = launch_within(&data, "200MiB").await;
+    client.sql(SCHEMA).await.expect(200);
+    let stopped = load(&client, "many").await;
+    assert!(stopped.starts_with("row 25500: ") && stopped.contains("the first 25,000 rows are loaded"), "{stopped}");
+    server.kill().await.unwrap();
+
+    let (_server, client) = launch_within(&data, "1GiB").await;
+    assert_eq!(load(&client, "25500").await, "15,100 rows loaded, 25,000 loaded before, 0 refused\n");
+    assert!(client.get("/v1/views/totals").await.text.contains("[[40100,40100]]"));
 }
 
 fn parquet(rows: &RecordBatch) -> Vec<u8> {

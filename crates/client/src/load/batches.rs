@@ -22,8 +22,11 @@ use crate::producer::ARROW;
 pub(super) const CSV: &str = "text/csv";
 pub(super) const NDJSON: &str = "application/x-ndjson";
 
-/// The most rows in a batch. This is well within a gateway's limit, unless Parquet rows are over 3 kB each.
+/// The most rows in a batch. This is well within a gateway's limit, unless Parquet rows are over 1 kB each.
 const MAX_BATCH_ROWS: usize = 20_000;
+/// A batch of Parquet rows that is too large is sent in parts of this many. A gateway remembers the answers to all of them.
+const PART_ROWS: usize = 1_000;
+pub(super) const MAX_PARTS: usize = MAX_BATCH_ROWS / PART_ROWS;
 /// A batch of text ends with the row that takes it past this size.
 const ENOUGH_BYTES: usize = 8 << 20;
 
@@ -118,6 +121,16 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
 }
 
 impl FileBatch {
+    /// The number of rows and the body of each part, if this batch can be divided.
+    pub(super) fn parts(&self) -> impl Iterator<Item = (usize, Bytes)> {
+        self.columns.iter().filter(|_| self.rows > PART_ROWS).flat_map(|columns| {
+            (0..self.rows).step_by(PART_ROWS).map(|first| {
+                let rows = PART_ROWS.min(self.rows - first);
+                (rows, arrow_stream(&columns.slice(first, rows)))
+            })
+        })
+    }
+
     /// The bodies that these rows made when the table had only the first few of the `wanted` columns, widest first.
     pub(super) fn narrower_bodies<'a>(&'a self, wanted: &'a [String]) -> impl Iterator<Item = Bytes> + 'a {
         self.columns.iter().flat_map(move |rows| {

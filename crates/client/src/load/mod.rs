@@ -22,10 +22,10 @@ use itertools::Itertools;
 use tokio::task::{block_in_place, spawn_blocking};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::batches::{Batches, FileBatch, FileFormat};
+use self::batches::{Batches, FileBatch, FileFormat, MAX_PARTS};
 use self::inputs::LoadInput;
 use crate::producer::{Refused, UploadOutcome};
-use crate::{ApiClient, BatchProducer, BatchUpload, ConnectOptions};
+use crate::{ApiClient, BatchProducer, BatchUpload, ConnectOptions, Problem};
 
 const MAX_REFUSALS_SHOWN: u64 = 10;
 
@@ -163,41 +163,98 @@ impl Loader {
         let mut reading = read_next(batches);
         while let (Some(batch), rest) = reading.await? {
             let batch = batch.with_context(|| format!("{}, but the rest of {input} cannot be read", tally.so_far()))?;
-            let FileBatch { rows, progress, .. } = batch;
             // The next batch is read while this one is sent.
             reading = read_next(rest);
             let producer = producer.get_or_insert_with(|| self.producer_for(&batch));
-            let outcome = self.offer(producer, &batch).await;
-            let refused = match outcome.with_context(|| format!("sending the batch from row {}", tally.passed + 1))? {
-                UploadOutcome::Applied(receipt) => {
-                    tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
-                    receipt.refused
-                }
-                UploadOutcome::AppliedLongAgo => {
-                    tally.unchecked += rows as u64;
-                    Vec::new()
-                }
-                UploadOutcome::Refused(problem) if problem.code == "bad_row" && !self.skip_bad_rows => {
-                    bar.suspend(|| tally.note(&problem.rows));
-                    bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
-                }
-                UploadOutcome::Conflict if tally.passed == 0 => bail!(
-                    "this file has been loaded before, wholly or in part, with another token, other options or other \
-                     columns. Use the same ones to carry on, or add --again to load all of it once more"
-                ),
-                UploadOutcome::Conflict => bail!(
-                    "{}, but what follows is not as it was when it was loaded. Put new rows in a file of their own",
-                    tally.so_far()
-                ),
-                UploadOutcome::Refused(problem) => problem.rows,
-            };
-            bar.suspend(|| tally.note(&refused));
-            tally.passed += rows as u64;
+            self.deliver(producer, &batch, &mut tally, &bar).await?;
             bar.set_message(format!("{} rows", HumanCount(tally.passed)));
-            bar.set_position((1000.0 * progress) as u64);
+            bar.set_position((1000.0 * batch.progress) as u64);
         }
         bar.finish_and_clear();
         Ok(tally)
+    }
+
+    /// Sends a batch, in parts if it is too large or an earlier run has found it so.
+    ///
+    /// The first part takes the batch's own sequence, and no other is sent until that one has been applied. So no later run
+    /// can apply the whole batch as well, even at a gateway that has more memory.
+    async fn deliver(
+        &self,
+        producer: &mut BatchProducer,
+        batch: &FileBatch,
+        tally: &mut LoadTally,
+        bar: &ProgressBar,
+    ) -> Result<()> {
+        let whole = self.offer(producer, batch).await;
+        let may_be_divided = matches!(whole, Ok(UploadOutcome::TooLarge(_) | UploadOutcome::Conflict));
+        let mut parts = batch.parts();
+        let Some((rows, body)) = may_be_divided.then(|| parts.next()).flatten() else {
+            return self.count(whole, batch.rows, tally, bar);
+        };
+        let upload = |body| BatchUpload { path: self.path.clone(), content_type: batch.content_type, body };
+        let names_the_file = tally.passed == 0;
+        match producer.offer_again(&upload(body)).await {
+            first @ Ok(UploadOutcome::Applied(_)) => self.count(first, rows, tally, bar)?,
+            Ok(UploadOutcome::Refused(problem)) if !self.stops_at(&problem) => {
+                return self.count(whole, batch.rows, tally, bar);
+            }
+            other => return self.count(other, batch.rows, tally, bar),
+        }
+        for (part, (rows, body)) in parts.enumerate() {
+            match producer.offer_part(part, MAX_PARTS - 1, &upload(body)).await {
+                Ok(UploadOutcome::Refused(problem)) if names_the_file && self.stops_at(&problem) => {
+                    bar.suspend(|| tally.note(&problem.rows));
+                    bail!(
+                        "{}. Add --skip-bad-rows and run this again, or put the other rows in a file of their own: a \
+                         mended copy of this one would repeat them",
+                        tally.so_far()
+                    );
+                }
+                outcome => self.count(outcome, rows, tally, bar)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Counts the `outcome` of sending the next `rows` of a file, or fails if the load must stop there.
+    fn count(
+        &self,
+        outcome: Result<UploadOutcome>,
+        rows: usize,
+        tally: &mut LoadTally,
+        bar: &ProgressBar,
+    ) -> Result<()> {
+        let refused = match outcome.with_context(|| tally.sending())? {
+            UploadOutcome::Applied(receipt) => {
+                tally.loaded += if receipt.duplicate { 0 } else { receipt.accepted };
+                receipt.refused
+            }
+            UploadOutcome::AppliedLongAgo => {
+                tally.unchecked += rows as u64;
+                Vec::new()
+            }
+            UploadOutcome::Refused(problem) if self.stops_at(&problem) => {
+                bar.suspend(|| tally.note(&problem.rows));
+                bail!("{}. Mend the file or add --skip-bad-rows, and run this again", tally.so_far());
+            }
+            UploadOutcome::Conflict if tally.passed == 0 => bail!(
+                "this file has been loaded before, wholly or in part, with another token, other options or other \
+                     columns. Use the same ones to carry on, or add --again to load all of it once more"
+            ),
+            UploadOutcome::Conflict => bail!(
+                "{}, but what follows is not as it was when it was loaded. Put new rows in a file of their own",
+                tally.so_far()
+            ),
+            UploadOutcome::Refused(problem) => problem.rows,
+            UploadOutcome::TooLarge(refusal) => return Err(refusal.context(tally.sending())),
+        };
+        bar.suspend(|| tally.note(&refused));
+        tally.passed += rows as u64;
+        Ok(())
+    }
+
+    fn stops_at(&self, problem: &Problem) -> bool {
+        problem.code == "bad_row" && !self.skip_bad_rows
     }
 
     /// The producer for the file that begins with this batch.
@@ -263,6 +320,10 @@ impl LoadTally {
             bail!("{} rows of the file are not in the table", HumanCount(self.refused));
         }
         Ok(())
+    }
+
+    fn sending(&self) -> String {
+        format!("sending the batch from row {}", self.passed + 1)
     }
 
     fn so_far(&self) -> String {
