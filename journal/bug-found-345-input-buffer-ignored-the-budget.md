@@ -5,7 +5,7 @@
 
 **Cause.** The buffer's size was a constant.
 
-**Fix.** It is half of `--memory`, from 256 MiB to 512 MiB. A smaller one would not let a limited token send the largest `COPY`.
+**Fix.** It is half of `--memory`, from 256 MiB to 512 MiB. A smaller one would leave a limited token too little for the largest transaction. HTTP bodies have [a smaller budget](bug-found-352-batches-ignored-the-budget.md) within it.
 
 **Test.** `the_input_buffer_is_smaller_under_a_small_budget` in `testing/program/api/intruders.rs`.
 

@@ -5,7 +5,7 @@ It reached 881 MiB with 40 idle connections, each of which had once read a row o
 
 **Cause.** An error was sent whole, and a PostgreSQL connection's buffer for output kept the room of its longest message.
 
-**Fix.** At most 32 KiB of an error's message, detail or hint are sent. A buffer of 1 MiB or more is given back once it is empty.
+**Fix.** At most 32 KiB of an error's message, detail or hint are sent. A buffer of 1 MiB or more is given back once it is empty, and one of 4 KiB or more [while the connection is idle](bug-found-320-idle-connections.md).
 
 **Test.** `an_error_does_not_quote_a_huge_name_whole` and `an_idle_connection_does_not_keep_the_room_of_its_longest_row` in `testing/program/api/intruders.rs`.
 

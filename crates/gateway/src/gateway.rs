@@ -25,7 +25,7 @@ use crate::recent_heads::RecentHeads;
 use crate::statement_memory::StatementMemory;
 
 /// The budget for request bodies that are arriving, and for rows that await their stamp or their `COMMIT`. It is half
-/// of the process's budget, within these bounds. The lesser lets a limited token send the largest `COPY`.
+/// of the process's budget, within these bounds. The lesser has room for a limited token's largest transaction.
 const MIN_IN_FLIGHT_BYTES: usize = 256 << 20;
 const MAX_IN_FLIGHT_BYTES: usize = 512 << 20;
 

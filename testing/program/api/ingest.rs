@@ -8,8 +8,13 @@ use arrow_ipc::writer::StreamWriter;
 use deltaflow::serve::{ServeOptions, Server};
 use deltaflow_log::ScriptedClock;
 use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+use tokio::process::Command;
 
 use crate::client::{Client, Engine, NOON, send};
+use crate::restart::launch_within;
 
 const ARROW: &str = "application/vnd.apache.arrow.stream";
 const SCHEMA: &str = "CREATE TABLE hubs (id int PRIMARY KEY, name text NOT NULL);
@@ -102,21 +107,15 @@ async fn a_request_that_can_never_succeed_says_so() {
 
 #[tokio::test]
 async fn input_beyond_the_budget_is_deferred_until_there_is_room() {
-    use tokio::io::AsyncWriteExt;
-    let engine = Engine::with(SCHEMA).await;
+    let data = TempDir::new().unwrap();
+    let (_child, engine) = launch_within(data.path(), "4GiB").await;
+    engine.sql(SCHEMA).await.expect(200);
     let budget_bytes = 512 << 20;
     let mut held_bytes = 0;
     let mut stalled = Vec::new();
     let mut stall = async |bytes: usize| {
-        let mut stream = tokio::net::TcpStream::connect(engine.server.http).await.unwrap();
-        let head = format!(
-            "POST /v1/tables/hubs/rows HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n",
-            bytes + 1
-        );
-        stream.write_all(&[head.as_bytes(), &vec![b'\n'; bytes]].concat()).await.unwrap();
-        stalled.push(stream);
         held_bytes += bytes;
-        while !engine.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {held_bytes}\n")) {}
+        stalled.push(stall(&engine, "/v1/tables/hubs/rows", bytes, held_bytes).await);
         budget_bytes - held_bytes
     };
 
@@ -272,10 +271,8 @@ async fn a_delete_removes_an_equal_row_that_arrives_just_before_it() {
 
 #[tokio::test]
 async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
-    let data = tempfile::TempDir::new().unwrap();
-    // The server has a process of its own, since its budget would count the memory of the other tests.
-    let command = tokio::process::Command::new(env!("CARGO_BIN_EXE_deltaflow"));
-    let (_child, client) = crate::restart::launch_with(command, data.path(), &["--memory=256MiB"]).await;
+    let data = TempDir::new().unwrap();
+    let (_child, client) = launch_within(data.path(), "256MiB").await;
     let columns = String::from_iter((0..150).map(|column| format!(", c{column} text")));
     client.sql(&format!("CREATE TABLE t (id bigint{columns})")).await.expect(200);
     let body = |rows| format!("id,c0\n{}", "1,a text that makes the body long enough\n".repeat(rows));
@@ -285,8 +282,16 @@ async fn a_batch_whose_empty_cells_would_not_fit_the_memory_is_refused() {
 
 #[tokio::test]
 async fn heavy_input_is_slowed_while_memory_that_is_not_state_overruns_the_budget() {
+    // The test runs again in a process of its own, since the server shares that process's memory.
+    const IS_ALONE: &str = "DELTAFLOW_TEST_IS_ALONE";
+    if std::env::var_os(IS_ALONE).is_none() {
+        let mut command = Command::new(std::env::current_exe().unwrap());
+        command.args(["--exact", std::thread::current().name().unwrap()]).env(IS_ALONE, "");
+        let output = String::from_utf8(command.kill_on_drop(true).output().await.unwrap().stdout).unwrap();
+        return assert!(output.contains("ok. 1 passed"), "{output}");
+    }
     let _ballast = std::hint::black_box(vec![1_u8; 280 << 20]);
-    let data = tempfile::TempDir::new().unwrap();
+    let data = TempDir::new().unwrap();
     let options =
         ServeOptions { memory: Some("256MiB".parse().unwrap()), ..ServeOptions::local(data.path().into(), 1) };
     let server = Server::start(&options, Arc::new(ScriptedClock::new(NOON))).unwrap();
@@ -294,15 +299,53 @@ async fn heavy_input_is_slowed_while_memory_that_is_not_state_overruns_the_budge
     let client = Client::new(server.http);
     client.sql("CREATE TABLE t (n int)").await.expect(200);
 
-    // A batch that is held back waits for tens of ticks. A loaded machine only makes that longer.
-    for _ in 0..60 {
-        let sent = std::time::Instant::now();
-        let status = client.csv("t", &format!("n\n{}", "1\n".repeat(9_000))).await.status;
-        if status == 200 && sent.elapsed() > Duration::from_secs(1) {
+    // The clock stands, so each tick adds a millisecond. Light input is at most three of these batches in 40 ticks.
+    let mut stamps = Vec::new();
+    for _ in 0..30 {
+        let reply = client.csv("t", &format!("n\n{}", "1\n".repeat(9_000))).await;
+        stamps.extend((reply.status != 429).then(|| reply.expect(200)["time"].as_u64().unwrap()));
+        if stamps.windows(4).any(|four| four[3] - four[0] >= 40) {
             return;
         }
     }
     panic!("heavy input was not slowed");
+}
+
+/// Sends all but the last byte of a body to `path`, and waits until the server holds `held_bytes` of input in all.
+async fn stall(client: &Client, path: &str, bytes: usize, held_bytes: usize) -> TcpStream {
+    let mut stream = TcpStream::connect(client.address).await.unwrap();
+    let head = format!("POST {path} HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n", bytes + 1);
+    stream.write_all(&[head.as_bytes(), &vec![b'\n'; bytes]].concat()).await.unwrap();
+    while !client.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {held_bytes}\n")) {}
+    stream
+}
+
+#[tokio::test]
+async fn bodies_that_stop_arriving_take_no_more_than_half_of_a_small_budget() {
+    let data = TempDir::new().unwrap();
+    let (_child, client) = launch_within(data.path(), "256MiB").await;
+    client.sql(SCHEMA).await.expect(200);
+    let _stalled = stall(&client, "/v1/tables/hubs/rows", 63 << 20, 63 << 20).await;
+
+    client.csv("hubs", &format!("id,name\n1,Leeds{}", "\n".repeat(40 << 20))).await.fails(429, "overloaded");
+    client.sql(&format!("SELECT 1{}", "\n".repeat(15 << 20))).await.fails(429, "overloaded");
+    client.csv("hubs", "id,name\n1,York").await.expect(200);
+}
+
+#[tokio::test]
+async fn the_size_of_one_batch_and_of_all_that_are_arriving_follows_the_memory() {
+    let data = TempDir::new().unwrap();
+    let (_child, client) = launch_within(data.path(), "256MiB").await;
+    client.sql("CREATE TABLE t (p text)").await.expect(200);
+    let body = |mib: usize| format!("p\n{}", format!("{}\n", "x".repeat(1023)).repeat(mib << 10));
+    client.csv("t", &body(21)).await.fails(413, "too_large");
+
+    let stalled = stall(&client, "/v1/tables/t/rows", 16 << 20, 16 << 20).await;
+    client.csv("t", &body(16)).await.fails(429, "overloaded");
+    client.csv("t", &body(1)).await.expect(200);
+    drop(stalled);
+    while !client.get("/metrics").await.text.contains("deltaflow_in_flight_bytes 0\n") {}
+    client.csv("t", &body(19)).await.expect(200);
 }
 
 #[tokio::test]

@@ -28,6 +28,11 @@ pub(crate) async fn launch_with(command: Command, data: &Path, flags: &[&str]) -
     (child, client)
 }
 
+/// Starts a server with a budget of `memory`. In this process, that budget would count the memory of the other tests.
+pub(crate) async fn launch_within(data: &Path, memory: &str) -> (Child, Client) {
+    launch_with(Command::new(env!("CARGO_BIN_EXE_deltaflow")), data, &["--memory", memory]).await
+}
+
 /// Also returns the address of the PostgreSQL protocol.
 pub(crate) async fn launch_with_postgres(
     mut command: Command,

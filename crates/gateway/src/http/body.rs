@@ -13,6 +13,8 @@ use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
 
+use crate::Gateway;
+use crate::access::Principal;
 use crate::budget::Allowance;
 use crate::operations::SessionActivity;
 
@@ -23,9 +25,21 @@ const MAX_BYTES_ON_TRUST: usize = 256 << 10;
 /// The most bytes of a refused body that are read and thrown away.
 const MAX_DISCARDED_BYTES: usize = 256 << 20;
 
-/// Reads a body of at most `limit_bytes`. It charges `allowance` as the bytes arrive, so that merely announcing a large
-/// body takes none of the budget. It fails if the request is cancelled meanwhile.
-pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut Allowance) -> Result<Bytes> {
+/// A body, with its charges to the gateway's budget for all input and to the smaller one for bodies.
+pub(super) struct ChargedBody {
+    pub(super) body: Bytes,
+    pub(super) allowance: Allowance,
+    pub(super) body_allowance: Allowance,
+}
+
+/// Reads a body of at most `limit_bytes`. It is charged as its bytes arrive, so that merely announcing a large body takes
+/// none of the budget. It fails if the request is cancelled meanwhile.
+pub(super) async fn read(
+    gateway: &Gateway,
+    caller: &Principal,
+    request: Request,
+    limit_bytes: usize,
+) -> Result<ChargedBody> {
     let announced_bytes = usize::try_from(request.body().size_hint().lower()).unwrap_or(usize::MAX);
     if announced_bytes > limit_bytes {
         discard(request).await;
@@ -34,6 +48,8 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
     let mut body = Vec::with_capacity(announced_bytes.min(MAX_BYTES_ON_TRUST));
     let session = request.extensions().get::<Arc<SessionActivity>>().expect("each request has a session").clone();
     let mut stream = request.into_body().into_data_stream();
+    let mut allowance = gateway.allowance(caller);
+    let mut body_allowance = gateway.body_allowance(caller);
     loop {
         let frame = tokio::select! {
             biased;
@@ -44,9 +60,19 @@ pub(super) async fn read(request: Request, limit_bytes: usize, allowance: &mut A
             }
             frame = next_frame(&mut stream) => frame?,
         };
-        let Some(frame) = frame else { return Ok(body.into()) };
+        let Some(frame) = frame else { return Ok(ChargedBody { body: body.into(), allowance, body_allowance }) };
         let fits = body.len() + frame.len() <= limit_bytes;
-        if let Err(refusal) = if fits { allowance.grow(frame.len()) } else { Err(too_large(limit_bytes)) } {
+        let mut charge = || {
+            // A batch that is too large to be decoded must still fit, since it may be a resend of one that was applied.
+            let counted = frame.len().min(gateway.decoding_room.max_input_bytes - body_allowance.bytes());
+            if counted > 0 {
+                body_allowance.grow(counted)?;
+            }
+            allowance.grow(frame.len())
+        };
+        if let Err(refusal) = if fits { charge() } else { Err(too_large(limit_bytes)) } {
+            // The room is given back at once, or bodies that arrive together might all be refused.
+            drop((body, allowance, body_allowance));
             drain(stream).await;
             return Err(refusal);
         }

@@ -23,9 +23,10 @@ use futures::stream;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::body::{self, ChargedBody};
+use super::equal_rows;
 use super::extract::{Name, Options};
 use super::failure::{ErrorJson, HttpFailure, RefusalJson};
-use super::{body, equal_rows};
 use crate::Gateway;
 use crate::access::{Principal, RateUnit};
 use crate::budget::Allowance;
@@ -97,6 +98,7 @@ struct Upload {
     /// How the log recognises a resend, if the batch has a producer.
     recognition: Option<(Origin, BatchFingerprint)>,
     allowance: Allowance,
+    _body_allowance: Allowance,
     /// Whether the rows have been counted towards the caller's rate and the table's input, which is done only once.
     is_counted: bool,
     /// Whether the batch will not be decoded again. One that takes longer to decode than its table's lateness must be told
@@ -236,10 +238,18 @@ impl Upload {
                 return Err(failure);
             }
         };
-        let mut allowance = gateway.allowance(caller);
-        let body = body::read(request, MAX_BYTES, &mut allowance).await?;
+        let ChargedBody { body, allowance, body_allowance } = body::read(gateway, caller, request, MAX_BYTES).await?;
         let recognition = batch_headers.recognition(table, body.clone()).await;
-        Ok(Self { session, batch_headers, body, recognition, allowance, is_counted: false, is_last_decoding: false })
+        Ok(Self {
+            session,
+            batch_headers,
+            body,
+            recognition,
+            allowance,
+            _body_allowance: body_allowance,
+            is_counted: false,
+            is_last_decoding: false,
+        })
     }
 
     /// Submits the batch. If it is refused and the table has changed at the head of the log, submits it again.
