@@ -44,6 +44,37 @@ fn large_joins_off_the_key_are_shared_evenly_and_survive_doubling_and_halving() 
     }
 }
 
+/// One side of the first join is copied for each salt, and one side of the second is broadcast. Neither view aggregates,
+/// since an aggregation that moves below its join can leave no side to copy.
+#[test]
+fn rows_that_several_workers_held_are_taken_over_once() {
+    let views = "
+        CREATE MATERIALIZED VIEW salted AS SELECT v.id, o.customer FROM visits v JOIN orders o ON o.id = v.item % 100;
+        CREATE MATERIALIZED VIEW broadcast AS
+            SELECT v.id FROM visits v JOIN (SELECT id FROM orders ORDER BY id LIMIT 10) first ON first.id = v.item % 100";
+    let mut alone = Rig::start(Size::one_process(1), CommitTime(1));
+    let mut sharded = Rig::layered(&vec![vec![Size::one_process(2)]; 2], 0, Dice::new(0), CommitTime(1));
+    for rig in [&mut alone, &mut sharded] {
+        rig.define(TABLES).unwrap();
+        rig.define(views).unwrap();
+        rig.tick(rig.time().next(), &[batch("orders", 0..100, 0), batch("visits", 0..100, 0)]);
+    }
+
+    for (round, threads) in [(1, 4), (2, 1)] {
+        (0..sharded.replicas()).for_each(|replica| sharded.checkpoint(replica));
+        for rig in [&mut alone, &mut sharded] {
+            rig.tick(rig.time().next(), &[]);
+        }
+        (0..sharded.replicas()).for_each(|replica| sharded.crash(replica, Some(Size::one_process(threads))));
+        for rig in [&mut alone, &mut sharded] {
+            rig.tick(rig.time().next(), &[batch("visits", 0..100, round)]);
+        }
+        for (view, changes) in alone.settle() {
+            assert!(*changes == sharded.settle()[view], "{view:?} differs with {threads} workers in each shard");
+        }
+    }
+}
+
 #[test]
 fn tables_far_larger_than_memory_cross_in_parts_from_two_replicas_that_divide_them_differently() {
     let mut alone = loaded(Rig::start(Size::one_process(1), CommitTime(1)));
