@@ -1,14 +1,21 @@
 //! Lookups in the test rig: tables are probed on the engines, and views through indexes of their histories.
 
-use deltaflow_dataflow::{Changes, IndexWriter, LookupBudget, LookupRun, LookupStep, ReadTime, RowStore, SnapshotMiss};
+use std::time::{Duration, Instant};
+
+use deltaflow_dataflow::{
+    Changes, Engine, IndexWriter, LookupBudget, LookupRun, LookupStep, ReadTime, RowStore, SnapshotMiss,
+};
 use deltaflow_ir::{Among, Probe, Relation, TableIndex};
 use deltaflow_model::{Chunk, Diff, Error, Result, Type, Value, ViewId};
 use deltaflow_plan::{LookupPlan, LookupSource, ProbePlan};
 use deltaflow_scalar::{Expr, Function};
 use deltaflow_sql::{SelectSource, Statement};
 
-use super::Rig;
+use super::{Rig, TIMEOUT};
 use crate::dice::Dice;
+
+/// How often a probe that waits checks whether an engine has failed.
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Rig {
     /// Answers a query as a lookup at the last tick, and gives its types too. Gives nothing if it cannot be one.
@@ -54,8 +61,13 @@ impl Rig {
     }
 
     /// Probes one replica of each shard that may hold the rows. Gives nothing if the index is not ready.
-    fn probe_table(&self, index: &TableIndex, probe: &Probe, is_replicated: bool, dice: &Dice) -> Option<Vec<Chunk>> {
-        let runtime = tokio::runtime::Builder::new_current_thread().build().expect("a runtime can be built");
+    fn probe_table(
+        &mut self,
+        index: &TableIndex,
+        probe: &Probe,
+        is_replicated: bool,
+        dice: &Dice,
+    ) -> Option<Vec<Chunk>> {
         let leaves = self.replicas[0].place.sharding.leaves;
         let shares =
             if is_replicated { vec![(dice.roll(leaves), probe.clone())] } else { probe.divide(Among::Shards(leaves)) };
@@ -63,9 +75,10 @@ impl Rig {
         for (shard, share) in shares {
             let replica = dice.among(self.replicas.iter().filter(|replica| replica.place.shard == shard));
             let engines = &replica.expect("each shard has a replica").engines;
-            for (process, share) in share.divide(Among::Workers(engines.len())) {
-                let snapshots = engines[process].table_snapshots();
-                let probes = match runtime.block_on(snapshots.find(index, &share, ReadTime::Exactly(self.time()))) {
+            let snapshots = Vec::from_iter(engines.iter().map(Engine::table_snapshots));
+            for (process, share) in share.divide(Among::Workers(snapshots.len())) {
+                let probes = match self.block_on(snapshots[process].find(index, &share, ReadTime::Exactly(self.time())))
+                {
                     Ok((_, probes)) => probes,
                     Err(SnapshotMiss::NoIndex) => return None,
                     Err(miss) => panic!("the last tick cannot be probed: {miss:?}"),
@@ -76,6 +89,23 @@ impl Rig {
             }
         }
         Some(parts)
+    }
+
+    /// Waits for a `future` that the engines complete. It panics if one fails or hangs, since the wait would never end.
+    fn block_on<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_time().build().expect("a runtime can be built");
+        let deadline = Instant::now() + TIMEOUT;
+        let mut future = std::pin::pin!(future);
+        loop {
+            if let Ok(output) = runtime.block_on(async { tokio::time::timeout(REPORT_INTERVAL, &mut future).await }) {
+                return output;
+            }
+            while let Ok((replica, report)) = self.reports.try_recv() {
+                self.handle_report(replica, report);
+            }
+            assert!(Instant::now() < deadline, "a probe hangs: {}", self.outstanding());
+        }
     }
 
     /// Probes an index of all the view's changes so far, or fails with an error that the view holds.
