@@ -171,7 +171,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-173](bug-found-173-revoked-while-opening.md): A revoked grant did not end a subscription that was waiting for its first answer
 - [found-174](bug-found-174-staging-names.md): A role could stop a source by taking the name of its staging table
 - [found-175](bug-found-175-row-spoilt-before-its-snapshot.md): A row that fitted stayed missing if it had been spoilt again before its snapshot
-- [found-176](bug-found-176-null-for-an-unchanged-value.md): Debezium sends null for an unchanged large value, which is still open
+- [found-176](bug-found-176-null-for-an-unchanged-value.md): Debezium's null for an unchanged large value overwrote it
 - [found-177](bug-found-177-renamed-object.md): A source kept the old name of an object in a `regclass` column
 - [found-180](bug-found-180-now-compared-twice.md): A column that depends on now() made a view compute all the others, if it was compared with now()
 - [found-181](bug-found-181-pages-repeat-copies.md): Pages repeated the copies of a row after their table gained a column
@@ -188,12 +188,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-214](bug-found-214-right-witness-taken-for-slow.md): A right witness was taken for slow, and commit time ran ahead
 - [found-215](bug-found-215-two-restores-with-one-first-tick.md): Two restores of one backup could both claim one bucket
 - [found-220](bug-found-220-unread-answers-of-sql.md): Unread answers of SQL were not counted
+- [found-221](bug-found-221-producers-fill-a-small-budget.md): As many producers as were allowed did not fit in a small budget
 - [found-230](bug-found-230-disputed-view-blocks-an-upgrade.md): A view about which two releases disagreed kept an upgrade from ending
 - [found-231](bug-found-231-late-machine-keeps-the-old-size.md): A machine on which a command was run again late kept workers of the old size
 - [found-240](bug-found-240-restored-partition-that-grew.md): A source skipped records of a restored partition that had grown again
 - [found-241](bug-found-241-equal-keys-in-other-forms.md): A keyed sink deleted a row whose key had changed to an equal value
 - [found-242](bug-found-242-renamed-column-of-a-sink.md): A sink carried on after another column had taken the name of one of its own
 - [found-243](bug-found-243-rows-of-an-older-transaction.md): A new sink deleted rows that an older transaction had put in a former sink's table
+- [found-244](bug-found-244-name-that-came-and-went.md): A source kept a name that came and went in a `regclass` column
 - [found-250](bug-found-250-slow-ad-hoc-queries-in-turn.md): Slow ad-hoc queries in turn prevented every checkpoint
 - [found-251](bug-found-251-slow-live-query-across-a-restart.md): A restart excused a slow live query for ever
 - [found-255](bug-found-255-a-waiting-read-outlived-its-grant.md): A read that waited for a view outlived its grant
@@ -201,9 +203,36 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-257](bug-found-257-a-purge-failed-a-replacement.md): A purge failed a replacement that was being backfilled
 - [found-258](bug-found-258-a-granted-view-named-hidden-objects.md): A granted view told a role the names of what it may not see
 - [found-271](bug-found-271-a-leader-that-cannot-call-kept-a-spare-idle.md): A worker that could be called but could not call kept a healthy one idle
+- [found-280](bug-found-280-burst-of-ticks-stalls-a-replay.md): A burst of ticks stalled a replay for good
 - [found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md): A view that was suspended and resumed was reported as dropped
 - [found-285](bug-found-285-script-refused-after-its-commit.md): A script was refused as overloaded after it had committed
 - [found-286](bug-found-286-replacement-waited-for-a-suspended-shadow-view.md): A transaction that replaced a view twice failed if a dependent was suspended
+- [found-290](bug-found-290-ties-are-read-for-each-part.md): A rank read all its ties again for each part of a large change
+- [found-300](bug-found-300-incomplete-checkpoint-counted-as-saved.md): A checkpoint that lacked a part counted as saved
+- [found-301](bug-found-301-rebuild-excuses-a-live-query-for-ever.md): A rebuild excused a slow live query for ever
+- [found-302](bug-found-302-rolling-back-in-place-sticks.md): Rolling back in place to 0.1.0 sticks if a replica has several processes
+- [found-303](bug-found-303-waiting-worker-hides-lost-messages.md): A worker that waited for a checkpoint hid the loss of exchange messages
+- [found-310](bug-found-310-one-large-group-holds-up-a-worker.md): One very large group held up the other views of its worker
+- [found-311](bug-found-311-live-queries-blamed-for-each-other.md): Live queries that began together were stopped for waiting for each other
+- [found-312](bug-found-312-many-merges-of-wide-rows.md): Hundreds of views each held a merge of wide rows
+- [found-313](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md): A lagging view delays the restart of a large replica
+- [found-320](bug-found-320-idle-connections.md): Idle connections were not counted
+- [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
+- [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
+- [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
+- [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well
+- [found-334](bug-found-334-debezium-bytes-in-hexadecimal.md): Debezium's bytes in hexadecimal were read as Base64
+- [found-335](bug-found-335-sink-that-waits-is-shown-as-running.md): A sink whose server was paused said that it was running
+- [found-336](bug-found-336-backlog-with-large-defaults.md): A backlog of small records for a table with a large default overran the memory
+- [found-340](bug-found-340-unread-lists-of-refusals.md): A scanner's unread responses exhausted a gateway's memory
+- [found-341](bug-found-341-transaction-reads-its-own-rows.md): A transaction that read its own million rows ended the server
+- [found-342](bug-found-342-names-of-a-result.md): The names of a result's columns were charged to nobody
+- [found-343](bug-found-343-long-constant-buys-work.md): A long constant bought a role a gigabyte for planning
+- [found-344](bug-found-344-role-rotates-the-audit-log.md): A role pushed a `GRANT` out of the audit log's files
+- [found-345](bug-found-345-input-buffer-ignored-the-budget.md): The input buffer did not follow `--memory`
+- [found-346](bug-found-346-output-of-a-connection.md): Errors and idle connections held memory that nothing counted
+- [found-347](bug-found-347-last-token-opens-a-gateway.md): Revoking the last token let everyone in
+- [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
@@ -291,7 +320,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [memory-30](bug-memory-30-copies-left-by-add-column.md): Each `ADD COLUMN` left a copy of the table that nothing read
 - [memory-31](bug-memory-31-idle-producers.md): The receipts of idle producers did not fit in a small budget
 - [memory-32](bug-memory-32-verify-has-its-own-budget.md): `VERIFY` had a budget of its own
-- [memory-33](bug-memory-33-marrow-under-a-small-budget.md): Marrow's views overrun a budget of 512 MiB
+- [memory-33](bug-memory-33-marrow-under-a-small-budget.md): Marrow's views overran a budget of 512 MiB
 - [memory-34](bug-memory-34-endless-first-content.md): An endless new view or query was never stopped
 - [operations-01](bug-operations-01-etcd-on-every-interface.md): etcd listened on every interface if its host was a name
 - [operations-02](bug-operations-02-former-authority.md): Renewal signed certificates with a former authority's key

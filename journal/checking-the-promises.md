@@ -3,8 +3,9 @@
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of 124 promises](../testing/promises/PROMISES.md).
 These are all its runs during the round of fixes, failures included. Each used a debug build, on a machine that was often overloaded about five times.
 
-**On the mended code no run that was judged found a lost row, a wrong answer or a crash. The last two runs each found a bug, of which the first is open.** In one, the views of a cluster with two shards stopped
+**On the mended code no run that was judged found a lost row, a wrong answer or a crash. Two runs on 2fc83328 each found a bug, and both have been fixed.** In one, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
+The runs on 362a355c and after it reported no violation. But one of them passed only narrowly, and showed that a slow worker could hold up every view after a `PURGE`. That has been fixed too.
 
 What the earlier runs found has been mended. Subscribers lost their place in three ways, an interrupted rolling restart could not be finished, and two runs overran a small budget of memory.
 
@@ -56,6 +57,31 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | f6160400 | first | `--shape shards --seed 505 --seconds 150 --faults all --rate 4000` | 36 | No violation. |
 | 2fc83328 | extended | `--shape shards --seed 506 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | not noted | **The views stopped and did not recover**: found-280, below. The history was not judged. |
 | 2fc83328 | first | `--shape cluster --seed 507 --seconds 150 --faults all --rate 4000` | 33 | **`status` 1**: found-281, below. |
+| 362a355c | first | `--shape cluster --seed 507 --seconds 150 --faults all --rate 4000` | 33 | No violation. |
+| 362a355c | extended | `--shape shards --seed 601 --seconds 120 --faults default,upgrade --rate 4000` | 28 | No violation. |
+| 362a355c | extended | `--shape shards --seed 700 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 32 | No violation. |
+| 362a355c | first | `--shape shards --seed 701 --seconds 150 --faults all --rate 4000` | 30 | No violation. |
+| 362a355c | extended | `--shape shards --seed 702 --seconds 150 --faults all --rate 4000` | 37 | No violation. |
+| 362a355c | first | `--shape shards --seed 703 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 34 | No violation. |
+| 362a355c | first | `--seed 705 --memory 256MiB --rate 30000` | 57 | No violation. |
+| 362a355c | extended | `--shape cluster --seed 707 --seconds 150 --faults all --rate 4000` | 39 | No violation. |
+| 362a355c | extended | `--shape serve --seed 709 --seconds 150 --faults all --rate 4000` | 11 | No violation. |
+| 362a355c | first | `--shape cluster --seed 710 --seconds 150 --faults all --rate 4000` | 39 | No violation. |
+| 362a355c | extended | `--shape cluster --seed 711 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 35 | No violation. |
+| 362a355c | first | `--shape serve --seed 712 --seconds 150 --faults all --rate 4000` | 7 | No violation. |
+| 362a355c | extended | `--shape serve --seed 713 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 14 | No violation. |
+| 362a355c | first | `--shape serve --seed 714 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 9 | No violation. |
+| 362a355c | first | `--shape cluster --seed 715 --seconds 150 --rate 4000 --memory 256MiB --ddl-every 2` | 32 | No violation. |
+| 362a355c | extended | `--shape shards --seed 717 --seconds 180 --faults old-machine,ambush,kill,kill-role,partition,empty-disk,upgrade --ddl purge,replace,constraint,truncate,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 38 | No violation, but **one replica stood still for two minutes**. That was probably found-280, as described below. |
+| 362a355c | extended | `--shape root-shards --seed 718 --seconds 180 --faults default,upgrade,reshard --ddl purge,replace,retention,rename,add-column,replan --ddl-every 1.5 --rate 4000 --memory 256MiB` | 25 | No violation. |
+| 362a355c, with found-280 | extended | `--shape shards --seed 719 --seconds 180 --faults old-machine,ambush,kill,kill-role,partition,empty-disk,upgrade --ddl purge,replace,constraint,truncate,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 35 | No violation. |
+| 362a355c, with found-280 | extended | `--shape shards --seed 720 --seconds 180 --faults ambush,partition,pause-all,kill-role,slow,old-machine --ddl purge,replace,suspend,replan,retention --ddl-every 1 --rate 4000 --memory 256MiB` | 29 | No violation, but **no view answered for a minute beside one slow worker**: found-360, below. |
+| 362a355c, with found-280 | extended | `--shape root-shards --seed 721 --seconds 180 --faults old-machine,ambush,kill,kill-role,partition,empty-disk,upgrade --ddl purge,replace,constraint,truncate,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 45 | No violation. |
+| 362a355c, with found-280 and 360 | extended | `--shape shards --seed 720 --seconds 180 --faults ambush,partition,pause-all,kill-role,slow,old-machine --ddl purge,replace,suspend,replan,retention --ddl-every 1 --rate 4000 --memory 256MiB` | 42 | No violation. This repeats the case of found-360, and the longest wait under one fault was 0.9 s. |
+| 362a355c, with found-280 and 360 | extended | `--shape root-shards --seed 723 --seconds 150 --faults all --rate 4000 --memory 256MiB --ddl-every 2` | 33 | No violation. |
+| 362a355c, with found-280 and 360 | extended | `--shape shards --seed 724 --seconds 150 --faults default,upgrade --ddl purge,replace,constraint,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 23 | No violation. |
+| 362a355c, with found-280, 300, 301 and 303 | extended | `--shape shards --seed 506 --seconds 150 --faults default,upgrade --rate 4000 --memory 256MiB --ddl-every 2` | 28 | No violation. This repeats the case of found-280 after its fix. |
+| 3e141456, with found-360 | extended | `--shape shards --seed 726 --seconds 150 --faults all --ddl purge,replace,constraint,suspend --ddl-every 1.5 --rate 4000 --memory 256MiB` | 20 | No violation. |
 
 "Mended" means with the fixes of found-01 and found-02, which f74c0869 has too. [The fault suite](../docs/internals/faults.md) ran with `--rate 3000`, unless a row says otherwise.
 
@@ -69,6 +95,11 @@ The *first* checker is the one that judged a913bc48. The *extended* one also has
 | 57878f6f | The same. | 92 | No violation. |
 | 691ebac5 | `--isolate --drives --seed 305 --kafka` | 17 | No violation. |
 | 691ebac5 | `--isolate --drives --seed 308 --shape shards` | 32 | No violation. |
+| 362a355c | `--isolate --drives --seed 704 --shape shards --seconds 150 --faults hung-amid-starts,full-amid-starts,cut-amid-starts` | 9 | No violation. |
+| 362a355c | `--isolate --drives --seed 706 --kafka` | 40 | No violation. |
+| 362a355c | `--isolate --drives --seed 708 --shape shards` | 31 | No violation. |
+| 362a355c | `--isolate --drives --seed 716 --shape wide-cluster --seconds 150 --faults hung-amid-starts,full-amid-starts,cut-amid-starts` | 12 | No violation. |
+| 362a355c, with found-280 and 360 | `--isolate --drives --seed 725 --shape shards --seconds 150 --faults hung-amid-starts,full-amid-starts,cut-amid-starts,empty-all-workers,kill-role,empty-disk,blackout` | 14 | No violation. |
 
 ## The other checkers
 
@@ -95,12 +126,14 @@ puts 0 before null. With `c1 + 0 = 0` it puts null first, as DeltaFlow does in b
 
 ## What is left
 
-**found-280 is open: the views of two shards stopped while they were being computed again.** A `PURGE` made every replica start again from the log's tables, just as the fault `old-machine` took the log down for 45 s.
-Eleven seconds later, a worker of each shard found that no checkpoint would do and asked for another start. An upgrade and more faults followed. Five minutes after the last fault, the log was making ticks,
-but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
-The cause was not found, and it is not known whether earlier commits have the bug. The workers' threads were parked, and had completed ticks from 03:44:39.9 to 03:44:40.8, which lie among a `CREATE TABLE AS`,
-a new constraint and a `CREATE OR REPLACE MATERIALIZED VIEW`. The purge was at 03:44:42.7. When a copy of the cluster's folder was started, it replayed the same ticks and caught up within 30 s.
-So the log was whole, and the stall lay in the workers' memory. The fix of found-271 is not a likely cause, since the shards had no spare.
+**[found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md) has since been fixed: after a `PURGE`, no view of two shards answered for a minute while one worker was slow.** The checker allows a minute for service under one fault,
+and its last attempt succeeded after 60.07 s, so it counted no violation. The logs show that the shard's other worker waited for the slow one throughout, which breaks promise 55.
+
+**With seed 717, one replica of a shard stood still while it replayed the log after a `PURGE`.** Its peer served, and after two minutes the replica ended for falling behind, and recovered.
+The log had 16 ticks within 200 ms just where the replay began, which is the trigger of found-280. No stacks were taken, so the cause is not proved. No run with that bug's fix has shown such a stall.
+
+**[found-280](bug-found-280-burst-of-ticks-stalls-a-replay.md) has since been fixed: the views of two shards stopped while they were being computed again.** A `PURGE` had made every replica start again from the log's tables.
+Five minutes after the last fault, the log was making ticks, but three workers were nearly idle at times shortly before the purge, and the fourth was waiting for a checkpoint. No gateway was ready, and `cluster upgrade` had not finished.
 
 **[found-281](bug-found-281-a-resumed-view-was-reported-as-dropped.md) has a fix: a subscription ended with `undefined_table`, "the view has been dropped", although no view of it had been.** One of its views was suspended and resumed within a second, while the gateway was out of touch with workers.
 Resuming a view overwrote the reason for which its old feed had ended. A test shows that, but the run has not been repeated, so it is not proved to be what happened there. The checker found no wrong change in the stream.
@@ -118,4 +151,43 @@ for all nodes and started none, as it did in a913bc48.
 
 **The lie that the self-test missed** was a wrong answer to an ad-hoc query, of which its short sample happened to hold none. The checker now recomputes every ad-hoc query, and catches that lie in the same history.
 
-No run on f6160400 or 2fc83328 judged the answers after an upgrade, which is promise 111. Thirty promises are still not covered, and the list marks them.
+No run on f6160400 or 2fc83328 judged the answers after an upgrade, which is promise 111. On 362a355c, seeds 700, 701, 703, 717 and 718 did. Thirty promises are still not covered, and the list marks them.
+
+## Did the fixes weaken a promise?
+
+A weaker promise is not a fix. So someone who wrote none of the fixes read every change to the manual from a913bc48 to 362a355c, most closely those to the contract and
+to the pages on security, writes, the cluster, HTTP and live queries. The wording of the eight promises is unchanged. These are the places that now promise less.
+
+### Not allowed by the promise
+
+| what the manual now says | verdict |
+| --- | --- |
+| Amid a stream of new views, a slower replica counts as caught up after every fourth round ([cluster-06](bug-cluster-06-caught-up-without-a-view.md)). | It contradicts promise 8, and was stated only as a rule. It costs time and no rows. Without it a resize might never end, so it stays, as the known issue found-349. |
+| A role with `LOGIN` may overshoot its memory limit and exhaust a node. This admission is older. | It contradicts promise 7, and hid real bugs. found-340 to found-346 are fixed, and found-348 is a known issue. |
+| Small budgets are overrun by receipts, and Debezium may send a null for an unchanged value. | They are bugs, and were already the known issues found-221 and found-176. |
+
+### Allowed, but only just
+
+| what the manual now says | verdict |
+| --- | --- |
+| A batch gets 413 if its list of scattered refused rows finds no room ([found-07](bug-found-07-long-list-of-refusals.md)). | Promise 4 says that a timely row is applied whatever else is in its batch, and promise 7 lets what is too large be refused. It takes over 100 million rows in one owner's remembered batches, and the sender is told. The alternative is to forget the list, and to answer a resend after an alteration with `already_applied`. |
+| A connected subscription to `*` ends when there is a further view, or one is renamed ([found-58](bug-found-58-resume-all-after-a-new-view.md)). | It used to be endless, but its client could resume into a wrong answer. It is a recorded cost. Replacing, replanning or truncating does not end it, which we checked. |
+| A view can be suspended for the errors of all views together ([found-93](bug-found-93-errors-of-many-views.md)). | Promise 2 says that an error harms no other view, and promise 7 allows a suspension. Only a view that raises many errors itself is affected. A dashboard's 32 failing live queries did not get such a view suspended. |
+
+### Recorded costs
+
+| what the manual now says | why it stands |
+| --- | --- |
+| A restarted witness waits for both the others ([commit-01](bug-commit-01-a-machine-forgets.md)). | It takes two failures, and the cluster resumes by itself once the nodes are back. The old rule lost acknowledged rows. |
+| Limits on the number of views, a row of 64 MiB, decoded fields, statements, readers' memory, a role's definitions and a `CHECK`. New reasons for a suspension. Status 429 when state fills the memory. | Promise 7 lets what is too large be refused or suspended with the reason. Each replaces an overrun or a crash. |
+| While a checkpoint is overdue, a role with a stopped live query can start no other, and with two such roles nobody can ([found-110](bug-found-110-slow-live-queries-in-turn.md)). | It refuses new queries and stops none. Two stolen dashboards can use it to delay others' new queries. |
+| A name has no history from before its view took it, and a cursor gets 410 when its meaning has changed. | Each replaces a wrong answer. |
+| `REPEATABLE READ` fails after a truncation or a replacement, and a transaction after an alteration of its table. | The promise allows `40001`. |
+| A transaction has one `now()`, so a long one may fail as `too_late`. | That is PostgreSQL's meaning, and nothing is applied. |
+| A primary key is refused while final windows read the table ([plans-02](bug-plans-02-final-windows-change.md)). | A key would let a final window change. |
+| An administrator cannot give a role's view a query that the role may not run, and some names are reserved. | Otherwise a role reads beyond its grants. |
+| A gateway accepts only the server's token until it has reached the log, and answers no stale read beyond what it has read. | Promise 3 lets a read fail, and both closed a way around a revocation. |
+| `/readyz` fails on every gateway while the log takes no input. | That is what it was said to mean. `fail_open` keeps reads available. |
+| A data folder may not open in 0.1.0 again. | A format changed, and the changelog says so. |
+
+The other changes promise more than before, or remove an admission.

@@ -15,6 +15,8 @@ use deltaflow_model::{Code, Error, Result};
 
 /// How many bytes a request must leave free for each byte that it holds, up to a quarter of the budget.
 const SPARE_FOR_EACH_BYTE: usize = 8;
+/// The most that is sent of an error's message, of its detail or of its hint.
+const MAX_ERROR_BYTES: usize = 32 << 10;
 
 /// A limit on the bytes that all allowances hold together. Clones share the count.
 #[derive(Clone)]
@@ -64,9 +66,19 @@ impl Allowance {
             Error::new(Code::Overloaded, "this node holds as much unfinished input as it may")
                 .with_hint("Send it again shortly, or to another node.")
         })?;
+        self.add(bytes);
+        Ok(())
+    }
+
+    /// Takes `bytes` more even if the budget lacks them, for what cannot be refused. Later requests find less room.
+    pub(crate) fn overdraw(&mut self, bytes: usize) {
+        self.budget.spent_bytes.fetch_add(bytes, Relaxed);
+        self.add(bytes);
+    }
+
+    fn add(&mut self, bytes: usize) {
         self.bytes += bytes;
         self.charge.iter_mut().for_each(|charge| charge.grow(bytes));
-        Ok(())
     }
 }
 
@@ -92,6 +104,10 @@ impl AccountCharge {
         total.fetch_update(Relaxed, Relaxed, add).ok().map(|_| Self { total: total.clone(), amount })
     }
 
+    pub(crate) fn amount(&self) -> usize {
+        self.amount
+    }
+
     /// The part of the total that the token's other charges make up.
     pub(crate) fn others(&self) -> usize {
         self.total.load(Relaxed) - self.amount
@@ -107,6 +123,11 @@ impl Drop for AccountCharge {
     fn drop(&mut self) {
         self.total.fetch_sub(self.amount, Relaxed);
     }
+}
+
+/// As much of an error's `text` as is sent. It may quote a name of any length, and no budget counts it while it is unread.
+pub(crate) fn error_text(text: &str) -> &str {
+    &text[..text.floor_char_boundary(MAX_ERROR_BYTES)]
 }
 
 #[cfg(test)]

@@ -107,11 +107,12 @@ async fn a_short_text_does_not_swell_beyond_its_roles_memory() {
     }
     // The role's memory refuses the first of these, the limit on literals the second, and the budget of work the third.
     let concatenations = |copies| format!("SELECT {} FROM by_hub", vec!["$1 || hub"; copies].join(","));
-    for (query, parameter_bytes, code) in [
-        (format!("SELECT 'a' IN ({})", ["$1"; 1000].join(",")), 100_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
-        (concatenations(5), 1_000_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
-        (concatenations(50), 100_000, SqlState::STATEMENT_TOO_COMPLEX),
+    for (limit_mb, query, parameter_bytes, code) in [
+        (16, format!("SELECT 'a' IN ({})", ["$1"; 1000].join(",")), 100_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
+        (256, concatenations(5), 1_000_000, SqlState::PROGRAM_LIMIT_EXCEEDED),
+        (16, concatenations(50), 100_000, SqlState::STATEMENT_TOO_COMPLEX),
     ] {
+        depot.owner.sql(&format!("ALTER ROLE dashboard MEMORY LIMIT {limit_mb} MB")).await.expect(200);
         let refusal = wall.query(&query, &[&"x".repeat(parameter_bytes)]).await.unwrap_err();
         assert_eq!(refusal.code(), Some(&code), "{}: {refusal:?}", &query[..50]);
     }
@@ -326,6 +327,18 @@ async fn a_gateway_lets_no_stranger_in_before_it_has_read_the_log() {
     gateways.cut.send_replace(false);
     while gateways.far.get("/v1/status").await.status == 503 {}
     gateways.far.get("/v1/status").await.fails(401, "unauthorized");
+}
+
+#[tokio::test]
+async fn revoking_the_last_token_lets_no_stranger_in() {
+    let gateways = TwoGateways::start(None, false).await;
+    let issued = gateways.near.bearing("sesame").rows("CREATE TOKEN ada FOR ROLE admin").await;
+    let ada = gateways.far.bearing(issued[0][1].as_str().unwrap());
+    while gateways.far.get("/v1/catalog").await.status != 401 {}
+    ada.sql("DROP TOKEN ada").await;
+    for client in [&ada, &gateways.far] {
+        client.get("/v1/catalog").await.fails(401, "unauthorized");
+    }
 }
 
 #[tokio::test]
@@ -669,4 +682,156 @@ async fn lookups_that_would_need_much_memory_are_left_to_the_workers() {
     let status = std::fs::read_to_string(format!("/proc/{}/status", server.id().unwrap())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB")).unwrap();
     assert!(peak.parse::<usize>().unwrap() < 700 << 10, "the server took {peak} kB");
+}
+
+#[tokio::test]
+async fn unread_lists_of_refused_rows_count_against_a_tokens_share_of_the_input_buffer() {
+    let depot = Depot::open().await;
+    let truck = depot.client("truck", "scanner").await;
+    // Each response has over 40 MB, so at most seven fit in a token's share.
+    let body = Bytes::from(format!("parcel\n{}", format!("{}\n", "\x01".repeat(60)).repeat(100_000)));
+    let mut unread = Vec::new();
+    while unread.last().is_none_or(|response: &reqwest::Response| response.status() == 422) {
+        assert!(unread.len() < 12, "the gateway holds every response");
+        unread.push(truck.batch("scans", "text/csv", body.clone()).send().await.unwrap());
+    }
+    assert_eq!(unread.last().unwrap().status(), 429);
+    scan(&depot.owner, "other").await.expect(200);
+    let first: serde_json::Value = serde_json::from_slice(&unread.swap_remove(0).bytes().await.unwrap()).unwrap();
+    assert_eq!(first["error"]["rows"][99_999]["row"], 99_999);
+}
+
+#[tokio::test]
+async fn a_transaction_cannot_read_more_of_its_own_rows_than_there_is_memory_for() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, client) = launch_with(program, data.path(), &["--memory=256MiB"]).await;
+    while client.get("/readyz").await.status != 200 {}
+    client.sql("CREATE TABLE t (a int, b int, c int, d int); CREATE TABLE other (a int)").await.expect(200);
+    let script = |rows, read| {
+        format!(
+            "BEGIN; INSERT INTO t (a) SELECT 1 FROM generate_series(1, {rows}); SELECT count(*) FROM {read}; COMMIT"
+        )
+    };
+    client.sql(&script(300_000, "t")).await.fails(413, "too_large");
+    client.sql(&script(300_000, "other")).await.expect(200);
+    client.sql(&script(30_000, "t")).await.expect(200);
+    assert_eq!(client.rows("SELECT count(*) FROM t").await, json!([[330_000]]));
+}
+
+#[tokio::test]
+async fn the_names_of_a_results_columns_are_limited_and_count_against_a_roles_memory() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard MEMORY LIMIT 4 MB").await.expect(200);
+    let wall = connect(&depot, "wall", "dashboard").await;
+    let query =
+        |stars| format!("WITH a AS (SELECT 1 AS {}) SELECT {} FROM a", "x".repeat(2_000), vec!["*"; stars].join(","));
+    assert!(is_too_large(wall.batch_execute(&query(1_000)).await.err()));
+    // The texts of these take under 3 MB of the role's memory, and their columns 2 MB.
+    let query = query(100);
+    let prepared = join_all((0..10).map(|_| wall.prepare(&query))).await;
+    assert!(prepared[0].is_ok() && is_too_large(prepared.into_iter().find_map(Result::err)));
+}
+
+#[tokio::test]
+async fn a_long_constant_buys_a_role_no_more_work_than_its_memory_allows() {
+    let depot = Depot::open().await;
+    let wall = depot.client("wall", "dashboard").await;
+    let list = (0..50).map(|n| format!("a::text || {n}")).join(",");
+    let query = format!(
+        "SELECT CASE WHEN false THEN '{}' || a IN ({list}) END FROM generate_series(1, 3) a",
+        "x".repeat(1_000_000)
+    );
+    wall.sql(&query).await.fails(400, "too_complex");
+    let ids = (1_000_000..1_100_000).join(",");
+    wall.sql(&format!("SELECT * FROM by_hub WHERE hub = ANY ('{{{ids}}}')")).await.expect(200);
+}
+
+#[tokio::test]
+async fn a_role_cannot_push_an_administrators_definitions_out_of_the_audit_log() {
+    let depot = Depot::open().await;
+    depot.owner.sql("ALTER ROLE dashboard VIEW LIMIT 1").await.expect(200);
+    let wall = depot.client("wall", "dashboard").await;
+    // Each of these statements takes 48 kB in a file, so together they fill more than two.
+    let script = format!("DROP MATERIALIZED VIEW IF EXISTS /*{}*/ nothing;", "\x01".repeat(8_000)).repeat(10);
+    for _ in 0..160 {
+        wall.sql(&script).await.expect(200);
+        depot.owner.sql("SHOW AUDIT LOG OF ACTIONS").await.expect(200);
+    }
+    let log = depot.owner.sql("SHOW AUDIT LOG OF DEFINITIONS LIMIT 10000").await.text;
+    assert!(log.contains("GRANT SELECT ON by_hub") && log.contains("DROP MATERIALIZED VIEW"));
+}
+
+#[tokio::test]
+async fn the_input_buffer_is_smaller_under_a_small_budget() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, client) = launch_with(program, data.path(), &["--memory=256MiB"]).await;
+    while client.get("/readyz").await.status != 200 {}
+    client.sql("CREATE TABLE t (s text)").await.expect(200);
+    let address = client.request(reqwest::Method::GET, "/").build().unwrap().url().authority().to_owned();
+    let head = format!(
+        "POST /v1/tables/t/rows HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nContent-Length: {}\r\n\r\n",
+        60 << 20
+    );
+    let unfinished = [head.as_bytes(), &vec![b'x'; 59 << 20]].concat();
+    let mut sockets = Vec::new();
+    for _ in 0..3 {
+        let mut socket = tokio::net::TcpStream::connect(&address).await.unwrap();
+        socket.write_all(&unfinished).await.unwrap();
+        sockets.push(socket);
+    }
+    client.csv("t", &"x".repeat(60 << 20)).await.fails(429, "overloaded");
+}
+
+#[tokio::test]
+async fn an_error_does_not_quote_a_huge_name_whole() {
+    let depot = Depot::open().await;
+    let query = format!("SELECT {}", "x".repeat(1_000_000));
+    assert!(depot.owner.sql(&query).await.text.len() < 100_000);
+    let refusal = connect(&depot, "wall", "dashboard").await.batch_execute(&query).await.unwrap_err();
+    assert!(refusal.as_db_error().unwrap().message().len() < 100_000);
+}
+
+#[tokio::test]
+async fn an_idle_connection_does_not_keep_the_room_of_its_longest_row() {
+    let data = TempDir::new().unwrap();
+    let mut program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    program.args(["serve", "--http=127.0.0.1:0", "--pg=127.0.0.1:0", "--workers=2", "--memory=512MiB", "--data"]);
+    program.arg(data.path()).env_remove("DELTAFLOW_TOKEN").env_remove("DELTAFLOW_LOG");
+    let mut server = program.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut log = BufReader::new(server.stderr.take().unwrap()).lines();
+    let address = loop {
+        let line = log.next_line().await.unwrap().expect("it says where it listens before it exits");
+        if let Some(address) = line.split(' ').find_map(|word| word.strip_prefix("pg=")) {
+            break format!("postgres://deltaflow@{address}");
+        }
+    };
+    tokio::spawn(async move { while let Ok(Some(_)) = log.next_line().await {} });
+    let query = format!("SELECT {} FROM (SELECT repeat('x', 100000) s) x", ["s"; 100].join(","));
+    let mut clients = Vec::new();
+    for _ in 0..80 {
+        let (client, connection) = tokio_postgres::connect(&address, NoTls).await.unwrap();
+        tokio::spawn(connection);
+        client.batch_execute(&query).await.unwrap();
+        clients.push(client);
+    }
+    let status = std::fs::read_to_string(format!("/proc/{}/status", server.id().unwrap())).unwrap();
+    let held = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.trim().strip_suffix(" kB")).unwrap();
+    assert!(held.parse::<usize>().unwrap() < 512 << 10, "the server holds {held} kB");
+}
+
+#[tokio::test]
+async fn a_page_of_wide_rows_is_sorted_through_the_disk_and_has_a_limit_in_bytes() {
+    let engine = Engine::with("CREATE TABLE t (k int, s text); CREATE MATERIALIZED VIEW v AS SELECT * FROM t").await;
+    for first in [0, 400] {
+        let rows = format!("SELECT k, repeat(md5(k::text), 3000) FROM generate_series({first}, {first} + 399) k");
+        engine.sql(&format!("INSERT INTO t {rows}")).await.expect(200);
+    }
+    engine.get("/v1/views/v?order=k.desc&limit=800").await.fails(413, "too_large");
+    let first = engine.get("/v1/views/v?order=k.desc&limit=400").await.expect(200);
+    let cursor = first["next"].as_str().unwrap();
+    let second = engine.get(&format!("/v1/views/v?order=k.desc&limit=400&cursor={cursor}")).await.expect(200);
+    let keys = [&first, &second].into_iter().flat_map(|page| page["rows"].as_array().unwrap());
+    assert!(keys.map(|row| row[0].as_i64().unwrap()).eq((0..800).rev()) && second["next"].is_null());
 }

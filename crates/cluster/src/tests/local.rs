@@ -1,8 +1,9 @@
 //! One replica in one process, as `deltaflow serve` runs it.
 
 use std::fs;
+use std::sync::atomic::{AtomicU32, Ordering};
 
-use deltaflow_catalog::Edit;
+use deltaflow_catalog::{ADMIN, Edit};
 use deltaflow_model::Code;
 
 use super::*;
@@ -72,6 +73,50 @@ async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
     assert_eq!(work_done(&replicas, "local").await, 0);
     auditor.resume(&world, &replicas).await;
     auditor.audit(&mut world).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_beside_a_view_that_lags_does_not_compute_the_others_again() {
+    const STUCK: &str = "CREATE MATERIALIZED VIEW stuck AS
+        SELECT count(*) FROM generate_series(1, 500) a, generate_series(1, 2000) b WHERE md5(repeat((a * b)::text, 30000)) < '8'";
+    const LATER: &str = "CREATE MATERIALIZED VIEW later AS SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub";
+    let mut world = TestWorld::new().await;
+    let host = world.host("replica");
+    let restart_after = async |replicas: Replicas, stamp| {
+        until(async || host.folder.latest_partial().await.is_some_and(|part| part.checkpoint.time > stamp)).await;
+        drop(replicas);
+        // A save outlives its replica.
+        until(async || Arc::strong_count(&host.folder) == 1).await;
+        Replicas::local(host.clone(), 2)
+    };
+    let nodes = async |replicas: &Replicas| {
+        Vec::from_iter(replicas.stats().await.remove(0).workers.into_iter().take(1).flat_map(|worker| worker.nodes))
+    };
+    let replicas = Replicas::local(host.clone(), 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
+    let stamp = auditor.audit(&mut world).await;
+    world.checkpointed("replica", stamp).await;
+    until(async || nodes(&replicas).await.len() > 1).await;
+    let of_loads = Vec::from_iter(nodes(&replicas).await.into_iter().map(|node| node.node));
+
+    world.define(STUCK).await;
+    let replicas = restart_after(replicas, auditor.audit(&mut world).await).await;
+    auditor.resume(&world, &replicas).await;
+    let own = async || Vec::from_iter(nodes(&replicas).await.into_iter().filter(|it| of_loads.contains(&it.node)));
+    until(async || own().await.len() == of_loads.len()).await;
+    assert!(own().await.iter().filter(|node| node.updates > 0).count() <= 1, "only the table is replayed");
+
+    // The restored replica takes partial checkpoints too, even of a view that the whole checkpoint lacks.
+    let created = world.define(LATER).await;
+    let stamp = auditor.audit(&mut world).await;
+    with_timeout(world.view(&replicas, "later").await.unwrap().reach(stamp)).await.unwrap();
+    let replicas = restart_after(replicas, world.head().await.time).await;
+    auditor.resume(&world, &replicas).await;
+    let later = world.view(&replicas, "later").await.unwrap();
+    for time in [created, stamp, auditor.audit(&mut world).await] {
+        let content = with_timeout(later.read_as_of(time)).await.unwrap();
+        assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(time));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -440,4 +485,43 @@ async fn a_query_is_not_run_by_a_retention_that_has_been_altered_since_it_was_bo
     let altered = world.define("ALTER TABLE scans SET (retention = '2 hours')").await;
     let refusal = with_timeout(replicas.query(relation, altered, None)).await.unwrap_err();
     assert_eq!(refusal.code, Code::UndefinedTable);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_starts_from_the_tables_stops_a_live_query_that_never_catches_up() {
+    /// A clock that is ahead by some hours.
+    struct Ahead(AtomicU32);
+    impl Clock for Ahead {
+        fn now(&self) -> Option<CommitTime> {
+            Some(SystemClock.now()?.saturating_add(self.0.load(Ordering::Relaxed) * Duration::from_secs(3600)))
+        }
+    }
+
+    let clock = Arc::new(Ahead(0.into()));
+    let mut world = TestWorld::by(clock.clone()).await;
+    let catalog = world.head().await.catalog;
+    let slow =
+        "SELECT count(*) FROM parcels a, parcels b, parcels c WHERE md5(repeat((a.id + b.id + c.id)::text, 6000)) = ''";
+    let query = deltaflow_sql::bind_live_query(slow, &[], ADMIN, &catalog).unwrap();
+    let live = query.view.id;
+    world.change(CatalogChange { version: catalog.version(), edits: vec![Edit::AddLiveQuery(query.into())] }).await;
+    world.churn().await;
+    world.churn().await;
+
+    let replicas = start(&world, "replica", 1);
+    Auditor::open(&world, &replicas).await.audit(&mut world).await;
+    let reason = || world.writer.latest().catalog.suspension(live).map(str::to_owned);
+    let hours_pass = async {
+        loop {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            clock.0.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(Duration::from_secs(30)).await;
+        }
+    };
+    tokio::select! {
+        () = hours_pass => {}
+        () = until(async || reason().is_some()) => {}
+    }
+    assert_eq!(reason().unwrap(), "it keeps falling behind");
+    world.checkpointed("replica", world.head().await.time).await;
 }

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use deltaflow_catalog::{Connector, ConnectorEndpoint};
 use deltaflow_model::{Code, Error, Result};
 use parking_lot::Mutex;
+use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
 use rdkafka::config::{FromClientConfigAndContext, RDKafkaLogLevel};
 use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
@@ -19,6 +20,7 @@ use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, Statistics, TopicPartitionList};
 
+use super::limits::KafkaLimits;
 use crate::secrets::reveal;
 
 /// How long a broker may take to answer any request.
@@ -42,7 +44,7 @@ pub(super) enum Polled<'a> {
     Nothing,
 }
 
-/// A compressed batch that is damaged, or that expands to more than the client's `receive.message.max.bytes`.
+/// A compressed batch that is damaged, or that expands to more than [`KafkaLimits::batch_bytes`].
 pub(super) struct UnreadableBatch {
     pub first_offset: i64,
     pub error: Error,
@@ -118,8 +120,15 @@ impl Consumer {
             ("check.crcs", "true"),
             ("fetch.wait.max.ms", "100"),
             ("fetch.queue.backoff.ms", "10"),
+            // This is also the pause after a fetch that was cut short because it expanded too far.
+            ("fetch.error.backoff.ms", "50"),
         ];
-        Ok(Self { client: connect(&connector.endpoint, &[&usual, own].concat())?, topic: connector.resource.clone() })
+        let limits = KafkaLimits::current().settings();
+        let limits = limits.each_ref().map(|(name, value)| (*name, value.as_str()));
+        Ok(Self {
+            client: connect(&connector.endpoint, &[&usual[..], &limits, own].concat())?,
+            topic: connector.resource.clone(),
+        })
     }
 
     /// Returns, for each partition, the first offset that it still holds and the offset after the last readable record.
@@ -219,6 +228,18 @@ pub(super) fn count_partitions(client: &rdkafka::client::Client<Context>, topic:
         Some((None, count @ 1..)) => Ok(count),
         _ => Err(KafkaError::MetadataFetch(RDKafkaErrorCode::UnknownTopicOrPartition)),
     }
+}
+
+/// Whether the connector's topic is compacted, or `None` if the connector has no right to see its settings.
+pub(super) fn is_compacted(connector: &Connector) -> Result<Option<bool>> {
+    let admin: AdminClient<Context> = connect(&connector.endpoint, &[])?;
+    let topic = ResourceSpecifier::Topic(&connector.resource);
+    let options = AdminOptions::new().request_timeout(Some(BROKER_TIMEOUT));
+    let failure =
+        |error| admin.inner().context().failure(format_args!("describe topic \"{}\"", connector.resource), error);
+    let described = futures::executor::block_on(admin.describe_configs([&topic], &options)).map_err(failure)?;
+    let policy = described.iter().flatten().find_map(|settings| settings.get("cleanup.policy")?.value.as_ref());
+    Ok(policy.map(|policy| policy.contains("compact")))
 }
 
 impl Context {

@@ -24,8 +24,24 @@ use crate::read::Answer;
 
 impl SqlSession {
     /// Reserves the memory that the client holds for as long as it takes to read `answer`.
-    pub(crate) fn room_to_send(&self, answer: &Answer) -> Result<ReaderRoom> {
-        self.gateway.reader_account(&self.caller).admit_answer(&answer.rows, self.has_committed)
+    pub(crate) fn room_to_send(&mut self, answer: &Answer) -> Result<ReaderRoom> {
+        let account = self.gateway.reader_account(&self.caller);
+        match self.room_for_answer.take() {
+            Some(room) => Ok(room),
+            // Any other error would tell the client that nothing has changed.
+            None if self.has_committed => account.admit_answer_of_commit(&answer.rows).map_err(|error| {
+                Error::new(Code::Unavailable, "the changes have been committed, but the answer cannot be sent")
+                    .with_detail(error.message)
+            }),
+            None => account.admit_answer(&answer.rows),
+        }
+    }
+
+    /// Reserves the room to send the rows of `outcome`, if it has any, before the commit makes it too late to refuse them.
+    pub(super) fn reserve_before_commit(&self, outcome: &StatementOutcome) -> Result<Option<ReaderRoom>> {
+        use StatementOutcome::{CopyOut, Returned, Rows};
+        let (Rows(answer) | Returned(answer, _) | CopyOut(answer, _)) = outcome else { return Ok(None) };
+        self.gateway.reader_account(&self.caller).admit_answer_of_commit(&answer.rows).map(Some)
     }
 
     /// Executes a `SELECT`, a write, or a definition that fills its table. `is_told` says whether the client sees the
@@ -190,6 +206,11 @@ impl SqlSession {
     }
 
     async fn query(&self, relation: &Relation) -> Result<Content> {
+        let own_bytes = overlay::estimate_bytes(relation, &self.transaction);
+        let room = (own_bytes > 0).then(|| self.gateway.charge_statement(&self.caller, own_bytes));
+        let _room = room.transpose().map_err(|error| {
+            error.with_hint("The statement reads many rows that its own transaction has changed. COMMIT first.")
+        })?;
         // To show a transaction its own rows, a view is replaced by its query, which the caller may have no right to.
         let relation = overlay::apply(relation, &self.transaction);
         let rights = self.gateway.rights(&self.caller)?;

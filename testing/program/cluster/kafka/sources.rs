@@ -1,7 +1,7 @@
 //! What a source makes of a topic.
 
 use rdkafka::producer::Producer as _;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::broker::Broker;
 use crate::rig::TIMEOUT;
@@ -108,6 +108,59 @@ async fn change_events_come_from_a_locked_broker_whose_password_is_never_seen() 
 }
 
 #[tokio::test]
+async fn an_update_is_refused_if_its_null_may_stand_for_a_large_value() {
+    let broker = Broker::with(&["readings"]).await;
+    let engine = broker.engine();
+    let producer = broker.producer(&[]);
+    let send = |event: Value| producer.send("readings", 0, "", event.to_string());
+    let row = |id: u32, version: u32, column: &str, value: &Value| {
+        let mut row = json!({"id": id, "version": version, "floats": null, "exact": null, "ints": null, "shape": null});
+        row[column] = value.clone();
+        row
+    };
+    let large = json!(vec![1; 3000]);
+    let values = [
+        ("floats", &large),
+        ("exact", &json!("7".repeat(900))),
+        ("shape", &json!({"wkb": "A".repeat(9000)})),
+        ("floats", &json!([1, 2, 3])),
+        ("exact", &json!("12.5")),
+        ("ints", &large),
+    ];
+    let schema = json!({"fields": [{"field": "after", "fields": [{"field": "shape", "type": "struct"}]}]});
+    let create = |first| {
+        (first..).zip(values).for_each(|(id, (name, value))| send(json!({"op": "c", "after": row(id, 1, name, value)})))
+    };
+    let update = |id| json!({"op": "u", "after": row(id, 2, "id", &json!(id)), "source": {"connector": "postgresql"}});
+    let update_all = |first| (first..first + 6).for_each(|id| send(json!({"schema": schema, "payload": update(id)})));
+
+    println!("the earlier value may be in the same commit, or in the table");
+    create(0);
+    update_all(0);
+    create(10);
+    producer.flush();
+    let table =
+        "CREATE TABLE t (id int PRIMARY KEY, version int, floats float8[], exact numeric, ints int[], shape jsonb)";
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({}, format = 'debezium')", broker.topic("readings"));
+    engine.sql.run(&format!("{table}; {source}")).await;
+    engine.sql.comes_to("SELECT count(*) FROM t", json!([[12]])).await;
+    update_all(10);
+    let kept = "SELECT id FROM t WHERE version = 1 ORDER BY id";
+    engine.sql.comes_to(kept, json!([[0], [1], [2], [10], [11], [12]])).await;
+    let refused = "SELECT count(*), count(*) FILTER (WHERE message LIKE '%REPLICA IDENTITY FULL%') FROM s_refused";
+    assert_eq!(engine.sql.rows(refused).await, json!([[6, 6]]));
+
+    println!("a null is real if the event has the old row, and a small value of a wide row is in doubt");
+    send(json!({"op": "u", "before": row(0, 1, "floats", &large), "after": update(0)["after"]}));
+    send(json!({"op": "c", "after": row(20, 1, "floats", &json!([1, 2, 3]))}));
+    let mut wide = update(20);
+    (0..100).for_each(|column| wide["after"][format!("other{column}")] = json!("text"));
+    send(wide);
+    engine.sql.comes_to(refused, json!([[7, 7]])).await;
+    assert_eq!(engine.sql.rows(kept).await, json!([[1], [2], [10], [11], [12], [20]]));
+}
+
+#[tokio::test]
 async fn a_source_stops_at_a_topic_that_has_been_made_again_however_long_that_is() {
     let broker = Broker::with(&["scans"]).await;
     let mut engine = broker.engine();
@@ -190,6 +243,41 @@ async fn a_source_stops_at_a_partition_that_has_lost_records_and_has_grown_past_
 }
 
 #[tokio::test]
+async fn a_source_stops_if_its_last_record_is_gone_from_a_topic_that_is_not_compacted() {
+    let mut broker = Broker::with(&["plain", "compacted"]).await;
+    broker.compact("compacted").await;
+    let mut engine = broker.engine();
+    let topics = ["plain", "compacted"];
+    let produce = |broker: &Broker, id: u32, commits: bool| {
+        let producer = broker.producer(&[("transactional.id", "upstream")]);
+        producer.0.init_transactions(TIMEOUT).unwrap();
+        producer.0.begin_transaction().unwrap();
+        topics.iter().for_each(|topic| producer.send(topic, 0, "key", json!({"id": id}).to_string()));
+        producer.flush();
+        if commits { producer.0.commit_transaction(TIMEOUT) } else { producer.0.abort_transaction(TIMEOUT) }.unwrap();
+    };
+    produce(&broker, 1, true);
+    for name in topics {
+        let source = format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({})", broker.topic(name));
+        engine.sql.run(&format!("CREATE TABLE {name} (id int); {source}")).await;
+        engine.sql.comes_to(&format!("TABLE {name}"), json!([[1]])).await;
+        engine.sql.run(&format!("ALTER SOURCE {name} PAUSE")).await;
+    }
+    engine.crash_and_restart().await;
+    broker.kill(0).await;
+    topics.iter().for_each(|topic| broker.lose_records(topic, 0));
+    broker.start().await;
+
+    // To a consumer, the offsets of an aborted transaction look as if compaction had emptied them.
+    produce(&broker, 2, false);
+    produce(&broker, 3, true);
+    engine.sql.run("ALTER SOURCE plain RESUME; ALTER SOURCE compacted RESUME").await;
+    engine.sql.comes_to("SELECT id FROM compacted ORDER BY id", json!([[1], [3]])).await;
+    engine.sql.fails_with("plain", "the topic has lost records that were read").await;
+    assert_eq!(engine.sql.rows("TABLE plain").await, json!([[1]]));
+}
+
+#[tokio::test]
 async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory() {
     let broker = Broker::with(&["events"]).await;
     let engine = broker.engine_with(&["--memory", "512MiB"]);
@@ -203,6 +291,51 @@ async fn a_backlog_of_small_records_for_a_wide_table_is_read_within_the_memory()
     let peak_mib = engine.peak_memory_mib();
     println!("the peak was {peak_mib} MiB");
     assert!(peak_mib < 768);
+}
+
+#[tokio::test]
+async fn a_backlog_of_small_records_for_a_table_with_large_defaults_is_read_within_the_memory() {
+    let broker = Broker::with(&["events"]).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    let producer = broker.producer(&[]);
+    (0..10_000).for_each(|id| producer.send("events", 0, "", json!({"id": id % 10}).to_string()));
+    producer.flush();
+    let columns = Vec::from_iter((0..4).map(|column| format!("c{column} text DEFAULT repeat('x', 30000)"))).join(", ");
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
+    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, {columns}); {source}")).await;
+    engine.sql.shows("s", |line| line["offsets"][0] == 10_000).await;
+    let peak_mib = engine.peak_memory_mib();
+    println!("the peak was {peak_mib} MiB");
+    assert!(peak_mib < 384);
+}
+
+#[tokio::test]
+async fn compressed_batches_of_any_size_and_number_are_read_within_the_memory() {
+    const CODECS: [&str; 3] = ["gzip", "lz4", "zstd"];
+    let broker = Broker::with(&CODECS).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    let record = |id: i32| json!({"id": id}).to_string() + &" ".repeat(900_000);
+    for codec in CODECS {
+        let whole = [("message.max.bytes", "1000000000"), ("batch.size", "1000000000"), ("linger.ms", "60000")];
+        let producer = broker.producer(&[&whole[..], &[("compression.type", codec)]].concat());
+        (0..120).for_each(|_| producer.send(codec, 0, "", record(-1)));
+        producer.flush();
+        // Each of these is a batch of its own, and a fetch of 1 MB could have them all.
+        let producer = broker.producer(&[("compression.type", codec)]);
+        (0..600).for_each(|id| producer.send(codec, id % 3, "", record(id)));
+        producer.flush();
+
+        let source = format!("CREATE SOURCE {codec} INTO {codec} FROM KAFKA ({})", broker.topic(codec));
+        engine.sql.run(&format!("CREATE TABLE {codec} (id int); {source}")).await;
+        engine.sql.shows(codec, |line| line["offsets"] == json!([320, 200, 200])).await;
+        let read = format!("SELECT count(*), count(DISTINCT id), min(id) FROM {codec}");
+        assert_eq!(engine.sql.rows(&read).await, json!([[600, 600, 0]]), "{codec}");
+        let refused = format!("SELECT code, split_part(message, ' are ', 1) FROM {codec}_refused");
+        assert_eq!(engine.sql.rows(&refused).await, json!([["too_large", "offsets 0 to 119"]]), "{codec}");
+        let peak_mib = engine.peak_memory_mib();
+        println!("after {codec} the peak is {peak_mib} MiB");
+        assert!(peak_mib < 512);
+    }
 }
 
 #[tokio::test]

@@ -79,9 +79,19 @@ async fn an_idle_worker_that_lets_its_turn_pass_is_passed_over() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_does_not_wait_for_the_checkpoint_of_one_that_is_stuck() {
+    rebuild_beside(WorkerStatus::Leading { members: vec![0], trails: None, is_stuck: true }).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_does_not_wait_for_the_checkpoint_of_one_that_is_slow_to_compute_its_views() {
+    rebuild_beside(WorkerStatus::Leading { members: vec![0], trails: None, is_stuck: false }).await;
+}
+
+/// Starts a new build of two shards, whose views must come back although the first worker only ever reports `status`.
+async fn rebuild_beside(status: WorkerStatus) {
     let mut world = TestWorld::new().await;
     let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
-    let _hung = cluster.hang(0, WorkerStatus::Leading { members: vec![0], trails: None, is_stuck: true });
+    let _hung = cluster.hang(0, status);
     let old = world.head().await.catalog.build(0);
     crate::replica::rebuild(&world.host("worker-0"), &world.writer, old).await.unwrap();
     let stamp = world.head().await.time;
@@ -92,6 +102,27 @@ async fn a_replica_does_not_wait_for_the_checkpoint_of_one_that_is_stuck() {
         folder.parts().await.iter().any(|part| part.checkpoint.time > stamp && is_new(part.checkpoint.by))
     })
     .await;
+    audit_through_new_gateway(&mut world, &cluster).await;
+}
+
+/// The second worker of shard 0 keeps saying that it waits for a checkpoint, as one does that cannot join the build.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_has_lost_its_state_asks_for_a_new_build_if_the_other_shards_second_worker_only_waits() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
+    (1..4).for_each(|index| cluster.kill(index));
+    let _waiting = cluster.impostor(2, &cluster.ports[2][0], async |request, replies| {
+        let through = CommitTime::default();
+        let report = WorkerResponse::Saved { through, caught_up: false, is_cut_off: false, awaits_checkpoint: true };
+        while matches!(request, WorkerRequest::Collect { .. }) && replies.send(&report).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    });
+    cluster.nodes[0].as_ref().unwrap().worker.exchange().unwrap().release(1, world.head().await.time);
+    until(async || std::fs::remove_dir_all(world.checkpoints("worker-1")).is_ok()).await;
+    let old = world.head().await.catalog.build(0);
+    cluster.revive(&world, 1);
+    until(async || world.head().await.catalog.build(0) > old).await;
     audit_through_new_gateway(&mut world, &cluster).await;
 }
 
