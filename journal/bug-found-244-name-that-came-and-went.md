@@ -17,5 +17,5 @@ may be dropped after the check. Watching those would take a snapshot for each te
 **Test.** `a_name_that_came_and_went_upstream_is_not_kept` in `testing/program/cluster/postgres/changes.rs`.
 
 **Cost.** A commit takes one more query for each such column that it has values of. A value within a domain or a
-composite is checked by a cast, so one that names an overloaded function, or a schema that the source may not use, leads
-to a needless snapshot.
+composite is checked by a cast, so one that names an overloaded function, or a schema that the source may not use, takes
+[a scan of the table](bug-found-410-snapshot-for-each-commit.md).

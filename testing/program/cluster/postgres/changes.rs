@@ -154,6 +154,17 @@ async fn a_name_that_came_and_went_upstream_is_not_kept() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_that_cannot_be_read_back_leads_to_no_snapshot() {
+    let schema = "CREATE TYPE hook AS (n int, called regproc); CREATE TABLE t (id int PRIMARY KEY, n hook)";
+    let (database, Engine { sql, .. }) = &replicating(schema, "TABLE t").await;
+    let first = slot(sql).await;
+    // Several functions have this name.
+    catches_up_after(database, sql, &["INSERT INTO t VALUES (1, (1, 'abs(int)'::regprocedure))"]).await;
+    catches_up_after(database, sql, &["UPDATE t SET id = 2"]).await;
+    assert_eq!(slot(sql).await, first);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_follows_the_one_that_has_taken_its_name() {
     let schema = format!("{PLAIN}; CREATE TABLE t_new (LIKE t INCLUDING ALL); INSERT INTO t_new VALUES (2, 20)");
     let (database, engine) = replicating(&schema, "TABLE t, t_new").await;

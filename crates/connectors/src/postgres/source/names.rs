@@ -16,7 +16,7 @@ use crate::postgres::connection::{PostgresConnection, malformed};
 use crate::postgres::literal;
 
 /// Lists the table, the name and the type of each column of the tables `$1` whose type names objects, even within a
-/// domain, an array, a range or a composite.
+/// domain, an array, a range or a composite, and a query that prints the column's values.
 const COLUMNS_QUERY: &str = "
     WITH RECURSIVE used (owner, name, declared, id) AS (
         SELECT attrelid, attname, atttypid, atttypid FROM pg_attribute
@@ -27,7 +27,9 @@ const COLUMNS_QUERY: &str = "
                 || ARRAY(SELECT rngsubtype FROM pg_range WHERE id IN (rngtypid, rngmultitypid))
             FROM pg_type WHERE oid = id))
         FROM used WHERE id >= 16384)
-    SELECT DISTINCT owner, name, format_type(declared, NULL) FROM used JOIN pg_type ON oid = id
+    SELECT DISTINCT owner, name, format_type(declared, NULL),
+        format('SELECT concat(%I) FROM %s', name, owner::regclass)
+    FROM used JOIN pg_type ON oid = id
     WHERE id < 16384 AND typname ~ '^_?(reg|aclitem)'";
 const MAX_VALUES_PER_QUERY: usize = 10_000;
 
@@ -38,6 +40,8 @@ pub(super) struct NamingColumn {
     /// Its position in the table here.
     position: usize,
     upstream_type: String,
+    /// The query that prints the values which the column holds upstream.
+    held_query: String,
 }
 
 /// Finds the columns of `targets` whose values name objects.
@@ -48,12 +52,12 @@ pub(super) async fn naming_columns(
     let oids = Vec::from_iter(targets.iter().map(|target| target.replicated.upstream.oid.to_string()));
     let mut columns = Vec::new();
     for row in control.query(&COLUMNS_QUERY.replace("$1", &oids.join(","))).await?.rows {
-        let (oid, name, upstream_type) = row.into_iter().flatten().collect_tuple().ok_or_else(malformed)?;
+        let (oid, name, upstream_type, held_query) = row.into_iter().flatten().collect_tuple().ok_or_else(malformed)?;
         let table = oids.iter().position(|it| *it == oid).ok_or_else(malformed)?;
         let replicated = &targets[table].replicated;
         let published = replicated.upstream.columns.iter().position(|column| column.name == name);
         let position = published.and_then(|published| replicated.targets[published]);
-        columns.extend(position.map(|position| NamingColumn { table, position, upstream_type }));
+        columns.extend(position.map(|position| NamingColumn { table, position, upstream_type, held_query }));
     }
     Ok(columns)
 }
@@ -75,20 +79,33 @@ pub(super) async fn are_current(
             }
         }
         for values in Vec::from_iter(values).chunks(MAX_VALUES_PER_QUERY) {
-            match control.query_value(&stale_values_query(&column.upstream_type, values)).await {
-                Ok(None) => {}
-                Ok(Some(_)) => return Ok(false),
-                // The cast of a name that is gone fails. If the connection is what failed, reading on fails too.
-                Err(_) => return control.reply().await.map(|_| false),
+            let values = values.iter().map(|value| literal(value)).join(",");
+            let values = format!("unnest(ARRAY[{values}]::text[]) AS value");
+            let mut is_stale = has_rows(control, &stale_values_query(&column.upstream_type, &values)).await?;
+            // A cast may fail for a name that is not gone. A value is also current if the table holds one that prints so.
+            if is_stale.is_none() {
+                let query = format!("SELECT value FROM {values} EXCEPT {} LIMIT 1", column.held_query);
+                is_stale = has_rows(control, &query).await?;
+            }
+            if is_stale != Some(false) {
+                return Ok(false);
             }
         }
     }
     Ok(true)
 }
 
+/// Whether `query` gives a row, or `None` if PostgreSQL answers it with an error.
+async fn has_rows(control: &mut PostgresConnection, query: &str) -> Result<Option<bool>> {
+    match control.query_value(query).await {
+        Ok(value) => Ok(Some(value.is_some())),
+        // If the connection is what failed, reading on fails too.
+        Err(_) => control.reply().await.map(|_| None),
+    }
+}
+
 /// The query that gives a row, or fails, if one of the `values` of this type has a name that no object has now.
-fn stale_values_query(ty: &str, values: &[&str]) -> String {
-    let values = format!("unnest(ARRAY[{}]::text[]) AS value", values.iter().map(|value| literal(value)).join(","));
+fn stale_values_query(ty: &str, values: &str) -> String {
     let (element, name) = ty.strip_suffix("[]").map_or((ty, "value"), |element| (element, "unnest(value::text[])"));
     // A cast also fails for an overloaded function, or without the right to use a schema, so it is the last resort.
     let catalog = match element {
