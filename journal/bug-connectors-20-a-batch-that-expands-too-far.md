@@ -16,5 +16,5 @@ A patched copy of the library would have had to be kept in the repository, and a
 
 **Cost.** The records of such a batch are not applied, and one refused record stands for them all. The search takes about twenty short connections for a hundred records.
 A fetch asks for about an 8,000th of the budget, so a distant broker is read more slowly. A million small records took 3.2 s in place of 2.2 s with 256 MiB, and no longer with 4 GiB.
-The wrappers are the program's only unsafe code, work only on Linux, and depend on four internal signatures, which must be compared when librdkafka is upgraded.
+The wrappers are the program's only unsafe code, work only on Linux, and depend on four internal signatures, which must be compared when librdkafka is upgraded. Its version is pinned for that reason.
 The limits hold for each connection to a broker. A batch in Snappy is not measured, and expands at most 22 times.

@@ -4,8 +4,8 @@
 //! `--wrap`, which sends the library's calls of a function `f` to `__wrap_f` here, and ours of `__real_f` to the original.
 //! A wrapper either calls the original with the same arguments, or fails as the original may.
 //!
-//! The functions are internal to librdkafka 2.16. When that is upgraded, compare these signatures with its `rdgz.h`,
-//! `rdkafka_lz4.h`, `rdkafka_zstd.h` and `rdkafka_fetcher.h`.
+//! The functions are internal to librdkafka 2.16, so `Cargo.toml` pins `rdkafka-sys` to one version. Before changing that,
+//! compare these signatures with its `rdgz.h`, `rdkafka_lz4.h`, `rdkafka_zstd.h` and `rdkafka_fetcher.h`.
 
 #![allow(unsafe_code, reason = "only a foreign function can come between the library and its decompression")]
 
