@@ -16,7 +16,7 @@ the project has since replaced: [this table](words.md) translates them.
 | **Replicas and shards** | [twins](two-replicas.md) · [feeds](feeds.md) · [resharding](resharding.md) · [upgrades](upgrades.md) · [checkpoints](checkpoints.md) · [bounded history](bounded-history.md) · [catching up](catching-up.md) · [containing failures](containing-failures.md) · [when a view is suspended](when-a-view-is-suspended.md) · [leaving a poisoned log](leaving-a-poisoned-log.md) · [the cut](sharding-a-plan.md) · [squads](shards.md) · [a resize that lost its twin](a-resize-that-lost-a-replica.md) · [shares](a-share-for-each-shard.md) |
 | **Clients** | [the cost of input](gateway-input-cost.md) · [the cost of decoding](the-cost-of-decoding.md) · [lookups](lookups.md) · [subscribers pull](subscribers-pull.md) · [openings in pieces](openings-in-pieces.md) · [live queries](live-queries.md) · [signed tokens](signed-tokens.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [PostgreSQL in and out](postgres-connectors.md) · [archives](archives.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) |
 | **Shipping** | [packaging](packaging.md) · [an operator's tools](operating-tools.md) |
-| **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) |
+| **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [the oracle](oracle.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) |
 
 ## Bugs
 
@@ -123,6 +123,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-31](bug-found-31-producers-throw-on-already-applied.md): Both producers failed on `already_applied`
 - [found-40](bug-found-40-archive-reads-between-copy-and-rows.md): An archive could read its view in the millisecond before a copied table had its rows
 - [found-50](bug-found-50-checkpoint-loses-a-lease.md): A hole could be punched in a checkpoint that was still kept
+- [found-51](bug-found-51-page-lost-its-index.md): A page in an order by `numeric` was no longer served by its index
+- [found-52](bug-found-52-stale-page-of-a-changing-view.md): With `max_staleness`, the second page of a changing view got 410
+- [found-53](bug-found-53-late-page-of-a-changing-view.md): Paging through a changing view got 410 after a minute
 - [found-55](bug-found-55-read-overtaken-by-a-swap.md): A read named a time at which its name belonged to another view
 - [found-56](bug-found-56-resume-after-a-grant.md): Resuming `views=*` gave changes to a view that had just been granted
 - [found-57](bug-found-57-window-reads-a-partition-in-short-runs.md): A view with lag was suspended by an update of wide rows
@@ -219,6 +222,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-320](bug-found-320-idle-connections.md): Idle connections were not counted
 - [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
 - [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
+- [found-323](bug-found-323-stalled-bodies.md): Stalled uploads could take 384 MiB under any budget
 - [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
 - [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well
 - [found-334](bug-found-334-debezium-bytes-in-hexadecimal.md): Debezium's bytes in hexadecimal were read as Base64
@@ -232,7 +236,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-345](bug-found-345-input-buffer-ignored-the-budget.md): The input buffer did not follow `--memory`
 - [found-346](bug-found-346-output-of-a-connection.md): Errors and idle connections held memory that nothing counted
 - [found-347](bug-found-347-last-token-opens-a-gateway.md): Revoking the last token let everyone in
+- [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
+- [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back
+- [found-352](bug-found-352-batches-ignored-the-budget.md): The size of batches, and of all that were arriving, ignored `--memory`
 - [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
+- [found-370](bug-found-370-no-test-of-copied-rows-after-a-resize.md): The test of resizing had no row that several workers held
+- [found-371](bug-found-371-the-oracle-hung-after-a-panic.md): The oracle could wait for ever after a worker had panicked
+- [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -6,7 +6,7 @@
 judged a live query only once it had passed the time at which the replica caught up.
 
 **Fix.** Once such a replica has computed its views again, its live queries get two minutes more, and ten times as long as the tables and the views took. They are then judged by the usual rule.
-The same query is now stopped 153 s after the purge.
+The same query is now stopped 153 s after the purge. An independent reproduction, in which both workers lose their disks, now gets its checkpoint too.
 
 **Test.** `a_replica_that_starts_from_the_tables_stops_a_live_query_that_never_catches_up` in `crates/cluster/src/tests/local.rs`, and
 `a_rebuild_excuses_a_live_query_for_a_time_that_follows_from_how_long_the_views_took` in `crates/cluster/src/replica/live_lags.rs`.
