@@ -339,7 +339,8 @@ impl RescalingState {
 /// Identifies one of a node's arrangements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TraceId {
-    pub(crate) node: NodeId,
+    /// The node that keeps the trace.
+    pub node: NodeId,
     pub(crate) index: usize,
 }
 

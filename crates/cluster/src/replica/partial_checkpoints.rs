@@ -14,15 +14,17 @@
 //!
 //! Only a replica of one process and one shard does this. See `journal/bug-memory-15-slow-view-delays-every-restart.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::Build;
 use deltaflow_dataflow::WorkerState;
+use deltaflow_ir::{NodeId, ViewPlan};
 use deltaflow_log::Position;
 use deltaflow_model::{CommitTime, Error, ViewId};
+use deltaflow_plan::{Migration, Planner};
 use tokio::sync::oneshot;
 
 use super::Replica;
@@ -41,11 +43,36 @@ const OVERDUE_AFTER_INTERVALS: u32 = 2;
 /// A partial checkpoint is given up after this long, since one of its views must have begun to lag too.
 const TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The views that a replay leaves out until `time`, and what they are restored from then.
+/// The views that a replay leaves out until `position`, and what they are restored from then.
 pub(super) struct DeferredViews {
-    pub(super) time: CommitTime,
+    pub(super) position: Position,
     pub(super) histories: BTreeMap<ViewId, History>,
     pub(super) workers: Vec<WorkerState>,
+}
+
+impl DeferredViews {
+    /// Ceases to defer the views whose state something else comes to share before the partial checkpoint. That would start
+    /// those nodes empty, and compute from the tables what the whole checkpoint has.
+    ///
+    /// `first` has the plans at the whole checkpoint, and `last` those at the partial one.
+    pub(super) fn keep_shared_state(&mut self, first: &Planner, last: &Planner) {
+        let started = &self.running_nodes(last) - &self.running_nodes(first);
+        let stateful = self.workers.iter().flat_map(|worker| &worker.traces).map(|(trace, _)| trace.node);
+        let mut missing = BTreeSet::from_iter(stateful.filter(|node| started.contains(node)));
+        self.histories.retain(|&view, _| {
+            let nodes = first.graph().reachable(first.plan(view).into_iter().flat_map(ViewPlan::nodes));
+            nodes.iter().filter(|node| missing.remove(node)).count() == 0
+        });
+    }
+
+    /// The nodes of the `planner` that run although these views are left out.
+    fn running_nodes(&self, planner: &Planner) -> BTreeSet<NodeId> {
+        let Migration { tables, indexes, .. } = planner.everything();
+        let views = planner.views().filter(|view| !self.histories.contains_key(view));
+        let roots = views.filter_map(|view| planner.plan(view)).flat_map(ViewPlan::nodes);
+        let indexes = indexes.into_iter().flat_map(BTreeMap::into_values);
+        planner.graph().reachable(roots.chain(indexes).chain(tables)).into_iter().collect()
+    }
 }
 
 /// Takes partial checkpoints whenever they are needed. It never returns.
@@ -128,5 +155,5 @@ async fn load_part(host: &Host, id: PartId, build: Build) -> io::Result<Deferred
     // The replica keeps the ledger of its whole checkpoint, so the next save writes these pages again.
     let (CheckpointPart { workers, head }, _) = loading.finish(host.memory.clone()).await?;
     let CheckpointHead { position, views, .. } = head.expect("it has an origin");
-    Ok(DeferredViews { time: position.time, histories: views.into_iter().collect(), workers })
+    Ok(DeferredViews { position, histories: views.into_iter().collect(), workers })
 }

@@ -4,12 +4,34 @@ use std::fs;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use deltaflow_catalog::{ADMIN, Edit};
+use deltaflow_dataflow::NodeStats;
 use deltaflow_model::Code;
 
 use super::*;
 
+/// A view that never has its first content.
+const STUCK: &str = "CREATE MATERIALIZED VIEW stuck AS
+    SELECT count(*) FROM generate_series(1, 500) a, generate_series(1, 2000) b WHERE md5(repeat((a * b)::text, 30000)) < '8'";
+
 fn start(world: &TestWorld, folder: &str, threads: usize) -> Replicas {
     Replicas::local(world.host(folder), threads)
+}
+
+async fn restart_after_partial_checkpoint(replicas: Replicas, host: &Host, stamp: CommitTime) -> Replicas {
+    until(async || host.folder.latest_partial().await.is_some_and(|part| part.checkpoint.time > stamp)).await;
+    stop(replicas, host).await;
+    Replicas::local(host.clone(), 2)
+}
+
+async fn stop(replicas: Replicas, host: &Host) {
+    drop(replicas);
+    // A save outlives its replica.
+    until(async || Arc::strong_count(&host.folder) == 1).await;
+}
+
+/// The nodes of the first worker.
+async fn nodes(replicas: &Replicas) -> Vec<NodeStats> {
+    Vec::from_iter(replicas.stats().await.remove(0).workers.into_iter().take(1).flat_map(|worker| worker.nodes))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -77,21 +99,10 @@ async fn a_restart_recomputes_nothing_and_a_subscription_resumes_across_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restart_beside_a_view_that_lags_does_not_compute_the_others_again() {
-    const STUCK: &str = "CREATE MATERIALIZED VIEW stuck AS
-        SELECT count(*) FROM generate_series(1, 500) a, generate_series(1, 2000) b WHERE md5(repeat((a * b)::text, 30000)) < '8'";
     const LATER: &str = "CREATE MATERIALIZED VIEW later AS SELECT hub, count(DISTINCT id) FROM parcels GROUP BY hub";
     let mut world = TestWorld::new().await;
     let host = world.host("replica");
-    let restart_after = async |replicas: Replicas, stamp| {
-        until(async || host.folder.latest_partial().await.is_some_and(|part| part.checkpoint.time > stamp)).await;
-        drop(replicas);
-        // A save outlives its replica.
-        until(async || Arc::strong_count(&host.folder) == 1).await;
-        Replicas::local(host.clone(), 2)
-    };
-    let nodes = async |replicas: &Replicas| {
-        Vec::from_iter(replicas.stats().await.remove(0).workers.into_iter().take(1).flat_map(|worker| worker.nodes))
-    };
+    let restart_after = async |replicas, stamp| restart_after_partial_checkpoint(replicas, &host, stamp).await;
     let replicas = Replicas::local(host.clone(), 2);
     let mut auditor = Auditor::open(&world, &replicas).await;
     let stamp = auditor.audit(&mut world).await;
@@ -117,6 +128,34 @@ async fn a_restart_beside_a_view_that_lags_does_not_compute_the_others_again() {
         let content = with_timeout(later.read_as_of(time)).await.unwrap();
         assert_eq!(add(RowCounts::new(), &content.rows), world.loads_at(time));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_keeps_the_state_of_a_view_that_a_new_and_lagging_view_reads() {
+    const STUCK_READER: &str = "CREATE MATERIALIZED VIEW reader AS SELECT loads.* FROM loads, stuck";
+    let mut world = TestWorld::new().await;
+    let host = world.host("replica");
+    let replicas = Replicas::local(host.clone(), 2);
+    let mut auditor = Auditor::open(&world, &replicas).await;
+    let stamp = auditor.audit(&mut world).await;
+    world.checkpointed("replica", stamp).await;
+    until(async || nodes(&replicas).await.len() > 1).await;
+    let of_loads = Vec::from_iter(nodes(&replicas).await.into_iter().map(|node| node.node));
+
+    let created = world.define(&format!("{STUCK}; {STUCK_READER}")).await;
+    let replicas = restart_after_partial_checkpoint(replicas, &host, created).await;
+    let head = world.head().await.time;
+    with_timeout(world.view(&replicas, "loads").await.unwrap().reach(head)).await.unwrap();
+    // The statistics must be later than the replay.
+    let uptime = async || replicas.stats().await[0].workers.first().map(|worker| worker.uptime);
+    for _ in 0..2 {
+        let before = uptime().await;
+        until(async || uptime().await > before).await;
+    }
+    let own = nodes(&replicas).await.into_iter().filter(|it| of_loads.contains(&it.node));
+    assert_eq!(own.map(|node| node.updates).sum::<u64>(), 0, "no row has come since the whole checkpoint");
+    auditor.resume(&world, &replicas).await;
+    auditor.audit(&mut world).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

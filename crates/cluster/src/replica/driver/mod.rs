@@ -296,9 +296,9 @@ impl Driver {
 
     /// Installs the deferred views from their partial checkpoint, if the last tick is the one at which that was taken.
     fn install_deferred_views(&mut self) {
-        let Some(deferred) = self.deferred.take_if(|deferred| deferred.time <= self.position.time) else { return };
-        let DeferredViews { time, mut histories, workers } = deferred;
-        assert_eq!(time, self.position.time, "the log has the tick of a partial checkpoint");
+        let Some(deferred) = self.deferred.take_if(|it| it.position.time <= self.position.time) else { return };
+        let DeferredViews { position, mut histories, workers } = deferred;
+        assert_eq!(position.time, self.position.time, "the log has the tick of a partial checkpoint");
         let Migration { graph, mut views, .. } = self.planner.everything();
         let listed = self.publisher.feed.listing().views;
         views.retain(|(id, _)| {
