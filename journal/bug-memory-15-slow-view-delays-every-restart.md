@@ -23,4 +23,6 @@ cannot be used is skipped. The unrelated view now answers 4 s after a crash.
 **Cost.** While a view lags, only one whole checkpoint is kept, so if that is damaged the replica starts from the log's tables. The first save after such a restart writes the restored views' state again.
 The tables, and the nodes that the lagging view shares with others, are still replayed from the whole checkpoint, because that view needs their changes.
 
+An independent review found [two](bug-found-380-restart-recomputes-a-view-that-a-lagging-one-reads.md) [bugs](bug-found-381-partial-checkpoint-deletes-the-only-whole-one.md) in this fix, which are fixed too.
+
 **What remains.** [Larger replicas](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md) take no partial checkpoints.

@@ -112,6 +112,11 @@ impl CheckpointLedger {
         saved
     }
 
+    /// Whether no part has been saved or loaded with this ledger.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.file_names.is_empty()
+    }
+
     /// Notes the time of the last checkpoint of which every process has saved its part. Any later part is an orphan.
     pub(crate) fn note_complete(&mut self, time: CommitTime) {
         self.is_orphan = self.time > time;

@@ -191,8 +191,8 @@ impl ReplicaRunner {
 
         let (done, done_watch) = watch::channel(CommitTime::default());
         let reader = host.log.read_share_after(opened.position.clone(), host.place);
-        let saving_partly =
-            partial_checkpoints::keep_saving(host, replica, incarnation, opened.build, saver.for_partial_checkpoints());
+        let partial_saver = saver.for_partial_checkpoints(!is_from_tables);
+        let saving_partly = partial_checkpoints::keep_saving(host, replica, incarnation, opened.build, partial_saver);
         let saving = checkpoints::keep_saving(replica, saver, other_parts, &progress, opened.position.clone(), &writer);
         let superseded = build::until_superseded(&writer, host.pool(), opened.build);
         let driver = Driver::new(

@@ -69,6 +69,7 @@ pub(super) struct PartialSaver {
     ledger: Arc<Mutex<CheckpointLedger>>,
     folder: Arc<CheckpointFolder>,
     incarnation: Incarnation,
+    is_from_checkpoint: bool,
 }
 
 /// Where the workers hand in their states for a partial checkpoint. States that nobody waits for are dropped.
@@ -183,13 +184,14 @@ impl Drop for Process {
 }
 
 impl Saver {
-    pub(super) fn for_partial_checkpoints(&self) -> PartialSaver {
+    pub(super) fn for_partial_checkpoints(&self, is_from_checkpoint: bool) -> PartialSaver {
         let Self { partial_states, ledger, folder, incarnation, .. } = self;
         PartialSaver {
             states: partial_states.clone(),
             ledger: ledger.clone(),
             folder: folder.clone(),
             incarnation: *incarnation,
+            is_from_checkpoint,
         }
     }
 
@@ -270,7 +272,13 @@ impl PartialSaver {
         let ledger = self.ledger.clone();
         let folder = self.folder.clone();
         let part = CheckpointPart { workers, head: Some(head) };
-        if let Err(error) = blocking(move || ledger.lock().save(&folder, id, part)).await {
+        let is_from_checkpoint = self.is_from_checkpoint;
+        let save = move || {
+            let mut ledger = ledger.lock();
+            // A checkpoint of another shape is in no ledger, so a save would delete it, and the lagging views still need it.
+            if is_from_checkpoint && ledger.is_empty() { Ok(()) } else { ledger.save(&folder, id, part) }
+        };
+        if let Err(error) = blocking(save).await {
             tracing::warn!("skipping {}, of the views that keep up: {error}", id.checkpoint);
         }
     }

@@ -159,6 +159,24 @@ async fn a_restart_keeps_the_state_of_a_view_that_a_new_and_lagging_view_reads()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_replica_of_another_size_keeps_the_checkpoint_that_it_began_from_while_a_view_lags() {
+    let mut world = TestWorld::new().await;
+    let host = world.host("replica");
+    let replicas = Replicas::local(host.clone(), 2);
+    let stamp = world.churn().await;
+    world.checkpointed("replica", stamp).await;
+    let created = world.define(STUCK).await;
+    let replicas = restart_after_partial_checkpoint(replicas, &host, created).await;
+    stop(replicas, &host).await;
+
+    let replicas = Replicas::local(host.clone(), 3);
+    let loads = world.view(&replicas, "loads").await.unwrap();
+    with_timeout(loads.reach(world.head().await.time)).await.unwrap();
+    tokio::time::sleep(20 * host.checkpoint_every).await;
+    assert!(!host.folder.parts().await.is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_checkpoint_restored_from_its_own_disk_counts_before_another_is_saved() {
     let mut world = TestWorld::new().await;
     let original = start(&world, "original", 2);
