@@ -190,6 +190,21 @@ async fn a_standby_steps_in_at_once_and_not_before() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standby_steps_in_for_a_leader_that_cannot_hear_a_writer() {
+    let log = Memory::default().log();
+    let clock = RuntimeClock::from(START);
+    let server = Server::start(log.clone(), clock.clone());
+    server.create(scans()).await;
+    let standby = Sequencer::start(log.clone(), clock, 1);
+    let unheard = Writer::start(log, standby.link());
+    sleep(Duration::from_secs(1)).await;
+
+    let sent = Instant::now();
+    unheard.submit(batch(rows([(1, START)]))).await.unwrap();
+    assert!(sent.elapsed() < Duration::from_secs(1), "it waited for {:?}", sent.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_idle_log_ticks_less_often_and_keeps_neither_rows_nor_a_standby_waiting() {
     let log = Memory::default().log();
     let clock = RuntimeClock::from(START);
