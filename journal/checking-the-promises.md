@@ -124,6 +124,32 @@ puts 0 before null. With `c1 + 0 = 0` it puts null first, as DeltaFlow does in b
 
 **Seeds 100474, 100575 and 100731 each have a very large query that is refused as too complex**, with or without those fixes. The oracle counts any refusal as a failure.
 
+These ran once each on 362a355c, with new seeds.
+
+| checker | what it compared | result |
+| --- | --- | --- |
+| Histories of transactions | 90 s on a cluster with faults and definitions, and 60 s on one process with definitions. | Consistent. |
+| Lookups and pages, against PostgreSQL | 3,840 rounds on one process, and 960 on two shards. | No difference. |
+| Random views, against PostgreSQL | 3,271 comparisons on one process, with errors and odd types, and 2,034 on two shards and a root shard. | No difference. |
+| Families of views over bad rows | 901 families, against the same queries asked once. | One view failed on a row that its `LIMIT` drops, where the query did not. [The manual](../docs/reference/sql.md#differences-from-postgresql) allows that. |
+| Unusual shapes, against PostgreSQL | 4,549 comparisons on one process, and 3,122 on two shards and a root shard. | No difference. |
+| State beyond memory, against DuckDB | 153 comparisons over 2.8 million rows. | No difference. |
+| Wide ticks, against DuckDB | 135 comparisons on two shards, through 2 outages. | No difference. |
+| PostgreSQL 15's regression queries | 35 files. 3,242 of 3,932 queries were equal, 30 differed and 660 were refused. | Each query has the same outcome as on 0.1.0. |
+| Other people's tools, and TPC-DS | The tests of `./test --tools` and `./test --tpcds`. | All passed. |
+| Upgrades | The reproductions of upgrade-02, -03 and -05, with a build of `testing/fixtures/next_release.py`. | All passed. |
+| The oracle | Seeds 370000..370200. | All passed. |
+
+### The mutants
+
+All 45 were planted in 362a355c. `cargo xtask mutants` ran the first 28, and a script ran the same checks for the others. Each was built, and 43 were caught by a check that they name.
+The other two have new tests: [found-370](bug-found-370-no-test-of-copied-rows-after-a-resize.md) and [found-372](bug-found-372-no-test-of-an-unheard-writer.md). One made the oracle hang: [found-371](bug-found-371-the-oracle-hung-after-a-panic.md).
+
+**The fault suite missed `store-trusts-its-disk` and `store-is-not-repaired`**, which it used to catch. The simulation catches both. Each ran once, and the causes were not established. Until that is mended, `cargo xtask mutants` is likely to fail.
+
+Eight checks failed because something never happened within their own time limit, which is what those bugs should cause. They were not run again without their mutants. They are the fault suite's for `blob-is-not-synced` and `uncompacted-segment-is-deleted`,
+the simulation's for `frame-length-is-trusted` and `witness-does-not-sync`, and the tests for `outbox-is-not-saved`, `sink-fences-nobody`, `sink-ignores-its-successor` and `slot-is-confirmed-early`.
+
 ## What is left
 
 **[found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md) has since been fixed: after a `PURGE`, no view of two shards answered for a minute while one worker was slow.** The checker allows a minute for service under one fault,
