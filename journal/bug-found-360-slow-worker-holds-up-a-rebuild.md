@@ -12,3 +12,9 @@ The same million rows then took 17 s beside the slow worker. Each figure is from
 **Test.** `a_replica_does_not_wait_for_the_checkpoint_of_one_that_is_slow_to_compute_its_views` in `crates/cluster/src/tests/failover/illness.rs`.
 
 **Cost.** After a purge, both replicas of each shard read the tables from the stores and compute the views, as they do in a cluster of one shard. A standby pool still computes them only once.
+
+**Review.** Every answer matched a model, and `VERIFY` found no difference, after purges under load on two shards, and on three with a root shard while views were created and dropped. The cases were a slow first
+replica, a slow second one, the death of either, the loss of one or both of a shard's disks, and the death of all workers.
+
+The fix changed `workers_are_doubled_and_halved_and_every_node_restarted_under_load`, which had allowed three starts from the tables on three shards. That count was wrong: it required the second replica of a new
+cluster to wait for the first, which is this bug. The new assertions were as strict about resizes and restarts, but would also have passed if no start had been logged at all. The test now requires one in each shard again.

@@ -41,6 +41,7 @@ async fn workers_are_doubled_and_halved_and_every_node_restarted_under_load() {
     };
     let at_first = starts_from_tables();
     assert!(at_first.iter().all(|&starts| starts <= 1), "no replica began twice: {at_first:?}");
+    assert!((0..3).all(|shard| at_first[shard] + at_first[shard + 3] > 0), "each shard began: {at_first:?}");
     let load = Load::start(&cluster).await;
     for nodes in [22, 16] {
         cluster.run("resize", &["--nodes", &nodes.to_string()]).await;
