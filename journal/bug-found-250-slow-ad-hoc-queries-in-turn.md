@@ -5,13 +5,14 @@ was saved while a role kept giving up one slow query for the next.
 
 **Cause.** With several shards, ad-hoc queries are in the log, and so in checkpoints. A checkpoint is abandoned if one ends before it has reached the checkpoint's time.
 
-**Fix.** A replica whose checkpoints have been abandoned for a minute, each with a role's query in it, has roles' new queries wait until those in the log have
-ended, and for 15 s more (`crates/cluster/src/replica/checkpoints.rs`). No query is stopped or refused.
+**A first fix was not enough.** A replica whose checkpoints had been abandoned for a minute held back the queries that it was sent itself, until 15 s after those in the log had ended. But a gateway may send a query
+to either replica of any owner shard, and each paused at another time. In one run of 375 s, three of four workers paused every 80 s, and none saved a checkpoint. The test had a single owner.
 
-**Test.** `checkpoints_go_on_although_a_role_gives_up_one_slow_query_after_another` in `crates/cluster/src/tests/sharding.rs`.
+**Fix.** The replica now writes the pause to the log, and every replica heeds it (`crates/cluster/src/replica/checkpoints.rs`). A pause lasts 15 s. The replica renews it until it has completed a checkpoint, for two minutes
+at most, so that it also outlasts [slow live queries](bug-found-110-slow-live-queries-in-turn.md). No query is stopped or refused. With endless queries of both kinds, all four workers then saved a checkpoint after 85 s.
 
-**Cost.** The ad-hoc queries of all roles but administrators then wait, for up to 135 s, since the log does not say whose a query is.
+**Tests.** `a_replica_that_saves_no_checkpoint_pauses_the_queries_that_other_replicas_are_sent` in `crates/cluster/src/tests/failover/illness.rs`, and
+`checkpoints_go_on_although_a_role_gives_up_one_slow_query_after_another` in `crates/cluster/src/tests/sharding.rs`.
 
-**The fix is not enough, and the bug is open again.** On two shards, a role that kept replacing both endless live queries and endless ad-hoc queries prevented every checkpoint,
-in runs of up to 375 s. Ad-hoc queries alone did so in the one run of 195 s that left out live queries. In the longest run, three workers each paused the queries every 80 s, for about 20 s, and still saved nothing.
-The cause was not found, and no fix has been tried. The script is `testing/known_issues/found/found-250-slow-queries-of-both-kinds-prevent-checkpoints.py`.
+**Cost.** The ad-hoc queries of all roles but administrators then wait, for up to 135 s, since the log does not say whose a query is. The catalog has a new field and a new edit, which need cluster version 2.
+So nothing is paused until an upgrade from 0.1.0 has been finalized.

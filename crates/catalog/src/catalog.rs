@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltaflow_ir::Choice;
-use deltaflow_model::{Code, Error, Result, Table, TableId, ViewId};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -31,6 +31,7 @@ pub struct Catalog {
     /// The reason for each suspended view.
     pub(crate) suspensions: Arc<BTreeMap<ViewId, String>>,
     pub(crate) ad_hoc_queries: Arc<BTreeMap<ViewId, Arc<AdHocQuery>>>,
+    pub(crate) queries_paused_until: CommitTime,
     /// The live queries. Their tables and views are among `items`, but have no entry in `ids`.
     pub(crate) live_queries: Arc<BTreeMap<ViewId, Arc<LiveQuery>>>,
     /// How many times every pool of workers has had to start again, for a purge or a restore.
@@ -132,6 +133,11 @@ impl Catalog {
     /// The ad-hoc queries that are running on several shards, by the view id that each runs under.
     pub fn ad_hoc_queries(&self) -> &BTreeMap<ViewId, Arc<AdHocQuery>> {
         &self.ad_hoc_queries
+    }
+
+    /// The time until which roles' new ad-hoc queries wait, so that checkpoints can be taken without any.
+    pub fn queries_paused_until(&self) -> CommitTime {
+        self.queries_paused_until
     }
 
     /// All connectors, in the order of their names.

@@ -138,6 +138,8 @@ pub enum Edit {
         /// The build in which it has.
         build: Build,
     },
+    /// Has roles' new ad-hoc queries wait until this time at least.
+    PauseQueries(CommitTime),
 }
 
 impl CatalogChange {
@@ -195,6 +197,7 @@ impl Catalog {
         let keeps_version = matches!(
             change.edits[..],
             [Edit::StartQuery(..) | Edit::EndQuery(_) | Edit::Backfill { .. } | Edit::FinishBackfills(_)]
+                | [Edit::PauseQueries(_)]
                 | [_, Edit::WhileRunning { .. }]
         );
         *self = Self { version: self.version + u64::from(!keeps_version), first_draft_id: next.next_id, ..next };
@@ -239,6 +242,7 @@ impl Catalog {
             }
             Edit::StartQuery(..) => {}
             Edit::EndQuery(id) => drop(Arc::make_mut(&mut self.ad_hoc_queries).remove(id)),
+            &Edit::PauseQueries(until) => self.queries_paused_until = self.queries_paused_until.max(until),
             Edit::Rebuild { pool, base } => {
                 let Build { rebuilds, .. } = self.build(*pool);
                 Arc::make_mut(&mut self.rebuilds).insert(*pool, (rebuilds + 1, *base));

@@ -120,8 +120,6 @@ pub(crate) struct HealthReadings {
     pub(crate) checkpoint_taken: Option<Instant>,
     /// Why the latest attempt to save a checkpoint failed, if it did.
     pub(crate) checkpoint_failure: Option<String>,
-    /// In a leader, until when roles' new ad-hoc queries wait, so that a checkpoint can be taken without any.
-    pub(crate) queries_paused_until: Option<Instant>,
     pub(crate) lag: Option<Duration>,
     pub(crate) backfilling: Vec<(ViewId, u64)>,
     /// In a leader, the names of the views that administrators had created at the driver's last periodic check.

@@ -8,11 +8,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use deltaflow_catalog::{CatalogChange, Edit};
 use deltaflow_ir::Place;
 use deltaflow_log::{Position, Progress, Writer};
 use deltaflow_model::{CommitTime, Error, ViewId};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinSet;
 
 use super::caught_up::views_reach;
 use super::driver::DriverRequest;
@@ -28,7 +30,7 @@ use crate::threads::blocking;
 const MAX_LOG_RETENTION: Duration = Duration::from_secs(600);
 /// Roles' ad-hoc queries are paused once checkpoints have been abandoned for this many intervals, which is a minute.
 const PAUSE_QUERIES_AFTER_INTERVALS: u32 = 12;
-/// The pause lasts for this many intervals after the last query has ended, so that every replica begins a checkpoint.
+/// The pause lasts for this many intervals unless it is renewed, so it ends even if the replica that wanted it has died.
 const PAUSE_QUERIES_FOR_INTERVALS: u32 = 3;
 
 /// Takes checkpoints until the replica stops, and lets the log be trimmed up to the older of the last two.
@@ -44,6 +46,7 @@ pub(super) async fn keep_saving(
     // waiting for it.
     let mut rest = saver.every / 5;
     let mut abandoned_since = None;
+    let mut pausing = JoinSet::new();
     let mut last_complete = last_saved.clone();
     loop {
         tokio::time::sleep(rest).await;
@@ -57,10 +60,16 @@ pub(super) async fn keep_saving(
         // If the save was slow, wait about as long again, so that the disk is not kept busy all the time.
         rest = saver.every.saturating_sub(began.elapsed()).max(began.elapsed().min(saver.every));
         let saved = outcome == PartOutcome::Saved;
-        let is_abandoned = outcome == PartOutcome::Abandoned;
-        abandoned_since = (is_abandoned && has_role_queries(&position)).then(|| abandoned_since.unwrap_or(began));
-        if abandoned_since.take_if(|since| since.elapsed() > PAUSE_QUERIES_AFTER_INTERVALS * saver.every).is_some() {
-            pause_queries(replica, writer, PAUSE_QUERIES_FOR_INTERVALS * saver.every).await;
+        pausing.try_join_next();
+        if outcome != PartOutcome::Abandoned {
+            abandoned_since = None;
+            pausing = JoinSet::new();
+        } else if pausing.is_empty()
+            && has_role_queries(&position)
+            && abandoned_since.get_or_insert(began).elapsed() > PAUSE_QUERIES_AFTER_INTERVALS * saver.every
+        {
+            abandoned_since = None;
+            pausing.spawn(pause_queries(writer.clone(), saver.every));
         }
         // An old checkpoint takes up ever more disk, and is of no use once the log after it has been trimmed.
         if saved || position.running - last_complete.running > MAX_LOG_RETENTION {
@@ -80,17 +89,24 @@ fn has_role_queries(position: &Position) -> bool {
     position.catalog.ad_hoc_queries().values().any(|query| query.max_bytes.is_some())
 }
 
-/// Has roles' new ad-hoc queries wait until those in the log have ended, which is when this returns, and for `longer`.
+/// Has roles' new ad-hoc queries wait until this is cancelled, or those in the log must have ended.
 ///
 /// A checkpoint holds the queries in the log, and is abandoned if one ends before it has reached the checkpoint's time.
-/// So slow queries that overlap would prevent every checkpoint.
-async fn pause_queries(replica: &Replica, writer: &Writer, longer: Duration) {
+/// So slow queries that overlap would prevent every checkpoint. Either replica of any owner shard may be sent the next
+/// one, so the pause is written to the log. The log refuses it until an upgrade from cluster version 1 is finalized.
+async fn pause_queries(writer: Writer, checkpoint_every: Duration) {
     tracing::warn!("ad-hoc queries keep checkpoints from being saved, so roles' new queries wait for the next");
-    let pause_for = |length| replica.health.lock().queries_paused_until = Some(Instant::now() + length);
-    pause_for(UNCLAIMED_QUERY_TIMEOUT + longer);
-    let mut positions = writer.positions();
-    tokio::time::timeout(UNCLAIMED_QUERY_TIMEOUT, positions.wait_for(|it| !has_role_queries(it))).await.ok();
-    pause_for(longer);
+    let began = Instant::now();
+    while began.elapsed() < UNCLAIMED_QUERY_TIMEOUT {
+        let Position { time, catalog, .. } = writer.latest();
+        let until = time.saturating_add(PAUSE_QUERIES_FOR_INTERVALS * checkpoint_every);
+        // Another replica may just have renewed the pause. If this attempt fails, the next is still in time.
+        if until.since(catalog.queries_paused_until()) >= checkpoint_every {
+            let change = CatalogChange { version: catalog.version(), edits: vec![Edit::PauseQueries(until)] };
+            writer.change_catalog(change).await.ok();
+        }
+        tokio::time::sleep(checkpoint_every / 5).await;
+    }
 }
 
 /// Whether a replica whose checkpoints have been failing for `failing_for` stops retaining the log for the last good

@@ -36,6 +36,8 @@ struct TestWorld {
     sequencer: Sequencer,
     /// The link that each new host gets.
     link: SequencerLink,
+    /// The interval between checkpoints that each new host gets.
+    checkpoint_every: Duration,
     writer: Writer,
     /// Each parcel's hub, as of each stamp.
     truth: BTreeMap<CommitTime, BTreeMap<i64, i64>>,
@@ -69,15 +71,22 @@ impl TestWorld {
         let log = Log::open(&directory.path().join("log")).unwrap();
         let sequencer = Sequencer::start(log.clone(), clock, 0);
         let writer = Writer::start(log.clone(), sequencer.link());
-        let world =
-            Self { directory, log, link: sequencer.link(), sequencer, writer, truth: [Default::default()].into() };
+        let world = Self {
+            directory,
+            log,
+            link: sequencer.link(),
+            checkpoint_every: Duration::from_millis(100),
+            sequencer,
+            writer,
+            truth: [Default::default()].into(),
+        };
         world.define(SCHEMA).await;
         world
     }
 
     fn host(&self, name: &str) -> Host {
         let mut host = Host::new(self.log.clone(), self.link.clone(), &self.directory.path().join(name), MEMORY_BYTES);
-        host.checkpoint_every = Duration::from_millis(100);
+        host.checkpoint_every = self.checkpoint_every;
         host
     }
 

@@ -327,8 +327,8 @@ impl Driver {
     /// Plans an ad-hoc query. With one shard it is installed at once, and with several it is proposed to the log.
     /// A query that needs what a sliced backfill has yet to compute is postponed, and so is a role's while they are paused.
     async fn begin_query(&mut self, request: QueryRequest) {
-        let paused_until = request.max_bytes.and_then(|_| self.health.lock().queries_paused_until);
-        let is_paused = paused_until.is_some_and(|until| Instant::now() < until);
+        let latest = self.writer.latest();
+        let is_paused = request.max_bytes.is_some() && latest.time < latest.catalog.queries_paused_until();
         if request.answer.is_closed() {
             return;
         } else if is_paused || request.relation.views().any(|view| self.planner.is_backfilling(view)) {

@@ -247,3 +247,57 @@ async fn a_query_goes_to_the_other_replica_if_the_first_is_cut_off_or_fails_for_
         .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_saves_no_checkpoint_pauses_the_queries_that_other_replicas_are_sent() {
+    let mut world = TestWorld::new().await;
+    let mut cluster = Cluster::sharding(&world, TWO_SHARDS, 4, 1).await;
+    let stamp = world.churn().await;
+    // This replica takes no checkpoints, so it never finds that they are abandoned.
+    cluster.kill(0);
+    world.checkpoint_every = Duration::from_hours(1);
+    cluster.revive(&world, 0);
+    let client = cluster.topology.borrow().workers[0].client(ClusterId::named("test"));
+    let in_log = || Vec::from_iter(world.writer.latest().catalog.ad_hoc_queries().keys().copied());
+    let ask = async |query: &str| {
+        let request = WorkerRequest::Query { relation: world.bind(query), at_least: stamp, max_bytes: Some(u64::MAX) };
+        while !matches!(client.call(&request).await, Ok(WorkerResponse::Answer(Ok(_)))) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let ask_slowly = async |copies: usize| {
+        let rows = format!("parcels, generate_series(1, {copies}) n");
+        ask(&format!("SELECT count(*) FROM {rows} WHERE md5(repeat((id + n)::text, 20)) = ''")).await
+    };
+
+    // Each query is given up once the next is in the log, or has waited for a second.
+    let asking = async {
+        let mut _running = None;
+        for copies in 500_000.. {
+            let before = in_log();
+            let mut next = Box::pin(ask_slowly(copies));
+            let overlap = async {
+                let has_begun = until(async || in_log().iter().any(|id| !before.contains(id)));
+                tokio::time::timeout(Duration::from_secs(1), has_begun).await.ok();
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            };
+            tokio::select! {
+                () = &mut next => panic!("the query is not slow"),
+                () = overlap => _running = Some(next),
+            }
+        }
+    };
+    let saved = async {
+        until(async || !in_log().is_empty()).await;
+        let time = world.head().await.time;
+        for worker in 1..4 {
+            let folder = world.host(&format!("worker-{worker}")).folder;
+            until(async || folder.parts().await.iter().any(|part| part.checkpoint.time >= time)).await;
+        }
+    };
+    tokio::select! {
+        () = asking => unreachable!(),
+        () = saved => {}
+    }
+    with_timeout(ask("SELECT count(*) FROM parcels")).await;
+}
