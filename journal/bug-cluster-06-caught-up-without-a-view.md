@@ -6,7 +6,7 @@
 
 **Fix.** Each leader tells the others how far it has got with each view, and compares (`crates/cluster/src/replica/takeover.rs`). A replica has not caught up while it lacks a view that another
 has advanced in the last 30 s. It must bring such views up to the time at which it started, and is set a new goal whenever a view is well behind the other replica's. So a view that is suspended, stands still
-or is backfilling everywhere holds up nothing. After four goals in a row a replica is left alone for 15 s, so that a stream of new views cannot keep an operation from ending. A live query counts if it is older than the replica.
+or is backfilling everywhere holds up nothing. A limit of four goals in a row was later [removed](bug-found-349-caught-up-amid-new-views.md). A live query counts if it is older than the replica.
 
 Gateways still rely on a replica that lacks a view, since two replicas that each lack a different one serve them all.
 

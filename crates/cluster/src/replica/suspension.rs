@@ -48,9 +48,10 @@ pub(super) async fn keep_reviewing(
         let latest = writer.latest();
         let catalog = &latest.catalog;
         if let Some(others) = &others {
-            // Any role may start live queries, so those that are younger than this replica are not waited for.
+            // Any role may start live queries, so those that are younger than this replica are not waited for. Nor
+            // are ad-hoc queries.
             let is_named = |view| !catalog.live_queries().contains_key(&view);
-            let counts = |view| is_running(catalog, view) && (is_named(view) || view < first_goal.next_view);
+            let counts = |view| catalog.is_running(view) && (is_named(view) || view < first_goal.next_view);
             health.lock().views_lacked = takeover.review(started.elapsed(), goal_at(&latest), &own, others, counts);
         }
 

@@ -20,10 +20,6 @@ const REVIEWED_WITHIN: Duration = Duration::from_millis(1500);
 const SERVED_FOR: Duration = Duration::from_secs(30);
 /// Replicas never finish a new view at the same moment, so one that is behind for less than this is not held to it.
 const GRACE: Duration = Duration::from_secs(2);
-/// How many goals a replica is set in a row. Without a limit, a stream of new views could keep a resize from ending.
-const MAX_GOALS: u32 = 4;
-/// The goals are counted anew once none has been missed for this long, which is ample for a resize to take a step.
-const RECOUNT_AFTER: Duration = Duration::from_secs(15);
 
 /// A place in the log. As a goal, it asks that the views which exist there be complete at its time.
 #[derive(Clone, Copy)]
@@ -35,11 +31,13 @@ pub(super) struct TakeoverGoal {
 
 /// Compares one replica's progress in each view with that of the others.
 ///
-/// The first goal is the end of the log when the replica started. Once that is met, a view that is behind sets another.
+/// The first goal is the end of the log when the replica started. Once that is met, a view that is behind sets another,
+/// however often. So a replica that keeps finishing new views late never catches up. Cheap views do not have that effect,
+/// since each is finished within the [`GRACE`].
 pub(super) struct TakeoverCheck {
     goal: TakeoverGoal,
-    goals_in_a_row: u32,
-    missed_at: Duration,
+    /// Since when the replica has missed its current goal, if it does.
+    unmet_since: Option<Duration>,
     /// When the replica was first found to keep up with the log.
     current_since: Option<Duration>,
     elsewhere: BTreeMap<ViewId, PeerProgress>,
@@ -55,7 +53,7 @@ struct PeerProgress {
 
 impl TakeoverCheck {
     pub(super) fn new(goal: TakeoverGoal) -> Self {
-        Self { goal, goals_in_a_row: 1, missed_at: Duration::ZERO, current_since: None, elsewhere: BTreeMap::new() }
+        Self { goal, unmet_since: None, current_since: None, elsewhere: BTreeMap::new() }
     }
 
     /// The number of views that would stop if the `others` ended, or `None` if it is too early to tell. `head` is the end
@@ -84,6 +82,9 @@ impl TakeoverCheck {
 
         let mut missed = 0;
         let mut behind = 0;
+        // A replica that has taken long over a goal may have fallen behind with a later view, and must show that it has not.
+        let was_slow = self.unmet_since.is_some_and(|since| now - since > CAUGHT_UP_WITHIN);
+        let grace = if was_slow { Duration::ZERO } else { GRACE };
         for (&view, peer) in &mut self.elsewhere {
             let complete = own.complete.get(&view).copied().unwrap_or_default();
             // A view that lags by a minute there is no worse off for lagging by a little more here.
@@ -91,20 +92,19 @@ impl TakeoverCheck {
             let is_served = now - peer.advanced_at < SERVED_FOR;
             let is_behind = is_served && head.time.since(complete) > max_lag;
             peer.ahead_since = is_behind.then(|| peer.ahead_since.unwrap_or(now));
-            behind += usize::from(peer.ahead_since.is_some_and(|since| now - since >= GRACE));
+            behind += usize::from(peer.ahead_since.is_some_and(|since| now - since >= grace));
             let is_due = view < self.goal.next_view && (is_behind || is_served && peer.complete >= self.goal.time);
             missed += usize::from(is_due && complete < self.goal.time);
         }
-        if missed == 0 && now - self.missed_at > RECOUNT_AFTER {
-            self.goals_in_a_row = 0;
+        if missed == 0 {
+            self.unmet_since = None;
         }
-        if missed == 0 && behind > 0 && self.goals_in_a_row < MAX_GOALS {
+        if missed == 0 && behind > 0 {
             self.goal = head;
-            self.goals_in_a_row += 1;
             missed = behind;
         }
         if missed > 0 {
-            self.missed_at = now;
+            self.unmet_since.get_or_insert(now);
         }
         self.current_since = self.current_since.or(own.is_current.then_some(now));
         self.current_since.filter(|&since| now - since >= REVIEWED_WITHIN).map(|_| missed)

@@ -64,8 +64,16 @@ fn a_view_that_is_no_better_off_elsewhere_holds_up_nothing() {
 }
 
 #[test]
-fn a_stream_of_new_views_leaves_time_for_a_resize() {
-    let unable = unable_at(|view, second| (second >= view + 10).then_some(second as i64), serves_all);
-    assert!(unable.starts_with(&Vec::from_iter(0..40)));
-    assert!(unable.windows(2).any(|pair| pair[1] - pair[0] >= 15));
+fn a_replica_cannot_take_over_while_it_keeps_finishing_new_views_late() {
+    let late: Course = |view, second| (second >= view + 10).then_some(second as i64);
+    assert_eq!(unable_at(late, serves_all), Vec::from_iter(0..120));
+    // Only every tenth view is costly, and the replica finishes it just after the other has finished the next.
+    let just_too_late: Course = |view, second| (view % 10 > 0 || second >= view + 11).then_some(second as i64);
+    assert_eq!(unable_at(just_too_late, serves_all), Vec::from_iter(0..120));
+}
+
+#[test]
+fn a_stream_of_cheap_views_does_not_keep_a_replica_from_catching_up_after_costly_ones() {
+    let own: Course = |view, second| (second >= view + if view < 50 { 10 } else { 1 }).then_some(second as i64);
+    assert_eq!(unable_at(own, serves_all), Vec::from_iter(0..60));
 }
