@@ -16,3 +16,9 @@ In the test of [found-303](bug-found-303-waiting-worker-hides-lost-messages.md) 
 `a_shard_that_has_lost_its_state_asks_for_a_new_build_if_the_other_shards_second_worker_only_waits` has an impostor do the waiting.
 
 **Cost.** After a purge, both replicas of each shard read the tables from the stores and compute the views, as they do in a cluster of one shard. A standby pool still computes them only once.
+
+**Review.** Every answer matched a model, and `VERIFY` found no difference, after purges under load on two shards, and on three with a root shard while views were created and dropped. The cases were a slow first
+replica, a slow second one, the death of either, the loss of one or both of a shard's disks, and the death of all workers.
+
+The fix changed `workers_are_doubled_and_halved_and_every_node_restarted_under_load`, which had allowed three starts from the tables on three shards. That count was wrong: it required the second replica of a new
+cluster to wait for the first, which is this bug. The new assertions were as strict about resizes and restarts, but would also have passed if no start had been logged at all. The test now requires one in each shard again.
