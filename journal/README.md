@@ -236,12 +236,21 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-345](bug-found-345-input-buffer-ignored-the-budget.md): The input buffer did not follow `--memory`
 - [found-346](bug-found-346-output-of-a-connection.md): Errors and idle connections held memory that nothing counted
 - [found-347](bug-found-347-last-token-opens-a-gateway.md): Revoking the last token let everyone in
+- [found-349](bug-found-349-caught-up-amid-new-views.md): A slower worker had caught up amid a stream of new views
 - [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
 - [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back
 - [found-352](bug-found-352-batches-ignored-the-budget.md): The size of batches, and of all that were arriving, ignored `--memory`
 - [found-360](bug-found-360-slow-worker-holds-up-a-rebuild.md): One slow worker held up every view after a purge
 - [found-370](bug-found-370-no-test-of-copied-rows-after-a-resize.md): The test of resizing had no row that several workers held
 - [found-371](bug-found-371-the-oracle-hung-after-a-panic.md): The oracle could wait for ever after a worker had panicked
+- [found-372](bug-found-372-no-test-of-an-unheard-writer.md): No test showed that a standby steps in for a leader that cannot hear a writer
+- [found-380](bug-found-380-restart-recomputes-a-view-that-a-lagging-one-reads.md): A restart computed a view from its tables because a new, lagging view read it
+- [found-381](bug-found-381-partial-checkpoint-deletes-the-only-whole-one.md): A partial checkpoint deleted the only whole one
+- [found-382](bug-found-382-two-slow-views-delay-a-restart.md): Two slow views delay a restart by ten seconds
+- [found-390](bug-found-390-parquet-batches-too-large.md): A Parquet file of wide rows could no longer be loaded under a small budget
+- [found-391](bug-found-391-one-token-fills-the-room-for-connections.md): One token's subscriptions locked out every other token, and the administrators
+- [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write
+- [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overrun a worker's budget together
 - [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
