@@ -4,9 +4,9 @@ Each bug's entry says what its own fix costs. This page has the sum for the main
 
 ## The main job
 
-Release 0.1.0 and a later commit took turns at `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, three times each, on an idle machine with 32 cores. That was done twice.
+Release 0.1.0 and a later commit took turns at `deltaflow bench --rate 400000 --warmup 10 --seconds 25`, three times each, on an idle machine with 32 cores. That was done three times.
 Commit 210e1011 has the fixes of lost rows, wrong views, security and connectors. Commit 426491e1 also has those of memory, of ill workers and of upgrades, but not the last ones
-that attacks on them led to. All twelve runs gave the right answers.
+that attacks on them led to. Commit c6e07695 has all but a few of those. All eighteen runs gave the right answers.
 
 | | p50, ms | p99, ms | worst, ms | cores | peak memory, GB |
 | --- | --- | --- | --- | --- | --- |
@@ -14,8 +14,10 @@ that attacks on them led to. All twelve runs gave the right answers.
 | 210e1011 | 86, 84, 85 | 123, 123, 122 | 132, 138, 196 | 6.1, 6.0, 6.0 | 2.3, 2.3, 2.4 |
 | 0.1.0, the second time | 77, 77, 79 | 114, 111, 116 | 157, 126, 129 | 4.9, 4.9, 5.0 | 2.3, 2.3, 2.3 |
 | 426491e1 | 79, 78, 79 | 116, 114, 113 | 127, 139, 182 | 5.4, 5.1, 5.3 | 2.4, 2.4, 2.4 |
+| 0.1.0, the third time | 74, 75, 75 | 111, 110, 111 | 126, 119, 121 | 4.4, 4.8, 4.8 | 2.3, 2.3, 2.3 |
+| c6e07695 | 76, 76, 78 | 113, 111, 114 | 124, 120, 153 | 4.9, 4.7, 5.0 | 2.4, 2.3, 2.4 |
 
-So the job takes 6 to 8% more CPU, and its p99 is at most 3 ms longer. We did not find out which fixes account for that, and did no tuning.
+So the job takes 3 to 8% more CPU, and its p99 is at most 3 ms longer. We did not find out which fixes account for that, and did no tuning.
 
 ## While nodes fail
 
@@ -33,3 +35,10 @@ The p99 was 289, 606 and 624 ms, and the slowest row took 434, 687 and 679 ms. O
 - A subscription to `*` [ends with `history_gone` whenever a view is created](bug-found-58-resume-all-after-a-new-view.md).
 - A live query is [stopped if one step of its backfill takes about half a minute](bug-upgrade-04-slow-live-query-blocks-the-takeover.md), as it may when scores of them start on one worker thread.
 - Large reads [get 429 while slow readers fill their share of memory](bug-memory-27-slow-readers.md).
+- A batch may be [a sixteenth of `--memory`](bug-found-352-batches-ignored-the-budget.md), and at least 20 MiB, so one of 64 MiB needs a budget of 1 GiB.
+- A budget of 256 MiB has room for [about 21,000 producers](bug-found-221-producers-fill-a-small-budget.md), and each GiB for about [9,000 idle connections](bug-found-320-idle-connections.md).
+- A worker that is over its budget [slows heavy input](bug-memory-33-marrow-under-a-small-budget.md). In 512 MiB, about a third of Marrow's 50,000 scans a second are admitted.
+- After a `PURGE`, [both replicas of each shard](bug-found-360-slow-worker-holds-up-a-rebuild.md) compute the views.
+- A restart or a resize [waits while one replica keeps finishing new views late](bug-found-349-caught-up-amid-new-views.md).
+- On several shards, roles' ad-hoc queries [wait for up to 135 s](bug-found-250-slow-ad-hoc-queries-in-turn.md) once they have prevented checkpoints for a minute.
+- A Kafka source [fetches less at a time](bug-connectors-20-a-batch-that-expands-too-far.md) under a small budget, and the program wraps four internal functions of librdkafka, whose version is therefore pinned.
