@@ -1,8 +1,8 @@
-//! Holds librdkafka to [`KafkaLimits`] where it has no setting for that.
+//! Holds librdkafka to [`KafkaLimits`] where it has no setting for that, and keeps it from reading only part of a batch.
 //!
 //! It expands a batch of gzip or LZ4 to any size, and any number of zstd batches in one fetch. So `build.rs` links with
 //! `--wrap`, which sends the library's calls of a function `f` to `__wrap_f` here, and ours of `__real_f` to the original.
-//! A wrapper either calls the original with the same arguments, or fails as the original may.
+//! A wrapper either calls the original with the same records, or fails as the original may.
 //!
 //! The functions are internal to librdkafka 2.16, so `Cargo.toml` pins `rdkafka-sys` to one version. Before changing that,
 //! compare these signatures with its `rdgz.h`, `rdkafka_lz4.h`, `rdkafka_zstd.h` and `rdkafka_fetcher.h`.
@@ -15,15 +15,22 @@ use std::io::{self, Read};
 use std::{ptr, slice};
 
 use deltaflow_connectors::KafkaLimits;
+use flate2::Compression;
+use flate2::bufread::GzDecoder;
+use flate2::write::GzEncoder;
 
 /// `RD_KAFKA_RESP_ERR__BAD_COMPRESSION`, for which a source refuses the batch.
 const BAD_COMPRESSION: c_int = -198;
+/// `RD_KAFKA_RESP_ERR__BAD_MSG`, which the library gives if anything follows a batch's frame of LZ4.
+const BAD_MESSAGE: c_int = -199;
 /// `RD_KAFKA_RESP_ERR__TIMED_OUT`, which our consumers ignore. As after any error in a batch, the library drops the rest
 /// of what it has fetched from that partition, and fetches it again.
 const TIMED_OUT: c_int = -185;
 /// How many times each format can expand its input. A batch that is too small to pass the limit is not measured.
 const MAX_GZIP_RATIO: usize = 1032;
 const MAX_LZ4_RATIO: usize = 255;
+/// The bytes with which each member of a gzip stream begins. They may also occur within a member.
+const GZIP_MAGIC: [u8; 3] = [0x1f, 0x8b, 8];
 
 thread_local! {
     /// What the zstd batches of this thread's last fetch have expanded to. Each connection has a thread of its own.
@@ -59,11 +66,18 @@ unsafe extern "C" fn __wrap_rd_gz_decompress(
 ) -> *mut c_void {
     // SAFETY: the library passes a buffer and its length.
     let batch = unsafe { slice::from_raw_parts(input, input_bytes as usize) };
-    if expands_too_far(batch, MAX_GZIP_RATIO, flate2::bufread::GzDecoder::new) {
-        return ptr::null_mut();
-    }
-    // SAFETY: these are the library's own arguments.
-    unsafe { __real_rd_gz_decompress(input, input_bytes, output_bytes) }
+    let joined;
+    let member = if batch.windows(GZIP_MAGIC.len()).skip(1).any(|bytes| bytes == GZIP_MAGIC) {
+        joined = join_gzip_members(batch);
+        joined.as_deref()
+    } else {
+        // The library takes some headers that our decoder does not, so a batch that cannot be measured is refused.
+        expands_too_far(batch, MAX_GZIP_RATIO, GzDecoder::new).is_ok_and(|is_too_large| !is_too_large).then_some(batch)
+    };
+    let Some(member) = member else { return ptr::null_mut() };
+    let Ok(member_bytes) = c_int::try_from(member.len()) else { return ptr::null_mut() };
+    // SAFETY: this is a buffer and its length, which the library only reads, and only during the call.
+    unsafe { __real_rd_gz_decompress(member.as_ptr(), member_bytes, output_bytes) }
 }
 
 #[unsafe(no_mangle)]
@@ -78,13 +92,15 @@ unsafe extern "C" fn __wrap_rd_kafka_lz4_decompress(
 ) -> c_int {
     // SAFETY: the library passes a buffer and its length.
     let batch = unsafe { slice::from_raw_parts(input, input_bytes) };
-    if expands_too_far(batch, MAX_LZ4_RATIO, lz4_flex::frame::FrameDecoder::new) {
+    // The library repairs the checksum of the oldest format, which our decoder refuses.
+    if expands_too_far(batch, MAX_LZ4_RATIO, lz4_flex::frame::FrameDecoder::new).unwrap_or(false) {
         return BAD_COMPRESSION;
     }
     // SAFETY: these are the library's own arguments.
-    unsafe {
+    let error = unsafe {
         __real_rd_kafka_lz4_decompress(broker, has_proper_checksum, offset, input, input_bytes, output, output_bytes)
-    }
+    };
+    if error == BAD_MESSAGE { BAD_COMPRESSION } else { error }
 }
 
 #[unsafe(no_mangle)]
@@ -116,9 +132,27 @@ unsafe extern "C" fn __wrap_rd_kafka_broker_fetch_toppars(broker: *mut c_void, n
     unsafe { __real_rd_kafka_broker_fetch_toppars(broker, now) }
 }
 
-/// Whether `batch` is larger than the limit once it is decoded. Damage is left for the library to report.
-fn expands_too_far<'a, R: Read>(batch: &'a [u8], max_ratio: usize, decoder: impl FnOnce(&'a [u8]) -> R) -> bool {
+/// Whether `batch` is larger than the limit once it is decoded.
+fn expands_too_far<'a, R: Read>(
+    batch: &'a [u8],
+    max_ratio: usize,
+    decoder: impl FnOnce(&'a [u8]) -> R,
+) -> io::Result<bool> {
     let limit = KafkaLimits::current().batch_bytes;
-    batch.len() > limit / max_ratio
-        && io::copy(&mut decoder(batch).take(limit as u64 + 1), &mut io::sink()).is_ok_and(|bytes| bytes > limit as u64)
+    Ok(batch.len() > limit / max_ratio
+        && io::copy(&mut decoder(batch).take(limit as u64 + 1), &mut io::sink())? > limit as u64)
+}
+
+/// Compresses the members of a gzip stream again as one, since a broker accepts several and the library reads only the
+/// first. Returns `None` if they are damaged, empty or larger than the limit. Like a broker, it ignores other bytes
+/// that follow them.
+fn join_gzip_members(mut rest: &[u8]) -> Option<Vec<u8>> {
+    let limit = KafkaLimits::current().batch_bytes as u64;
+    let mut joined = GzEncoder::new(Vec::new(), Compression::fast());
+    let mut bytes = 0;
+    while bytes <= limit && rest.starts_with(&GZIP_MAGIC) {
+        bytes += io::copy(&mut GzDecoder::new(&mut rest).take(limit + 1 - bytes), &mut joined).ok()?;
+    }
+    // The library ends the process if a batch expands to nothing.
+    joined.finish().ok().filter(|_| (1..=limit).contains(&bytes))
 }

@@ -1,9 +1,12 @@
 //! A real Kafka broker, or a cluster of them, over a temporary folder, and the little that the tests ask of it.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::Stdio;
 use std::time::Duration;
 
+use bytes::BufMut;
 use itertools::Itertools;
 use rdkafka::admin::{
     AdminClient, AdminOptions, AlterConfig, NewPartitions, NewTopic, ResourceSpecifier, TopicReplication,
@@ -147,6 +150,39 @@ impl Broker {
     /// It writes each record once, through any outage.
     pub(super) fn producer(&self, settings: &[(&str, &str)]) -> Producer {
         Producer(self.client(settings).set("enable.idempotence", "true").create().unwrap())
+    }
+
+    /// Sends partition 0 a batch of `count` records that the caller has compressed, with the codec of this number.
+    pub(super) fn send_batch(&self, topic: &str, codec: i16, count: i32, compressed: &[u8]) {
+        // The checksum covers the attributes, the last offset, two times, a producer (here none), and the records.
+        let mut checked = Vec::new();
+        checked.put_i16(codec);
+        checked.put_i32(count - 1);
+        (0..2).for_each(|_| checked.put_u64(deltaflow_client::now_ms()));
+        checked.put_bytes(0xff, 14);
+        checked.put_i32(count);
+        checked.put_slice(compressed);
+        let shift = |crc: u32, _| (crc >> 1) ^ ((crc & 1) * 0x82f6_3b78);
+        let crc32c = !checked.iter().fold(!0, |crc, &byte| (0..8).fold(crc ^ u32::from(byte), shift));
+
+        // This is version 7 of the request to produce, with no client's id and no transaction, for one partition.
+        let mut request = Vec::new();
+        [0, 7, 0, 0, -1, -1, -1].into_iter().for_each(|field| request.put_i16(field));
+        [TIMEOUT.as_millis() as i32, 1].into_iter().for_each(|field| request.put_i32(field));
+        request.put_u16(topic.len() as u16);
+        request.put_slice(topic.as_bytes());
+        // The batch follows its size, and begins with its offset, the size of the rest, an epoch and its format.
+        let size = checked.len() as i32;
+        [1, 0, size + 21, 0, 0, size + 9, -1].into_iter().for_each(|field| request.put_i32(field));
+        request.put_u8(2);
+        request.put_u32(crc32c);
+        request.put_slice(&checked);
+
+        let mut connection = TcpStream::connect(("127.0.0.1", self.ports.first)).unwrap();
+        connection.write_all(&[&(request.len() as u32).to_be_bytes(), &request[..]].concat()).unwrap();
+        let mut answer = vec![0; 24 + topic.len()];
+        connection.read_exact(&mut answer).unwrap();
+        assert!(answer.ends_with(&[0, 0]), "the broker gave an error: {answer:?}");
     }
 
     pub(super) async fn widen(&self, topic: &str, partitions: usize) {

@@ -1,5 +1,8 @@
 //! What a source makes of a topic.
 
+use std::io::Write;
+
+use flate2::{Compression, GzBuilder};
 use rdkafka::producer::Producer as _;
 use serde_json::{Value, json};
 
@@ -336,6 +339,60 @@ async fn compressed_batches_of_any_size_and_number_are_read_within_the_memory() 
         println!("after {codec} the peak is {peak_mib} MiB");
         assert!(peak_mib < 512);
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused() {
+    const GZIP: i16 = 1;
+    const LZ4: i16 = 3;
+    let broker = Broker::with(&["events"]).await;
+    let engine = broker.engine_with(&["--memory", "256MiB"]);
+    // A record has its size, attributes, time, offset, key, value and headers. A signed number is written doubled.
+    let number = |number: usize| postcard::to_allocvec(&(2 * number)).unwrap();
+    let records = |ids: std::ops::Range<usize>, padding: usize| {
+        let record = |(offset, id)| {
+            let value = json!({"id": id}).to_string() + &" ".repeat(padding);
+            let record = [&[0, 0][..], &number(offset), &[1], &number(value.len()), value.as_bytes(), &[0]].concat();
+            [number(record.len()), record].concat()
+        };
+        Vec::from_iter(ids.enumerate().map(record)).concat()
+    };
+    let gzip = |header: GzBuilder, bytes: &[u8]| {
+        let mut member = header.write(Vec::new(), Compression::fast());
+        member.write_all(bytes).unwrap();
+        member.finish().unwrap()
+    };
+    let members =
+        |bytes: Vec<u8>, at: usize| [&bytes[..at], &bytes[at..]].map(|it| gzip(GzBuilder::new(), it)).concat();
+    let producer = broker.producer(&[]);
+    let send = |id: usize| {
+        producer.send("events", 0, "", json!({"id": id}).to_string());
+        producer.flush();
+    };
+    send(0);
+
+    println!("a member of gzip ends between two records, within one, or before the first");
+    broker.send_batch("events", GZIP, 2, &members(records(1..3, 0), records(1..2, 0).len()));
+    broker.send_batch("events", GZIP, 2, &members(records(3..5, 0), 20));
+    broker.send_batch("events", GZIP, 2, &[members(records(5..7, 0), 0), vec![0; 30]].concat());
+
+    println!("members are too large only together, and a large batch has a header that is too long to measure it");
+    let large = records(0..120, 900_000);
+    broker.send_batch("events", GZIP, 120, &gzip(GzBuilder::new().filename("n".repeat(70_000)), &large));
+    broker.send_batch("events", GZIP, 120, &members(large, 60_000_000));
+
+    println!("something follows a frame of LZ4");
+    let mut frame = lz4_flex::frame::FrameEncoder::new(Vec::new());
+    frame.write_all(&records(0..2, 0)).unwrap();
+    broker.send_batch("events", LZ4, 2, &[frame.finish().unwrap(), vec![0; 4]].concat());
+    send(7);
+
+    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
+    engine.sql.run(&format!("CREATE TABLE t (id int); {source}")).await;
+    engine.sql.comes_to("SELECT id FROM t ORDER BY id", Value::from_iter((0..8).map(|id| [id]))).await;
+    let refused = "SELECT split_part(message, ' are ', 1) FROM s_refused ORDER BY kafka_offset";
+    let expected = json!([["offsets 7 to 126"], ["offsets 127 to 246"], ["offsets 247 to 248"]]);
+    assert_eq!(engine.sql.rows(refused).await, expected);
 }
 
 #[tokio::test]

@@ -1,0 +1,13 @@
+# Bytes after a frame of LZ4 stopped a Kafka source for good
+
+**How it showed.** A broker accepted a batch in which four bytes, or an empty frame, followed the frame with the records. The
+source failed with "Bad message format" at every attempt.
+
+**Cause.** librdkafka reports this with another code than other damage to a compressed batch, so it was taken for an outage.
+
+**Fix.** The wrapper in `crates/deltaflow/src/decompression.rs` gives the usual code, so the batch is refused as damaged and
+the source goes on.
+
+**Test.** `a_batch_that_is_framed_in_an_unusual_way_is_read_whole_or_refused` in `testing/program/cluster/kafka/sources.rs`.
+
+**Cost.** The records of such a batch are not applied, and one refused record stands for them all.
