@@ -9,10 +9,8 @@ table.
 **Fix.** Before each commit, the source asks PostgreSQL whether every name in the received rows is still the name of an
 object, and takes a snapshot if one is not (`crates/connectors/src/postgres/source/names.rs`).
 
-Two cases are open, as found-331. A name passes if it belongs to another object by now, which takes two indexes,
-sequences or roles that exchange names and exchange them back between two checks. The stream gives no ids, and the
-versions of those catalog rows are hidden for roles, and change with each `TRUNCATE` for indexes. And a temporary object
-may be dropped after the check. Watching those would take a snapshot for each temporary table that anybody creates.
+A name passes if it belongs to another object by now, and a temporary object may be dropped after the check. That is
+[found-331](bug-found-331-name-that-another-object-has.md).
 
 **Test.** `a_name_that_came_and_went_upstream_is_not_kept` in `testing/program/cluster/postgres/changes.rs`.
 

@@ -154,6 +154,35 @@ async fn a_name_that_came_and_went_upstream_is_not_kept() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn names_that_were_exchanged_twice_upstream_are_not_confused() {
+    let cases = [
+        ("regclass", "SEQUENCE", "CREATE SEQUENCE a; CREATE SEQUENCE b"),
+        ("regclass", "INDEX", "CREATE INDEX a ON t (id); CREATE INDEX b ON t (id)"),
+        ("regclass", "INDEX", "ALTER TABLE t ADD CONSTRAINT a UNIQUE (id), ADD CONSTRAINT b UNIQUE (id, n)"),
+        ("regrole", "ROLE", "CREATE ROLE a; CREATE ROLE b"),
+    ];
+    for (ty, kind, objects) in cases {
+        let schema = format!("CREATE TABLE t (id int PRIMARY KEY, n {ty}); {objects}");
+        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
+        let exchange = format!("ALTER {kind} a RENAME TO c; ALTER {kind} b RENAME TO a; ALTER {kind} c RENAME TO b");
+        catches_up_after(database, sql, &[&format!("{exchange}; INSERT INTO t VALUES (1, 'a'); {exchange}")]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_name_of_a_temporary_table_upstream_goes_when_the_table_does() {
+    for ty in ["regclass", "regtype"] {
+        let schema = format!("CREATE TABLE t (id int PRIMARY KEY, n {ty})");
+        let (database, Engine { sql, .. }) = &replicating(&schema, "TABLE t").await;
+        let session = database.connect_as("erp").await;
+        session.batch_execute("CREATE TEMP TABLE brief (); INSERT INTO t VALUES (1, 'brief')").await.unwrap();
+        database.is_replicated(sql, "t", "id n").await;
+        session.batch_execute("DROP TABLE brief; CREATE TEMP TABLE brief ()").await.unwrap();
+        database.is_replicated(sql, "t", "id n").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_name_that_cannot_be_read_back_leads_to_no_snapshot() {
     let schema = "CREATE TYPE hook AS (n int, called regproc); CREATE TABLE t (id int PRIMARY KEY, n hook)";
     let (database, Engine { sql, .. }) = &replicating(schema, "TABLE t").await;

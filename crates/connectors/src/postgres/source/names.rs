@@ -3,6 +3,9 @@
 //! The stream prints a value of `regclass` or a similar type with the name that its object had when the row was written.
 //! A comparison of PostgreSQL's catalog at two times misses a name that came and went between them, so the names
 //! themselves are looked up.
+//!
+//! That comparison also leaves out temporary objects, which come and go all the time, unless a row of the snapshot names
+//! one. So the first such name in the stream leads to a snapshot.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,6 +35,8 @@ const COLUMNS_QUERY: &str = "
     FROM used JOIN pg_type ON oid = id
     WHERE id < 16384 AND typname ~ '^_?(reg|aclitem)'";
 const MAX_VALUES_PER_QUERY: usize = 10_000;
+/// The name of a temporary object has one of these. A TOAST table counts as one, since a rewrite replaces it.
+const TEMPORARY_SCHEMAS: [&str; 2] = ["pg_temp_", "pg_toast"];
 
 /// A replicated column whose values name objects.
 pub(super) struct NamingColumn {
@@ -62,11 +67,35 @@ pub(super) async fn naming_columns(
     Ok(columns)
 }
 
-/// Whether PostgreSQL would still print each value that `transactions` have in `columns` as the stream did.
+/// Returns a hash of the versions of all relations and types, temporary or not.
+pub(super) async fn all_objects(connection: &mut PostgresConnection) -> Result<Option<String>> {
+    let query = "SELECT sum(hashtext(concat_ws(' ', oid, xmin))) \
+        FROM (SELECT oid, xmin FROM pg_class UNION ALL SELECT oid, xmin FROM pg_type) AS objects";
+    connection.query_value(query).await
+}
+
+/// Returns [`all_objects`] if a row of `targets` names a temporary object upstream.
+pub(super) async fn all_objects_if_needed(
+    connection: &mut PostgresConnection,
+    targets: &[TargetTable],
+) -> Result<Option<String>> {
+    let pattern = TEMPORARY_SCHEMAS.join("|");
+    for NamingColumn { held_query, .. } in naming_columns(connection, targets).await? {
+        let query = format!("SELECT 1 FROM ({held_query}) AS held (value) WHERE value ~ '{pattern}' LIMIT 1");
+        if connection.query_value(&query).await?.is_some() {
+            return all_objects(connection).await;
+        }
+    }
+    Ok(None)
+}
+
+/// Whether PostgreSQL would still print each value that `transactions` have in `columns` as the stream did, and a later
+/// change of its name would be noticed.
 pub(super) async fn are_current(
     control: &mut PostgresConnection,
     columns: &[NamingColumn],
     transactions: &[Arc<UpstreamTransaction>],
+    watches_all_objects: bool,
 ) -> Result<bool> {
     for column in columns {
         let mut values = BTreeSet::new();
@@ -77,6 +106,10 @@ pub(super) async fn are_current(
                 values
                     .extend(old.iter().chain(new).filter_map(|row| str::from_utf8(row[column.position].bytes()?).ok()));
             }
+        }
+        let is_temporary = |value: &&str| TEMPORARY_SCHEMAS.iter().any(|schema| value.contains(schema));
+        if !watches_all_objects && values.iter().any(is_temporary) {
+            return Ok(false);
         }
         for values in Vec::from_iter(values).chunks(MAX_VALUES_PER_QUERY) {
             let values = values.iter().map(|value| literal(value)).join(",");

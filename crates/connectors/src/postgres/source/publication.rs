@@ -17,8 +17,9 @@ use crate::postgres::literal;
 /// partitions and key, and of the labels and attributes of the types that users have defined for its columns.
 ///
 /// A value of `regclass` or a similar type is stored as an id and printed as a name. So for each such type that the
-/// table uses, it also has a hash of all the objects of that kind, the schemas and the search path. A table's version is
-/// taken from its row type, which a rename changes and `TRUNCATE` does not.
+/// table uses, it also has a hash of all the objects of that kind, the schemas and the search path. A relation's version
+/// is taken from its row type or its constraint if it has one, which a rename changes and `TRUNCATE` does not. `$2` gives
+/// the versions of the roles.
 const TABLES_QUERY: &str = "
     SELECT jsonb_build_object(
         'oid', class.oid::bigint, 'schema', listed.schemaname, 'name', listed.tablename,
@@ -60,8 +61,10 @@ const TABLES_QUERY: &str = "
                 WHERE attrelid = ANY (ARRAY(SELECT typrelid FROM pg_type WHERE oid = ANY (types))) ORDER BY 1),
             (SELECT sum(CASE ltrim(typname, '_')
                     WHEN 'regclass' THEN (
-                        SELECT sum(hashtext(concat_ws(' ', named.oid, relname, relnamespace, row_type.xmin)))
+                        SELECT sum(hashtext(concat_ws(' ', named.oid, relname, relnamespace,
+                            coalesce(row_type.xmin, enforced.xmin, named.xmin))))
                         FROM pg_class AS named LEFT JOIN pg_type AS row_type ON row_type.oid = reltype
+                        LEFT JOIN pg_constraint AS enforced ON conindid = named.oid AND contype IN ('p', 'u', 'x')
                         WHERE relpersistence <> 't' AND relnamespace <> 'pg_toast'::regnamespace)
                     WHEN 'regtype' THEN type_names
                     WHEN 'regproc' THEN function_names
@@ -72,7 +75,7 @@ const TABLES_QUERY: &str = "
                     WHEN 'regdictionary' THEN (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_ts_dict)
                     WHEN 'regcollation' THEN (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_collation)
                     WHEN 'regnamespace' THEN 0
-                    ELSE (SELECT sum(hashtext(concat_ws(' ', oid, rolname))) FROM pg_roles) END
+                    ELSE (SELECT sum(hashtext(concat_ws(' ', oid, rolname))) FROM pg_roles) + $2 END
                 + hashtext(current_schemas(false)::text)
                 + (SELECT sum(hashtext(concat_ws(' ', oid, xmin))) FROM pg_namespace WHERE nspname !~ '^pg_.*temp_'))
              FROM pg_type, (SELECT
@@ -126,6 +129,8 @@ const TABLES_QUERY: &str = "
         OFFSET 0) AS related
     WHERE listed.pubname = $1
     ORDER BY class.oid";
+/// Only a superuser may run this, or a user who has been granted that column.
+const ROLE_VERSIONS_QUERY: &str = "(SELECT sum(hashtext(xmin::text)) FROM pg_authid)";
 
 /// A table of the publication, as it is now.
 #[derive(Deserialize, PartialEq, Eq)]
@@ -175,7 +180,9 @@ pub(super) async fn describe(connection: &mut PostgresConnection, publication: &
     if let Some(fault) = fault {
         return Err(Error::new(Code::InvalidDefinition, format!("publication \"{publication}\" {fault}")));
     }
-    let query = TABLES_QUERY.replace("$1", &name);
+    let sees_roles =
+        connection.query_value("SELECT 1 WHERE has_column_privilege('pg_authid', 'xmin', 'SELECT')").await?;
+    let query = TABLES_QUERY.replace("$2", sees_roles.map_or("0", |_| ROLE_VERSIONS_QUERY)).replace("$1", &name);
     let descriptions = connection.query(&query).await?.rows.into_iter().flatten().flatten();
     let tables: Vec<PublishedTable> = descriptions.map(|it| serde_json::from_str(&it).map_err(broken)).try_collect()?;
     if let Some(part) = tables.iter().find_map(|table| table.unlogged_part.as_ref()) {

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 
 use super::encoding::DatabaseEncoding;
 use super::identity::UpstreamIdentity;
+use super::names;
 use super::publication::{self, PublishedTable};
 use super::rows::{SourceWrites, TargetTable, Tuple, TupleValue, tuple_bytes};
 use super::slot::{self, AppliedCommit, Lsn, SlotOffsets};
@@ -65,12 +66,13 @@ impl PostgresSource<'_> {
         for replicated in &state.tables {
             let staging = replicated.staging.as_deref().expect("it has just been created");
             let table = required_table(&begun.catalog, staging)?;
-            targets.push(Arc::new(TargetTable { table, replicated: replicated.clone() }));
+            targets.push(TargetTable { table, replicated: replicated.clone() });
         }
         let refused = required_table(&begun.catalog, &inflow.refused)?;
         let mut committer = SourceCommitter::at(self.context, self.connector.id, &begun);
         let offsets = SlotOffsets::encode(&slot, lsn, AppliedCommit { start: lsn, time: None });
-        let identity = UpstreamIdentity::of(&slot, published).encode();
+        let all_objects = names::all_objects_if_needed(&mut connection, &targets).await?;
+        let identity = UpstreamIdentity::of(&slot, published, all_objects).encode();
         SourceCommitter::of_identity(self.context, self.connector.id, &begun).commit_rows(identity, Vec::new()).await?;
         committer.commit_rows(offsets.clone(), Vec::new()).await?;
 
@@ -79,7 +81,7 @@ impl PostgresSource<'_> {
         let (hand_over_decoded, mut decoded) = mpsc::channel(1);
         let commit_bytes = MAX_COMMIT_BYTES.min(self.max_stamp_bytes / 4);
         let reading = async move {
-            for target in targets {
+            for target in targets.into_iter().map(Arc::new) {
                 copy_table(&mut connection, &self.encoding, target, commit_bytes, &hand_over_read).await?;
             }
             connection.query("COMMIT").await

@@ -266,7 +266,9 @@ impl PostgresSource<'_> {
                     self.check_upstream(start, control, identity.as_ref())
                 )?;
                 let Some(upstream) = upstream else { return Ok(Some(StreamEnd::Redefined)) };
-                if !names::are_current(*control.lock().await, &naming_columns, waiting.make_contiguous()).await? {
+                let received = waiting.make_contiguous();
+                let watches_all = upstream.all_objects.is_some();
+                if !names::are_current(*control.lock().await, &naming_columns, received, watches_all).await? {
                     return Ok(Some(StreamEnd::Redefined));
                 }
                 let mut tables = targets.iter().map(|target| &target.table).chain([refused]);
@@ -325,7 +327,11 @@ impl PostgresSource<'_> {
         if publication::compare(&inflow.state, &published) != PublicationChange::None {
             return Ok(None);
         }
-        let now = UpstreamIdentity::of(&start.slot, &published);
+        let all_objects = match recorded.is_some_and(|recorded| recorded.all_objects.is_some()) {
+            true => names::all_objects(*control.lock().await).await?,
+            false => None,
+        };
+        let now = UpstreamIdentity::of(&start.slot, &published, all_objects);
         Ok(recorded.is_none_or(|recorded| recorded.leads_to(&now)).then_some(now))
     }
 

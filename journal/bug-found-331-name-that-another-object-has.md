@@ -1,0 +1,38 @@
+# A source kept a name that another object has by now (partly open)
+
+**How it showed.** One transaction exchanged the names of two sequences, inserted a row that named one in a `regclass`
+column, and exchanged them again. The table here had the other name. Indexes and roles were alike. The name of a temporary
+table or a TOAST table stayed after that table had gone.
+
+**Cause.** The stream prints such a value with the name that its object had when the row was written, and gives no id. The
+check of [found-244](bug-found-244-name-that-came-and-went.md) passes any name that some object has. The check of the catalog
+had no versions for sequences, indexes and roles, and left out temporary objects.
+
+**Fix.** The check of the catalog now has the version (`xmin`) of each sequence and index, and of each role if the source's
+user may read that. The first streamed name of a temporary or TOAST table leads to a snapshot. If a snapshot's rows have such
+a name, the check covers all relations and types until the next snapshot.
+
+**Test.** `names_that_were_exchanged_twice_upstream_are_not_confused` and
+`the_name_of_a_temporary_table_upstream_goes_when_the_table_does` in `testing/program/cluster/postgres/changes.rs`.
+
+**Cost.** Every source's check takes one more short query. The rest falls only on a source with such a column. Its snapshots
+read that column twice. With `regclass`, it takes a snapshot when a sequence is altered, or when an index that belongs to no
+constraint is altered or rebuilt, as by `TRUNCATE`, anywhere in the database. With `regrole` or `aclitem` and that right, it
+takes one when any role is altered. While a row names a temporary table, it takes one for each that anybody creates.
+
+**What is still open.** The attempt failed for three cases, which we ran against it. In each, all that the source may read of
+the catalog is the same before and after, and the streamed name is that of another object.
+
+- Two roles exchange names twice, and the source's user may not read `pg_authid`. The script in
+  `testing/known_issues/connectors` shows this one. `GRANT SELECT (xmin) ON pg_authid` prevents it.
+- A row names a table that comes and goes between two checks, and that meanwhile hides one of the same name on the search path.
+- A `regproc` names a function that comes and goes between two checks, and two other functions have its name.
+
+We weighed four ways to remove the whole class, and built none of them.
+
+| option | why not |
+| --- | --- |
+| Refuse such columns. | The manual of 0.1.0 says that a column of any other type holds its text. |
+| Carry the id. | Only the binary form of the stream has it, and that applies to every column, which would need a decoder for each type. |
+| Take a snapshot for each commit with such a value. | A table that is written all the time would be loaded without end, as in [found-410](bug-found-410-snapshot-for-each-commit.md). |
+| Compare each streamed row with the table upstream. | A row may have changed since, so a commit would have to wait for the stream to catch up. A table without a key would be scanned for each commit. |
