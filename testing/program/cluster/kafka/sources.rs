@@ -304,12 +304,14 @@ async fn a_backlog_of_small_records_for_a_table_with_large_defaults_is_read_with
     (0..10_000).for_each(|id| producer.send("events", 0, "", json!({"id": id % 10}).to_string()));
     producer.flush();
     let columns = Vec::from_iter((0..4).map(|column| format!("c{column} text DEFAULT repeat('x', 30000)"))).join(", ");
-    let source = format!("CREATE SOURCE s INTO t FROM KAFKA ({})", broker.topic("events"));
-    engine.sql.run(&format!("CREATE TABLE t (id int PRIMARY KEY, {columns}); {source}")).await;
-    engine.sql.shows("s", |line| line["offsets"][0] == 10_000).await;
-    let peak_mib = engine.peak_memory_mib();
-    println!("the peak was {peak_mib} MiB");
-    assert!(peak_mib < 384);
+    for (name, columns) in [("fixed", &*columns), ("timed", "c text DEFAULT repeat(now()::text, 1200)")] {
+        let source = format!("CREATE SOURCE {name} INTO {name} FROM KAFKA ({})", broker.topic("events"));
+        engine.sql.run(&format!("CREATE TABLE {name} (id int PRIMARY KEY, {columns}); {source}")).await;
+        engine.sql.shows(name, |line| line["offsets"][0] == 10_000).await;
+        let peak_mib = engine.peak_memory_mib();
+        println!("after {name} the peak is {peak_mib} MiB");
+        assert!(peak_mib < 384);
+    }
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_catalog::{Connector, Inflow};
-use deltaflow_model::{Code, CommitTime, Error, Result, Table, Type};
+use deltaflow_model::{Code, CommitTime, Error, Result, Table, Type, Value};
 use deltaflow_scalar::{Expr, rules};
 use rdkafka::Message;
 
@@ -281,8 +281,9 @@ impl TopicReader {
 
 /// Roughly how much memory a row of `table` may take beyond what its record holds.
 fn filling_bytes(table: &Table) -> usize {
+    let now = Expr::Literal(Value::Word(0), Type::TimestampTz);
     let bytes_of = |column: usize| {
-        let default = rules::default_of(table, column, &Expr::null(Type::TimestampTz), 0, &Expr::bigint(0));
+        let default = rules::default_of(table, column, &now, 0, &Expr::bigint(0));
         let padding = if let Type::Char(Some(width)) = table.fields[column].ty { width as usize } else { 0 };
         CELL_BYTES + default.map_or(0, |default| default.fold().literal_bytes()).max(padding)
     };

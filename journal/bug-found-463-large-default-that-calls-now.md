@@ -1,0 +1,14 @@
+# A backlog for a table whose large default calls `now()` overran the memory
+
+**How it showed.** With `--memory 256MiB` and a column with `DEFAULT repeat(now()::text, 1200)`, a Kafka source took 667 MiB.
+
+**Cause.** The fix of [found-336](bug-found-336-backlog-with-large-defaults.md) measured each default with null for `now()`,
+which made this one null.
+
+**Fix.** It is measured with a time.
+
+**Test.** `a_backlog_of_small_records_for_a_table_with_large_defaults_is_read_within_the_memory` in
+`testing/program/cluster/kafka/sources.rs`, which now peaks at 130 MiB.
+
+**Cost.** Such a table is read in smaller batches. A default whose size depends on the time or on chance is still measured
+only once.
