@@ -1,11 +1,16 @@
 //! The progress report that a running connector publishes with each renewal of its lease.
 
+use std::time::Duration;
+
 use deltaflow_model::{CommitTime, Error};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// The longest error message in a report. Reports are kept small because each renewal travels in a tick.
 const MAX_ERROR_BYTES: usize = 500;
+/// A connector is not shown as running once it has waited this long for PostgreSQL. It goes on waiting, since a sink's
+/// transaction may rightly take hours, but a server that is paused looks just the same.
+const STALLED_AFTER: Duration = Duration::from_secs(15);
 
 /// The state that `SHOW SOURCES` and `SHOW SINKS` list for a connector.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +86,16 @@ impl StatusReporter {
     /// failing, so that no other node takes the lease meanwhile.
     pub(crate) fn recovering(&self) {
         self.0.lock().state = ConnectorState::Starting;
+    }
+
+    /// Awaits a `request`, and stops reporting the connector as running if it takes [`STALLED_AFTER`].
+    pub(crate) async fn reporting_stall<T>(&self, request: impl Future<Output = T>) -> T {
+        let mut request = std::pin::pin!(request);
+        if let Ok(outcome) = tokio::time::timeout(STALLED_AFTER, &mut request).await {
+            return outcome;
+        }
+        self.recovering();
+        request.await
     }
 
     /// Reports that a source has reached the external system and is loading a snapshot.

@@ -194,6 +194,17 @@ async fn a_name_that_cannot_be_read_back_leads_to_no_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_source_whose_check_gets_no_answer_is_not_shown_as_running() {
+    let (database, Engine { sql, .. }) = &replicating(PLAIN, "TABLE t").await;
+    let locker = database.connect_as("erp").await;
+    locker.batch_execute("BEGIN; LOCK pg_enum").await.unwrap();
+    sql.shows("erp", |line| line["status"] == "starting").await;
+    locker.batch_execute("INSERT INTO t VALUES (2, 2); COMMIT").await.unwrap();
+    sql.shows("erp", |line| line["status"] == "running").await;
+    database.is_replicated(sql, "t", "id n").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_table_follows_the_one_that_has_taken_its_name() {
     let schema = format!("{PLAIN}; CREATE TABLE t_new (LIKE t INCLUDING ALL); INSERT INTO t_new VALUES (2, 20)");
     let (database, engine) = replicating(&schema, "TABLE t, t_new").await;

@@ -27,9 +27,6 @@ use crate::report::StatusReporter;
 
 /// How often the complete time is recorded while no view changes. Changes are written at once.
 const IDLE_COMMIT_EVERY: Duration = Duration::from_secs(1);
-/// A sink is not shown as running once one transaction has taken this long. The transaction goes on, since it may rightly
-/// take hours, but a server that is paused looks just the same.
-const STALLED_AFTER: Duration = Duration::from_secs(15);
 
 /// One instance of a sink, which has fenced all earlier instances.
 struct PostgresSink<'a> {
@@ -96,7 +93,7 @@ impl PostgresSink<'_> {
             };
             let is_applied = match advance {
                 Some(advance) if advance.updates.is_empty() && committed_at.elapsed() < IDLE_COMMIT_EVERY => continue,
-                Some(advance) => reporting_stall(self.reporter, self.apply(advance, &mut subscription)).await?,
+                Some(advance) => self.reporter.reporting_stall(self.apply(advance, &mut subscription)).await?,
                 None => false,
             };
             if !is_applied {
@@ -212,14 +209,4 @@ impl PostgresSink<'_> {
         self.reporter.delivered(time);
         Ok(())
     }
-}
-
-/// Awaits a `transaction`, and stops reporting the sink as running if it takes [`STALLED_AFTER`].
-async fn reporting_stall<T>(reporter: &StatusReporter, transaction: impl Future<Output = T>) -> T {
-    let mut transaction = std::pin::pin!(transaction);
-    if let Ok(outcome) = tokio::time::timeout(STALLED_AFTER, &mut transaction).await {
-        return outcome;
-    }
-    reporter.recovering();
-    transaction.await
 }

@@ -1,0 +1,13 @@
+# A source whose server was paused said that it was running
+
+**How it showed.** The PostgreSQL process that answers a source's checks of the catalog was stopped by a signal. The source
+applied nothing, and still said `running` after 75 s.
+
+**Cause.** It is that of [found-335](bug-found-335-sink-that-waits-is-shown-as-running.md), whose fix covered only sinks. The
+source's limit on silence covers only the connection that carries the stream.
+
+**Fix.** A source that has waited 15 s to measure its lag is shown as `starting`, which counts as stalled. It goes on waiting.
+
+**Test.** `a_source_whose_check_gets_no_answer_is_not_shown_as_running` in `testing/program/cluster/postgres/changes.rs`.
+
+**Cost.** None.
