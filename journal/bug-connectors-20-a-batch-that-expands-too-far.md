@@ -18,3 +18,12 @@ A patched copy of the library would have had to be kept in the repository, and a
 A fetch asks for about an 8,000th of the budget, so a distant broker is read more slowly. A million small records took 3.2 s in place of 2.2 s with 256 MiB, and no longer with 4 GiB.
 The wrappers are the program's only unsafe code, work only on Linux, and depend on four internal signatures, which must be compared when librdkafka is upgraded. Its version is pinned for that reason.
 The limits hold for each connection to a broker. A batch in Snappy is not measured, and expands at most 22 times.
+
+**Review.** A second reader compared the four wrappers line by line with librdkafka 2.16's source, and found no fault of memory
+safety: the signatures match, the input is never null, and no slice is used once the library may change it. A real broker was
+then sent 43 batches made by hand, in every codec, with several members or frames, empty, cut short, with bytes after them,
+and expanding to 400 MB. It rejected 16. The rest showed three bugs: [found-460](bug-found-460-gzip-of-several-members.md),
+[found-461](bug-found-461-gzip-that-cannot-be-measured.md) and [found-462](bug-found-462-bytes-after-a-frame-of-lz4.md). Each
+is now read whole or refused. A batch that is damaged on the broker's disk stops the source with an error about its checksum.
+With the checksum forged too, gzip, LZ4 and zstd were refused. Snappy expanded to malformed records, at which the source stayed
+`running` without going on. A broker rejects such records when they are sent, so we left that.

@@ -17,3 +17,7 @@ A name passes if it belongs to another object by now, and a temporary object may
 **Cost.** A commit takes one more query for each such column that it has values of. A value within a domain or a
 composite is checked by a cast, so one that names an overloaded function, or a schema that the source may not use, takes
 [a scan of the table](bug-found-410-snapshot-for-each-commit.md).
+
+**Review.** A second reader tried a name with quotes, a backslash and a comma in an array, a domain that names a table in a schema
+which the source may not use, `ANALYZE` and `VACUUM FREEZE`. The rows were right, with no needless snapshot. TOAST tables,
+overloaded functions and tables that hide others gave wrong names, which found-331 now describes.

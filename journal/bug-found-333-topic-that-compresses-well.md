@@ -9,3 +9,7 @@
 **Test.** `a_sink_reads_back_a_topic_that_compresses_well_within_its_memory` in `testing/program/cluster/kafka/sinks.rs`.
 
 **Cost.** With little memory, reading a topic back takes more round trips.
+
+**Review.** A second reader read the limits against librdkafka's source, and had a source with `--memory 256MiB` read records
+of 400 kB, twelve times the size of its fetches, from 40 partitions. All arrived, and the peak was 108 MiB. The sink was not
+attacked beyond its test.

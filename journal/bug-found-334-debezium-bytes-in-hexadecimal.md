@@ -12,3 +12,6 @@ so the manual asks for the default.
 **Test.** `bytes_that_may_be_in_hexadecimal_are_refused` in `crates/connectors/src/kafka/source/tests.rs`.
 
 **Cost.** With `binary.handling.mode = base64`, one value of three bytes in 256 is refused too, and far fewer longer ones.
+
+**Review.** A second reader ran Debezium with `binary.handling.mode = hex`, on values of one, two and four bytes, an array and an
+empty value. The empty value was stored rightly, and the others were refused.

@@ -10,3 +10,7 @@
 `testing/program/cluster/kafka/sources.rs`.
 
 **Cost.** Such a table is read in smaller batches, even if its records have every column.
+
+**Review.** A second reader tried other large defaults. A constant one peaked at 134 MiB, and a wide `char` and a large array are
+refused when the table is created. One that calls `now()` still overran the memory, which is
+[found-463](bug-found-463-large-default-that-calls-now.md).

@@ -10,3 +10,6 @@ that named a table in a schema which the source may not use, a domain in such a 
 **Test.** `a_name_that_cannot_be_read_back_leads_to_no_snapshot` in `testing/program/cluster/postgres/changes.rs`.
 
 **Cost.** A commit with such a value has PostgreSQL read that column of the whole table. It still leads to a snapshot if the table no longer holds the value.
+
+**Review.** A second reader, as a user without the right to use a schema, inserted and updated a row whose domain named a table in
+it, which led to no snapshot. A table that came and went in that schema led to one, and the rows were right.
