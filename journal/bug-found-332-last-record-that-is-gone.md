@@ -19,5 +19,5 @@ way. The source also goes on if it may not see the topic's settings.
 record and was then turned off.
 
 **Review.** A second reader tried to make a healthy source stop, on a plain, a compacted and a trimmed topic whose transactions
-were committed and aborted in turn, with pauses and 15 kills of the broker. No source stopped for good. After one kill the
+were committed and aborted in turn, with pauses and kills of the broker. No source stopped for good. After one kill the
 broker itself gave an aborted record as committed, to an independent consumer too.

@@ -79,3 +79,14 @@ Single transactions that insert rows of four columns and about 100 bytes were se
 
 **A wrong guess.** We expected killing gateways under load to expose a source that confirms too early. A planted bug survived that, because the window is only a tick in each second. It also
 survived a stopped log while PostgreSQL was killed too, since PostgreSQL then forgets recent confirmations. The fault test now has a stage that stops the log and leaves PostgreSQL running.
+
+## Random workloads after the last fixes
+
+Two random workloads were run on new seeds, for 200 s each, after the fixes of found-331 and found-460 to found-464. Neither gave a wrong answer, and every connector caught up.
+
+| workload | seed | on | answers compared |
+| --- | --- | --- | --- |
+| Transactions through a source, views and a sink, with pauses and crashes on both sides | 4601 | `serve` | 5,622 |
+| The same | 4602 | a cluster of 12 | 5,372 |
+| Operations on two archives, with alterations and outages | 4603 | `serve` | 448 |
+| The same | 4604 | `serve` | 540 |
