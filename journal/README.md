@@ -223,6 +223,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-321](bug-found-321-answers-of-commits.md): The answers of requests that commit could exceed the readers' room
 - [found-322](bug-found-322-list-that-begins-with-a-subquery.md): A list after IN could not begin with a subquery
 - [found-323](bug-found-323-stalled-bodies.md): Stalled uploads could take 384 MiB under any budget
+- [found-330](bug-found-330-null-with-no-earlier-value.md): Debezium's null for an unchanged large value is stored if the table lacks that value (open)
+- [found-331](bug-found-331-name-that-another-object-has.md): A source kept a name that another object has by now (partly open)
 - [found-332](bug-found-332-last-record-that-is-gone.md): A source skipped records of a restored partition if its last offset had no record any more
 - [found-333](bug-found-333-topic-that-compresses-well.md): A sink overran the memory when it read back a topic that compresses well
 - [found-334](bug-found-334-debezium-bytes-in-hexadecimal.md): Debezium's bytes in hexadecimal were read as Base64
@@ -252,6 +254,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write
 - [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overrun a worker's budget together
 - [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
+- [found-460](bug-found-460-gzip-of-several-members.md): A Kafka source lost the records after the first member of a gzip batch
+- [found-461](bug-found-461-gzip-that-cannot-be-measured.md): A gzip batch with a very long header passed the limit on its size
+- [found-462](bug-found-462-bytes-after-a-frame-of-lz4.md): Bytes after a frame of LZ4 stopped a Kafka source for good
+- [found-463](bug-found-463-large-default-that-calls-now.md): A backlog for a table whose large default calls `now()` overran the memory
+- [found-464](bug-found-464-source-that-waits-is-shown-as-running.md): A source whose server was paused said that it was running
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
