@@ -12,8 +12,6 @@ use serde::{Deserialize, Serialize};
 use super::{ApiClient, Problem, percent_encoded, problem, refusal};
 
 pub(crate) const ARROW: &str = "application/vnd.apache.arrow.stream";
-/// No whole batch has a sequence this high.
-const FIRST_PART_SEQUENCE: u64 = 1 << 48;
 
 /// Sends numbered batches, one at a time. A resend is therefore always of the latest batch, whose outcome the engine
 /// remembers.
@@ -90,23 +88,28 @@ impl BatchProducer {
         self.offer_again(upload).await
     }
 
+    /// A producer for the parts of the last batch, if no batch has more than `max_parts`. It has a name of its own, so that
+    /// the parts neither change the sequences of later batches nor make the engine forget the last batch's receipt.
+    pub(crate) fn for_parts(&self, max_parts: usize) -> Self {
+        Self {
+            client: self.client.clone(),
+            name: format!("{}-parts", self.name),
+            sequence: self.sequence * max_parts as u64,
+        }
+    }
+
+    /// Moves on to the next sequence, without sending anything.
+    pub(crate) fn skip(&mut self) {
+        self.sequence += 1;
+    }
+
     /// Sends a batch under the same sequence as the last.
     pub(crate) async fn offer_again(&self, upload: &BatchUpload) -> Result<UploadOutcome> {
-        self.offer_as(self.sequence, upload).await
-    }
-
-    /// Sends a further part of the last batch, which has at most `parts` of those. They count from 0, and have sequences of
-    /// their own, so that later batches have the same sequences whether or not this one was divided.
-    pub(crate) async fn offer_part(&self, part: usize, parts: usize, upload: &BatchUpload) -> Result<UploadOutcome> {
-        self.offer_as(FIRST_PART_SEQUENCE + self.sequence * parts as u64 + part as u64, upload).await
-    }
-
-    async fn offer_as(&self, sequence: u64, upload: &BatchUpload) -> Result<UploadOutcome> {
         let request = |address: &str| {
             (self.client.request(Method::POST, address, &upload.path))
                 .header(CONTENT_TYPE, upload.content_type)
                 .header("Deltaflow-Producer", &self.name)
-                .header("Deltaflow-Sequence", sequence)
+                .header("Deltaflow-Sequence", self.sequence)
                 .body(upload.body.clone())
         };
         let (status, body) = self.client.send_with_retries(self.client.gateways.timeout(), request).await?;

@@ -6,7 +6,10 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use arrow_array::{Int64Array, RecordBatch, StringArray, StructArray};
+use arrow_array::builder::{ListBuilder, StringViewBuilder};
+use arrow_array::types::Int32Type;
+use arrow_array::{ArrayRef, DictionaryArray, Int64Array, RecordBatch, StringArray, StringViewArray, StructArray};
+use deltaflow_model::CommitTime;
 use itertools::Itertools;
 use parquet::arrow::ArrowWriter;
 use serde_json::json;
@@ -220,12 +223,76 @@ async fn a_parquet_batch_that_is_too_large_is_loaded_in_parts_and_only_once_what
     let (mut server, client) = launch_within(&data, "200MiB").await;
     client.sql(SCHEMA).await.expect(200);
     let stopped = load(&client, "many").await;
-    assert!(stopped.starts_with("row 25500: ") && stopped.contains("the first 25,000 rows are loaded"), "{stopped}");
+    assert!(stopped.starts_with("row 25500: ") && stopped.contains("the first 25,250 rows are loaded"), "{stopped}");
     server.kill().await.unwrap();
 
     let (_server, client) = launch_within(&data, "1GiB").await;
-    assert_eq!(load(&client, "25500").await, "15,100 rows loaded, 25,000 loaded before, 0 refused\n");
+    assert_eq!(load(&client, "25500").await, "14,850 rows loaded, 25,250 loaded before, 0 refused\n");
     assert!(client.get("/v1/views/totals").await.text.contains("[[40100,40100]]"));
+}
+
+#[tokio::test]
+async fn very_wide_parquet_rows_are_loaded_however_their_strings_are_stored() {
+    let folder = TempDir::new().unwrap();
+    let (_server, client) = launch_within(&folder.path().join("data"), "200MiB").await;
+    // Together these rows take 22 MB, and a batch may have 20 MiB.
+    let notes = Vec::from_iter((0..220).map(|n| format!("{n:05}").repeat(20_000)));
+    let mut lists = ListBuilder::new(StringViewBuilder::new());
+    notes.iter().for_each(|note| lists.append_value([Some(note)]));
+    let cases: [(&str, ArrayRef); 4] = [
+        ("text", Arc::new(StringArray::from_iter_values(&notes))),
+        ("text", Arc::new(StringViewArray::from_iter_values(&notes))),
+        ("text", Arc::new(DictionaryArray::<Int32Type>::from_iter(notes.iter().map(String::as_str)))),
+        ("text[]", Arc::new(lists.finish())),
+    ];
+    for (ty, column) in cases {
+        client.sql(&format!("DROP TABLE IF EXISTS t; CREATE TABLE t (note {ty})")).await.expect(200);
+        let file = parquet(&RecordBatch::try_from_iter([("note", column)]).unwrap());
+        fs::write(folder.path().join("t.parquet"), file).unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+        command.args(["load", "t", "t.parquet", "--http", &client.address.to_string()]).env_remove("DELTAFLOW_TOKEN");
+        let output = command.current_dir(&folder).kill_on_drop(true).output().await.unwrap();
+        assert_eq!(output.stdout, b"220 rows loaded, 0 loaded before, 0 refused\n", "{output:?}");
+        assert_eq!(client.rows("SELECT count(DISTINCT substr(note::text, 1, 10)) FROM t").await, json!([[220]]));
+    }
+}
+
+/// An engine whose table has so many columns that no gateway decodes 20,000 short rows at once.
+async fn engine_with_wide_table() -> Engine {
+    let columns = (0..200).map(|n| format!("c{n} text")).join(", ");
+    Engine::with(&SCHEMA.replace("note text", &columns)).await
+}
+
+#[tokio::test]
+async fn a_load_in_parts_carries_on_after_the_receipts_of_its_earlier_parts_are_forgotten() {
+    let engine = engine_with_wide_table().await;
+    let file = (1..=40_000).map(|n| format!("{{\"n\":{n}}}\n")).join("");
+    let one_bad_row = file.replace(":39900}", ":true}");
+    let stopped = load(&engine, "t.jsonl", one_bad_row.replace(":39600}", ":true}"), &[]).await;
+    assert!(stopped.starts_with("row 39600: ") && stopped.contains("the first 39,500 rows are loaded"), "{stopped}");
+
+    // Receipts are kept for 260 ticks that each follow a pause. Older ones are dropped when their producer next sends rows.
+    engine.sql("CREATE TABLE other (n int)").await.expect(200);
+    for _ in 0..300 {
+        let stamp = engine.csv("other", "n\n1").await.time();
+        engine.clock.set(CommitTime(stamp + 1_000));
+    }
+    let stopped = load(&engine, "t.jsonl", one_bad_row, &[]).await;
+    assert!(stopped.contains("the first 39,750 rows are loaded"), "{stopped}");
+    let report = load(&engine, "t.jsonl", &file, &[]).await;
+    assert!(report.starts_with("250 rows loaded, 39,750 loaded before") && report.contains("unchecked"), "{report}");
+    assert!(engine.get("/v1/views/totals").await.text.contains("[[40000,40000]]"));
+}
+
+#[tokio::test]
+async fn a_batch_whose_first_parts_are_refused_is_loaded_once() {
+    let engine = engine_with_wide_table().await;
+    let file = format!("n\n{}{}\n", "many\n".repeat(600), (601..=20_000).join("\n"));
+    let report = load(&engine, "t.csv", &file, &["--skip-bad-rows"]).await;
+    assert!(report.contains("\n19,400 rows loaded, 0 loaded before, 600 refused\n"), "{report}");
+    let report = load(&engine, "t.csv", &file, &["--skip-bad-rows"]).await;
+    assert!(report.contains("\n0 rows loaded, 19,400 loaded before, 600 refused\n"), "{report}");
+    assert!(engine.get("/v1/views/totals").await.text.contains("[[19400,19400]]"));
 }
 
 fn parquet(rows: &RecordBatch) -> Vec<u8> {

@@ -22,11 +22,8 @@ use crate::producer::ARROW;
 pub(super) const CSV: &str = "text/csv";
 pub(super) const NDJSON: &str = "application/x-ndjson";
 
-/// The most rows in a batch. This is well within a gateway's limit, unless Parquet rows are over 1 kB each.
-const MAX_BATCH_ROWS: usize = 20_000;
-/// A batch of Parquet rows that is too large is sent in parts of this many. A gateway remembers the answers to all of them.
-const PART_ROWS: usize = 1_000;
-pub(super) const MAX_PARTS: usize = MAX_BATCH_ROWS / PART_ROWS;
+/// The most rows in a batch. One that a gateway finds too large is sent in [parts](super::parts).
+pub(super) const MAX_BATCH_ROWS: usize = 20_000;
 /// A batch of text ends with the row that takes it past this size.
 const ENOUGH_BYTES: usize = 8 << 20;
 
@@ -42,6 +39,8 @@ pub(super) struct FileBatch {
     pub body: Bytes,
     /// The same rows, if they are from a Parquet file.
     pub columns: Option<RecordBatch>,
+    /// If the rows are text, where in the body the header ends, and then where each row does.
+    pub ends: Vec<usize>,
     /// In the first batch of a Parquet file of which some columns are not read, the body that all the columns make.
     pub whole_body: Option<Bytes>,
     pub content_type: &'static str,
@@ -115,22 +114,13 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
             content_type: ARROW,
             rows: rows.num_rows(),
             columns: Some(rows),
+            ends: Vec::new(),
             progress,
         })
     })))
 }
 
 impl FileBatch {
-    /// The number of rows and the body of each part, if this batch can be divided.
-    pub(super) fn parts(&self) -> impl Iterator<Item = (usize, Bytes)> {
-        self.columns.iter().filter(|_| self.rows > PART_ROWS).flat_map(|columns| {
-            (0..self.rows).step_by(PART_ROWS).map(|first| {
-                let rows = PART_ROWS.min(self.rows - first);
-                (rows, arrow_stream(&columns.slice(first, rows)))
-            })
-        })
-    }
-
     /// The bodies that these rows made when the table had only the first few of the `wanted` columns, widest first.
     pub(super) fn narrower_bodies<'a>(&'a self, wanted: &'a [String]) -> impl Iterator<Item = Bytes> + 'a {
         self.columns.iter().flat_map(move |rows| {
@@ -150,14 +140,17 @@ impl TextFile {
     fn read_batch(&mut self) -> Result<Option<FileBatch>> {
         let mut body = self.header.clone();
         let mut rows = 0;
+        let mut ends = vec![body.len()];
         while rows < MAX_BATCH_ROWS && body.len() < ENOUGH_BYTES && self.read_row(&mut body)? {
             rows += 1;
+            ends.push(body.len());
         }
         let content_type = if self.csv.is_some() { CSV } else { NDJSON };
         let progress = self.progress.fraction();
         Ok((rows > 0).then(|| FileBatch {
             body: body.into(),
             columns: None,
+            ends,
             whole_body: None,
             content_type,
             rows,

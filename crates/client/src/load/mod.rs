@@ -8,6 +8,7 @@
 
 mod batches;
 mod inputs;
+mod parts;
 mod suggest;
 
 use std::collections::HashMap;
@@ -22,12 +23,14 @@ use itertools::Itertools;
 use tokio::task::{block_in_place, spawn_blocking};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::batches::{Batches, FileBatch, FileFormat, MAX_PARTS};
+use self::batches::{Batches, FileBatch, FileFormat, MAX_BATCH_ROWS};
 use self::inputs::LoadInput;
 use crate::producer::{Refused, UploadOutcome};
 use crate::{ApiClient, BatchProducer, BatchUpload, ConnectOptions, Problem};
 
 const MAX_REFUSALS_SHOWN: u64 = 10;
+/// No gateway accepts a larger body, under any budget.
+const MAX_BODY_BYTES: usize = 64 << 20;
 
 /// The number of digits after the tilde in a token that `CREATE TOKEN` made.
 const SECRET_DIGITS: usize = 48;
@@ -176,8 +179,9 @@ impl Loader {
 
     /// Sends a batch, in parts if it is too large or an earlier run has found it so.
     ///
-    /// The first part takes the batch's own sequence, and no other is sent until that one has been applied. So no later run
-    /// can apply the whole batch as well, even at a gateway that has more memory.
+    /// Parts are sent under the batch's own sequence until one has been applied. So no later run can apply the whole batch
+    /// as well, even at a gateway that has more memory. The other parts have a producer of their own, so the engine keeps
+    /// the receipt of that one until the load has gone on to later batches.
     async fn deliver(
         &self,
         producer: &mut BatchProducer,
@@ -185,23 +189,43 @@ impl Loader {
         tally: &mut LoadTally,
         bar: &ProgressBar,
     ) -> Result<()> {
-        let whole = self.offer(producer, batch).await;
-        let may_be_divided = matches!(whole, Ok(UploadOutcome::TooLarge(_) | UploadOutcome::Conflict));
-        let mut parts = batch.parts();
-        let Some((rows, body)) = may_be_divided.then(|| parts.next()).flatten() else {
-            return self.count(whole, batch.rows, tally, bar);
-        };
-        let upload = |body| BatchUpload { path: self.path.clone(), content_type: batch.content_type, body };
-        let names_the_file = tally.passed == 0;
-        match producer.offer_again(&upload(body)).await {
-            first @ Ok(UploadOutcome::Applied(_)) => self.count(first, rows, tally, bar)?,
-            Ok(UploadOutcome::Refused(problem)) if !self.stops_at(&problem) => {
+        if batch.body.len() > MAX_BODY_BYTES {
+            producer.skip();
+        } else {
+            let whole = self.offer(producer, batch).await;
+            if !matches!(whole, Ok(UploadOutcome::TooLarge(_) | UploadOutcome::Conflict)) {
                 return self.count(whole, batch.rows, tally, bar);
             }
-            other => return self.count(other, batch.rows, tally, bar),
         }
-        for (part, (rows, body)) in parts.enumerate() {
-            match producer.offer_part(part, MAX_PARTS - 1, &upload(body)).await {
+        let upload = |body| BatchUpload { path: self.path.clone(), content_type: batch.content_type, body };
+        let names_the_file = tally.passed == 0;
+        let mut parts = parts::of(batch);
+        let mut part_producer = producer.for_parts(MAX_BATCH_ROWS);
+        // These rows precede the part that an earlier run applied first, if there is one, and so that run had them refused.
+        let mut conflicting_rows = 0;
+        let mut rows_left = batch.rows;
+        let (outcome, rows) = loop {
+            let Some((rows, body)) = parts.next() else {
+                return if conflicting_rows > 0 {
+                    self.count(Ok(UploadOutcome::Conflict), 0, tally, bar)
+                } else {
+                    Ok(())
+                };
+            };
+            part_producer.skip();
+            match producer.offer_again(&upload(body)).await {
+                applied @ Ok(UploadOutcome::Applied(_)) => break (applied, rows),
+                Ok(UploadOutcome::Conflict) => conflicting_rows += rows,
+                old @ Ok(UploadOutcome::AppliedLongAgo) => return self.count(old, rows_left, tally, bar),
+                other => self.count(other, rows, tally, bar)?,
+            }
+            rows_left -= rows;
+        };
+        tally.refused += conflicting_rows as u64;
+        tally.passed += conflicting_rows as u64;
+        self.count(outcome, rows, tally, bar)?;
+        for (rows, body) in parts {
+            match part_producer.offer(&upload(body)).await {
                 Ok(UploadOutcome::Refused(problem)) if names_the_file && self.stops_at(&problem) => {
                     bar.suspend(|| tally.note(&problem.rows));
                     bail!(
