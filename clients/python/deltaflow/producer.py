@@ -10,11 +10,15 @@ from urllib.parse import quote
 
 from .client import Client, Failure, to_json
 
+ARROW = "application/vnd.apache.arrow.stream"
 # A gateway recalls the answer to each of a producer's latest batches, so resending can go on for this long.
 GIVE_UP_AFTER_S = 600
 MAX_BATCH_ROWS = 100_000
 # A quarter of what a gateway takes, since rows are larger once they are decoded.
 MAX_BATCH_BYTES = 16 << 20
+# A batch that is too large all the same, as for a gateway with little memory, is sent in parts that any gateway takes.
+MAX_PART_ROWS = 250
+MAX_PART_BYTES = 2 << 20
 
 
 @dataclass(frozen=True)
@@ -60,19 +64,37 @@ class Producer:
 
         is_pandas = type(frame).__module__.startswith("pandas")
         rows = pyarrow.Table.from_pandas(frame, preserve_index=False) if is_pandas else pyarrow.table(frame)
-        receipts = []
-        for batch in _batches(rows):
-            body = pyarrow.BufferOutputStream()
-            with pyarrow.ipc.new_stream(body, batch.schema) as writer:
-                writer.write_table(batch)
-            receipts.append(self._send(table, "", "application/vnd.apache.arrow.stream", body.getvalue().to_pybytes()))
+        return [receipt for batch in _batches(rows, MAX_BATCH_ROWS, MAX_BATCH_BYTES) for receipt in self._insert_batch(table, batch)]
+
+    def _insert_batch(self, table: str, batch: Any) -> list[Receipt]:
+        """Sends an Arrow table as one batch, or in parts if it is too large or an earlier run has found it so.
+
+        The first part takes the batch's own sequence, so that no later run can apply the whole batch as well. The others
+        have a producer of their own, so that later batches have the same sequences whether or not this one was divided.
+        """
+        sequence = self._take_sequence()
+        try:
+            return [self._send_as(self.name, sequence, table, "", ARROW, _arrow_stream(batch))]
+        except Failure as failure:
+            if failure.code not in ("too_large", "sequence_conflict"):
+                raise
+        first, *others = _batches(_without_dictionaries(batch), MAX_PART_ROWS, MAX_PART_BYTES)
+        receipts = [self._send_as(self.name, sequence, table, "", ARROW, _arrow_stream(first))]
+        if not receipts[0].is_forgotten:
+            for number, part in enumerate(others, start=sequence * MAX_BATCH_ROWS % (1 << 62)):
+                receipts.append(self._send_as(f"{self.name}-parts", number, table, "", ARROW, _arrow_stream(part)))
         return receipts
 
-    def _send(self, table: str, options: str, content_type: str, body: bytes) -> Receipt:
+    def _take_sequence(self) -> int:
         with self._numbering:
-            sequence = self.next_sequence
             self.next_sequence += 1
-        headers = {"Content-Type": content_type, "Deltaflow-Producer": self.name, "Deltaflow-Sequence": str(sequence)}
+            return self.next_sequence - 1
+
+    def _send(self, table: str, options: str, content_type: str, body: bytes) -> Receipt:
+        return self._send_as(self.name, self._take_sequence(), table, options, content_type, body)
+
+    def _send_as(self, name: str, sequence: int, table: str, options: str, content_type: str, body: bytes) -> Receipt:
+        headers = {"Content-Type": content_type, "Deltaflow-Producer": name, "Deltaflow-Sequence": str(sequence)}
         try:
             answer = self._client.retry(f"/v1/tables/{quote(table, safe='')}/rows{options}", body, headers, GIVE_UP_AFTER_S)
         except Failure as failure:
@@ -87,10 +109,27 @@ def _lines(rows: Iterable[Mapping[str, Any]]) -> bytes:
     return "\n".join(to_json(dict(row)) for row in rows).encode()
 
 
-def _batches(rows: Any) -> Iterator[Any]:
-    """Halves an Arrow table until each part fits in a batch."""
-    if len(rows) > MAX_BATCH_ROWS or (rows.nbytes > MAX_BATCH_BYTES and len(rows) > 1):
-        yield from _batches(rows[: len(rows) // 2])
-        yield from _batches(rows[len(rows) // 2 :])
+def _batches(rows: Any, max_rows: int, max_bytes: int) -> Iterator[Any]:
+    """Halves an Arrow table until each part is within these limits."""
+    if len(rows) > max_rows or (rows.nbytes > max_bytes and len(rows) > 1):
+        yield from _batches(rows[: len(rows) // 2], max_rows, max_bytes)
+        yield from _batches(rows[len(rows) // 2 :], max_rows, max_bytes)
     elif len(rows) > 0:
         yield rows
+
+
+def _without_dictionaries(rows: Any) -> Any:
+    """The same Arrow table with its values written out, since each slice would have a whole dictionary."""
+    import pyarrow
+
+    fields = [field.with_type(field.type.value_type) if pyarrow.types.is_dictionary(field.type) else field for field in rows.schema]
+    return rows.cast(pyarrow.schema(fields))
+
+
+def _arrow_stream(rows: Any) -> bytes:
+    import pyarrow
+
+    body = pyarrow.BufferOutputStream()
+    with pyarrow.ipc.new_stream(body, rows.schema) as writer:
+        writer.write_table(rows)
+    return bytes(body.getvalue().to_pybytes())

@@ -7,15 +7,18 @@ import json
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import pyarrow
 from deltaflow import Client, Producer
 
 answers = []
 bodies = []
+origins = []
 
 
 class Gateway(BaseHTTPRequestHandler):
     def do_POST(self):
         bodies.append(self.rfile.read(int(self.headers.get("Content-Length", 0))))
+        origins.append((self.headers["Deltaflow-Producer"], self.headers["Deltaflow-Sequence"]))
         self.wfile.write(answers.pop(0).encode())
 
     do_GET = do_POST
@@ -47,3 +50,12 @@ assert producer.insert("t", [{"a": 1}]).time == 7
 answers += [answer(409, {"error": {"code": "already_applied", "message": "long ago"}}), answer(200, {"time": 9})]
 receipt = producer.insert("t", [{"a": 1}])
 assert (receipt.time, receipt.duplicate, receipt.is_forgotten) == (9, True, True)
+
+# A batch that is too large goes in parts, and in the same ones when a later run finds its sequence used by the first.
+frame = pyarrow.table({"n": range(1_000), "note": pyarrow.array(["x"] * 1_000).dictionary_encode()})
+for status, code in [(413, "too_large"), (409, "sequence_conflict")]:
+    producer.name, producer.next_sequence = "p", 7
+    answers += [answer(status, {"error": {"code": code, "message": ""}})] + [APPLIED] * 4
+    assert len(producer.insert_frame("t", frame)) == 4 and producer.next_sequence == 8
+    assert origins[-5:] == [("p", "7"), ("p", "7"), ("p-parts", "700000"), ("p-parts", "700001"), ("p-parts", "700002")]
+    assert pyarrow.concat_tables(pyarrow.ipc.open_stream(body).read_all() for body in bodies[-4:]).to_pydict() == frame.to_pydict()
