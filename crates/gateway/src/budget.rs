@@ -62,12 +62,19 @@ impl Allowance {
         let spare_bytes =
             (others + self.bytes + bytes).saturating_mul(SPARE_FOR_EACH_BYTE).min(limit_bytes / 4).max(others);
         let spend = |spent: usize| spent.checked_add(bytes).filter(|&total| total + spare_bytes <= *limit_bytes);
-        spent_bytes.fetch_update(Relaxed, Relaxed, spend).map_err(|_| {
-            Error::new(Code::Overloaded, "this node holds as much unfinished input as it may")
-                .with_hint("Send it again shortly, or to another node.")
-        })?;
+        spent_bytes.fetch_update(Relaxed, Relaxed, spend).map_err(|_| exhausted())?;
         self.add(bytes);
         Ok(())
+    }
+
+    /// The same, but a limited token holds at most half of the budget, even if one of its requests is that large.
+    pub(crate) fn grow_within_half(&mut self, bytes: usize) -> Result<()> {
+        let held_bytes = self.charge.as_ref().map(|charge| charge.others() + self.bytes + bytes);
+        if held_bytes.is_some_and(|held| held > self.budget.limit_bytes / 2) {
+            Err(exhausted())
+        } else {
+            self.grow(bytes)
+        }
     }
 
     /// Takes `bytes` more even if the budget lacks them, for what cannot be refused. Later requests find less room.
@@ -123,6 +130,11 @@ impl Drop for AccountCharge {
     fn drop(&mut self) {
         self.total.fetch_sub(self.amount, Relaxed);
     }
+}
+
+fn exhausted() -> Error {
+    Error::new(Code::Overloaded, "this node holds as much unfinished input as it may")
+        .with_hint("Send it again shortly, or to another node.")
 }
 
 /// As much of an error's `text` as is sent. It may quote a name of any length, and no budget counts it while it is unread.

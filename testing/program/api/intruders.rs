@@ -786,6 +786,27 @@ async fn the_input_buffer_is_smaller_under_a_small_budget() {
 }
 
 #[tokio::test]
+async fn one_token_holds_at_most_half_of_the_room_for_bodies() {
+    let data = TempDir::new().unwrap();
+    let program = Command::new(env!("CARGO_BIN_EXE_deltaflow"));
+    let (_server, client) = launch_with(program, data.path(), &["--memory=200MiB", "--token=sesame"]).await;
+    let owner = client.bearing("sesame");
+    let schema = "CREATE TABLE t (n int); CREATE ROLE scanner; GRANT INSERT ON t TO scanner";
+    let tokens = owner.rows(&format!("{schema}; CREATE TOKEN thief, truck FOR ROLE scanner")).await;
+    let [thief, truck] = [0, 1].map(|row| tokens[row][1].as_str().unwrap());
+    let body = |mib: usize| format!("n\n1{}", "\n".repeat((mib << 20) - 3));
+
+    let mut stalled = tokio::net::TcpStream::connect(client.address).await.unwrap();
+    let head = "POST /v1/tables/t/rows HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: 20000000";
+    let request = format!("{head}\r\nAuthorization: Bearer {thief}\r\n\r\n{}", body(10));
+    stalled.write_all(request.as_bytes()).await.unwrap();
+    while !owner.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {}\n", 10 << 20)) {}
+    // The room is 40 MiB, so this batch fits only for another token.
+    client.bearing(thief).csv("t", &body(11)).await.fails(429, "overloaded");
+    client.bearing(truck).csv("t", &body(11)).await.expect(200);
+}
+
+#[tokio::test]
 async fn an_error_does_not_quote_a_huge_name_whole() {
     let depot = Depot::open().await;
     let query = format!("SELECT {}", "x".repeat(1_000_000));

@@ -66,7 +66,7 @@ pub(super) async fn read(
             // A batch that is too large to be decoded must still fit, since it may be a resend of one that was applied.
             let counted = frame.len().min(gateway.decoding_room.max_input_bytes - body_allowance.bytes());
             if counted > 0 {
-                body_allowance.grow(counted)?;
+                body_allowance.grow_within_half(counted)?;
             }
             allowance.grow(frame.len())
         };
