@@ -251,7 +251,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-391](bug-found-391-one-token-fills-the-room-for-connections.md): One token's subscriptions locked out every other token, and the administrators
 - [found-392](bug-found-392-script-refused-for-its-last-write.md): A script that had committed was refused for the answer of its last write
 - [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overrun a worker's budget together
+- [found-394](bug-found-394-very-wide-parquet-rows.md): A Parquet file of very wide rows could not be loaded
 - [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
+- [found-470](bug-found-470-text-batches-too-large.md): A CSV or NDJSON file could no longer be loaded under a small budget
+- [found-471](bug-found-471-frames-too-large.md): The Python client could not insert some data frames under a small budget
+- [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
+- [found-473](bug-found-473-unfinished-requests.md): Unfinished HTTP requests are not counted
+- [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column cannot be read at once
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died

@@ -17,3 +17,6 @@ the fault `hostile-tokens` sends the cursor.
 of 19 kB took over 20 s, and a page could hold 10,000 rows of any size. Rows are now copied only when half of them can be dropped, and go through the disk beyond 16 MiB.
 A page of several rows that takes over 64 MiB is refused, which is the cost. The test is `a_page_of_wide_rows_is_sorted_through_the_disk_and_has_a_limit_in_bytes`
 in `testing/program/api/intruders.rs`.
+
+**Review.** A dashboard paged through 2,500 rows of 20 kB, with ties and equal rows, in three orders and with pages on both sides of 16 MiB. It got each row once, and the server took 233 MiB of 512.
+A scanner, a dashboard and a stranger were refused pages of what they have no grant for.

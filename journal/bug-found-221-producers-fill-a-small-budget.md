@@ -19,3 +19,6 @@ The case above now peaks at 219 MiB. With 2,000 connections, 43 batches from eac
 
 **Cost.** 256 MiB have room for about 21,000 producers, where they had room for 62,500 and a second room. From 512 MiB on the first room is as large as it was, and one owner gets three quarters of what it did.
 Once the memory is full, a known producer with many gaps or refused rows can get 413. Keeping receipts on disk would avoid that, and was not tried.
+
+**Review.** Under 256 MiB, 26,000 producers sent one batch each, four times over. The server was killed twice amid that, and twice after it had been idle for 35 s.
+19,175 producers had room and the others got 413. Every resend got its first stamp, and no row was there twice. In the code, a resend is recognised before room is asked for, and only batches that applied nothing are forgotten sooner.

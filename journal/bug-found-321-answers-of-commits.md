@@ -10,3 +10,5 @@ If an earlier part of a script over HTTP has committed and the last answer does 
 **Test.** `a_write_whose_answer_has_no_room_is_refused_before_it_commits` in `testing/program/api/many_clients.rs`.
 
 **Cost.** `RETURNING` may give at most a quarter of `--memory`, or 64 MiB, and fails as `overloaded` while slow readers fill their room.
+
+**Review.** A role left the answers of 25 writes unread, each with 10 MB of `RETURNING`. Seven were applied, the others got 429 and applied nothing, and the server took 220 MiB of 512.

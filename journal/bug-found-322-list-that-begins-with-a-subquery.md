@@ -9,3 +9,6 @@
 **Test.** The last query of `testing/engine/stories/subqueries.story`.
 
 **Cost.** None.
+
+**Review.** Eighteen lists were compared with PostgreSQL, after `IN` and after `NOT IN`. No answer differed. Two are refused as not supported: one that begins with `(VALUES (1))`, and one that begins with `((SELECT 1) UNION (SELECT 1))`.
+A role could not read a hidden table through such a list, in a query, a write, a view, a subscription or a signed token.

@@ -10,3 +10,6 @@ A batch that is too large to be decoded counts as the largest that can be, so th
 **Test.** `bodies_that_stop_arriving_take_no_more_than_half_of_a_small_budget` in `testing/program/api/ingest.rs`.
 
 **Cost.** Under a budget of less than 4 GiB, fewer large batches and scripts can be uploaded at once, and the others get 429.
+
+**Review.** Stalled bodies stayed within their room, but one token could hold three quarters of it, which is fixed as [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md).
+That entry also says which batches still get 429 beside a stalled upload.

@@ -11,3 +11,5 @@ so it may overdraw the buffer. A batch with many malformed rows reserves room fo
 **Test.** `unread_lists_of_refused_rows_count_against_a_tokens_share_of_the_input_buffer` in `testing/program/api/intruders.rs`.
 
 **Cost.** A client that leaves long responses unread gets 429 for its next batches.
+
+**Review.** The same attack with `?on_error=skip`, where the batches are applied, took 258 MiB of 512, and another token's batch was accepted meanwhile.

@@ -11,3 +11,5 @@ took it past 2,500 MiB. This is a sibling of [access-19](bug-access-19-write-gat
 
 **Cost.** With `--memory 1GiB`, a statement can read about 280,000 uncommitted rows of seven numbers, or half as many for a limited role or a table with a key.
 Twice as many used to fit. Each such statement nets its transaction's changes once more.
+
+**Review.** A role read 200,000 uncommitted rows directly, through a view, and thirty times in one query. The answers were right, and the peak was 206 MiB of 512. A view over a hidden table, and a table that the role may only write, were refused.

@@ -10,3 +10,5 @@ took 1,947 MiB. [access-05](bug-access-05-catalog-size.md) had limited only the 
 **Test.** `the_names_of_a_results_columns_are_limited_and_count_against_a_roles_memory` in `testing/program/api/intruders.rs`.
 
 **Cost.** `SELECT *` is refused for a table whose columns' names are longer than that in all. No table of PostgreSQL's has such names.
+
+**Review.** A thousand copies of `x.*`, and `*` over fifty copies of one subquery, were both refused before they took any memory to speak of.

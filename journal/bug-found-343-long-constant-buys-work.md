@@ -12,3 +12,5 @@ all that is ever allocated and not what is held at once. So an administrator's s
 **Test.** `a_long_constant_buys_a_role_no_more_work_than_its_memory_allows` in `testing/program/api/intruders.rs`.
 
 **Cost.** A role that passes an array of several hundred thousand elements may need a higher `MEMORY LIMIT`.
+
+**Review.** A role put a constant of 1.9 MB before a list of 1,500 expressions. That was refused as too complex, at 350 MiB of 512.

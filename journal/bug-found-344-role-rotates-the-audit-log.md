@@ -9,3 +9,5 @@
 **Test.** `a_role_cannot_push_an_administrators_definitions_out_of_the_audit_log` in `testing/program/api/intruders.rs`.
 
 **Cost.** The files may take 128 MiB more. One role can still push out another's records, and a listing still has only the latest 10,000. The process's own log has them all.
+
+**Review.** A role sent 1,500 long statements that dropped nothing. They went to the roles' file, and the administrator's file kept its `GRANT` and did not grow.

@@ -10,3 +10,5 @@
 **Test.** `the_input_buffer_is_smaller_under_a_small_budget` in `testing/program/api/intruders.rs`.
 
 **Cost.** Under a budget of less than 1 GiB, fewer large batches are held at once before others get 429. Several tokens together can still fill a budget of 256 MiB.
+
+**Review.** This was only read. Nothing was found in the limit itself. The smaller room for bodies had [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md).

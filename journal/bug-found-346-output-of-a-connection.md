@@ -10,3 +10,5 @@ It reached 881 MiB with 40 idle connections, each of which had once read a row o
 **Test.** `an_error_does_not_quote_a_huge_name_whole` and `an_idle_connection_does_not_keep_the_room_of_its_longest_row` in `testing/program/api/intruders.rs`.
 
 **Cost.** A connection allocates its buffer again for each very long row.
+
+**Review.** A role left 150 errors unread over HTTP, each for a name of 1.5 MB. The server took 131 MiB of 512, and answered another token. The change to PostgreSQL connections was only read.

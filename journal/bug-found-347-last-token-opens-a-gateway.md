@@ -11,3 +11,7 @@ This is a sibling of [access-12](bug-access-12-open-while-starting.md).
 
 **Cost.** That gateway then lets nobody in, until a token is created at another or it is restarted. The catalog does not record that it once had tokens,
 so a gateway that is started afterwards without a token of its own is open, as any new server is.
+
+**Review.** A server whose only token had expired refused strangers across two restarts without a token of its own.
+A gateway that starts with no token anywhere is open, and that breaks no promise. The contract asks for a token only if one is configured, and the manual describes this case.
+Such a gateway also refuses to listen beyond loopback without `--insecure`.

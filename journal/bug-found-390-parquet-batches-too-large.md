@@ -13,4 +13,7 @@ The first part takes the batch's own sequence, and the others have sequences fro
 **Cost.** Each such batch is first sent whole. A file is known by its first 20,000 rows, so if a bad row stops the load among those after some parts, a mended copy would repeat them. The command says so.
 A load that has divided a batch carries on only with the same options and columns.
 
-**Still open, as found-394.** A part is too large if its rows take 20 to 64 kB each, depending on `--memory`.
+A part of 1,000 rows could still be too large. The fix of [found-394](bug-found-394-very-wide-parquet-rows.md) changed the size of parts and their sequences.
+
+**Review.** Reading the code found no way to lose or repeat rows. It found that a batch whose first part was wholly refused stopped the load with 413, and that parts kept whole dictionaries.
+Both are fixed with found-394, whose entry lists the trials with interruptions and changes of budget.

@@ -10,3 +10,5 @@ and the server's own token could not log in by the PostgreSQL protocol. The fix 
 **Test.** `one_tokens_subscriptions_leave_room_for_other_tokens_and_all_leave_room_for_an_administrator` in `testing/program/api/many_clients.rs`.
 
 **Cost.** One token can have about 10,000 subscribers for each GiB, where it could have 12,000.
+
+**Review.** Under 256 MiB, one token opened subscriptions until it was refused, at 2,513. Another token could still subscribe, and the administrator could log in.

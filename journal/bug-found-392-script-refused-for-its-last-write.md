@@ -10,3 +10,5 @@ This is [found-285](bug-found-285-script-refused-after-its-commit.md) again, whi
 **Test.** `a_write_whose_answer_has_no_room_is_refused_before_it_commits` in `testing/program/api/many_clients.rs`.
 
 **Cost.** None.
+
+**Review.** With the readers' room full, such a script got 503, and only its first row was in the table. None of our clients resends a script on 503.

@@ -18,3 +18,6 @@ So that eviction comes first, the pages' minimum now stays low for up to eight m
 
 **Cost.** In 512 MiB, about a third of Marrow's 50,000 scans a second are admitted once the history has filled. One burst beyond the line holds back bulk loads for 12 s.
 A replica is spared only if the shard's other replica is over its budget too, as with all backpressure.
+
+**Review.** Connections held a process at 338 MiB of 256 for 150 s, while one client sent heavy and light batches. Light ones were taken throughout, heavy ones were taken again after 90 s, and each was applied once.
+In the code, only further growth slows input after that, so no steady or recurring overrun stops it for good.
