@@ -10,13 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use deltaflow_catalog::CatalogChange;
 use deltaflow_ir::Place;
-use deltaflow_model::Result;
+use deltaflow_model::{NARROW_ROW_BYTES, Result};
 use futures::future::try_join_all;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::BlobName;
 use crate::entry::TickEntry;
+use crate::flow_control::tick_weight_within;
 use crate::log::unreadable;
 use crate::segment::{Header, Segment, Write};
 use crate::share::Share;
@@ -61,6 +62,8 @@ struct PrefetchRoom {
     free_bytes: Arc<Semaphore>,
     /// The size of the largest recent segment once it is unpacked. Until one has been seen, it is taken to be large.
     segment_bytes: AtomicUsize,
+    /// A larger tick than this is fetched only once the one before it has been taken.
+    large_tick_bytes: usize,
 }
 
 impl Log {
@@ -71,10 +74,16 @@ impl Log {
 
     /// Reads the ticks that follow `position`, with all the rows that the shard at `place` needs, and as few others as
     /// possible.
-    pub fn read_share_after(&self, mut position: Position, place: Place) -> LogReader {
+    pub fn read_share_after(&self, position: Position, place: Place) -> LogReader {
+        self.read_share_within(position, place, usize::MAX)
+    }
+
+    /// Like [`read_share_after`](Self::read_share_after), but fetches ahead only what suits a process with this memory
+    /// budget.
+    pub fn read_share_within(&self, mut position: Position, place: Place, budget_bytes: usize) -> LogReader {
         let (sender, ticks) = mpsc::channel(PREFETCH_TICKS);
         let fetch = move |log: Self, entry| log.fetch_share(entry, place);
-        let mut fetched = self.prefetch(position.next, fetch, |(_, batches, _)| batches).boxed();
+        let mut fetched = self.prefetch(position.next, budget_bytes, fetch, |(_, batches, _)| batches).boxed();
         let fetcher = spawn(async move {
             let failure = loop {
                 let ((entry, batches, changing), room) = match fetched.next().await.expect("the log has no end") {
@@ -91,14 +100,15 @@ impl Log {
         LogReader { ticks, _fetcher: fetcher }
     }
 
-    pub(crate) fn fetched(&self, from: TickIndex) -> impl Stream<Item = Result<Fetched>> + use<> {
-        self.prefetch(from, Self::fetch_whole, |tick| &tick.batches).map_ok(|(tick, _)| tick)
+    pub(crate) fn fetched(&self, from: TickIndex, budget_bytes: usize) -> impl Stream<Item = Result<Fetched>> + use<> {
+        self.prefetch(from, budget_bytes, Self::fetch_whole, |tick| &tick.batches).map_ok(|(tick, _)| tick)
     }
 
     /// Yields each tick with its claim on the room for prefetching, which is to be dropped once the tick has been taken.
     fn prefetch<T, Fetch, F>(
         &self,
         from: TickIndex,
+        budget_bytes: usize,
         fetch: Fetch,
         batches_of: fn(&T) -> &Vec<Write>,
     ) -> impl Stream<Item = Result<(T, OwnedSemaphorePermit)>> + use<T, Fetch, F>
@@ -107,7 +117,7 @@ impl Log {
         F: Future<Output = Result<T>>,
     {
         let log = self.clone();
-        let room = Arc::new(PrefetchRoom::new());
+        let room = Arc::new(PrefetchRoom::within(budget_bytes));
         // Claims are made one after another, so no tick waits for room that a later one holds.
         let claimed = self.entries(from).and_then({
             let room = Arc::clone(&room);
@@ -126,10 +136,10 @@ impl Log {
         let segments = try_join_all(entry.segments().map(|segment| self.fetch(segment, entry.index))).await?;
         let bytes = segments.iter().map(Bytes::len).sum();
         let decode = move || {
-            let decode = |(blob, bytes): (&BlobName, &Bytes)| Segment::decode(bytes).map_err(unreadable(blob));
-            let segments: Vec<Segment> = entry.segments().zip(&segments).map(decode).collect::<Result<_>>()?;
+            let decode = |(blob, bytes): (&BlobName, Bytes)| Segment::decode(&bytes).map_err(unreadable(blob));
+            let segments: Vec<Segment> = entry.segments().zip(segments).map(decode).collect::<Result<_>>()?;
             let (headers, shares): (_, Vec<_>) = segments.into_iter().map(|it| (it.header, it.shares.0)).unzip();
-            Ok(Fetched { batches: unpack(&entry, &shares)?, entry, headers })
+            Ok(Fetched { batches: unpack(&entry, shares)?, entry, headers })
         };
         offload_unless_small(bytes, decode).await
     }
@@ -142,7 +152,7 @@ impl Log {
             None => None,
         };
         let bytes = shares.iter().flatten().map(Bytes::len).sum();
-        offload_unless_small(bytes, move || unpack(&entry, &shares).map(|batches| (entry, batches, changing))).await
+        offload_unless_small(bytes, move || unpack(&entry, shares).map(|batches| (entry, batches, changing))).await
     }
 }
 
@@ -164,13 +174,19 @@ impl LogReader {
 }
 
 impl PrefetchRoom {
-    fn new() -> Self {
-        Self { free_bytes: Arc::new(Semaphore::new(PREFETCH_BYTES)), segment_bytes: PREFETCH_BYTES.into() }
+    fn within(budget_bytes: usize) -> Self {
+        Self {
+            free_bytes: Arc::new(Semaphore::new(PREFETCH_BYTES)),
+            segment_bytes: PREFETCH_BYTES.into(),
+            large_tick_bytes: tick_weight_within(budget_bytes).saturating_mul(NARROW_ROW_BYTES),
+        }
     }
 
-    /// Waits for room for a tick of this many `segments`. Two ticks always fit, so one is fetched while another waits.
+    /// Waits for room for a tick of this many `segments`. Unless ticks are large for the process's budget, two always
+    /// fit, so one is fetched while another waits.
     fn claim(&self, segments: usize) -> impl Future<Output = OwnedSemaphorePermit> + use<> {
-        let bytes = (segments * self.segment_bytes.load(Relaxed)).min(PREFETCH_BYTES / 2);
+        let bytes = segments * self.segment_bytes.load(Relaxed);
+        let bytes = if bytes > self.large_tick_bytes { PREFETCH_BYTES } else { bytes.min(PREFETCH_BYTES / 2) };
         Arc::clone(&self.free_bytes).acquire_many_owned(bytes as u32).map(|claim| claim.expect("it is never closed"))
     }
 
@@ -184,11 +200,14 @@ impl PrefetchRoom {
 }
 
 /// Decodes the rows that a tick applies. `shares` has a list of shares for each segment that the tick admits.
-fn unpack(entry: &TickEntry, shares: &[Vec<Bytes>]) -> Result<Vec<Write>> {
+fn unpack(entry: &TickEntry, shares: Vec<Vec<Bytes>>) -> Result<Vec<Write>> {
     let mut batches = Vec::new();
     for (admission, shares) in entry.admitted.iter().zip(shares) {
         for share in shares {
-            batches.extend(Share::decode(share).map_err(unreadable(&admission.segment))?.applied(admission));
+            let decoded = Share::decode(&share).map_err(unreadable(&admission.segment))?;
+            // Each form of the rows is freed before the one after the next is made.
+            drop(share);
+            batches.extend(decoded.applied(admission));
         }
     }
     Ok(batches)

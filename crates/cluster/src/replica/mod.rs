@@ -191,7 +191,7 @@ impl ReplicaRunner {
             };
 
         let (done, done_watch) = watch::channel(CommitTime::default());
-        let reader = host.log.read_share_after(opened.position.clone(), host.place);
+        let reader = host.log.read_share_within(opened.position.clone(), host.place, host.memory.budget_bytes());
         let partial_saver = saver.for_partial_checkpoints(!is_from_tables);
         let saving_partly = partial_checkpoints::keep_saving(host, replica, incarnation, opened.build, partial_saver);
         let saving = checkpoints::keep_saving(replica, saver, other_parts, &progress, opened.position.clone(), &writer);

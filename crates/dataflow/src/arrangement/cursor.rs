@@ -253,7 +253,10 @@ impl Iterator for MergeCursor {
     fn next(&mut self) -> Option<Chunk> {
         let memory = self.cursors.first()?.run.memory();
         let fair_weight = self.read.get_or_insert_with(|| OpenRead::new(memory)).fair_weight();
-        // Runs seldom all overlap, so a piece is far less than the sum of their limits.
-        self.next_piece((fair_weight / self.cursors.len().isqrt()).clamp(MIN_WEIGHT_PER_RUN, PIECE_WEIGHT / 2))
+        // Runs seldom all overlap, so a piece is mostly far less than the sum of their limits. Narrow rows also take
+        // less than their weight allows for. Wide rows take all of it, so each such run counts in full.
+        let wide_runs = self.cursors.iter().filter(|cursor| cursor.run.has_wide_rows()).count();
+        let overlapping_runs = self.cursors.len().isqrt().max(wide_runs);
+        self.next_piece((fair_weight / overlapping_runs).clamp(MIN_WEIGHT_PER_RUN, PIECE_WEIGHT / 2))
     }
 }

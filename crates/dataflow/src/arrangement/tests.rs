@@ -254,6 +254,23 @@ fn a_scan_of_many_runs_that_each_have_one_very_wide_row_takes_them_one_at_a_time
 }
 
 #[test]
+fn a_scan_of_many_overlapping_runs_of_wide_rows_keeps_to_its_share_of_the_budget() {
+    const RUNS: i64 = 49;
+    let folder = tempfile::tempdir().unwrap();
+    let memory = MemoryBudget::new(256 << 20, folder.path().into());
+    let format = || RunFormat::new(&[Layout::Word, Layout::Bytes], &[0], &[]);
+    let run_of = |first: i64| {
+        let arrangement = Arrangement::new(format(), &memory, CommitTime(0), Vec::new());
+        arrangement.apply(CommitTime(1), &wide_rows((0..200).map(|row| first + row * RUNS), 10_000));
+        arrangement.latest().runs
+    };
+    let snapshot = Snapshot::new(format(), (0..RUNS).flat_map(run_of).collect(), CommitTime(1));
+    let sizes = Vec::from_iter(snapshot.scan().map(|piece| (piece.len(), piece.value_bytes())));
+    assert!(sizes.iter().all(|&(_, bytes)| bytes <= 17 << 20), "{sizes:?}");
+    assert_eq!(sizes.iter().map(|&(rows, _)| rows as i64).sum::<i64>(), 200 * RUNS);
+}
+
+#[test]
 fn a_long_string_that_many_rows_share_does_not_make_their_pages_small() {
     let text = deltaflow_model::Column::repeat(Layout::Bytes, ValueRef::Bytes(&[b'x'; 100_000]), 2000);
     let rows = Chunk::new(vec![Vec::from_iter(0..2000).into(), text], vec![1; 2000]);

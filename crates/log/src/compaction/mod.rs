@@ -154,7 +154,8 @@ impl CompactionTask {
     async fn build_on(&self, mut published: Manifest, mut ledger: Ledger, tables: &mut Tables) -> Result<()> {
         let mut offered: Option<Manifest> = None;
         let mut failed_sweeps = 0;
-        let mut ticks = self.log.fetched(ledger.position.next).boxed();
+        let budget_bytes = self.status.borrow().budget_bytes;
+        let mut ticks = self.log.fetched(ledger.position.next, budget_bytes).boxed();
         while let Some(tick) = ticks.try_next().await? {
             // Apply the tick to the tables and the ledger.
             tables.keep_up_with(&self.status.borrow());

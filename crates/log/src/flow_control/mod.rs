@@ -45,4 +45,22 @@ pub(crate) mod batcher;
 mod linger;
 mod views;
 
+use deltaflow_model::NARROW_ROW_BYTES;
+
 pub use self::views::{BackpressureDecision, OtherShards, STRAGGLING_AFTER, ViewBackpressure};
+
+/// A tick's rows may take this fraction of a process's memory budget. The readers of the log, the dataflow and compaction
+/// together hold about ten times as much, and a tick may pass its limit by a segment.
+const TICKS_PER_BUDGET: usize = 64;
+/// Ticks are no smaller than under this budget, since that would spare little beside the size of the program itself.
+const MIN_BUDGET_BYTES: usize = 256 << 20;
+/// A budget of this size sets no limit. It has room for 32 of the largest ticks that admission control aims for.
+const AMPLE_BUDGET_BYTES: usize = 2 << 30;
+
+/// The [weight](deltaflow_model::weight) of one shard's rows in a tick that suits a process with this memory budget.
+pub(crate) fn tick_weight_within(budget_bytes: usize) -> usize {
+    if budget_bytes >= AMPLE_BUDGET_BYTES {
+        return usize::MAX;
+    }
+    budget_bytes.max(MIN_BUDGET_BYTES) / TICKS_PER_BUDGET / NARROW_ROW_BYTES
+}

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use deltaflow_model::{CommitTime, ViewId};
 
+use super::tick_weight_within;
 use crate::{AppliedTicks, TickIndex};
 
 /// How far the ticks sent to the dataflow may run ahead of the tables.
@@ -58,6 +59,7 @@ pub struct ViewBackpressure {
     views: HashMap<ViewId, ViewProgress>,
     /// The time of the latest tick that the log is known to have.
     head: CommitTime,
+    tables_window: LagWindow,
 }
 
 /// What was seen of a view at the last review.
@@ -80,6 +82,7 @@ struct SentTick {
     at: Duration,
 }
 
+#[derive(Clone, Copy)]
 struct LagWindow {
     ticks: u64,
     weight: usize,
@@ -115,7 +118,13 @@ impl ViewBackpressure {
     /// Starts at a position in the log, given by the `time` of its last tick and the index of the `next`.
     pub fn new(time: CommitTime, next: TickIndex) -> Self {
         let sent = [SentTick { time, next, weight_so_far: 0, at: Duration::ZERO }].into();
-        Self { sent, views: HashMap::new(), head: time }
+        Self { sent, views: HashMap::new(), head: time, tables_window: TABLES_WINDOW }
+    }
+
+    /// Limits the rows that wait for the tables to what fits a process with this memory budget.
+    pub fn within(mut self, budget_bytes: usize) -> Self {
+        self.tables_window.weight = TABLES_WINDOW.weight.min(tick_weight_within(budget_bytes).saturating_mul(2));
+        self
     }
 
     /// Records that the log has reached this `time`.
@@ -174,7 +183,7 @@ impl ViewBackpressure {
 
         // Ticks do not wait for the median, since a tick may be the one that drops a view that is left behind.
         let views_window = if self.head.since(self.last().time) > REPLAYING_LAG { REPLAY_WINDOW } else { VIEWS_WINDOW };
-        let has_room = self.is_within(applied, TABLES_WINDOW) && self.is_within(keeping_up, views_window);
+        let has_room = self.is_within(applied, self.tables_window) && self.is_within(keeping_up, views_window);
         // Forget the ticks that are both applied and overdue, except for the last of them.
         while self.sent.get(1).is_some_and(|second| second.time <= done.time.min(overdue)) {
             self.sent.pop_front();

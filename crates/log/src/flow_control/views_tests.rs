@@ -122,3 +122,15 @@ fn stuck_views_hold_back_no_tick_however_little_time_the_ticks_in_the_window_spa
         assert!(has_room(60));
     }
 }
+
+#[test]
+fn fewer_rows_may_wait_for_the_tables_under_a_small_budget() {
+    let has_room = |budget_bytes, weight| {
+        let mut backpressure = ViewBackpressure::new(CommitTime(0), 0).within(budget_bytes);
+        backpressure.note_sent(Duration::ZERO, at(1), 1, weight);
+        backpressure.review(Duration::ZERO, at(0), std::iter::empty(), |_| at(0), OtherShards::NONE).has_room
+    };
+    assert!(has_room(256 << 20, 20_000));
+    assert!(!has_room(256 << 20, 100_000));
+    assert!(has_room(2 << 30, 100_000));
+}

@@ -5,6 +5,7 @@
 //! may still become a tick, and is correct if it does, since it can only be appended directly after the ticks from
 //! which it was decided.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use crate::compaction::{LeaseGrant, SequencerStatus, SnapshotOffer};
 use crate::compaction_lease::CompactionCandidate;
 use crate::entry::{Admission, MAX_TICK_BYTES, PASSED_OVER_BYTES, PassedOver, Stamp, TickEntry};
 use crate::flow_control::admission::{AdmissionBudget, AdmissionControl};
+use crate::flow_control::tick_weight_within;
 use crate::ledger::{ConflictTracker, Ledger, Receipts};
 use crate::link::Message;
 use crate::segment::{BatchHeader, Header, Notice, SegmentPayload};
@@ -43,7 +45,7 @@ pub(crate) struct Proposer {
     id: u64,
     rank: u32,
     tick: Duration,
-    /// The process's memory budget, which limits the producers that this sequencer lets the log remember.
+    /// The process's memory budget, which limits the size of ticks and the producers that the log remembers.
     budget_bytes: usize,
     ledger: Ledger,
     admission: AdmissionControl,
@@ -85,7 +87,7 @@ impl Proposer {
         }
     }
 
-    /// Limits the producers that are remembered to what fits a process with this memory budget.
+    /// Limits ticks, and the producers that are remembered, to what fits a process with this memory budget.
     pub(crate) fn within(self, budget_bytes: usize) -> Self {
         Self { budget_bytes, ..self }
     }
@@ -284,9 +286,15 @@ impl Proposer {
         let mut next_order = 0;
         let mut room_bytes = MAX_TICK_BYTES;
         let running = self.ledger.position.running;
+        // A small memory budget limits each precedence by itself. So the oldest segment of each is admitted however large it
+        // is, and however many others go before it.
+        let max_weight = tick_weight_within(self.budget_bytes).saturating_mul(self.admission.shards());
+        let mut weights_by_precedence = BTreeMap::new();
         let admit = |&Notice { segment, header }: &&Notice| {
             let left = budget.left_for(header);
-            if conflicts.holds_back(header, time) || *left == 0 && !conflicts.is_awaited(header, time) {
+            let admitted_weight = weights_by_precedence.entry(precedence(header)).or_insert(0);
+            let is_full = *left == 0 || *admitted_weight >= max_weight;
+            if conflicts.holds_back(header, time) || is_full && !conflicts.is_awaited(header, time) {
                 return None;
             }
             room_bytes = room_bytes.checked_sub(header.max_tick_bytes())?;
@@ -335,7 +343,9 @@ impl Proposer {
             let unlisted = header.batches().iter().filter(has_no_record).count().saturating_sub(passed_over.len());
             room_bytes += unlisted * PASSED_OVER_BYTES;
             let admission = Admission { segment: segment.clone(), first_order, passed_over };
-            *left = left.saturating_sub(header.applied_weight(&admission));
+            let weight = header.applied_weight(&admission);
+            *left = left.saturating_sub(weight);
+            *admitted_weight += weight;
             Some(admission)
         };
         notices.iter().filter_map(admit).collect()

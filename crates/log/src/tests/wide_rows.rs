@@ -3,6 +3,7 @@
 use deltaflow_model::{Code, Column, ValueRef};
 use deltaflow_scalar::{array, text};
 use futures::future::join_all;
+use itertools::Itertools;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use tokio::time::sleep;
 
@@ -124,6 +125,48 @@ async fn a_reader_fetches_few_ticks_ahead_if_they_are_large() {
     while rows < 12 * 8 {
         rows += reader.next().await.unwrap().batches.iter().map(|(.., rows)| rows.len()).sum::<usize>();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_small_budget_ticks_are_small_and_are_fetched_one_at_a_time() {
+    const BUDGET_BYTES: usize = 256 * MIB;
+    let (stores, server) = start_within(BUDGET_BYTES, photos(vec![])).await;
+    let replica = Progress::start(server.sequencer.link(), 0);
+    replica.applied(AppliedTicks::before(u64::MAX));
+    replica.keep_from(0);
+    let before = server.writer.head().await.unwrap();
+    let submit = |id: i64| server.writer.submit(batch(wide_rows(id * 8..(id + 1) * 8, MIB)));
+    assert!(join_all((0..6).map(submit)).await.iter().all(Result::is_ok));
+    let reads = || stores.names("segments").iter().map(|name| stores.reads_of(name)).sum::<usize>();
+    sleep(Duration::from_secs(5)).await;
+    let reads_before = reads();
+
+    let mut reader = server.log.read_share_within(before, Place::default(), BUDGET_BYTES);
+    for taken in 0..6 {
+        sleep(Duration::from_millis(100)).await;
+        assert!(reads() - reads_before <= taken + 1, "{} segments were read", reads() - reads_before);
+        let mut rows = 0;
+        while rows == 0 {
+            rows = reader.next().await.unwrap().batches.iter().map(|(.., rows)| rows.len()).sum();
+        }
+        assert_eq!(rows, 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_small_budget_large_transactions_do_not_keep_live_rows_waiting() {
+    let (_, server) = start_within(256 * MIB, photos(vec![])).await;
+    let time = server.writer.head().await.unwrap().time;
+    let transact = async |id: i64| {
+        let writes = vec![(SCANS, Op::Upsert, wide_rows(id * 5..(id + 1) * 5, MIB))];
+        let reading = crate::Reading { tables: Vec::new(), time };
+        server.writer.transact_if(writes, Vec::new(), Some(reading), None).await.unwrap().unwrap()
+    };
+    let submit = async { server.writer.submit(batch(wide_rows(100..101, 10))).await.unwrap().time };
+    let (stamps, live_stamp) = tokio::join!(join_all((0..4).map(transact)), submit);
+    // Each transaction fills a tick by itself.
+    assert!(stamps.iter().all_unique(), "{stamps:?}");
+    assert!(Some(&live_stamp) < stamps.iter().max(), "{live_stamp:?} and {stamps:?}");
 }
 
 #[tokio::test(start_paused = true)]

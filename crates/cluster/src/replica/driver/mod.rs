@@ -137,7 +137,7 @@ impl Driver {
             slice_proposer: SliceProposer::new(writer.clone(), publisher.backfills.clone()),
             checkpointed_at: position.time,
             publisher,
-            backpressure: ViewBackpressure::new(position.time, position.next),
+            backpressure: ViewBackpressure::new(position.time, position.next).within(host.memory.budget_bytes()),
             loaded_at: HashMap::new(),
             log_volume: LogVolume::default(),
             last_resort: LastResort::default(),

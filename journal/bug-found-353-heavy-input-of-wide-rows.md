@@ -1,0 +1,24 @@
+# Heavy input of wide rows overran a budget of 256 MiB
+
+**How it showed.** Under `--memory 256MiB`, six clients that sent batches of 800 rows of 10 kB took the process to 290 to 370 MiB, counting the replay after a kill. The limit is 281 MiB.
+On a busy machine it takes more clients. With batches of 2 MB, 24 took the process to 280 to 304 MiB, and 48 took one with 512 MiB to 643 MiB.
+
+**Cause.** Several limits ignored the budget. A tick could have 64 MB, the replica and compaction each always had room to fetch two ticks ahead, and another 64 MB could wait for the tables.
+A merge also assumed that only the square root of its runs overlap, which for wide rows made its pieces several times their share.
+
+**Fix.** Under a budget of less than 2 GiB, a tick is full at a 64th of the budget for each shard, and twice that may wait for the tables. A larger tick is fetched only once the one before it has been taken.
+Under any budget, a segment's bytes are freed as soon as they are decoded, and a merge counts every run of wide rows in full.
+The 24 clients now take 215 MiB, and the replay up to 255 MiB. More of their input is accepted too, since it is no longer slowed for an overrun.
+Batches of 8 to 19 MB take 216 to 270 MiB, so they leave little to spare, and are still slowed at times. All these figures are of anonymous memory. The pages of a development build's program add about 60 MiB.
+
+A first version had one limit for all live segments. A steady stream of transactions could then have kept all batches out, and a stream of batches every claim of a table lease.
+So each precedence has the limit to itself, and its oldest segment is admitted however large it is.
+
+**Tests.** `under_a_small_budget_ticks_are_small_and_are_fetched_one_at_a_time` and `under_a_small_budget_large_transactions_do_not_keep_live_rows_waiting` in `crates/log/src/tests/wide_rows.rs`,
+`fewer_rows_may_wait_for_the_tables_under_a_small_budget` in `crates/log/src/flow_control/views_tests.rs`, and
+`a_scan_of_many_overlapping_runs_of_wide_rows_keeps_to_its_share_of_the_budget` in `crates/dataflow/src/arrangement/tests.rs`.
+
+**Cost.** With 2 GiB or more, ticks are admitted and read as before. With less, a burst is spread over more ticks, and a replay of large ticks no longer fetches one while it applies another.
+The limit on ticks follows the sequencer's budget, even if the workers have more. It is 16,384 narrow rows for each shard at 256 MiB, and a gateway's segments grow while they wait.
+Beside workers with 4 GiB, sequencers with 256 MiB cut 32 clients that each await a batch of 5,000 rows from 2.6 to 0.55 million rows a second, and a bulk load from 4.8 to 2.0 million. Nothing was refused.
+Marrow's 600 views still take 50,000 scans a second in 1 GiB.
