@@ -238,6 +238,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-345](bug-found-345-input-buffer-ignored-the-budget.md): The input buffer did not follow `--memory`
 - [found-346](bug-found-346-output-of-a-connection.md): Errors and idle connections held memory that nothing counted
 - [found-347](bug-found-347-last-token-opens-a-gateway.md): Revoking the last token let everyone in
+- [found-348](bug-found-348-planning-copies-a-long-constant.md): Planning a statement that copied a long constant took gigabytes
 - [found-349](bug-found-349-caught-up-amid-new-views.md): A slower worker had caught up amid a stream of new views
 - [found-350](bug-found-350-slow-witness-blocks-a-step.md): One slow clock kept commit time from catching up
 - [found-351](bug-found-351-dead-witness-and-a-stopped-clock.md): With one witness dead, another's clock can hold commit time back

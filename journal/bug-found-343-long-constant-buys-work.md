@@ -7,7 +7,7 @@
 **Fix.** For a limited role, long values and parameters add no more than its `MEMORY LIMIT`, and 16 units for each of their bytes.
 
 We also tried a limit that followed `--memory`, for administrators too. Under 512 MiB it refused `= ANY` of 100,000 numbers, which needs under 100 MiB, since units count
-all that is ever allocated and not what is held at once. So an administrator's statement can still overrun the budget, and so can a role whose limit is near `--memory`. That is the known issue found-348.
+all that is ever allocated and not what is held at once. So an administrator's statement could still overrun the budget, and so could a role whose limit is near `--memory`. That is [found-348](bug-found-348-planning-copies-a-long-constant.md).
 
 **Test.** `a_long_constant_buys_a_role_no_more_work_than_its_memory_allows` in `testing/program/api/intruders.rs`.
 

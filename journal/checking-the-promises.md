@@ -189,7 +189,7 @@ to the pages on security, writes, the cluster, HTTP and live queries. The wordin
 | what the manual now says | verdict |
 | --- | --- |
 | Amid a stream of new views, a slower replica counts as caught up after every fourth round ([cluster-06](bug-cluster-06-caught-up-without-a-view.md)). | It contradicts promise 8, and was stated only as a rule. It costs time and no rows. It has since been removed ([found-349](bug-found-349-caught-up-amid-new-views.md)). |
-| A role with `LOGIN` may overshoot its memory limit and exhaust a node. This admission is older. | It contradicts promise 7, and hid real bugs. found-340 to found-346 are fixed, and found-348 is a known issue. |
+| A role with `LOGIN` may overshoot its memory limit and exhaust a node. This admission is older. | It contradicts promise 7, and hid real bugs. found-340 to found-346 are fixed, and so is found-348. |
 | Small budgets are overrun by receipts, and Debezium may send a null for an unchanged value. | They are bugs, and were already the known issues found-221 and found-176. |
 
 ### Allowed, but only just

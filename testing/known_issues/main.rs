@@ -66,7 +66,7 @@ fn run(script: &Path) -> String {
     [output.stderr, output.stdout].map(|bytes| String::from_utf8_lossy(&bytes).into_owned()).concat()
 }
 
-/// The reproductions, which are named for their bugs' ids, as in `memory/found-348-planning-copies-a-long-constant.py`.
+/// The reproductions, which are named for their bugs' ids, as in `found/found-302-rolling-back-in-place-sticks.py`.
 fn scripts() -> Vec<PathBuf> {
     let list = |folder: &Path| fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
     let is_script = |path: &PathBuf| {

@@ -15,6 +15,7 @@ mod eval;
 mod expr;
 mod fallible;
 mod fold;
+pub mod footprint;
 mod function;
 mod interval;
 mod json;

@@ -15,6 +15,8 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
+use crate::footprint;
+
 thread_local! {
     /// The units that are left, or `None` if this thread has no budget.
     static REMAINING: Cell<Option<usize>> = const { Cell::new(None) };
@@ -62,8 +64,9 @@ fn run<T>(units: usize, is_for_functions: bool, work: impl FnOnce() -> T) -> Opt
 pub fn spend(units: usize) {
     if let Some(remaining) = REMAINING.get() {
         match remaining.checked_sub(units) {
-            Some(remaining) => REMAINING.set(Some(remaining)),
-            None => resume_unwind(Box::new(Exhausted)),
+            // The work of functions holds no memory that a meter does not bound.
+            Some(left) if IS_FOR_FUNCTIONS.get() || footprint::allows(remaining, left) => REMAINING.set(Some(left)),
+            _ => resume_unwind(Box::new(Exhausted)),
         }
     }
 }

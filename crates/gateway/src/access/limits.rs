@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use deltaflow_catalog::{AccessToken, Limits};
 use deltaflow_model::containment::contain;
 use deltaflow_model::{Code, Error, Result};
-use deltaflow_scalar::meter;
+use deltaflow_scalar::{footprint, meter};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::principal::Principal;
@@ -107,13 +107,14 @@ impl Gateway {
 
     /// Runs `work`, which parses or binds a statement, on a blocking thread. The statement's author controls how long
     /// that takes, so the work of a limited role has its own permits and cannot delay anyone's batches. A panic
-    /// fails only the statement, so `work` must change nothing that is shared.
+    /// fails only the statement, and so does taking too much memory, so `work` must change nothing that is shared.
     pub(crate) async fn interpret<T, F>(&self, caller: &Principal, work: F) -> Result<T>
     where
         T: Send + 'static,
         F: FnOnce() -> Result<T> + Send + 'static,
     {
-        let work = move || contained(work);
+        let budget_bytes = self.replicas.row_store().budget_bytes();
+        let work = move || footprint::within(budget_bytes, || contained(work));
         let Some((token, limits)) = caller.limited().zip(self.rights(caller)?.limits()) else {
             return offload(work).await;
         };
