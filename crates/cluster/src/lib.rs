@@ -11,6 +11,7 @@ mod feed;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod host;
+mod large_answers;
 mod leaders;
 mod lookup;
 mod mirror;

@@ -12,8 +12,8 @@ use std::time::Duration;
 use deltaflow_dataflow::{Changes, MORE_MEMORY_HINT, RowStore, TableSketch};
 use deltaflow_ir::{Relation, Sharding};
 use deltaflow_model::{Code, CommitTime, Error, Result, TableId, ViewId};
-use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -94,7 +94,7 @@ impl Mirror {
         let mut failure = Error::new(Code::Unavailable, "no replica could run the query").with_hint("Try again.");
         loop {
             let leader = unasked.pop_front();
-            asked.extend(leader.map(|leader| ask(leader, request)));
+            asked.extend(leader.map(|leader| ask(leader, request, feed.store())));
             let hedge = async {
                 match leader.zip(unasked.front()) {
                     Some((leader, next)) => falter(leader, next).await,
@@ -202,12 +202,14 @@ async fn keep_refetching(feed: Feed) {
 }
 
 /// Sends a query to one leader. Returns `None` if its replica was lost before it answered.
-async fn ask(leader: &ReplicaLeader, query: &WorkerRequest) -> Option<Result<Content>> {
+async fn ask(leader: &ReplicaLeader, query: &WorkerRequest, store: &RowStore) -> Option<Result<Content>> {
     match leader.client.call(query).await {
         Ok(WorkerResponse::Answer(Err(error))) if error.code == Code::Unavailable => None,
         Ok(WorkerResponse::Answer(answer)) => {
             Some(answer.map(|(time, Changes { rows, errors })| Content { time, rows: rows.into(), errors }))
         }
+        // This is boxed so that it does not enlarge the future of every query.
+        Ok(WorkerResponse::LargeAnswer(answer)) => answer.fetch(&leader.client, store).boxed().await,
         _ => None,
     }
 }

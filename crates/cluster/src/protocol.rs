@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltaflow_catalog::Build;
-use deltaflow_dataflow::{Changes, TableSketch};
+use deltaflow_dataflow::{Changes, EncodedRows, TableSketch};
 use deltaflow_ir::Relation;
 use deltaflow_model::{CommitTime, Result, TableId};
 use deltaflow_wire::{Client, ClusterId, Format, Protocol};
@@ -15,6 +15,7 @@ use crate::checkpoint::manifest::Extent;
 use crate::checkpoint::{CheckpointChoice, Incarnation, PartId};
 use crate::exchange::OutboxMessage;
 use crate::feed::Positions;
+use crate::large_answers::LargeAnswer;
 use crate::lookup::{ProbeOutcome, TableProbe};
 use crate::replica::Condition;
 use crate::stats::{ProcessStats, Usage};
@@ -75,6 +76,8 @@ pub(crate) enum WorkerRequest {
     Probe { probe: TableProbe, process: usize, processes: usize },
     /// Asks for the worker's [`STATE_VERSION`](deltaflow_dataflow::STATE_VERSION).
     StateVersion,
+    /// Asks for a stream of the rows of a [`LargeAnswer`].
+    AnswerRows { ticket: u64 },
 }
 
 /// A worker's response, or one item of a stream of responses.
@@ -114,6 +117,10 @@ pub(crate) enum WorkerResponse {
     Sketches(Vec<TableSketch>),
     Probed(ProbeOutcome),
     StateVersion(u32),
+    /// This takes the place of a large [`Self::Answer`] from cluster version 2 on.
+    LargeAnswer(LargeAnswer),
+    /// The next blocks of a [`LargeAnswer`].
+    AnswerRows(Vec<EncodedRows>),
 }
 
 /// What a worker is doing, as seen by the other workers of its shard.

@@ -42,9 +42,7 @@ impl Engine {
 
     /// The most memory that the process has had.
     pub(crate) fn peak_memory_mib(&self) -> u64 {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.id().unwrap())).unwrap();
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+        peak_memory_mib(self.process.id().unwrap())
     }
 
     /// Checks that neither password is in the data or the log. What `SHOW` says is in the ticks, and the log is at its
@@ -111,6 +109,13 @@ fn serve(folder: &TempDir, address: &str, trusted_hosts: &str, flags: &[&str]) -
     command.envs([("DELTAFLOW_SECRET_RIGHT", PASSWORD), ("DELTAFLOW_SECRET_WRONG", WRONG_PASSWORD)]);
     command.envs([("DELTAFLOW_HOSTS_FOR_RIGHT", trusted_hosts), ("DELTAFLOW_HOSTS_FOR_WRONG", trusted_hosts)]);
     command.arg(folder.path().join("data")).args(flags).env("DELTAFLOW_LOG", "debug").stderr(log).spawn().unwrap()
+}
+
+/// The most memory that the process with this `pid` has had.
+pub(crate) fn peak_memory_mib(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
 }
 
 /// Repeats `attempt` until it gives something.

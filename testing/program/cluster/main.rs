@@ -239,6 +239,24 @@ async fn a_users_own_etcd_can_stand_in_for_ours() {
 }
 
 #[tokio::test]
+async fn an_answer_that_would_fill_the_memory_is_never_held_whole() {
+    let cluster = Cluster::up("--nodes 12 --memory 256MiB", &[]).await;
+    let sql = engine::Sql::at(cluster.listing().http[..1].to_vec());
+    sql.run("CREATE TABLE notes (s text)").await;
+    let write = "INSERT INTO notes SELECT n || repeat(repeat('x', 100), 1000) FROM generate_series(1, 2400) n";
+    engine::until("the write is refused", async || {
+        let refusal = sql.0.sql(write).await.err().expect("a transaction may not be so large");
+        format!("{refusal:#}").contains("a transaction may change at most").then_some(())
+    })
+    .await;
+    // A worker that unpacks these 240 MB takes 600 MiB, and one that does not takes 140.
+    for node in ["worker-0", "worker-1", "gateway-0"] {
+        let peak_mib = engine::peak_memory_mib(cluster.node(node).process.pid);
+        assert!(peak_mib < 400, "{node} took {peak_mib} MiB");
+    }
+}
+
+#[tokio::test]
 async fn mistakes_are_explained() {
     let folder = tempfile::tempdir().unwrap();
     let refusal = async |arguments: &str| {

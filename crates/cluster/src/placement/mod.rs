@@ -35,6 +35,7 @@ use tokio::time::timeout;
 use self::recovery::SkippedCheckpoints;
 pub use self::slot_assignment::{LeaderActions, SlotAssignment};
 pub use self::slots::Slots;
+use crate::large_answers::UnfetchedAnswers;
 use crate::protocol::{WorkerProtocol, WorkerRequest, WorkerResponse, WorkerStatus};
 use crate::replica::{Replica, head};
 use crate::stats::SharedHealth;
@@ -78,6 +79,7 @@ struct WorkerNode {
     leading: watch::Sender<Option<(Replica, Vec<usize>)>>,
     health: SharedHealth,
     skipped: Mutex<SkippedCheckpoints>,
+    unfetched_answers: UnfetchedAnswers,
 }
 
 impl ClusterWorker {
@@ -96,6 +98,7 @@ impl ClusterWorker {
             leading: watch::Sender::default(),
             health: SharedHealth::default(),
             skipped: Mutex::default(),
+            unfetched_answers: UnfetchedAnswers::default(),
         });
         let _disk_probe = BackgroundTask::spawn(node.host.clone().keep_probing_disk());
         Self { task: BackgroundTask::spawn(node.clone().run(listeners.control)), _disk_probe, node }

@@ -85,11 +85,12 @@ pub(super) async fn handle(node: Arc<WorkerNode>, request: WorkerRequest, replie
         }
         WorkerRequest::Join { .. } | WorkerRequest::Collect { .. } => None,
         WorkerRequest::Query { relation, at_least, max_bytes } => {
-            while_leading(&node, |replica| async move {
-                WorkerResponse::Answer(in_memory(replica.query(relation, at_least, max_bytes).await).await)
+            while_leading(&node, async |replica| {
+                respond_with(&node, replica.query(relation, at_least, max_bytes).await).await
             })
             .await
         }
+        WorkerRequest::AnswerRows { ticket } => return node.unfetched_answers.send(ticket, &replies).await,
     };
     if let Some(response) = response {
         replies.send(&response).await.ok();
@@ -104,6 +105,18 @@ async fn while_leading<F: Future>(node: &WorkerNode, work: impl FnOnce(Replica) 
         done = work(replica) => Some(done),
         _ = leading.changed() => None,
     }
+}
+
+/// The response to a query that has this `answer`.
+async fn respond_with(node: &WorkerNode, answer: Result<Content>) -> WorkerResponse {
+    // A gateway of cluster version 1 takes only whole answers.
+    if let Ok(answer) = &answer
+        && node.host.log.ticks.cluster_version() >= 2
+        && let Some(large) = node.unfetched_answers.offer(answer)
+    {
+        return WorkerResponse::LargeAnswer(large);
+    }
+    WorkerResponse::Answer(in_memory(answer).await)
 }
 
 /// Reads the rows of an answer into memory, so that they can be sent. An answer has a limit on its size.

@@ -15,7 +15,7 @@ use super::queries::FIRST_ID;
 use crate::exchange::{ExchangeEndpoint, HEARTBEAT_EVERY};
 use crate::feed::{Content, Feed, ViewFeed};
 
-/// The answer to an ad-hoc query is sent whole, so unlike a view it has a limit on its size.
+/// The answer to an ad-hoc query may have to be sent whole, so unlike a view it has a limit on its size.
 const MAX_ANSWER_BYTES: usize = 256 << 20;
 
 /// Knows where the reports of each view and query go.

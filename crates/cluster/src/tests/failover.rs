@@ -164,6 +164,36 @@ async fn a_subscription_never_notices_each_worker_dying_in_turn_and_returning_wi
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_large_answer_reaches_a_gateway_in_blocks_and_is_never_cut_short() {
+    let mut world = TestWorld::new().await;
+    let cluster = Cluster::start(&world, 2, 1).await;
+    let stamp = world.churn().await;
+    let relation = world.bind("SELECT n, -n FROM generate_series(1, 200000) n");
+    let gateway = cluster.gateway();
+    let mut answer = None;
+    until(async || {
+        answer = gateway.query(relation.clone(), stamp, None).await.ok();
+        answer.is_some()
+    })
+    .await;
+    let rows = answer.unwrap().rows;
+    assert!(rows.is_large());
+    let received = add(RowCounts::new(), &rows).into_iter().map(|(row, copies)| (row[0], row[1], copies));
+    itertools::assert_equal(received, (1..=200_000).map(|n| (n, -n, 1)));
+
+    // Another worker has none of these rows, like one that has restarted.
+    let topology = cluster.topology.borrow().clone();
+    let [worker, other] = [0, 1].map(|index| topology.workers[index].client(topology.cluster));
+    let request = WorkerRequest::Query { relation, at_least: stamp, max_bytes: None };
+    until(async || {
+        let Ok(WorkerResponse::LargeAnswer(answer)) = worker.call(&request).await else { return false };
+        assert!(answer.fetch(&other, gateway.row_store()).await.is_none());
+        true
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_spare_takes_the_place_of_a_frozen_worker_and_the_two_do_not_both_stay() {
     for (workers, processes) in [(3, 1), (5, 2)] {
         let mut world = TestWorld::new().await;
