@@ -267,6 +267,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-472](bug-found-472-one-token-holds-most-room-for-bodies.md): One token could hold three quarters of the room for bodies
 - [found-473](bug-found-473-unfinished-requests.md): Unfinished HTTP requests are not counted
 - [found-474](bug-found-474-parquet-batch-of-over-two-gibibytes.md): Parquet rows that have 2 GiB in one column cannot be read at once
+- [found-480](bug-found-480-large-transactions-under-a-small-budget.md): Large transactions overrun a budget of 256 MiB
 - [http-01](bug-http-01-resume-after-a-swap.md): A resumed subscription got another view's changes
 - [http-02](bug-http-02-frozen-view-shown-as-live.md): The console showed a frozen view as live
 - [http-03](bug-http-03-watch-live-through-an-outage.md): `deltaflow watch` said "live" after the server had died
