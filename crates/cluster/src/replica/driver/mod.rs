@@ -317,6 +317,7 @@ impl Driver {
             listed.get(id).inspect(|view| view.apply(ViewDelta::Whole(history)));
             true
         });
+        tracing::info!("restoring {} views from the partial checkpoint at {}", views.len(), position.time);
         self.footprints.extend(Footprint::of(&views, &graph, self.host.place));
         self.process.send(Command::Restore(workers));
         let commands = self.publisher.migrate(Migration { graph, views, ..Migration::default() }, Opening::Changes);
