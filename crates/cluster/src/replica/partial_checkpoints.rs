@@ -81,7 +81,7 @@ pub(super) async fn keep_saving(
     replica: &Replica,
     incarnation: Incarnation,
     build: Build,
-    saver: PartialSaver,
+    mut saver: PartialSaver,
 ) -> Error {
     let began = Instant::now();
     let overdue = OVERDUE_AFTER_INTERVALS * host.checkpoint_every;
@@ -90,7 +90,7 @@ pub(super) async fn keep_saving(
         let age = replica.health.lock().checkpoint_taken.unwrap_or(began).elapsed();
         if age > overdue
             && let Ok(Some((position, workers, views))) =
-                tokio::time::timeout(TIMEOUT, collect(replica, &saver, overdue)).await
+                tokio::time::timeout(TIMEOUT, collect(replica, &mut saver, overdue)).await
         {
             let position = Position { catalog: position.catalog.without_tokens().into(), ..position };
             let messages = OutboxSnapshot::default();
@@ -118,7 +118,7 @@ fn applies_to(host: &Host, replica: Incarnation) -> bool {
 /// The position, the state and the histories of the views that keep up, if another lags by more than `overdue`.
 async fn collect(
     replica: &Replica,
-    saver: &PartialSaver,
+    saver: &mut PartialSaver,
     overdue: Duration,
 ) -> Option<(Position, Vec<WorkerState>, Vec<(ViewId, History)>)> {
     let ViewListing { time, views, .. } = replica.feed.listing();

@@ -70,6 +70,8 @@ pub(super) struct PartialSaver {
     folder: Arc<CheckpointFolder>,
     incarnation: Incarnation,
     is_from_checkpoint: bool,
+    /// The tick at which the last partial checkpoint was begun.
+    begun_at: CommitTime,
 }
 
 /// Where the workers hand in their states for a partial checkpoint. States that nobody waits for are dropped.
@@ -192,6 +194,7 @@ impl Saver {
             folder: folder.clone(),
             incarnation: *incarnation,
             is_from_checkpoint,
+            begun_at: CommitTime::default(),
         }
     }
 
@@ -251,13 +254,19 @@ impl Saver {
 
 impl PartialSaver {
     /// Has `begin` start a partial checkpoint, and returns its position and the workers' states. It is safe to cancel.
+    ///
+    /// A second one at the same tick is given up. A late answer to the first, which may be of fewer views, would pass for
+    /// an answer to it.
     pub(super) async fn collect(
-        &self,
+        &mut self,
         begin: impl Future<Output = Option<Position>>,
     ) -> Option<(Position, Vec<WorkerState>)> {
         let (hand_in, mut answers) = mpsc::unbounded_channel();
         *self.states.lock() = Some(hand_in);
         let position = begin.await?;
+        if std::mem::replace(&mut self.begun_at, position.time) == position.time {
+            return None;
+        }
         let mut states = BTreeMap::new();
         while states.len() < self.incarnation.threads {
             let (time, worker, state) = answers.recv().await?;
@@ -281,5 +290,39 @@ impl PartialSaver {
         if let Err(error) = blocking(save).await {
             tracing::warn!("skipping {}, of the views that keep up: {error}", id.checkpoint);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_late_answer_to_one_partial_checkpoint_is_not_taken_for_an_answer_to_the_next() {
+        let states = PartialStates::default();
+        let mut saver = PartialSaver {
+            states: states.clone(),
+            ledger: Arc::default(),
+            folder: CheckpointFolder::new("unused".into()),
+            incarnation: Incarnation { nonce: 0, processes: 1, threads: 2 },
+            is_from_checkpoint: false,
+            begun_at: CommitTime::default(),
+        };
+        // Each answer is given as its time and its worker. A checkpoint that lacks one is cancelled, as by a timeout.
+        let mut is_collected = |time, answers: &[(u64, usize)]| {
+            let begin = async {
+                for &(time, worker) in answers {
+                    states.lock().as_ref()?.send((CommitTime(time), worker, WorkerState::default())).ok()?;
+                }
+                Some(Position { time: CommitTime(time), ..Position::default() })
+            };
+            saver.collect(begin).now_or_never().flatten().is_some()
+        };
+        assert!(!is_collected(10, &[(10, 0)]));
+        assert!(!is_collected(10, &[(10, 1), (10, 0)]), "the answer of worker 1 may be to the first");
+        assert!(!is_collected(20, &[(10, 1), (20, 0)]));
+        assert!(is_collected(30, &[(20, 1), (30, 0), (30, 1)]));
     }
 }
