@@ -20,3 +20,6 @@ a later head. Shard 0 then stood at the very time that the stuck cluster had rep
 `stuck_views_hold_back_no_tick_however_little_time_the_ticks_in_the_window_span` in `crates/log/src/flow_control/views_tests.rs`.
 
 **Cost.** None.
+
+**Review.** A cluster of two shards had random sets of workers killed 25 times, and 26 disks wiped, around 7 purges. Bursts of 30 definitions and 30 ad-hoc queries, a `TRUNCATE` and a change of retention were sent while the workers were down,
+and another burst during the replay. Every view answered within 6 s of the last fault, and was right. The runs do not show whether the window of 16 ticks ever filled with a stuck view.

@@ -12,3 +12,6 @@ keeps its part of that, for up to ten minutes.
 **Test.** `a_replica_keeps_its_last_complete_checkpoint_while_one_of_its_processes_saves_no_part` in `crates/cluster/src/tests/failover.rs`.
 
 **Cost.** Members have two new reports, and the engine's command has a new field. Both pass only within one state version. With several shards, a member whose disk is full now retains the log for ten minutes, as a leader does.
+
+**Review.** In a cluster whose replicas have two processes, the checkpoint folders of one to three workers were made read-only in turn, for up to 25 intervals in all, while views were created and dropped. All the workers were then killed.
+In each of 8 rounds both replicas still had a complete checkpoint, neither started from the tables, and every view was right. The limit of ten minutes was only read.

@@ -12,3 +12,6 @@ The same query is now stopped 153 s after the purge. An independent reproduction
 `a_rebuild_excuses_a_live_query_for_a_time_that_follows_from_how_long_the_views_took` in `crates/cluster/src/replica/live_lags.rs`.
 
 **Cost.** A sound live query whose first answer takes longer than that is stopped after a rebuild. Its subscribers can ask for it again a minute later.
+
+**Review.** A live query that could never catch up ran across a purge, a change of `--workers`, and the loss of all checkpoints. It was stopped after 151 or 152 s each time, and a checkpoint followed.
+A sound live query beside it carried on.

@@ -11,3 +11,6 @@ leader, and neither sent messages nor refused them. The checkpoint that it waite
 **Test.** `a_shard_that_has_lost_its_state_expects_no_messages_from_a_worker_that_waits_for_a_checkpoint` in `crates/cluster/src/tests/failover.rs`.
 
 **Cost.** A response between workers has a new field.
+
+**Review.** In the [attack on two shards](bug-found-280-burst-of-ticks-stalls-a-replay.md), up to two workers could save no checkpoint while others were killed and wiped. Workers waited for the other replica's checkpoint 45 times.
+The cluster always recovered once the disks took writes again, and every view was right. Recovery while they still refused was left to the test above.

@@ -15,3 +15,5 @@ Measuring each query's time would be more exact. But the workers report time by 
 **Test.** `a_live_query_is_not_blamed_for_waiting_for_others_unless_checkpoints_are_long_overdue` in `crates/cluster/src/replica/live_lags.rs`. In the case above, all 75 queries are now answered.
 
 **Cost.** A crowd of endless queries is stopped later: 25 of them after 136 s, and any number after five minutes. Checkpoints wait for that long.
+
+**Review.** Thirty sound live queries, each with a backfill of about a second, began on one worker thread together with one that could never catch up. Only that one was stopped, after 41 s, and a checkpoint followed.

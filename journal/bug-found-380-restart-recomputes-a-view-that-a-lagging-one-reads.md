@@ -10,3 +10,6 @@ The replay then created the lagging view, which started the shared nodes empty a
 **Test.** `a_restart_keeps_the_state_of_a_view_that_a_new_and_lagging_view_reads` in `crates/cluster/src/tests/local.rs`.
 
 **Cost.** Such a view is replayed from the whole checkpoint. A restart that uses a partial checkpoint plans the catalog twice.
+
+**Review.** The [attack on partial checkpoints](bug-memory-15-slow-view-delays-every-restart.md) created lagging views between the two checkpoints that read prompt views or had their queries, some with sliced backfills.
+No answer was wrong. It did not measure how long a restart took.

@@ -10,3 +10,6 @@ and the server was not ready for over a minute.
 **Test.** `a_replica_of_another_size_keeps_the_checkpoint_that_it_began_from_while_a_view_lags` in `crates/cluster/src/tests/local.rs`.
 
 **Cost.** Until then, a restart replays every view from the whole checkpoint.
+
+**Review.** The [attack on partial checkpoints](bug-memory-15-slow-view-delays-every-restart.md) chose `--workers` anew at 24 restarts while a view lagged, and often killed the server again before it had caught up.
+No answer was wrong. That the whole checkpoint stays in the folder was only read, and is left to the test above.

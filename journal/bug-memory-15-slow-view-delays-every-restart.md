@@ -26,3 +26,11 @@ The tables, and the nodes that the lagging view shares with others, are still re
 An independent review found [two](bug-found-380-restart-recomputes-a-view-that-a-lagging-one-reads.md) [bugs](bug-found-381-partial-checkpoint-deletes-the-only-whole-one.md) in this fix, which are fixed too.
 
 **What remains.** [Larger replicas](bug-found-313-slow-view-delays-the-restart-of-a-large-replica.md) take no partial checkpoints.
+
+**Review.** A randomized attack killed `serve`, or the workers of a cluster, 344 times while views lagged, and the logs show 260 restores from a partial checkpoint. It drew on 42 queries,
+which the lagging views shared with the prompt ones: joins, rankings, aggregates, temporal filters, final windows, recursion, families, views on views and live queries. Between the checkpoints it created, dropped,
+replaced, renamed, suspended, resumed and replanned views, added columns and indexes, altered limits, truncated and purged. It also killed during the replay, changed `--workers`, spilled under 96 MiB,
+damaged or deleted files, and wiped a worker so that it fetched the other's checkpoint. The build took checkpoints every 0.7 s, and nine more kills were of an unaltered build.
+
+Every view matched `VERIFY`, the same query asked ad hoc, and the sum of its subscription, wherever those applied. Subscriptions resumed from up to 15 s before each crash, and got the same changes again. A build that left out one worker's state
+was caught at its first restart. The attack also passed when it began from a data folder, a cluster and a backup of 0.1.0. Reading the code found [one race](bug-found-440-two-partial-checkpoints-at-one-tick.md), which is fixed.

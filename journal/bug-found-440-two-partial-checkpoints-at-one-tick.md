@@ -1,0 +1,12 @@
+# Two partial checkpoints at one tick could mix their workers' states
+
+**How it showed.** It was found by reading, and then shown by the test below. No running server has shown it. A build that restored views without one worker's state, as this could have, gave wrong answers.
+
+**Cause.** It came with the fix of [memory-15](bug-memory-15-slow-view-delays-every-restart.md). The workers' answers to a partial checkpoint are recognized by its tick. If one timed out and no tick came for five seconds more,
+the next was begun at the same tick, perhaps with more views. A worker's late answer to the first could then pass for its answer to the second, and would lack the state of those views.
+
+**Fix.** A second partial checkpoint at one tick is given up.
+
+**Test.** `a_late_answer_to_one_partial_checkpoint_is_not_taken_for_an_answer_to_the_next` in `crates/cluster/src/replica/process.rs`.
+
+**Cost.** After one has timed out, the next waits for a new tick.
