@@ -257,6 +257,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [found-393](bug-found-393-many-queries-of-long-rows.md): Several queries of long rows overran a worker's budget together
 - [found-394](bug-found-394-very-wide-parquet-rows.md): A Parquet file of very wide rows could not be loaded
 - [found-410](bug-found-410-snapshot-for-each-commit.md): A source took a snapshot for each commit that had a name which cannot be read back
+- [found-440](bug-found-440-two-partial-checkpoints-at-one-tick.md): Two partial checkpoints at one tick could mix their workers' states
 - [found-460](bug-found-460-gzip-of-several-members.md): A Kafka source lost the records after the first member of a gzip batch
 - [found-461](bug-found-461-gzip-that-cannot-be-measured.md): A gzip batch with a very long header passed the limit on its size
 - [found-462](bug-found-462-bytes-after-a-frame-of-lz4.md): Bytes after a frame of LZ4 stopped a Kafka source for good
