@@ -10,3 +10,5 @@ the next was begun at the same tick, perhaps with more views. A worker's late an
 **Test.** `a_late_answer_to_one_partial_checkpoint_is_not_taken_for_an_answer_to_the_next` in `crates/cluster/src/replica/process.rs`.
 
 **Cost.** After one has timed out, the next waits for a new tick.
+
+**Review.** A second reader found that the first could still go unnoticed, if it timed out at the moment at which the driver began it. The next one is now given up in that case too, and the test covers it.

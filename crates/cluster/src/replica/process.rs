@@ -70,8 +70,8 @@ pub(super) struct PartialSaver {
     folder: Arc<CheckpointFolder>,
     incarnation: Incarnation,
     is_from_checkpoint: bool,
-    /// The tick at which the last partial checkpoint was begun.
-    begun_at: CommitTime,
+    /// The tick at which the last partial checkpoint was begun, or `None` if that was cancelled before its tick was known.
+    begun_at: Option<CommitTime>,
 }
 
 /// Where the workers hand in their states for a partial checkpoint. States that nobody waits for are dropped.
@@ -194,7 +194,7 @@ impl Saver {
             folder: folder.clone(),
             incarnation: *incarnation,
             is_from_checkpoint,
-            begun_at: CommitTime::default(),
+            begun_at: Some(CommitTime::default()),
         }
     }
 
@@ -255,16 +255,18 @@ impl Saver {
 impl PartialSaver {
     /// Has `begin` start a partial checkpoint, and returns its position and the workers' states. It is safe to cancel.
     ///
-    /// A second one at the same tick is given up. A late answer to the first, which may be of fewer views, would pass for
-    /// an answer to it.
+    /// One that may be the second at its tick is given up. A late answer to the first, which may be of fewer views, would
+    /// pass for an answer to it.
     pub(super) async fn collect(
         &mut self,
         begin: impl Future<Output = Option<Position>>,
     ) -> Option<(Position, Vec<WorkerState>)> {
         let (hand_in, mut answers) = mpsc::unbounded_channel();
         *self.states.lock() = Some(hand_in);
+        let last_time = self.begun_at.take();
         let position = begin.await?;
-        if std::mem::replace(&mut self.begun_at, position.time) == position.time {
+        self.begun_at = Some(position.time);
+        if last_time.is_none_or(|time| time == position.time) {
             return None;
         }
         let mut states = BTreeMap::new();
@@ -308,10 +310,10 @@ mod tests {
             folder: CheckpointFolder::new("unused".into()),
             incarnation: Incarnation { nonce: 0, processes: 1, threads: 2 },
             is_from_checkpoint: false,
-            begun_at: CommitTime::default(),
+            begun_at: Some(CommitTime::default()),
         };
         // Each answer is given as its time and its worker. A checkpoint that lacks one is cancelled, as by a timeout.
-        let mut is_collected = |time, answers: &[(u64, usize)]| {
+        let is_collected = |saver: &mut PartialSaver, time, answers: &[(u64, usize)]| {
             let begin = async {
                 for &(time, worker) in answers {
                     states.lock().as_ref()?.send((CommitTime(time), worker, WorkerState::default())).ok()?;
@@ -320,9 +322,14 @@ mod tests {
             };
             saver.collect(begin).now_or_never().flatten().is_some()
         };
-        assert!(!is_collected(10, &[(10, 0)]));
-        assert!(!is_collected(10, &[(10, 1), (10, 0)]), "the answer of worker 1 may be to the first");
-        assert!(!is_collected(20, &[(10, 1), (20, 0)]));
-        assert!(is_collected(30, &[(20, 1), (30, 0), (30, 1)]));
+        assert!(!is_collected(&mut saver, 10, &[(10, 0)]));
+        assert!(!is_collected(&mut saver, 10, &[(10, 1), (10, 0)]), "the answer of worker 1 may be to the first");
+        assert!(!is_collected(&mut saver, 20, &[(10, 1), (20, 0)]));
+        assert!(is_collected(&mut saver, 30, &[(20, 1), (30, 0), (30, 1)]));
+
+        // This one is cancelled just as the driver begins it, so its tick is never known.
+        assert!(saver.collect(std::future::pending()).now_or_never().is_none());
+        assert!(!is_collected(&mut saver, 40, &[(40, 0), (40, 1)]), "both answers may be to that one");
+        assert!(is_collected(&mut saver, 50, &[(50, 0), (50, 1)]));
     }
 }
