@@ -295,6 +295,18 @@ async fn a_batch_whose_first_parts_are_refused_is_loaded_once() {
     assert!(engine.get("/v1/views/totals").await.text.contains("[[19400,19400]]"));
 }
 
+#[tokio::test]
+async fn a_load_that_stops_at_a_huge_row_of_its_first_batch_says_that_a_mended_copy_would_repeat_rows() {
+    let engine = Engine::with(SCHEMA).await;
+    let file = format!("n,note\n{}2,{}\n", "1,a\n".repeat(600), "x".repeat(64 << 20));
+    let stopped = load(&engine, "t.csv", file, &[]).await;
+    assert!(
+        stopped.contains("the first 500 rows are loaded, and a mended copy of this file would repeat"),
+        "{stopped}"
+    );
+    assert!(engine.get("/v1/views/totals").await.text.contains("[[500,1]]"));
+}
+
 fn parquet(rows: &RecordBatch) -> Vec<u8> {
     let mut writer = ArrowWriter::try_new(Vec::new(), rows.schema(), None).unwrap();
     writer.write(rows).unwrap();

@@ -234,6 +234,11 @@ impl Loader {
                         tally.so_far()
                     );
                 }
+                Ok(UploadOutcome::TooLarge(refusal)) if names_the_file => bail!(
+                    "{}, and a mended copy of this file would repeat them. If the rows that follow must be changed, \
+                     put them in a file of their own: {refusal}",
+                    tally.so_far()
+                ),
                 outcome => self.count(outcome, rows, tally, bar)?,
             }
         }
