@@ -69,21 +69,46 @@ class Producer:
     def _insert_batch(self, table: str, batch: Any) -> list[Receipt]:
         """Sends an Arrow table as one batch, or in parts if it is too large or an earlier run has found it so.
 
-        The first part takes the batch's own sequence, so that no later run can apply the whole batch as well. The others
-        have a producer of their own, so that later batches have the same sequences whether or not this one was divided.
+        The first part that is applied takes the batch's own sequence, so that no later run can apply the whole batch as well.
+        The others have a producer of their own, so that later batches have the same sequences whether or not this one was divided.
         """
         sequence = self._take_sequence()
+        second_part = sequence * MAX_BATCH_ROWS % (1 << 62)
         try:
-            return [self._send_as(self.name, sequence, table, "", ARROW, _arrow_stream(batch))]
+            whole = self._send_as(self.name, sequence, table, "", ARROW, _arrow_stream(batch))
+            if not (whole.is_forgotten and self._has_applied_part(second_part, table, batch)):
+                return [whole]
         except Failure as failure:
             if failure.code not in ("too_large", "sequence_conflict"):
                 raise
-        first, *others = _batches(_without_dictionaries(batch), MAX_PART_ROWS, MAX_PART_BYTES)
-        receipts = [self._send_as(self.name, sequence, table, "", ARROW, _arrow_stream(first))]
-        if not receipts[0].is_forgotten:
-            for number, part in enumerate(others, start=sequence * MAX_BATCH_ROWS % (1 << 62)):
-                receipts.append(self._send_as(f"{self.name}-parts", number, table, "", ARROW, _arrow_stream(part)))
+        parts = list(_batches(_without_dictionaries(batch), MAX_PART_ROWS, MAX_PART_BYTES))
+        receipts: list[Receipt] = []
+        is_begun = False
+        for number, part in enumerate(parts, start=second_part - 1):
+            origin = (f"{self.name}-parts", number) if is_begun else (self.name, sequence)
+            try:
+                receipts.append(self._send_as(*origin, table, "", ARROW, _arrow_stream(part)))
+            except Failure as failure:
+                # A part conflicts if an earlier run had all its rows refused, and so gave the sequence to a later part.
+                is_refused = failure.code in ("too_late", "too_early") or (failure.code == "sequence_conflict" and not is_begun)
+                if not is_refused or (part is parts[-1] and not is_begun):
+                    raise
+                refused = failure.problem.get("rows") or [{"row": row, **failure.problem} for row in range(len(part))]
+                receipts.append(Receipt(receipts[-1].time if receipts else 0, accepted=0, refused=refused, duplicate=False))
+                continue
+            if not is_begun and receipts[-1].is_forgotten and not self._has_applied_part(second_part, table, batch):
+                break
+            is_begun = True
         return receipts
+
+    def _has_applied_part(self, number: int, table: str, batch: Any) -> bool:
+        """Sends no rows under a part's sequence, which applies nothing, and is refused if that sequence has been used."""
+        try:
+            return self._send_as(f"{self.name}-parts", number, table, "", ARROW, _arrow_stream(batch[:0])).is_forgotten
+        except Failure as failure:
+            if failure.is_retryable:
+                raise
+            return failure.code == "sequence_conflict"
 
     def _take_sequence(self) -> int:
         with self._numbering:

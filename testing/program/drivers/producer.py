@@ -8,7 +8,7 @@ import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pyarrow
-from deltaflow import Client, Producer
+from deltaflow import Client, Failure, Producer
 
 answers = []
 bodies = []
@@ -59,3 +59,36 @@ for status, code in [(413, "too_large"), (409, "sequence_conflict")]:
     assert len(producer.insert_frame("t", frame)) == 4 and producer.next_sequence == 8
     assert origins[-5:] == [("p", "7"), ("p", "7"), ("p-parts", "700000"), ("p-parts", "700001"), ("p-parts", "700002")]
     assert pyarrow.concat_tables(pyarrow.ipc.open_stream(body).read_all() for body in bodies[-4:]).to_pydict() == frame.to_pydict()
+
+
+def insert_again(*scripted):
+    """The receipts for the same frame under the same sequence, which must take just these answers."""
+    producer.next_sequence = 7
+    answers.extend(scripted)
+    origins.clear()
+    receipts = producer.insert_frame("t", frame)
+    assert not answers
+    return receipts
+
+
+TOO_LARGE = answer(413, {"error": {"code": "too_large", "message": ""}})
+CONFLICT = answer(409, {"error": {"code": "sequence_conflict", "message": ""}})
+LATE = answer(422, {"error": {"code": "too_late", "message": "", "rows": [{"row": row} for row in range(250)]}})
+FORGOTTEN = [answer(409, {"error": {"code": "already_applied", "message": ""}}), answer(200, {"time": 9})]
+
+# A part whose rows are all late keeps out no other, and a later run sends the others under the same sequences.
+for whole, first in [(TOO_LARGE, LATE), (CONFLICT, CONFLICT)]:
+    receipts = insert_again(whole, first, APPLIED, APPLIED, LATE)
+    assert [len(receipt.refused) for receipt in receipts] == [250, 0, 0, 250] and receipts[-1].time == 7
+    assert origins == [("p", "7")] * 3 + [("p-parts", "700001"), ("p-parts", "700002")]
+for refusal in [LATE, CONFLICT]:
+    try:
+        insert_again(TOO_LARGE, *[refusal] * 4)
+        raise AssertionError("a batch of which no part was applied was acknowledged")
+    except Failure:
+        assert not answers
+
+# If a batch's receipt is forgotten, the other parts are sent only if the second one shows that the batch was divided.
+assert len(insert_again(*FORGOTTEN, APPLIED)) == 1 and len(pyarrow.ipc.open_stream(bodies[-1]).read_all()) == 0
+assert len(insert_again(*FORGOTTEN, CONFLICT, *FORGOTTEN, CONFLICT, APPLIED, APPLIED, APPLIED)) == 4
+assert origins[-3:] == [("p-parts", "700000"), ("p-parts", "700001"), ("p-parts", "700002")]
