@@ -800,7 +800,18 @@ async fn one_token_holds_at_most_half_of_the_room_for_bodies() {
     let head = "POST /v1/tables/t/rows HTTP/1.1\r\nContent-Type: text/csv\r\nContent-Length: 20000000";
     let request = format!("{head}\r\nAuthorization: Bearer {thief}\r\n\r\n{}", body(10));
     stalled.write_all(request.as_bytes()).await.unwrap();
-    while !owner.get("/metrics").await.text.contains(&format!("deltaflow_in_flight_bytes {}\n", 10 << 20)) {}
+    // A gateway gives up a body that has been silent for long, so this one drips on, however slow the test is.
+    tokio::spawn(async move {
+        while stalled.write_all(b"\n").await.is_ok() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    });
+    let held_bytes = async || -> usize {
+        let metrics = owner.get("/metrics").await.text;
+        metrics.lines().find_map(|line| line.strip_prefix("deltaflow_in_flight_bytes ")).unwrap().parse().unwrap()
+    };
+    let held = async { while held_bytes().await < 10 << 20 {} };
+    tokio::time::timeout(Duration::from_secs(100), held).await.expect("the gateway holds the body");
     // The room is 40 MiB, so this batch fits only for another token.
     client.bearing(thief).csv("t", &body(11)).await.fails(429, "overloaded");
     client.bearing(truck).csv("t", &body(11)).await.expect(200);
